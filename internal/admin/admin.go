@@ -1,0 +1,108 @@
+// Package admin names the commands that wire.OpAdmin carries, and gives the JSON
+// bodies of each. Every command is safe to repeat.
+package admin
+
+// The commands, each with its request and reply body.
+const (
+	GetStatus     = "status"         // → Status
+	ListBags      = "bags"           // → Bags
+	ListSpaces    = "space.list"     // → []Space
+	CreateSpace   = "space.create"   // Space (Name, Keys) → Space; "exists" only if the keys differ
+	DropSpace     = "space.drop"     // Space (ID); the default space is emptied instead
+	EmptySpace    = "space.empty"    // Space (ID); the name and keys stay, under a new ID
+	DrainNode     = "node.drain"     // NodeRef
+	RemoveNode    = "node.remove"    // NodeRef
+	VouchNode     = "node.vouch"     // the receiving node trusts its own disk
+	ListSettings  = "setting.list"   // → []Setting
+	PutSetting    = "setting.put"    // Setting
+	DeleteSetting = "setting.delete" // Setting (Key)
+)
+
+// DefaultSpace always exists.
+const DefaultSpace = "default"
+
+// Space is a named tuple space. IDs are never reused.
+type Space struct {
+	ID   uint64         `json:"id"`
+	Name string         `json:"name"`
+	Keys map[string]int `json:"keys,omitempty"`
+}
+
+// NodeRef names a node by its address.
+type NodeRef struct {
+	Addr string `json:"addr"`
+}
+
+// Setting is a replicated, cluster-wide value, such as a token's record.
+type Setting struct {
+	Key   string `json:"key"`
+	Value string `json:"value,omitempty"`
+}
+
+// Status is the cluster as one node sees it.
+type Status struct {
+	Cluster string        `json:"cluster"`
+	Nodes   []NodeStatus  `json:"nodes"`
+	Shards  []ShardStatus `json:"shards"`
+	// Advice says what is wrong and what to do about it, one sentence each.
+	Advice []string `json:"advice,omitempty"`
+}
+
+// NodeStatus is one member.
+type NodeStatus struct {
+	Addr     string `json:"addr"`
+	PID      int    `json:"pid"`
+	Up       bool   `json:"up"`
+	Zone     string `json:"zone,omitempty"`
+	State    string `json:"state"` // active, draining, gateway or unvouched
+	DiskFull bool   `json:"disk_full,omitempty"`
+}
+
+// ShardStatus is one Raft group. Leader is empty while it has none.
+type ShardStatus struct {
+	ID       uint32   `json:"id"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	Learners []string `json:"learners,omitempty"`
+	Term     uint64   `json:"term"`
+	// Load is commands per second, smoothed.
+	Load float64 `json:"load"`
+}
+
+// Bags is what the shard leaders hold, summed. It is not one consistent point.
+type Bags struct {
+	// Bags are the largest signatures of each shard, and those that jobs are claimed from.
+	Bags []Bag `json:"bags"`
+	// Blocked are the patterns with the most waiters.
+	Blocked []Blocked `json:"blocked"`
+	// Missing are the shards that did not answer.
+	Missing []uint32 `json:"missing,omitempty"`
+	// Reservations and Outbox are what is in progress now.
+	Reservations uint64 `json:"reservations"`
+	Outbox       uint64 `json:"outbox"`
+	// Inserts and WakeUps count, since each leader took office, the tuples stored
+	// and the blocked takers woken.
+	Inserts uint64 `json:"inserts"`
+	WakeUps uint64 `json:"wake_ups"`
+}
+
+// Bag is the tuples of one signature. Pattern is the encoded pattern that matches them.
+type Bag struct {
+	Space   uint64 `json:"space"`
+	Pattern []byte `json:"pattern"`
+	Waiting uint64 `json:"waiting"`
+	Claimed uint64 `json:"claimed"`
+	Done    uint64 `json:"done"`
+	Parked  uint64 `json:"parked"`
+	// Written grows by one with each tuple stored or updated, so a small bag where it
+	// grows fast is a hot tuple.
+	Written uint64 `json:"written"`
+}
+
+// Blocked is the requests that wait on one encoded pattern. Takers of an open
+// pattern count once per node that they are connected to.
+type Blocked struct {
+	Space   uint64 `json:"space"`
+	Pattern []byte `json:"pattern"`
+	Waiters uint64 `json:"waiters"`
+}

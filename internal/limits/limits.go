@@ -1,0 +1,57 @@
+// Package limits holds every bound that a user can run into. docs/limits.md
+// lists the same values.
+package limits
+
+import "time"
+
+// Sizes of what a request may carry.
+const (
+	Fields       = 64      // fields in a tuple or pattern
+	TupleBytes   = 1 << 20 // one encoded tuple or pattern
+	RequestBytes = 4 << 20 // the tuples and updates of one out or finish
+	FrameBytes   = RequestBytes + 2<<20
+	NameBytes    = 256  // a named request ID
+	ErrorBytes   = 4096 // the text kept with a failed try
+	Updates      = 64   // updates in one finish
+)
+
+// Sizes of an answer. A batch ends at whichever bound comes first, and holds at
+// least one tuple.
+const (
+	BatchTuples = 65536
+	BatchClaims = 1024
+	BatchBytes  = 1 << 20
+)
+
+// Slots is how many requests one client may have outstanding.
+const Slots = 16384
+
+// The shape of a cluster.
+const (
+	DefaultShards  = 64
+	Shards         = 4096
+	Spaces         = 4096
+	SpaceNameBytes = 64
+	SpaceKeys      = 64
+)
+
+// Claims.
+const (
+	DefaultLease = 10 * time.Second
+	MinLease     = time.Second
+	MaxLease     = 7 * 24 * time.Hour
+	// LostGatewayLeases is how many lease periods a claim outlives the node that
+	// its worker was connected to, because a busy worker cannot reconnect.
+	LostGatewayLeases = 6
+	// DefaultTries is how many failed tries park a job.
+	DefaultTries = 5
+)
+
+// Request records. A shard remembers a library request for RecordAge, or for
+// CrowdedRecordAge while it holds more than CrowdedRecords. A later retry is
+// refused with "outcome unknown". Named IDs never expire.
+const (
+	RecordAge        = 24 * time.Hour
+	CrowdedRecordAge = 10 * time.Minute
+	CrowdedRecords   = 100_000
+)

@@ -1,0 +1,82 @@
+package tuple
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Placement maps one space's tuples to shards. The mapping is part of the
+// stored format.
+type Placement struct {
+	Space  uint64
+	Shards uint32
+	// Keys maps a first field to the one field that places its tuples. Tuples with
+	// no such entry, or too short for it, are placed by their signature.
+	Keys map[string]int
+}
+
+// Shard returns the shard of a tuple with these fields and this signature.
+func (p *Placement) Shard(fields []Field, signature Signature) uint32 {
+	if key, ok := p.key(fields); ok {
+		var scratch [64]byte
+		return p.Home(key.AppendKey(scratch[:0]))
+	}
+	return p.Home(signature)
+}
+
+// Home returns the shard that key hashes to in this space.
+func (p *Placement) Home(key []byte) uint32 {
+	var scratch [96]byte
+	salted := append(binary.BigEndian.AppendUint64(scratch[:0], p.Space), key...)
+	return uint32(xxhash.Sum64(salted) % uint64(p.Shards))
+}
+
+// Candidates returns, in order, the shards that can hold a match, and whether the
+// pattern is directed: sure to name one shard in a cluster of any size.
+func (p *Placement) Candidates(pattern *Pattern) (shards []uint32, directed bool) {
+	fields := pattern.Fields
+	key, keyed := p.key(fields)
+	if fields[0].Wild || keyed && key.Wild {
+		return p.All(), false
+	}
+	if keyed {
+		return []uint32{p.Shard(fields, nil)}, true
+	}
+	var scratch [64]byte
+	signature := AppendSignature(scratch[:0], fields)
+	untyped := slices.Index(signature.Shape(), byte(Any))
+	if untyped < 0 {
+		return []uint32{p.Home(signature)}, true
+	}
+	if slices.Contains(signature.Shape()[untyped+1:], byte(Any)) {
+		return p.All(), false
+	}
+	for kind := Int; kind <= Bool; kind++ {
+		signature[untyped] = byte(kind)
+		shards = append(shards, p.Home(signature))
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards), false
+}
+
+// All returns every shard, in order.
+func (p *Placement) All() []uint32 {
+	shards := make([]uint32, p.Shards)
+	for i := range shards {
+		shards[i] = uint32(i)
+	}
+	return shards
+}
+
+func (p *Placement) key(fields []Field) (*Field, bool) {
+	if len(p.Keys) == 0 || fields[0].Kind != String || fields[0].Wild {
+		return nil, false
+	}
+	index, ok := p.Keys[string(fields[0].Data)]
+	if !ok || index >= len(fields) {
+		return nil, false
+	}
+	return &fields[index], true
+}
