@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/cluster/catalog"
+)
+
+// View is one version of the catalog. It never changes, so any goroutine may use
+// it. Callers must not change what its methods return.
+type View struct {
+	ClusterID uint64
+	Shards    uint32
+	Version   uint64
+
+	state  *catalog.State
+	byName map[string]admin.Space
+	byID   map[uint64]admin.Space
+}
+
+// NewView indexes a version of the catalog.
+func NewView(state *catalog.State) *View {
+	v := &View{
+		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, state: state,
+		byName: make(map[string]admin.Space, len(state.Spaces)),
+		byID:   make(map[uint64]admin.Space, len(state.Spaces)),
+	}
+	for _, space := range state.Spaces {
+		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
+	}
+	return v
+}
+
+// SpaceByName finds a space.
+func (v *View) SpaceByName(name string) (admin.Space, bool) {
+	space, ok := v.byName[name]
+	return space, ok
+}
+
+// SpaceByID finds a space. IDs start at 1.
+func (v *View) SpaceByID(id uint64) (admin.Space, bool) {
+	space, ok := v.byID[id]
+	return space, ok
+}
+
+// WasSpace reports whether id was given out and has since been dropped.
+func (v *View) WasSpace(id uint64) bool {
+	_, exists := v.byID[id]
+	return !exists && id >= 1 && id <= v.state.LastSpace
+}
+
+// Spaces returns every space, in order of ID.
+func (v *View) Spaces() []admin.Space {
+	spaces := make([]admin.Space, len(v.state.Spaces))
+	for i, space := range v.state.Spaces {
+		spaces[i] = admin.Space(space)
+	}
+	return spaces
+}
+
+// Setting returns a cluster-wide value.
+func (v *View) Setting(key string) (string, bool) { return v.state.Setting(key) }
+
+// Settings returns every cluster-wide value, in order of key.
+func (v *View) Settings() []admin.Setting {
+	settings := make([]admin.Setting, len(v.state.Settings))
+	for i, setting := range v.state.Settings {
+		settings[i] = admin.Setting(setting)
+	}
+	return settings
+}
+
+// Addrs returns the addresses of the members that clients should use, in a new slice.
+func (v *View) Addrs() []string {
+	addrs := make([]string, 0, len(v.state.Members))
+	for _, member := range v.state.Members {
+		if member.State == catalog.Active {
+			addrs = append(addrs, member.Addr)
+		}
+	}
+	return addrs
+}
