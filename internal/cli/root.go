@@ -1,0 +1,96 @@
+// Package cli is the shardline program: one file for each command or family of commands.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/fault"
+)
+
+// Version is set by release builds with -ldflags "-X". Other builds report the module's version.
+var Version string
+
+// The exit codes. docs/cli.md lists them.
+const (
+	exitNoMatch  = 1
+	exitRefused  = 2
+	exitNoAnswer = 3
+	exitFailed   = 4 // stopped after changing something, or a check failed
+)
+
+// exitError gives err an exit code of its own. With a nil err, nothing is printed.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+func (e exitError) Unwrap() error { return e.err }
+
+// Main runs the program and returns its exit code. The first SIGINT or SIGTERM
+// cancels the command's context, and the second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return execute(ctx, newRootCommand())
+}
+
+func execute(ctx context.Context, root *cobra.Command) int {
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	exit, ok := errors.AsType[exitError](err)
+	if !ok || exit.err != nil {
+		root.PrintErrln("shardline:", err)
+	}
+	switch {
+	case ok:
+		return exit.code
+	case !fault.From(err).Code.Refusal(), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return exitNoAnswer
+	default:
+		return exitRefused
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "shardline",
+		Short:         "A sharded, replicated tuple space for parallel programs",
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	addGroup(root, "Run a cluster:")// One line for each of serve, dev, demo, credentials, token, node and bench.
+
+	return root
+}
+
+// addGroup lists commands under one heading of the help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && Version == "" {
+		return info.Main.Version
+	}
+	return Version
+}
