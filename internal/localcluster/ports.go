@@ -1,0 +1,62 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Free ports are picked below the range that kernels give to outgoing connections,
+// so that none of those takes a node's port while the node is down.
+const (
+	firstFreePort = 10000
+	lastFreePort  = 32000
+	freePortTries = 1000
+)
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func chooseAddrs(o Options) ([]string, error) {
+	if o.Port != 0 {
+		addrs := make([]string, o.Nodes)
+		for i := range addrs {
+			addrs[i] = loopback(o.Port + i)
+		}
+		return addrs, nil
+	}
+	path := filepath.Join(o.Dir, "addrs")
+	saved, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	addrs := strings.Fields(string(saved))
+	for len(addrs) < o.Nodes {
+		addr, err := FreeAddr()
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(addrs, addr) {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs[:o.Nodes], os.WriteFile(path, []byte(strings.Join(addrs, "\n")+"\n"), 0o600)
+}
+
+// FreeAddr returns a loopback address that nothing listens on.
+func FreeAddr() (addr string, err error) {
+	for range freePortTries {
+		addr = loopback(firstFreePort + rand.IntN(lastFreePort-firstFreePort))
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", addr); err == nil {
+			return addr, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("found no free port: %w", err)
+}
