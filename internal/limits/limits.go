@@ -55,3 +55,12 @@ const (
 	CrowdedRecordAge = 10 * time.Minute
 	CrowdedRecords   = 100_000
 )
+
+// The catalog.
+const (
+	Nodes        = 4096
+	Replicas     = 7        // of one shard
+	KeyNameBytes = 256      // the first field that a space's key applies to
+	SettingBytes = 64 << 10 // one setting, such as a token's record
+	CatalogBytes = 4 << 20  // all spaces and settings together
+)

@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+)
+
+// formerMembers bounds State.Former.
+const formerMembers = 256
+
+// Result is the outcome of one Change.
+type Result struct {
+	// Space is the space that was created or emptied.
+	Space Space
+	Err   *fault.Error
+}
+
+// Apply returns the next version, and a result for each change.
+func (s *State) Apply(changes []Change) (*State, []Result) {
+	next := *s
+	next.Version++
+	next.Members, next.Groups = slices.Clone(s.Members), slices.Clone(s.Groups)
+	results := make([]Result, len(changes))
+	for i := range changes {
+		results[i] = next.apply(&changes[i])
+	}
+	next.forgetDeparted()
+	return &next, results
+}
+
+// apply may write to the elements of Members and Groups. Every other slice is
+// shared with older versions, so it must be replaced.
+func (s *State) apply(c *Change) (result Result) {
+	switch c.Kind {
+	case Join:
+		result.Err = s.join(*c.Member)
+	case Relocate:
+		if member := s.Member(c.Member.ID); member != nil {
+			member.Addr, member.Zone = c.Member.Addr, c.Member.Zone
+		}
+	case Drain:
+		result.Err = s.retire(c.Member.Addr, Draining)
+	case Remove:
+		result.Err = s.retire(c.Member.Addr, Removed)
+	case Retarget:
+		unknown := slices.ContainsFunc(c.Voters, func(id uint64) bool { return s.Member(id) == nil })
+		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && !unknown {
+			group.retarget(c.Voters)
+		}
+	case Fence:
+		s.Groups[c.Group].Term = max(s.Groups[c.Group].Term, c.Term)
+	case Settle:
+		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && group.Term <= c.Term {
+			group.Leaving, group.Term = nil, c.Term
+		}
+	case CreateSpace:
+		result.Space, result.Err = s.createSpace(*c.Space)
+	case DropSpace, EmptySpace:
+		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace)
+	case PutSetting:
+		result.Err = s.putSetting(*c.Setting)
+	case DeleteSetting:
+		s.deleteSetting(c.Setting.Key)
+	}
+	return result
+}
+
+func (g *Group) retarget(voters []uint64) {
+	g.Leaving = slices.DeleteFunc(g.Holders(), func(id uint64) bool { return slices.Contains(voters, id) })
+	g.Voters = voters
+	g.Epoch++
+}
+
+func (s *State) join(member Member) *fault.Error {
+	at, known := s.memberIndex(member.ID)
+	if known || s.FormerMember(member.ID) != nil {
+		return nil
+	}
+	member.State = Active
+	if old := s.MemberAt(member.Addr); old != nil {
+		if old.State == Draining {
+			member.State = Draining
+		}
+		old.State = Replaced
+		if member.Stores() {
+			s.handOver(old.ID, member.ID)
+		}
+	} else if len(s.Members) >= limits.Nodes {
+		return fault.New(fault.TooLarge, "a cluster has at most %d nodes", limits.Nodes)
+	}
+	s.Members = slices.Insert(s.Members, at, member)
+	return nil
+}
+
+// handOver puts heir in old's place in every group.
+func (s *State) handOver(old, heir uint64) {
+	for i := range s.Groups {
+		if place := slices.Index(s.Groups[i].Voters, old); place >= 0 {
+			voters := slices.Clone(s.Groups[i].Voters)
+			voters[place] = heir
+			s.Groups[i].retarget(voters)
+		}
+	}
+}
+
+func (s *State) retire(addr string, state MemberState) *fault.Error {
+	member := s.MemberAt(addr)
+	if member == nil {
+		if state == Removed && slices.ContainsFunc(s.Former, func(m Member) bool { return m.Addr == addr }) {
+			return nil
+		}
+		return fault.New(fault.Invalid, "no node has the address %q; `shardline status` lists them", addr)
+	}
+	if others := s.StorageNodes() - 1; member.Stores() && others < s.Replicas {
+		return fault.New(fault.Invalid, "without %s there would be %d nodes for %d replicas of each shard; add a node first",
+			addr, others, s.Replicas)
+	}
+	member.State = max(member.State, state)
+	return nil
+}
+
+// StorageNodes counts the members that may be given replicas.
+func (s *State) StorageNodes() (count int) {
+	for i := range s.Members {
+		if s.Members[i].Stores() {
+			count++
+		}
+	}
+	return count
+}
+
+// Holding counts the groups that node should have a replica of.
+func (s *State) Holding(node uint64) (count int) {
+	for i := range s.Groups {
+		if s.Groups[i].Holds(node) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *State) forgetDeparted() {
+	s.Members = slices.DeleteFunc(s.Members, func(member Member) bool {
+		if member.State < Removed || s.Holding(member.ID) > 0 {
+			return false
+		}
+		s.Former = slices.Concat(s.Former[max(0, len(s.Former)+1-formerMembers):], []Member{member})
+		return true
+	})
+}

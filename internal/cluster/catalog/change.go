@@ -1,0 +1,49 @@
+package catalog
+
+// Kind says what a Change does.
+type Kind uint8
+
+// The kinds of change, with the fields that each reads. All are safe to repeat.
+const (
+	// Join adds Member. It takes over the replicas of a member with its address.
+	Join Kind = iota + 1
+	// Relocate gives Member.ID the address and zone of Member.
+	Relocate
+	// Drain and Remove act on the member at Member.Addr.
+	Drain
+	Remove
+	// Retarget gives Group new Voters, if it is still at Epoch.
+	Retarget
+	// Fence raises Group's Term. A leader changes its group's configuration only
+	// while it sees its own term there, and Settle is refused from earlier terms. So
+	// no leader can act on an old placement after a replica was destroyed.
+	Fence
+	// Settle records that the leader of Term has brought Group to the Voters of Epoch.
+	Settle
+	// CreateSpace reads Space.Name and Space.Keys. DropSpace and EmptySpace read Space.ID.
+	CreateSpace
+	DropSpace
+	EmptySpace
+	// PutSetting and DeleteSetting read Setting.
+	PutSetting
+	DeleteSetting
+)
+
+// Change is one command to the catalog.
+type Change struct {
+	Kind    Kind     `msg:"k"`
+	Member  *Member  `msg:"m,omitempty"`
+	Group   uint32   `msg:"g,omitempty"`
+	Epoch   uint32   `msg:"e,omitempty"`
+	Term    uint64   `msg:"t,omitempty"`
+	Voters  []uint64 `msg:"v,omitempty"`
+	Space   *Space   `msg:"space,omitempty"`
+	Setting *Setting `msg:"setting,omitempty"`
+}
+
+// Entry is one entry of the catalog's log. It makes one new version.
+type Entry struct {
+	// Genesis is the first version, which the founder gave out before the group had a log.
+	Genesis *State   `msg:"genesis,omitempty"`
+	Changes []Change `msg:"changes,omitempty"`
+}

@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/cluster/catalog"
+)
+
+// Shard is what the catalog's leader knows of one group.
+type Shard struct {
+	// Leader is zero if it is unknown.
+	Leader uint64
+	// Load is commands per second, smoothed.
+	Load float64
+	// Pinned leaderships were moved a short while ago, and stay where they are.
+	Pinned bool
+}
+
+// Handover asks the leader of Group to give way to another voter.
+type Handover struct {
+	Group    uint32
+	From, To uint64
+}
+
+const (
+	// BusyLoad is where a shard starts to be placed by its load and not by counting.
+	BusyLoad = 500
+	// tolerance is the share of a node's load by which a move must help. Loads
+	// wobble by less, so they do not send a leader to and fro.
+	tolerance = 0.25
+)
+
+// MoveLeaders returns the handovers to make now. A busy leader moves if its new
+// node then still carries clearly less than the old one did. The others move
+// until the nodes lead about as many shards each.
+func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard) []Handover {
+	load, count := map[uint64]float64{}, map[uint64]float64{}
+	var movable []uint32
+	for g, shard := range shards[:s.Shards] {
+		load[shard.Leader] += shard.Load
+		count[shard.Leader]++
+		if !shard.Pinned && !s.Groups[g].Moving() && health(shard.Leader).Up {
+			movable = append(movable, uint32(g))
+		}
+	}
+	slices.SortStableFunc(movable, func(a, b uint32) int { return cmp.Compare(shards[b].Load, shards[a].Load) })
+
+	var handovers []Handover
+	for _, g := range movable {
+		shard, from := shards[g], shards[g].Leader
+		weight, ceiling := count, count[from]-2
+		if shard.Load >= BusyLoad {
+			weight, ceiling = load, min(load[from]*(1-tolerance)-shard.Load/2, load[from]-shard.Load*(1+tolerance))
+		}
+		to := from
+		for _, id := range s.Groups[g].Voters {
+			if h := health(id); h.Steady && !h.DiskFull && s.Member(id).Stores() && weight[id] < weight[to] {
+				to = id
+			}
+		}
+		if to == from || weight[to] > ceiling {
+			continue
+		}
+		load[from], load[to] = load[from]-shard.Load, load[to]+shard.Load
+		count[from], count[to] = count[from]-1, count[to]+1
+		handovers = append(handovers, Handover{g, from, to})
+	}
+	return handovers
+}
