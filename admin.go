@@ -1,0 +1,89 @@
+package shardline
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// What the cluster says about itself.
+type (
+	// SpaceInfo is a space's name, keys and current ID.
+	SpaceInfo = admin.Space
+	// Status is the nodes and shards, and advice on what is wrong.
+	Status = admin.Status
+	// NodeStatus is one node of a Status.
+	NodeStatus = admin.NodeStatus
+	// ShardStatus is one shard of a Status.
+	ShardStatus = admin.ShardStatus
+	// Bags is the largest bags and the most awaited patterns of all spaces.
+	Bags = admin.Bags
+)
+
+// CreateSpace makes a space, and succeeds if it exists with the same keys. Keys maps
+// a first field, such as "job", to the one field that places those tuples, which
+// spreads them over all shards. It may be nil.
+func (c *Client) CreateSpace(ctx context.Context, name string, keys map[string]int) (space SpaceInfo, err error) {
+	c.session.ForgetSpace(name)
+	err = c.Admin(ctx, admin.CreateSpace, admin.Space{Name: name, Keys: keys}, &space)
+	return space, err
+}
+
+// DropSpace deletes a space with its tuples, claims and request IDs. The default
+// space is emptied instead.
+func (c *Client) DropSpace(ctx context.Context, name string) error {
+	return c.endSpace(ctx, admin.DropSpace, name)
+}
+
+// EmptySpace is DropSpace, but the name and keys stay.
+func (c *Client) EmptySpace(ctx context.Context, name string) error {
+	return c.endSpace(ctx, admin.EmptySpace, name)
+}
+
+// endSpace goes by ID, so that a resend cannot hit a later space of the same name.
+func (c *Client) endSpace(ctx context.Context, command, name string) error {
+	c.session.ForgetSpace(name)
+	defer c.session.ForgetSpace(name)
+	id, err := c.session.SpaceID(ctx, name)
+	if err != nil {
+		return err
+	}
+	return c.Admin(ctx, command, admin.Space{ID: id}, nil)
+}
+
+// Spaces lists the spaces.
+func (c *Client) Spaces(ctx context.Context) (spaces []SpaceInfo, err error) {
+	err = c.Admin(ctx, admin.ListSpaces, nil, &spaces)
+	return spaces, err
+}
+
+// Status returns the cluster as the connected node sees it.
+func (c *Client) Status(ctx context.Context) (status Status, err error) {
+	err = c.Admin(ctx, admin.GetStatus, nil, &status)
+	return status, err
+}
+
+// Bags returns what the shard leaders hold. It is not one instant.
+func (c *Client) Bags(ctx context.Context) (bags Bags, err error) {
+	err = c.Admin(ctx, admin.ListBags, nil, &bags)
+	return bags, err
+}
+
+// Admin runs an administrative command, such as "node.drain". The request is sent
+// as JSON and the answer is decoded into reply. Either may be nil.
+func (c *Client) Admin(ctx context.Context, command string, request, reply any) (err error) {
+	var body []byte
+	if request != nil {
+		if body, err = json.Marshal(request); err != nil {
+			return fault.New(fault.Invalid, "%s: %v", command, err)
+		}
+	}
+	answer, err := c.session.Call(ctx, &wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
+	if err != nil || reply == nil || len(answer.Body) == 0 {
+		return err
+	}
+	return json.Unmarshal(answer.Body, reply)
+}

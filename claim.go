@@ -1,0 +1,190 @@
+package shardline
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"strings"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/session"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Claim is a job held under a lease. It lasts while its client is connected, and one
+// lease more. End it with Finish, Release or Fail. If it runs out, the job goes back
+// in the bag and those return [ErrClaimLost], so a job may run twice but counts once.
+type Claim struct {
+	Tuple Tuple
+	// Failures is how many earlier tries of this job failed or ran out.
+	Failures int
+
+	id    wire.ClaimID
+	terms *claimTerms
+}
+
+// claimTerms is what a chain of claims has in common.
+type claimTerms struct {
+	session *session.Session
+	space   uint64
+	pattern []byte // nil for a resumed claim
+	lease   *wire.Lease
+}
+
+// Effects is what a finish writes. They are applied exactly once.
+type Effects struct {
+	Outs []Tuple
+	// Batch holds more tuples to write, if it is not nil.
+	Batch *Batch
+	// Updates need [Update.OrCreate], and cannot be a [Swap].
+	Updates []Update
+}
+
+// Claim takes a match under a lease, waiting for one.
+func (c *Client) Claim(ctx context.Context, p Pattern, opts ...Option) (*Claim, error) {
+	claims, err := c.ClaimMany(ctx, p, 1, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return claims[0], nil
+}
+
+// ClaimMany claims between one and n matches, waiting for the first. Each is ended
+// on its own.
+func (c *Client) ClaimMany(ctx context.Context, p Pattern, n int, opts ...Option) (claims []*Claim, err error) {
+	request := wire.Request{Op: wire.OpClaim}
+	if request.Max, err = batchMax(n, limits.BatchClaims); err != nil {
+		return nil, err
+	}
+	if request.Pattern, err = tuple.Append(make([]byte, 0, 32), p...); err != nil {
+		return nil, err
+	}
+	if err := applyOptions(&request, opts); err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, &request)
+	if err != nil {
+		return nil, err
+	}
+	terms := &claimTerms{c.session, request.Space, request.Pattern, request.Lease}
+	return terms.decode(&reply, nil)
+}
+
+// decode appends the claims of a reply that should have some.
+func (t *claimTerms) decode(reply *wire.Reply, claims []*Claim) ([]*Claim, error) {
+	if len(reply.Claims) == 0 {
+		return nil, fault.New(fault.Invalid, "the node answered a claim without one")
+	}
+	batch, notes := reply.Tuples, notes(reply.Notes)
+	for i, id := range reply.Claims {
+		values, rest, err := tuple.Decode(batch)
+		if err != nil {
+			return nil, err
+		}
+		claims, batch = append(claims, &Claim{values, int(notes.next(i).Failures), id, t}), rest
+	}
+	return claims, nil
+}
+
+// claimHandle is the content of [Claim.ID].
+type claimHandle struct {
+	Space uint64
+	Claim wire.ClaimID
+}
+
+// ID returns text that lets [Client.ResumeClaim] end this claim from another
+// process. Keep it as secret as the job.
+func (c *Claim) ID() string {
+	handle, _ := binary.Append(nil, binary.BigEndian, claimHandle{c.terms.space, c.id}) // fixed-size
+	return base64.RawURLEncoding.EncodeToString(handle)
+}
+
+// ResumeClaim returns the claim with this ID, without its Tuple. It does not keep the
+// claim alive, so it is meant for [Detached] ones.
+func (c *Client) ResumeClaim(id string) (*Claim, error) {
+	var handle claimHandle
+	data, err := base64.RawURLEncoding.DecodeString(id)
+	if n, _ := binary.Decode(data, binary.BigEndian, &handle); err != nil || n == 0 || n != len(data) {
+		return nil, fault.New(fault.Invalid, "%.40q is not a claim ID", id)
+	}
+	return &Claim{id: handle.Claim, terms: &claimTerms{session: c.session, space: handle.Space}}, nil
+}
+
+func (c *Claim) call(ctx context.Context, request *wire.Request, opts []Option) (wire.Reply, error) {
+	if err := applyOptions(request, opts); err != nil {
+		return wire.Reply{}, err
+	}
+	request.Space, request.Claim = c.terms.space, &c.id
+	return c.terms.session.Call(ctx, request)
+}
+
+// Finish ends the claim and applies its effects. Once it returns nil they are all
+// stored. If the effects are refused, the claim is still held.
+func (c *Claim) Finish(ctx context.Context, effects Effects, opts ...Option) error {
+	_, err := c.finish(ctx, &wire.Request{Op: wire.OpFinish}, &effects, opts)
+	return err
+}
+
+func (c *Claim) finish(ctx context.Context, request *wire.Request, effects *Effects, opts []Option) (wire.Reply, error) {
+	e := newEncoder()
+	defer e.release()
+	request.Tuples = e.encodeAll(effects.Outs, effects.Batch)
+	if request.Updates = e.encodeUpdates(effects.Updates); e.err != nil {
+		return wire.Reply{}, e.err
+	}
+	return c.call(ctx, request, opts)
+}
+
+// FinishAndClaim is Finish, and then a claim with the same pattern and lease, in one
+// round trip while jobs are plentiful.
+//
+// The error is only ever about the finish: nil means that the job is done and
+// counted. If no next job comes before ctx ends, or claiming one fails, the result
+// is nil, nil. A call of [Client.Claim] then gives the reason.
+func (c *Claim) FinishAndClaim(ctx context.Context, effects Effects) (next *Claim, finishErr error) {
+	terms := c.terms
+	if terms.pattern == nil {
+		return nil, fault.New(fault.Invalid, "a resumed claim has no pattern to claim by; use Finish")
+	}
+	reply, err := c.finish(ctx, &wire.Request{Op: wire.OpFinish, Pattern: terms.pattern, Lease: terms.lease}, &effects, nil)
+	if err != nil {
+		return nil, err
+	}
+	return terms.next(ctx, &reply), nil
+}
+
+// next returns the claim that came with a finish, or waits for one.
+func (t *claimTerms) next(ctx context.Context, reply *wire.Reply) *Claim {
+	if len(reply.Claims) == 0 {
+		request := wire.Request{Op: wire.OpClaim, Space: t.space, Pattern: t.pattern, Lease: t.lease}
+		*reply, _ = t.session.Call(ctx, &request) // a failure has no claims
+	}
+	var one [1]*Claim
+	if claims, err := t.decode(reply, one[:0]); err == nil {
+		return claims[0]
+	}
+	return nil
+}
+
+// Release hands the job back. It does not count as a failed try.
+func (c *Claim) Release(ctx context.Context, opts ...Option) error {
+	_, err := c.call(ctx, &wire.Request{Op: wire.OpRelease}, opts)
+	return err
+}
+
+// Fail hands the job back and counts a failed try. After the last try the job is
+// parked with the reason, of which the first 4 KiB are kept.
+func (c *Claim) Fail(ctx context.Context, reason string, opts ...Option) (parked bool, err error) {
+	reason = strings.ToValidUTF8(reason[:min(len(reason), limits.ErrorBytes)], "")
+	reply, err := c.call(ctx, &wire.Request{Op: wire.OpFail, Error: reason}, opts)
+	return reply.Changed, err
+}
+
+// Renew restarts the lease of a [Detached] claim. On any claim, it tells whether the
+// claim still stands.
+func (c *Claim) Renew(ctx context.Context, opts ...Option) error {
+	_, err := c.call(ctx, &wire.Request{Op: wire.OpRenew}, opts)
+	return err
+}

@@ -1,0 +1,106 @@
+// Package shardline is the Go client of Shardline, a sharded and replicated tuple
+// space. Programs write tuples with [Client.Out], read them by pattern with
+// [Client.Rd], and remove them with [Client.In]. Jobs that must survive their
+// workers are taken with [Client.Claim] or [Client.Work].
+//
+// A Client reconnects and retries by itself, and each call takes effect at most
+// once. A call waits until its context ends; see [ErrTimeout] and
+// [ErrOutcomeUnknown] for what is known then.
+package shardline
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/session"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Client works on one space over one connection. It is safe for concurrent use,
+// and a blocked call does not hold up others.
+type Client struct {
+	session *session.Session
+	space   string
+}
+
+// ConnectOption changes how [Connect] reaches a cluster.
+type ConnectOption func(*connectOptions)
+
+type connectOptions struct {
+	session.Config
+	space, credentials string
+}
+
+// WithSpace picks the space to work on in place of "default".
+func WithSpace(name string) ConnectOption { return func(o *connectOptions) { o.space = name } }
+
+// WithToken sets the access token. The default is $SHARDLINE_TOKEN, or else the
+// connection file's.
+func WithToken(token string) ConnectOption { return func(o *connectOptions) { o.Token = token } }
+
+// WithTLS connects with these TLS settings in place of the connection file's.
+func WithTLS(config *tls.Config) ConnectOption { return func(o *connectOptions) { o.TLS = config } }
+
+// WithCredentials names a connection file, which holds a cluster's addresses, its
+// certificate authority and a token. The default is $SHARDLINE_CREDENTIALS.
+func WithCredentials(path string) ConnectOption {
+	return func(o *connectOptions) { o.credentials = path }
+}
+
+// WithDialer replaces the TCP dialer.
+func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) ConnectOption {
+	return func(o *connectOptions) { o.Dial = dial }
+}
+
+// WithFixedAddrs keeps the client to the addresses that it was given. Otherwise it
+// also fails over to nodes that the cluster names.
+func WithFixedAddrs() ConnectOption { return func(o *connectOptions) { o.FixedAddrs = true } }
+
+// Connect connects to one of the nodes at addrs, chosen at random. With no addrs it
+// uses $SHARDLINE_ADDR, or else the connection file's, or else 127.0.0.1:7400.
+// It tries until ctx's deadline, or for ten seconds if there is none. The client
+// outlives ctx.
+func Connect(ctx context.Context, addrs []string, opts ...ConnectOption) (*Client, error) {
+	o := connectOptions{Config: session.Config{Addrs: addrs}}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	config, err := o.Resolve(o.credentials)
+	if err != nil {
+		return nil, err
+	}
+	s, err := session.Dial(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	return (&Client{session: s}).Space(o.space), nil
+}
+
+// Space returns a client for the named space that shares c's connection. The empty
+// name is "default".
+func (c *Client) Space(name string) *Client {
+	if name == "" {
+		name = admin.DefaultSpace
+	}
+	return &Client{c.session, name}
+}
+
+// Addr returns the address of the node that c is connected to, or "" while it is
+// reconnecting.
+func (c *Client) Addr() string { return c.session.Addr() }
+
+// Close cancels the calls in progress, waits up to a second for their outcomes, and
+// ends the connection, also for the clients that share it. It returns
+// [ErrOutcomeUnknown] if a write was still undecided. Claims that are still held
+// run out with their leases.
+func (c *Client) Close() error { return c.session.Close() }
+
+// call runs a request on c's space.
+func (c *Client) call(ctx context.Context, request *wire.Request) (reply wire.Reply, err error) {
+	if request.Space, err = c.session.SpaceID(ctx, c.space); err != nil {
+		return reply, err
+	}
+	return c.session.Call(ctx, request)
+}

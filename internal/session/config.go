@@ -1,0 +1,55 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/shardline/shardline/internal/connfile"
+)
+
+// DefaultAddr is where a development cluster's first node listens.
+const DefaultAddr = "127.0.0.1:7400"
+
+// Config says how to reach a cluster.
+type Config struct {
+	Addrs []string
+	Token string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Dial replaces the TCP dialer. TLS, if set, runs over its connection.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// FixedAddrs ignores the addresses that nodes suggest.
+	FixedAddrs bool
+}
+
+// Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
+// SHARDLINE_TOKEN, then from the connection file at the path credentials (or
+// SHARDLINE_CREDENTIALS), then with DefaultAddr.
+func (c Config) Resolve(credentials string) (Config, error) {
+	file := &connfile.File{}
+	var err error
+	if path := cmp.Or(credentials, os.Getenv("SHARDLINE_CREDENTIALS")); path != "" {
+		if file, err = connfile.Read(path); err != nil {
+			return c, err
+		}
+	}
+	for _, addrs := range [][]string{SplitAddrs(os.Getenv("SHARDLINE_ADDR")), file.Addrs, {DefaultAddr}} {
+		if len(c.Addrs) == 0 {
+			c.Addrs = addrs
+		}
+	}
+	c.Token = cmp.Or(c.Token, os.Getenv("SHARDLINE_TOKEN"), file.Token)
+	if c.TLS == nil {
+		c.TLS, err = file.TLS()
+	}
+	return c, err
+}
+
+// SplitAddrs splits a comma-separated list of addresses.
+func SplitAddrs(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
+}

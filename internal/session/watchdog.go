@@ -1,0 +1,167 @@
+package session
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// pingAfter is how long a request may go unanswered before the node is pinged.
+	// Each answered ping doubles the wait, up to blockedPingEvery.
+	pingAfter        = 250 * time.Millisecond
+	blockedPingEvery = 5 * time.Second
+	// idlePingEvery applies when the session has no request and no claim.
+	idlePingEvery = 30 * time.Second
+	// pongWait is how long a pinged node may stay silent, before slack.
+	pongWait = 400 * time.Millisecond
+	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
+	slowLinkPerByte = 250 * time.Nanosecond
+	// lastChance is the least that the reader gets to collect a pong that has arrived.
+	lastChance     = 20 * time.Millisecond
+	maxLastChances = 4
+
+	maxSlack    = 10 * time.Second
+	slackMemory = 5 * time.Second
+
+	// pingSeq marks pings. Requests count from 1.
+	pingSeq = 0
+)
+
+var (
+	errSilent = errors.New("the node stopped answering")
+	errMoved  = errors.New("the node is cut off from its cluster")
+)
+
+// watchdog notices a node that has gone silent. Its one timer is left running
+// between requests, so a busy connection pays for four firings a second rather
+// than for a timer per request.
+type watchdog struct {
+	timer *time.Timer
+	due   time.Duration
+	// askedAt is the first send since the node was last heard, if it is later than that.
+	askedAt         time.Duration
+	unansweredBytes int
+	pingedAt        time.Duration
+	pingEvery       time.Duration
+	lastChances     int
+}
+
+func (c *connection) wakeAt(due, at time.Duration) {
+	c.due = due
+	c.timer.Reset(due - at)
+}
+
+// expectReply notes that a request has just been queued.
+func (c *connection) expectReply(at time.Duration) {
+	if c.askedAt <= time.Duration(c.heardAt.Load()) {
+		c.askedAt = at
+		c.unansweredBytes = len(*c.queued)
+	}
+	c.pingEvery = pingAfter
+	if c.due > at+pingAfter {
+		c.wakeAt(at+pingAfter, at)
+	}
+}
+
+// watch runs when conn's timer fires.
+func (s *Session) watch(conn *connection) {
+	s.mu.Lock()
+	silent := s.conn == conn && !s.checkNode(conn, now())
+	s.unlockAndFlush()
+	if silent {
+		s.drop(conn, errSilent)
+	}
+}
+
+// checkNode pings if that is due and sets the timer. It reports false if the node
+// has missed its chance to answer.
+func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
+	heardAt := time.Duration(conn.heardAt.Load())
+	if conn.pingedAt <= heardAt {
+		if due := s.nextPing(conn, heardAt); at < due {
+			conn.wakeAt(due, at)
+			return true
+		}
+		if conn.askedAt <= heardAt {
+			conn.unansweredBytes = 0
+		}
+		conn.queue(&wire.Request{Op: wire.OpPing, Seq: pingSeq})
+		conn.pingedAt, conn.lastChances = at, 0
+		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
+	}
+	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	// A timer that fires late shows that this process was starved or paused. The pong
+	// may be waiting unread, so the silence is not yet the node's fault.
+	switch late := at - conn.due; {
+	case at < deadline:
+		conn.wakeAt(deadline, at)
+	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
+		conn.lastChances++
+		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
+	default:
+		s.slack.raise(2*s.slack.at(at)+pongWait, at)
+		return false
+	}
+	return true
+}
+
+func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
+	switch {
+	case conn.askedAt > heardAt:
+		return conn.askedAt + pingAfter
+	case !s.idle():
+		return heardAt + conn.pingEvery
+	case len(s.claims) > 0:
+		return heardAt + blockedPingEvery
+	default:
+		return heardAt + idlePingEvery
+	}
+}
+
+// slack is extra patience after signs that nodes are slow rather than dead: a slow
+// pong, or a node left for its silence. Without it, the clients of an overloaded
+// cluster would add to the load by hopping between its nodes.
+type slack struct{ extra, until time.Duration }
+
+func (s *slack) at(at time.Duration) time.Duration {
+	if at > s.until {
+		return 0
+	}
+	return s.extra
+}
+
+func (s *slack) raise(extra, at time.Duration) {
+	if extra = min(extra, maxSlack); extra > s.at(at) {
+		s.extra, s.until = extra, at+slackMemory+2*extra
+	}
+}
+
+func (s *slack) observe(pingTime time.Duration) { s.raise(3*pingTime, now()) }
+
+// moves slows down a session that every node sends elsewhere.
+type moves struct{ pause, lastAt time.Duration }
+
+// move leaves the current node, if there is another and c still needs one.
+func (s *Session) move(c *call) {
+	conn, seq, at := s.conn, c.seq, now()
+	if len(s.addrs) < 2 {
+		return
+	}
+	if at-s.moves.lastAt > 2*maxBackoff {
+		s.moves.pause = 0
+	}
+	time.AfterFunc(jitter(s.moves.pause), func() {
+		s.mu.Lock()
+		needed := s.conn == conn && c.busy && c.seq == seq
+		if needed {
+			s.moves = moves{nextBackoff(2 * s.moves.pause), now()}
+		}
+		s.mu.Unlock()
+		if needed {
+			s.drop(conn, errMoved)
+		}
+	})
+}

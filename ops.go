@@ -1,0 +1,145 @@
+package shardline
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Out writes a tuple. Once it returns nil, the tuple is on a majority of its
+// shard's disks.
+func (c *Client) Out(ctx context.Context, t Tuple, opts ...Option) error {
+	return c.out(ctx, []Tuple{t}, nil, opts)
+}
+
+// OutMany writes up to 4 MiB of tuples in one request. Those that share a shard
+// appear together.
+func (c *Client) OutMany(ctx context.Context, tuples []Tuple, opts ...Option) error {
+	return c.out(ctx, tuples, nil, opts)
+}
+
+func (c *Client) out(ctx context.Context, tuples []Tuple, batch *Batch, opts []Option) error {
+	e := newEncoder()
+	defer e.release()
+	request := wire.Request{Op: wire.OpOut, Tuples: e.encodeAll(tuples, batch)}
+	if e.err != nil || len(request.Tuples) == 0 {
+		return e.err
+	}
+	if err := applyOptions(&request, opts); err != nil {
+		return err
+	}
+	_, err := c.call(ctx, &request)
+	return err
+}
+
+// In removes and returns a match, waiting for one. The removal is final: use
+// [Client.Claim] for work that must survive this process.
+func (c *Client) In(ctx context.Context, p Pattern, opts ...Option) (Tuple, error) {
+	t, _, err := c.matchOne(ctx, wire.OpIn, p, opts)
+	return t, err
+}
+
+// Rd returns a copy of a match, waiting for one.
+func (c *Client) Rd(ctx context.Context, p Pattern, opts ...Option) (Tuple, error) {
+	t, _, err := c.matchOne(ctx, wire.OpRd, p, opts)
+	return t, err
+}
+
+// Inp is In without waiting. It reports false, with no error, only if there was an
+// instant during the call with no match.
+func (c *Client) Inp(ctx context.Context, p Pattern, opts ...Option) (Tuple, bool, error) {
+	return c.matchOne(ctx, wire.OpInp, p, opts)
+}
+
+// Rdp is Rd without waiting. It reports false as Inp does.
+func (c *Client) Rdp(ctx context.Context, p Pattern, opts ...Option) (Tuple, bool, error) {
+	return c.matchOne(ctx, wire.OpRdp, p, opts)
+}
+
+// InMany removes between one and n matches, waiting for the first. It may return
+// fewer than n although more exist.
+func (c *Client) InMany(ctx context.Context, p Pattern, n int, opts ...Option) ([]Tuple, error) {
+	return c.takeMany(ctx, wire.OpIn, p, n, opts)
+}
+
+// InpMany is InMany without waiting. It returns no tuples if there is no match.
+func (c *Client) InpMany(ctx context.Context, p Pattern, n int, opts ...Option) ([]Tuple, error) {
+	return c.takeMany(ctx, wire.OpInp, p, n, opts)
+}
+
+func (c *Client) matchOne(ctx context.Context, op wire.Op, p Pattern, opts []Option) (Tuple, bool, error) {
+	reply, err := c.match(ctx, &wire.Request{Op: op}, p, opts)
+	if err != nil || reply.Count == 0 {
+		return nil, false, err
+	}
+	t, err := decodeOne(reply.Tuples)
+	return t, err == nil, err
+}
+
+func (c *Client) takeMany(ctx context.Context, op wire.Op, p Pattern, n int, opts []Option) ([]Tuple, error) {
+	batch, err := c.takeBatch(ctx, op, p, n, opts)
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(batch.data)
+}
+
+// match runs a request that carries a pattern.
+func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, opts []Option) (wire.Reply, error) {
+	e := newEncoder()
+	defer e.release()
+	if request.Pattern = e.encode(p); e.err != nil {
+		return wire.Reply{}, e.err
+	}
+	if err := applyOptions(request, opts); err != nil {
+		return wire.Reply{}, err
+	}
+	return c.call(ctx, request)
+}
+
+// batchMax turns "up to n" into a request's Max.
+func batchMax(n, limit int) (uint32, error) {
+	if n < 1 {
+		return 0, fault.New(fault.Invalid, "cannot ask for %d tuples; ask for at least 1", n)
+	}
+	return uint32(min(n, limit)), nil
+}
+
+// Counts is how many tuples match a pattern, by state.
+type Counts struct {
+	Waiting int64 `json:"waiting"`
+	Claimed int64 `json:"claimed"`
+	Parked  int64 `json:"parked"`
+}
+
+// Count counts the matches. A count over several shards is not one instant.
+func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
+	reply, err := c.match(ctx, &wire.Request{Op: wire.OpCount}, p, nil)
+	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked)}, err
+}
+
+// Wait blocks until no match is waiting or claimed, and the effects of the finished
+// ones are stored. Parked jobs do not hold it up.
+func (c *Client) Wait(ctx context.Context, p Pattern) error {
+	_, err := c.match(ctx, &wire.Request{Op: wire.OpWait}, p, nil)
+	return err
+}
+
+// Requeue puts the parked jobs that match back in the bag with a clean record, and
+// returns how many it moved, also after an error.
+func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
+	// Counting first ends the loop even if workers park the jobs again at once.
+	counts, err := c.Count(ctx, p)
+	moved := 0
+	for parked := int(counts.Parked); err == nil && moved < parked; {
+		var reply wire.Reply
+		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Max: uint32(min(parked-moved, limits.BatchClaims))}, p, nil)
+		if reply.Count == 0 {
+			break
+		}
+		moved += int(reply.Count)
+	}
+	return moved, err
+}

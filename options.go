@@ -1,0 +1,83 @@
+package shardline
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Option changes one call. A zero argument keeps the default.
+type Option func(options) options
+
+type options struct {
+	name          string
+	lease, maxAge time.Duration
+	tries         int
+	detached      bool
+}
+
+// WithID names a request that changes something. Repeating it, from any process and
+// at any time, has no further effect and gives the first answer. A take that timed
+// out leaves its name open. A repeat must have the same arguments.
+func WithID(name string) Option {
+	return func(o options) options { o.name = name; return o }
+}
+
+// WithLease sets how long a claim outlives its worker's connection. The default is
+// ten seconds, and the least is one.
+func WithLease(lease time.Duration) Option {
+	return func(o options) options { o.lease = lease; return o }
+}
+
+// WithMaxAge ends a claim after this long even if its worker is still connected,
+// which takes the job from a worker that hangs. By default there is no such limit.
+func WithMaxAge(age time.Duration) Option {
+	return func(o options) options { o.maxAge = age; return o }
+}
+
+// WithTries sets how many failed tries park a claimed job. The default is five.
+func WithTries(tries int) Option {
+	return func(o options) options { o.tries = tries; return o }
+}
+
+// Detached makes a claim independent of the connection. It lasts one lease from the
+// claim or the last [Claim.Renew], and any process can end it through
+// [Client.ResumeClaim].
+func Detached() Option {
+	return func(o options) options { o.detached = true; return o }
+}
+
+// applyOptions sets the request's name and lease, and refuses options that its
+// operation would ignore.
+func applyOptions(request *wire.Request, opts []Option) error {
+	var o options
+	for _, opt := range opts {
+		o = opt(o)
+	}
+	if request.Op.Writes() {
+		request.Name = o.name // a read is safe to repeat without one
+	}
+	switch {
+	case o == options{name: o.name}:
+		return nil
+	case request.Op != wire.OpClaim:
+		return fault.New(fault.Invalid, "lease options apply only to claims")
+	case o.lease < 0 || o.maxAge < 0 || o.tries < 0:
+		return fault.New(fault.Invalid, "a claim's lease, maximum age and tries cannot be negative")
+	}
+	request.Lease = &wire.Lease{
+		Millis:       ceilMillis(o.lease),
+		MaxAgeMillis: ceilMillis(o.maxAge),
+		Tries:        uint32(min(o.tries, math.MaxInt32)),
+		Detached:     o.detached,
+	}
+	return nil
+}
+
+// ceilMillis rounds up, because zero would mean the default.
+func ceilMillis(d time.Duration) uint64 {
+	const milli = uint64(time.Millisecond)
+	return (uint64(d) + milli - 1) / milli
+}
