@@ -1,0 +1,45 @@
+package model
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// Event is an operation with its caller and the times of its call and answer. One
+// whose outcome is unknown may take effect at any time after its call.
+type Event struct {
+	Op
+	Client       int
+	Call, Return time.Duration
+}
+
+func (e Event) String() string {
+	return fmt.Sprintf("client %d [%.6f, %.6f] %+v", e.Client, e.Call.Seconds(), e.Return.Seconds(), e.Op)
+}
+
+var space = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{[]entry(nil)} },
+	Step: func(state, op, _ any) (next []any) {
+		for _, s := range step(state.([]entry), op.(Op)) {
+			next = append(next, s)
+		}
+		return next
+	},
+	Equal: func(a, b any) bool { return slices.Equal(a.([]entry), b.([]entry)) },
+}).ToModel()
+
+// Check says whether a history that begins with an empty space is linearizable.
+func Check(history []Event, timeout time.Duration) porcupine.CheckResult {
+	operations := make([]porcupine.Operation, len(history))
+	for i, e := range history {
+		operations[i] = porcupine.Operation{Input: e.Op, Call: int64(e.Call), Return: int64(e.Return)}
+		if e.Unknown {
+			operations[i].Return = math.MaxInt64
+		}
+	}
+	return porcupine.CheckOperationsTimeout(space, operations, timeout)
+}
