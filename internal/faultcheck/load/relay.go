@@ -1,0 +1,46 @@
+package load
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/faultcheck/verdict"
+)
+
+// startRelay passes a baton from shard to shard, writing the next before it takes the
+// last. So one always exists and no open probe may find none, although a probe that
+// asks each shard just once can miss them all.
+func startRelay(r *Run) (audit func()) {
+	baton := func(lap int64) shardline.Tuple { return shardline.Tuple{rand.Int64N(1000), "baton", lap} }
+	anyBaton := shardline.Pattern{shardline.Int, "baton", shardline.Int}
+	var lap atomic.Int64 // earlier batons have been taken
+	held := baton(0)
+	r.plain[0].out(held)
+	r.repeat(r.OpsPerSecond/10, func() {
+		next := baton(lap.Load() + 1)
+		pick(r.plain).out(next)
+		if t, s := pick(r.plain).inp(shardline.Pattern(held)); t == nil {
+			r.Violate(verdict.Durable, "relay: %v was stored, but a take during %v found none", held, s)
+		}
+		held = next
+		lap.Add(1)
+	})
+	const probers = 8
+	for range probers {
+		r.repeat(r.OpsPerSecond/10/probers, func() {
+			oldest := lap.Load()
+			switch t, s := pick(r.plain).rdp(anyBaton); {
+			case t == nil:
+				r.Violate(verdict.TrueNone, "relay: a probe during %v found no baton, in laps %d to %d", s, oldest, lap.Load())
+			case t[2].(int64) < oldest:
+				r.Violate(verdict.Once, "relay: a probe during %v saw %v, which had been taken", s, t)
+			}
+		})
+	}
+	return func() {
+		if n := r.plain[0].count(anyBaton).Waiting; n != 1 {
+			r.Violate(verdict.Once, "relay: %d batons are left, not 1", n)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package rig
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/shardline/shardline/internal/admin"
+)
+
+func (r *Rig) add() *Node {
+	n := r.newNode(r.spareHost())
+	r.Members = append(r.Members, n)
+	n.Start()
+	r.Logf("added %v", n)
+	return n
+}
+
+func (r *Rig) command(asked *Node, command string, about *Node) {
+	r.Logf("%s %v", command, about)
+	r.await(command, func() error { return asked.Admin(command, admin.NodeRef{Addr: about.Addr()}) })
+}
+
+func (r *Rig) awaitReplicas(asked, on *Node, some bool) {
+	r.await(fmt.Sprintf("replicas to move (to %v: %t)", on, some), func() error {
+		count, err := replicasOn(asked, on.Addr())
+		if err == nil && (count > 0) != some {
+			err = fmt.Errorf("it has %d", count)
+		}
+		return err
+	})
+}
+
+// remove takes n out of the cluster, and destroys its data once no shard needs it.
+func (r *Rig) remove(asked, n *Node) {
+	n.mayExit.Store(true)
+	r.command(asked, admin.RemoveNode, n)
+	r.Members = r.Others(n)
+	r.AwaitWhole()
+	n.Kill()
+	r.check(os.RemoveAll(n.path("")))
+}
+
+// addAndDrain may also crash a node while replicas are on the move.
+func addAndDrain(r *Rig, nodes []*Node) {
+	r.awaitReplicas(nodes[1], r.add(), true)
+	r.command(nodes[1], admin.DrainNode, nodes[0])
+	if r.oneIn(2) {
+		r.sleep(r.upTo(r.Hold / 2))
+		crashed := r.Members[r.random.IntN(len(r.Members))]
+		r.Logf("%v crashes", crashed)
+		r.stalls.Disturb()
+		crashed.Kill()
+		crashed.Start()
+	}
+	r.awaitReplicas(nodes[1], nodes[0], false)
+	r.remove(nodes[1], nodes[0])
+}
+
+func replace(r *Rig, nodes []*Node) {
+	nodes[0].Kill()
+	r.add()
+	r.remove(nodes[1], nodes[0])
+}
+
+// stayDead waits until the cluster has rebuilt a dead node's replicas elsewhere, and
+// then brings the node back.
+func stayDead(r *Rig, nodes []*Node) {
+	nodes[0].Kill()
+	if len(nodes) > replicas {
+		r.awaitReplicas(nodes[1], nodes[0], false)
+	}
+}
+
+func readdress(r *Rig, nodes []*Node) {
+	nodes[0].Kill()
+	nodes[0].host = r.spareHost()
+	r.Logf("moved to %v", nodes[0])
+}
+
+func rollingRestart(r *Rig, nodes []*Node) {
+	for _, n := range nodes {
+		n.Stop()
+		r.Mend()
+	}
+}
