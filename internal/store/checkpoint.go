@@ -1,0 +1,204 @@
+package store
+
+// Checkpoint captures the shards as they are now, each with its header, writes
+// their changes off the loop in one atomic step, and calls done once that is
+// durable. Shards may change meanwhile. There is one checkpoint at a time. After
+// a failure the changes are unsaved again, and a later checkpoint may succeed.
+func (e *Engine) Checkpoint(shards []*Shard, headers [][]byte, done func(error)) {
+	before := e.unsavedBytes
+	var captures []*capture
+	for i, s := range shards {
+		if !s.dead {
+			captures = append(captures, s.capture(headers[i]))
+		}
+	}
+	e.savingBytes = before - e.unsavedBytes
+	e.enqueue(write{
+		start: func() func() error {
+			// A shard that died while this waited must not come back.
+			var alive []*capture
+			for _, c := range captures {
+				if !c.shard.dead {
+					alive = append(alive, c)
+				}
+			}
+			return func() error {
+				var edits []edit
+				for _, c := range alive {
+					edits = c.appendEdits(edits)
+				}
+				return e.disk.apply(edits, &e.tuning)
+			}
+		},
+		done: func(err error) {
+			for _, c := range captures {
+				c.end(err == nil)
+			}
+			e.savingBytes = 0
+			e.evict()
+			done(err)
+		},
+	})
+}
+
+// capture is one shard's part of a checkpoint. What it holds stays in memory,
+// over the disk, until the checkpoint ends.
+type capture struct {
+	shard   *Shard
+	number  uint64
+	edits   []edit
+	dropped []uint64
+	records []capturedRecords
+	bags    []capturedBag
+	blocks  []capturedBlock
+}
+
+type capturedRecords struct {
+	space   *space
+	changes map[string][]byte
+}
+
+type capturedBag struct {
+	*bag
+	trimmed bool
+}
+
+type capturedBlock struct {
+	*block
+	bag *bag
+}
+
+func (s *Shard) capture(header []byte) *capture {
+	s.captures++
+	c := &capture{shard: s, number: s.captures, dropped: s.dropped}
+	for _, id := range s.dropped {
+		for _, k := range spaceKinds {
+			c.edits = append(c.edits, deletePrefix(s.home.key(k, id)))
+		}
+	}
+	for _, b := range s.dirty {
+		c.addBag(b)
+	}
+	for _, sp := range s.spaces {
+		if len(sp.records) > 0 {
+			c.records = append(c.records, capturedRecords{sp, sp.records})
+			sp.savingRecords, sp.records = sp.records, nil
+			s.recharge(&sp.recordCharge, 0, false)
+		}
+	}
+	s.dirty, s.dropped = nil, nil
+	c.edits = append(c.edits, edit{key: groupKey(kindShard, s.home.group), value: s.encode(header)})
+	return c
+}
+
+func (c *capture) addBag(b *bag) {
+	c.bags = append(c.bags, capturedBag{b, b.trim})
+	if b.trim {
+		c.deleteBlocks(b, 0, b.head)
+	}
+	for _, blk := range b.blocks {
+		if blk.dirty {
+			c.addBlock(b, blk)
+			blk.dirty = false
+			b.accountBlock(blk)
+		}
+	}
+	if b.live > 0 {
+		b.stored = true
+		c.edits = append(c.edits, edit{key: c.shard.home.bagKey(b.key), value: b.encode()})
+	} else if b.stored {
+		c.edits = append(c.edits, edit{key: c.shard.home.bagKey(b.key)})
+	}
+	b.dirty, b.trim, b.pinned = false, false, true
+	b.account()
+}
+
+func (c *capture) addBlock(b *bag, blk *block) {
+	if blk.open {
+		if blk.compact(); len(blk.data) <= c.shard.engine.tuning.inlineBytes {
+			return
+		}
+		blk.open = false
+	}
+	blk.pinned = true
+	c.blocks = append(c.blocks, capturedBlock{blk, b})
+	switch {
+	case blk.isGap():
+		if blk.stored {
+			c.deleteBlocks(b, blk.lo, blk.end)
+		}
+	case blk.stored && !blk.rewrite && 2*blk.live > blk.slots():
+		b.masked = true
+		c.edits = append(c.edits, edit{key: b.diskKey(kindMask, blk.end), value: blk.removed.encode()})
+	default:
+		if blk.stored && b.masked {
+			c.edits = append(c.edits, edit{key: b.diskKey(kindMask, blk.end)})
+		}
+		blk.compact()
+		contents := blk.packed
+		c.edits = append(c.edits, edit{key: b.diskKey(kindBlock, blk.end), block: &contents})
+		blk.stored, blk.rewrite, b.storedEnd = true, false, max(b.storedEnd, blk.end)
+	}
+}
+
+// deleteBlocks deletes the blocks that end in (lo, end].
+func (c *capture) deleteBlocks(b *bag, lo, end uint64) {
+	c.edits = append(c.edits, edit{key: b.diskKey(kindBlock, lo+1), end: b.diskKey(kindBlock, end+1)})
+	if b.masked {
+		c.edits = append(c.edits, edit{key: b.diskKey(kindMask, lo+1), end: b.diskKey(kindMask, end+1)})
+	}
+}
+
+// appendEdits runs off the loop.
+func (c *capture) appendEdits(edits []edit) []edit {
+	edits = append(edits, c.edits...)
+	for _, r := range c.records {
+		for key, value := range r.changes {
+			edits = append(edits, edit{key: c.shard.home.recordKey(r.space.id, key), value: value})
+		}
+	}
+	return edits
+}
+
+// end unpins what was captured. If it was not saved, it becomes dirty again.
+func (c *capture) end(saved bool) {
+	s := c.shard
+	if saved {
+		s.savedCapture = c.number
+	} else {
+		s.dropped = append(s.dropped, c.dropped...)
+	}
+	for _, r := range c.records {
+		sp := r.space
+		sp.savingRecords, sp.recordsStored = nil, sp.recordsStored || saved
+		if saved || s.spaces[sp.id] != sp {
+			continue
+		}
+		for key, value := range r.changes {
+			if _, newer := sp.records[key]; !newer {
+				sp.setRecord(key, value)
+			}
+		}
+	}
+	for _, blk := range c.blocks {
+		// A block that has been released has passed its duty to a gap or to trim.
+		if blk.pinned = false; !saved && blk.charge.bytes > 0 {
+			blk.dirty, blk.rewrite = true, true
+			blk.bag.accountBlock(blk.block)
+		}
+	}
+	for _, b := range c.bags {
+		b.pinned = false
+		switch {
+		case b.place == nil:
+		case !saved:
+			b.trim = b.trim || b.trimmed
+			b.markDirty()
+		case b.live == 0 && b.canLeave():
+			b.leave()
+		default:
+			b.durableEnd = b.storedEnd
+			b.saves++
+		}
+	}
+}

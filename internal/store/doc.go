@@ -1,0 +1,47 @@
+// Package store keeps every shard's tuples and records: the recent ones in
+// memory and the rest in one Pebble database per node.
+//
+// The Raft log is the only write-ahead log. Changes stay in memory until a
+// checkpoint writes them as sorted tables and has Pebble ingest those in one
+// atomic step, so tuples that are taken before then never reach the disk, and
+// after a crash a shard is exactly as some checkpoint captured it.
+//
+// A bag is the tuples of one signature in one area of one space, in order of
+// arrival. Each has a sequence number that is never reused in its bag. Numbers
+// and results are the same on every replica. Block boundaries, caches and
+// indexes are local, and change only how long an answer takes.
+//
+// # Stored format
+//
+// Numbers in keys are big-endian: group has 4 bytes, partition 2 and the others
+// 8. Numbers in values are unsigned varints. "home" is a group and a generation,
+// which is new for each snapshot installed.
+//
+//	Key                                      Value
+//	1 group                                  FormatVersion, generation, tuples ever appended,
+//	                                         header size, header, then for each space:
+//	                                         ID, bags, whether it has records
+//	2 home BagKey                            bag ID, head, tail, live tuples, end of the last block,
+//	                                         whether it has masks, then its last block if that is small
+//	3 home space key                         a record
+//	4 home space bagID end                   a mask: 8-byte words, a bit for each removed slot of a block
+//	5 home space bagID fields                an index: start, end, tuples indexed, BagKey
+//	6 home space bagID fields partition end  postings: end less base, then 6 bytes for each
+//	7 home space bagID end                   a block
+//
+// A block holds the tuples with numbers in [first, end), up to 1,024 of them and
+// 16 KiB unless it is a single tuple. Its value is end less first, the count of
+// tuples, the steps between their numbers if some are missing, and the tuples as
+// clients encoded them. Pebble compresses and checksums it. Removals write a mask
+// until half the block is gone, then a smaller block, and at last a range
+// deletion. Readers start at the bag's head, and so never cross what was drained.
+//
+// A posting is 32 bits of the xxHash of some fields' keys, and 30 bits that give,
+// from base, the first tuple of a block with that hash. Its top 14 bits are the
+// partition, so a lookup reads one short range of keys, in the bag's order.
+//
+// A snapshot is a series of chunks. Each has its number, in the first chunk the
+// size and value of key 1, then entries of kinds 2, 3, 4 and 7 (kind, size and
+// rest of the key after home, size and value), a byte that is 1 in the last
+// chunk, and the 8-byte xxHash of all that.
+package store

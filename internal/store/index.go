@@ -1,0 +1,178 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/tuple"
+)
+
+// index speeds up the patterns that give one set of a bag's fields. It only
+// ever names places where a match may be, and each is checked, so removals need
+// not touch it. It starts as a count of wasted work, and gets contents once
+// scans have cost about as much as building them would.
+type index struct {
+	bag      *bag
+	bound    uint64 // the fields, without the first
+	wasted   uint64
+	lastUsed time.Duration
+	used     bool // since the evictor last passed
+	released bool
+	charge   charge
+
+	// At most one is set.
+	exact  *exactIndex
+	coarse *coarseIndex
+}
+
+const (
+	indexOverhead = 256
+	indexesPerBag = 8
+	// tolerableMisses is the waste in one search that is not worth an index.
+	tolerableMisses = 8
+)
+
+// hasher hashes the bound fields of tuples, so that fields that match hash alike.
+type hasher struct {
+	fields []tuple.Field
+	key    []byte
+}
+
+func (h *hasher) ofFields(fields []tuple.Field, bound uint64) uint64 {
+	h.key = tuple.AppendBoundKey(h.key[:0], fields, bound)
+	return xxhash.Sum64(h.key)
+}
+
+func (h *hasher) ofTuple(t []byte, bound uint64) uint64 {
+	h.fields = tuple.Fields(t, h.fields)
+	return h.ofFields(h.fields, bound)
+}
+
+func (b *bag) addIndex(bound uint64) *index {
+	e := b.shard().engine
+	x := &index{bag: b, bound: bound, lastUsed: e.env.Now(), used: true}
+	b.indexes, e.indexes = append(b.indexes, x), append(e.indexes, x)
+	x.account()
+	return x
+}
+
+// noteWaste weighs a scan that began at start and that x, which may be nil, did
+// not cover.
+func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
+	t := &b.shard().engine.tuning
+	small, wasted := b.live <= t.smallBagTuples, f.missed
+	if !small {
+		// A coarse index saves only whole blocks, and none near the tail.
+		if wasted = f.barren; start+t.shortScan > b.tail {
+			return
+		}
+	}
+	if wasted <= tolerableMisses || x != nil && (x.exact != nil || x.coarse != nil) {
+		return
+	}
+	if x == nil {
+		if len(b.indexes) == indexesPerBag {
+			return
+		}
+		x = b.addIndex(bound)
+	}
+	switch x.wasted += wasted; {
+	case x.wasted < min(2*b.live, t.smallBagTuples):
+	case small:
+		x.exact = &exactIndex{seqs: map[uint64][]uint64{}}
+	default:
+		x.coarse = newCoarseIndex(x, b.head, b.head)
+	}
+}
+
+func (x *index) search(f *search, visit visitor) {
+	e := x.bag.shard().engine
+	x.lastUsed, x.used = e.env.Now(), true
+	if x.outgrown() {
+		x.clear()
+	}
+	switch hash := e.hasher.ofFields(f.pattern.Fields, x.bound); {
+	case x.exact != nil:
+		x.exact.catchUp(x, f)
+		x.exact.search(hash, f, visit)
+		x.account()
+	case x.coarse != nil:
+		x.coarse.search(hash, f, visit)
+	}
+}
+
+// outgrown reports that the contents no longer suit the bag: its size has
+// changed class, or they are mostly about removed tuples.
+func (x *index) outgrown() bool {
+	live, small := x.bag.live, x.bag.shard().engine.tuning.smallBagTuples
+	switch {
+	case x.exact != nil:
+		return live > 2*small || x.exact.entries > 4*live+small/16
+	case x.coarse != nil:
+		return live < small/2 || x.coarse.tuples > 4*live
+	}
+	return false
+}
+
+func (x *index) account() {
+	size := int64(indexOverhead)
+	if x.exact != nil {
+		size += x.exact.size()
+	}
+	if x.coarse != nil {
+		size += x.coarse.size()
+	}
+	x.bag.shard().recharge(&x.charge, size, false)
+}
+
+// clear deletes the contents, in memory and on disk.
+func (x *index) clear() {
+	if x.coarse != nil {
+		x.coarse.deleteStored()
+	}
+	x.exact, x.coarse, x.wasted = nil, nil, 0
+	x.account()
+}
+
+// release frees the memory of an index that its bag no longer lists.
+func (x *index) release() {
+	x.exact, x.coarse, x.released = nil, nil, true
+	x.bag.shard().recharge(&x.charge, 0, false)
+}
+
+func (b *bag) dropIndexes(unwanted func(*index) bool) {
+	b.indexes = slices.DeleteFunc(b.indexes, func(x *index) bool {
+		if unwanted(x) {
+			x.clear()
+			x.release()
+		}
+		return x.released
+	})
+}
+
+// evictIndexes drops idle indexes that are quick to build again.
+func (b *bag) evictIndexes() {
+	b.dropIndexes(func(x *index) bool {
+		idle := !x.used && !b.used
+		x.used = false
+		return idle && x.coarse == nil
+	})
+}
+
+func (e *Engine) expireIndexes() {
+	expired := func(x *index) bool {
+		life := e.tuning.indexLife
+		if x.coarse != nil && x.coarse.written {
+			life = e.tuning.storedLife
+		}
+		return e.env.Now()-x.lastUsed > life || x.outgrown()
+	}
+	e.indexes = slices.DeleteFunc(e.indexes, func(x *index) bool {
+		if !x.released && expired(x) {
+			x.bag.dropIndexes(expired)
+		}
+		return x.released
+	})
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// DefaultMemoryBytes is the budget of an engine that is given none.
+const DefaultMemoryBytes = 1 << 30
+
+// tuning holds the sizes that no answer depends on.
+type tuning struct {
+	blockBytes  int // a block with several tuples is no larger; below 64 KiB
+	blockTuples int
+	inlineBytes int // an open block up to this size is stored inside its bag's record
+
+	cacheBytes       int64 // saved bags, blocks and indexes in memory
+	pebbleCacheBytes int64
+	backlogBytes     int64
+	readAheadBlocks  int
+
+	ownTableBytes int // this much of one bag's new blocks gets tables of its own
+	tableBytes    int
+
+	smallBagTuples uint64 // the largest bag that gets an exact index
+	shortScan      uint64 // in a large bag, scans this near the tail ask for no index
+	segmentTuples  int    // indexed by one piece of background work
+	spillPostings  int    // postings in memory that are worth a write
+	indexLife      time.Duration
+	storedLife     time.Duration // of an unused index that has reached the disk
+}
+
+// newTuning shares out the budget. Over a third is left for the garbage
+// collector, compactions and snapshots.
+func newTuning(memoryBytes int64) tuning {
+	const blockBytes = 16 << 10
+	return tuning{
+		blockBytes:       blockBytes,
+		blockTuples:      1024,
+		inlineBytes:      2 << 10,
+		cacheBytes:       memoryBytes / 8,
+		pebbleCacheBytes: memoryBytes / 4,
+		backlogBytes:     memoryBytes / 4,
+		readAheadBlocks:  int(min(max(memoryBytes/128/blockBytes, 1), 256)),
+		ownTableBytes:    2 << 20,
+		tableBytes:       64 << 20,
+		smallBagTuples:   uint64(min(max(memoryBytes>>12, 64), 1<<18)),
+		shortScan:        8192,
+		segmentTuples:    int(min(max(memoryBytes>>12, 1024), 1<<18)),
+		spillPostings:    int(min(max(memoryBytes>>10, 1024), 1<<20)),
+		indexLife:        5 * time.Minute,
+		storedLife:       6 * time.Hour,
+	}
+}
+
+// charge is what one thing in memory has been counted as.
+type charge struct {
+	bytes   int64
+	unsaved bool
+}
+
+func (s *Shard) recharge(c *charge, bytes int64, unsaved bool) {
+	s.engine.count(*c, -1)
+	*c = charge{bytes, unsaved}
+	s.engine.count(*c, 1)
+}
+
+func (e *Engine) count(c charge, sign int64) {
+	if c.unsaved {
+		e.unsavedBytes += sign * c.bytes
+	} else {
+		e.cachedBytes += sign * c.bytes
+	}
+}
+
+// Unsaved returns the bytes of changes that exist only in memory.
+func (e *Engine) Unsaved() int64 { return e.unsavedBytes + e.savingBytes }
+
+// Backlogged reports that too much is unsaved: the caller should change nothing
+// more until a checkpoint has ended.
+func (e *Engine) Backlogged() bool { return e.Unsaved() > e.tuning.backlogBytes }
+
+// evictionVisits bounds the time that one round of eviction takes from the loop.
+const evictionVisits = 1 << 14
+
+// evict goes round the bags in memory, giving whatever was used since the last
+// round one more, until the cache is within its budget. It runs only between
+// calls on a shard, so those may keep pointers to blocks.
+func (e *Engine) evict() {
+	// Captured blocks count as cached, but cannot leave yet.
+	limit := e.tuning.cacheBytes + e.savingBytes
+	if e.cachedBytes <= limit {
+		return
+	}
+	limit -= e.tuning.cacheBytes / 8
+	for visits := min(e.residents.Len(), evictionVisits); visits > 0 && e.cachedBytes > limit; visits-- {
+		b := e.residents.Front().Value.(*bag)
+		e.residents.MoveToBack(b.place)
+		if !b.used && b.canLeave() {
+			b.leave()
+		} else {
+			b.evictBlocks(e.cachedBytes - limit)
+			b.evictIndexes()
+		}
+		b.used = false
+	}
+}
+
+func (b *bag) canLeave() bool {
+	return !b.dirty && !b.pinned && !slices.ContainsFunc(b.indexes, func(x *index) bool { return x.coarse != nil })
+}
+
+func (b *bag) leave() {
+	if b.live > 0 {
+		b.space.noteCold(b.key)
+	}
+	b.shard().forget(b)
+}
+
+func (b *bag) evictBlocks(wanted int64) {
+	if len(b.blocks) > evictionVisits {
+		wanted = math.MaxInt64 // a long walk should not be needed again soon
+	}
+	b.blocks = slices.DeleteFunc(b.blocks, func(blk *block) bool {
+		keep := wanted <= 0 || blk.used || blk.open || blk.dirty || blk.pinned
+		if blk.used = false; !keep {
+			wanted -= blk.charge.bytes
+			b.release(blk)
+		}
+		return !keep
+	})
+}

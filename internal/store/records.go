@@ -1,0 +1,97 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+const recordOverhead = 128
+
+// Get returns a record. The caller must not change the value.
+func (s *Shard) Get(space uint64, key string) ([]byte, bool) {
+	sp := s.spaces[space]
+	if sp == nil {
+		return nil, false
+	}
+	value, changed := sp.records[key]
+	if !changed {
+		value, changed = sp.savingRecords[key]
+	}
+	if changed || !sp.recordsStored {
+		return value, value != nil
+	}
+	value, found := s.engine.get(s.home.recordKey(space, key))
+	return slices.Clone(value), found
+}
+
+// Put sets a record, and keeps value. Space 0 is for records of no space.
+func (s *Shard) Put(space uint64, key string, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	if !s.dead {
+		s.space(space).setRecord(key, value)
+	}
+}
+
+// Delete removes a record, if it exists.
+func (s *Shard) Delete(space uint64, key string) {
+	if sp := s.spaces[space]; sp != nil {
+		sp.setRecord(key, nil)
+	}
+}
+
+func (sp *space) setRecord(key string, value []byte) {
+	if sp.records == nil {
+		sp.records = map[string][]byte{}
+	}
+	size := sp.recordCharge.bytes + int64(cap(value))
+	if old, changed := sp.records[key]; changed {
+		size -= int64(cap(old))
+	} else {
+		size += int64(recordOverhead + len(key))
+	}
+	sp.records[key] = value
+	sp.shard.recharge(&sp.recordCharge, size, true)
+}
+
+// Records visits, in key order, the records whose key starts with prefix. Each
+// value is the caller's, and visit may use the shard.
+func (s *Shard) Records(space uint64, prefix string, visit func(key string, value []byte)) {
+	sp := s.spaces[space]
+	if sp == nil {
+		return
+	}
+	changes := map[string][]byte{}
+	for _, layer := range []map[string][]byte{sp.savingRecords, sp.records} {
+		for key, value := range layer {
+			if strings.HasPrefix(key, prefix) {
+				changes[key] = value
+			}
+		}
+	}
+	changed := slices.Sorted(maps.Keys(changes))
+	emit := func(key string, value []byte) {
+		if value != nil {
+			visit(key, slices.Clone(value))
+		}
+	}
+	if sp.recordsStored {
+		v, lower := s.engine.view.clone(), s.home.recordKey(space, prefix)
+		defer v.close()
+		s.engine.fail(v.scan(lower, prefixEnd(lower), func(diskKey, value []byte) bool {
+			key := string(diskKey[homeBytes+spaceBytes:])
+			for ; len(changed) > 0 && changed[0] <= key; changed = changed[1:] {
+				emit(changed[0], changes[changed[0]])
+			}
+			if _, hidden := changes[key]; !hidden {
+				visit(key, append([]byte{}, value...))
+			}
+			return true
+		}))
+	}
+	for _, key := range changed {
+		emit(key, changes[key])
+	}
+}

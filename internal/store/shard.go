@@ -1,0 +1,224 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Shard is one Raft group's state. Its methods are called on the loop.
+type Shard struct {
+	engine   *Engine
+	home     home
+	header   []byte
+	appended uint64 // tuples ever appended
+	spaces   map[uint64]*space
+	bags     map[BagKey]*bag // those in memory, some of them empty
+
+	dirty   []*bag
+	dropped []uint64 // spaces dropped since the last capture
+
+	captures     uint64 // checkpoints begun
+	savedCapture uint64 // the last of them that is durable
+	dead         bool
+}
+
+// BagInfo describes a bag, which need not exist.
+type BagInfo struct {
+	Live uint64
+	// Tail is above every present tuple, and not above any future one.
+	Tail uint64
+}
+
+func newShard(e *Engine, h home) *Shard {
+	return &Shard{engine: e, home: h, spaces: map[uint64]*space{}, bags: map[BagKey]*bag{}}
+}
+
+// encode returns the shard's stored value, with this header.
+func (s *Shard) encode(header []byte) []byte {
+	value := appendSized(appendVarints(nil, FormatVersion, s.home.generation, s.appended), header)
+	for _, id := range slices.Sorted(maps.Keys(s.spaces)) {
+		sp := s.spaces[id]
+		if hasRecords := sp.recordsStored || sp.savingRecords != nil; sp.bagCount > 0 || hasRecords {
+			value = appendVarints(value, id, sp.bagCount, flagNumber(hasRecords))
+		}
+	}
+	return value
+}
+
+func decodeShard(e *Engine, group uint32, value []byte) (*Shard, error) {
+	d := decoder{rest: value}
+	if version := d.number(); !d.bad && version != FormatVersion {
+		return nil, fmt.Errorf("store: shard %d has format %d, and this program reads format %d", group, version, FormatVersion)
+	}
+	s := newShard(e, home{group, d.number()})
+	s.appended, s.header = d.number(), slices.Clone(d.bytes())
+	for len(d.rest) > 0 && !d.bad {
+		sp := s.space(d.number())
+		sp.bagCount, sp.recordsStored = d.number(), d.flag()
+		sp.coldBags = sp.bagCount
+	}
+	if d.bad {
+		return nil, damaged("a shard's record")
+	}
+	return s, nil
+}
+
+// Header returns the header of the state that was opened or installed, or nil
+// for a new shard.
+func (s *Shard) Header() []byte { return s.header }
+
+// Bag describes a bag in constant time.
+func (s *Shard) Bag(k BagKey) BagInfo {
+	if b := s.liveBag(k); b != nil {
+		return BagInfo{Live: b.live, Tail: b.tail}
+	}
+	return BagInfo{Tail: s.appended + 1}
+}
+
+// Append copies count checked tuples of k's signature to the end of the bag.
+// They get consecutive numbers, starting at first.
+func (s *Shard) Append(k BagKey, count int, batch []byte) (first uint64) {
+	if count == 0 || s.dead {
+		return s.Bag(k).Tail
+	}
+	b := s.bag(k)
+	if b == nil {
+		b = &bag{id: s.appended + 1}
+		s.admit(k, b)
+	}
+	if b.live == 0 {
+		b.restart(s.appended + 1)
+		b.space.bagCount++
+		b.space.list(b)
+	}
+	first = b.tail
+	b.append(batch)
+	s.appended += b.tail - first
+	return first
+}
+
+// Span measures the first live tuples at or after from: up to maxCount and
+// maxBytes, and at least one if there is any. They lie in [first, end). If there
+// is none, first and end are the bag's Tail.
+func (s *Shard) Span(k BagKey, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
+	b := s.liveBag(k)
+	if b == nil {
+		return s.appended + 1, s.appended + 1, 0, 0
+	}
+	return b.span(from, max(maxCount, 1), maxBytes)
+}
+
+// Read appends the live tuples of [from, end) to dst.
+func (s *Shard) Read(k BagKey, from, end uint64, dst []byte) (out []byte, count int) {
+	b := s.liveBag(k)
+	if b == nil {
+		return dst, 0
+	}
+	return b.collect(from, end, dst, false)
+}
+
+// Remove appends the live tuples of [from, end) to dst and removes them.
+func (s *Shard) Remove(k BagKey, from, end uint64, dst []byte) (out []byte, count int) {
+	b := s.liveBag(k)
+	if b == nil {
+		return dst, 0
+	}
+	out, count = b.collect(from, end, dst, true)
+	if b.live == 0 {
+		b.space.bagCount--
+	}
+	return out, count
+}
+
+// Spaces returns, in order, the spaces that have a bag.
+func (s *Shard) Spaces() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.spaces)), func(id uint64) bool { return s.spaces[id].bagCount == 0 })
+}
+
+// DropSpace removes a space's bags, indexes and records. The next checkpoint
+// frees their disk.
+func (s *Shard) DropSpace(id uint64) {
+	sp := s.spaces[id]
+	if sp == nil {
+		return
+	}
+	for _, b := range s.bags {
+		if b.space == sp {
+			s.forget(b)
+		}
+	}
+	s.dirty = slices.DeleteFunc(s.dirty, func(b *bag) bool { return b.space == sp })
+	s.recharge(&sp.recordCharge, 0, false)
+	delete(s.spaces, id)
+	s.dropped = append(s.dropped, id)
+}
+
+func (s *Shard) liveBag(k BagKey) *bag {
+	if b := s.bag(k); b != nil && b.live > 0 {
+		return b
+	}
+	return nil
+}
+
+// bag returns a bag from memory, where it may be empty, or from disk, or nil.
+func (s *Shard) bag(k BagKey) *bag {
+	if b := s.bags[k]; b != nil {
+		b.used = true
+		return b
+	}
+	sp := s.spaces[k.Space()]
+	if sp == nil || sp.coldBags == 0 {
+		return nil
+	}
+	value, found := s.engine.get(s.home.bagKey(k))
+	if !found {
+		return nil
+	}
+	b, err := decodeBag(value)
+	if err != nil {
+		s.engine.fail(err)
+		return nil
+	}
+	sp.coldBags--
+	s.admit(k, b)
+	sp.list(b)
+	return b
+}
+
+// admit puts a bag in memory.
+func (s *Shard) admit(k BagKey, b *bag) {
+	// The caller's key may share a larger buffer, or one that it will reuse.
+	b.key, b.space, b.used = BagKey(strings.Clone(string(k))), s.space(k.Space()), true
+	b.place = s.engine.residents.PushBack(b)
+	s.bags[b.key] = b
+	b.account()
+	for _, blk := range b.blocks {
+		b.accountBlock(blk)
+	}
+}
+
+// forget takes a bag out of memory, whatever its state.
+func (s *Shard) forget(b *bag) {
+	for _, blk := range b.blocks {
+		b.release(blk)
+	}
+	for _, x := range b.indexes {
+		x.release()
+	}
+	s.recharge(&b.charge, 0, false)
+	s.engine.residents.Remove(b.place)
+	delete(s.bags, b.key)
+	b.space.unlist(b)
+	b.place, b.blocks, b.indexes = nil, nil, nil
+}
+
+// kill frees a shard that has been replaced or destroyed.
+func (s *Shard) kill() {
+	for id := range s.spaces {
+		s.DropSpace(id)
+	}
+	s.dead = true
+	delete(s.engine.shards, s.home.group)
+}

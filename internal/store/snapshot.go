@@ -1,0 +1,201 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// snapshotKinds are the kinds that a snapshot carries. Indexes are local.
+var snapshotKinds = []kind{kindBag, kindRecord, kindMask, kindBlock}
+
+const checksumBytes = 8
+
+// Exporter streams one shard's checkpoint. It is used off the loop, by one
+// goroutine at a time.
+type Exporter struct {
+	view   *view
+	home   home
+	header []byte
+	record []byte
+	chunks uint64
+	kinds  []kind // still to send
+	resume []byte // where to go on in kinds[0]; nil at its start
+}
+
+// Export starts a snapshot of the last checkpoint that has ended. The exporter
+// keeps that state's files on disk until it is closed.
+func (s *Shard) Export() (*Exporter, error) {
+	e := s.engine
+	record, found := e.get(groupKey(kindShard, s.home.group))
+	if err := e.Err(); err != nil {
+		return nil, err
+	}
+	if found {
+		saved, err := decodeShard(e, s.home.group, record)
+		if err != nil {
+			return nil, err
+		}
+		if saved.home == s.home {
+			return &Exporter{view: e.view.clone(), home: s.home, header: saved.header, record: slices.Clone(record), kinds: snapshotKinds}, nil
+		}
+	}
+	return nil, fmt.Errorf("store: shard %d has no checkpoint to export", s.home.group)
+}
+
+// Header returns the header that was saved with the checkpoint.
+func (x *Exporter) Header() []byte { return x.header }
+
+// Next returns the next chunk, which is the caller's. It is no larger than
+// maxBytes unless it holds a single block or record.
+func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
+	chunk = appendVarints(make([]byte, 0, min(max(maxBytes, 0), 4<<20)), x.chunks)
+	if x.chunks++; x.chunks == 1 {
+		chunk = appendSized(chunk, x.record)
+	}
+	for empty := true; len(x.kinds) > 0; x.kinds = x.kinds[1:] {
+		k := x.kinds[0]
+		prefix := x.home.key(k)
+		lower := append(slices.Clip(prefix), x.resume...)
+		x.resume = nil
+		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
+			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
+			if key = key[homeBytes:]; !empty && len(chunk)+len(key)+len(value)+framing > maxBytes {
+				x.resume = slices.Clone(key)
+				return false
+			}
+			chunk, empty = appendSized(appendSized(append(chunk, byte(k)), key), value), false
+			return true
+		})
+		if err != nil {
+			x.view.disk.fail(err)
+			return nil, false, classify(err)
+		}
+		if x.resume != nil {
+			break
+		}
+	}
+	last = len(x.kinds) == 0
+	chunk = append(chunk, byte(flagNumber(last)))
+	return binary.BigEndian.AppendUint64(chunk, xxhash.Sum64(chunk)), last, nil
+}
+
+// Close ends the export.
+func (x *Exporter) Close() { x.view.close() }
+
+// Importer receives a snapshot into staged tables. It is used off the loop, by
+// one goroutine at a time.
+type Importer struct {
+	home   home
+	tables *tables
+	chunks uint64
+	kind   kind // of the last key written
+	key    []byte
+	whole  bool
+}
+
+var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order")
+
+// Import starts to receive a snapshot. Nothing changes before Install.
+func (e *Engine) Import(group uint32) (*Importer, error) {
+	return &Importer{home: e.newHome(group), tables: e.disk.newTables(&e.tuning), kind: kindShard}, e.Err()
+}
+
+// Write takes the exporter's next chunk. After an error, call Abort.
+func (im *Importer) Write(chunk []byte) error {
+	if im.tables.err == nil {
+		if err := im.write(chunk); err != nil {
+			im.tables.err = err
+		}
+	}
+	return im.tables.err
+}
+
+func (im *Importer) write(chunk []byte) error {
+	size := len(chunk) - checksumBytes
+	if size < 2 || im.whole || xxhash.Sum64(chunk[:size]) != binary.BigEndian.Uint64(chunk[size:]) {
+		return errBadChunk
+	}
+	d := decoder{rest: chunk[:size-1]}
+	if d.number() != im.chunks {
+		return errBadChunk
+	}
+	if im.chunks++; im.chunks == 1 {
+		s, err := decodeShard(nil, im.home.group, d.bytes())
+		if err != nil {
+			return fmt.Errorf("%w: %s", errBadChunk, err.Error())
+		}
+		s.home = im.home
+		im.tables.add(edit{key: groupKey(kindShard, im.home.group), value: s.encode(s.header)})
+	}
+	for len(d.rest) > 0 {
+		k, key, value := kind(d.number()), d.bytes(), d.bytes()
+		if d.bad || k < im.kind || !slices.Contains(snapshotKinds, k) {
+			return errBadChunk
+		}
+		im.advance(k)
+		im.key = append(im.key[:homeBytes], key...)
+		im.tables.add(edit{key: im.key, value: value})
+	}
+	if im.whole = chunk[size-1] != 0; im.whole {
+		im.advance(kindBlock)
+		im.deleteAfter()
+		im.tables.finish()
+	}
+	return nil
+}
+
+// advance moves on to kind k. Around each kind's new keys, it deletes those of
+// the group's other generations.
+func (im *Importer) advance(k kind) {
+	for im.kind < k {
+		if im.kind != kindShard {
+			im.deleteAfter()
+		}
+		im.kind++
+		im.key = im.home.key(im.kind)
+		start := groupKey(im.kind, im.home.group)
+		if im.tables.size >= im.tables.tableBytes/64 {
+			im.tables.cut(start)
+		}
+		im.tables.add(edit{key: start, end: bytes.Clone(im.key)})
+	}
+}
+
+func (im *Importer) deleteAfter() {
+	im.tables.add(edit{key: prefixEnd(im.home.key(im.kind)), end: prefixEnd(groupKey(im.kind, im.home.group))})
+}
+
+// Abort deletes what was received.
+func (im *Importer) Abort() {
+	im.tables.discard()
+	im.whole, im.tables.err = false, errors.New("store: the import was aborted")
+}
+
+// Install atomically and durably replaces the group's state with a snapshot that
+// was received whole. The group's old Shard works until done is called, and is
+// dead from then on, unless Install failed.
+func (e *Engine) Install(im *Importer, done func(*Shard, error)) {
+	group := im.home.group
+	work := func() error {
+		if im.tables.err == nil && !im.whole {
+			im.tables.err = errors.New("store: the snapshot is incomplete")
+		}
+		im.whole = false
+		return im.tables.ingest()
+	}
+	e.enqueue(write{start: func() func() error { return work }, done: func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		if old := e.shards[group]; old != nil {
+			old.kill()
+		}
+		done(e.Shard(group))
+	}})
+}

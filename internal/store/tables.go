@@ -1,0 +1,159 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// edit is one change to the disk. With only a key, it deletes that key. A range
+// deletion does not touch keys that are set by the same write.
+type edit struct {
+	key   []byte
+	end   []byte  // delete [key, end)
+	value []byte  // set key to this
+	block *packed // set key to this, encoded
+}
+
+func deletePrefix(prefix []byte) edit { return edit{key: prefix, end: prefixEnd(prefix)} }
+
+// apply makes edits durable, all or none. No two may set or delete one key.
+func (d *disk) apply(edits []edit, t *tuning) error {
+	slices.SortFunc(edits, func(a, b edit) int { return bytes.Compare(a.key, b.key) })
+	w := d.newTables(t)
+	for len(edits) > 0 {
+		// New blocks of one bag overlap nothing, so in a table of their own they go
+		// straight to Pebble's last level and are not written again.
+		n, size := blockRun(edits)
+		alone := size >= t.ownTableBytes
+		if alone {
+			w.cut(edits[0].key)
+		}
+		for _, ed := range edits[:n] {
+			w.add(ed)
+		}
+		if edits = edits[n:]; alone && len(edits) > 0 {
+			w.cut(edits[0].key)
+		}
+	}
+	return w.ingest()
+}
+
+// blockRun measures the blocks at the front of edits that follow one another in
+// one bag. n is at least 1.
+func blockRun(edits []edit) (n, size int) {
+	if edits[0].block == nil {
+		return 1, 0
+	}
+	bagPrefix := edits[0].key[:len(edits[0].key)-8]
+	for end := edits[0].block.first; n < len(edits); n++ {
+		ed := &edits[n]
+		if ed.block == nil || ed.block.first != end || !bytes.HasPrefix(ed.key, bagPrefix) {
+			break
+		}
+		size, end = size+len(ed.block.data), ed.block.end
+	}
+	return n, size
+}
+
+// tables writes edits, given in key order, to staged files. The first failure
+// sticks, and ingest returns it.
+type tables struct {
+	disk       *disk
+	tableBytes int
+	paths      []string
+	writer     *sstable.Writer
+	size       int    // of the table being written, before compression
+	deletedTo  []byte // the end of the last range deletion
+	scratch    []byte
+	err        error
+}
+
+func (d *disk) newTables(t *tuning) *tables { return &tables{disk: d, tableBytes: t.tableBytes} }
+
+func (w *tables) add(ed edit) {
+	if w.size >= w.tableBytes {
+		w.cut(ed.key)
+	}
+	if w.writer == nil && w.err == nil {
+		w.begin()
+	}
+	if w.err != nil {
+		return
+	}
+	if ed.block != nil {
+		w.scratch = ed.block.encode(w.scratch[:0])
+		ed.value = w.scratch
+	}
+	w.size += len(ed.key) + len(ed.value)
+	switch {
+	case ed.end != nil:
+		// A table's range deletions may not overlap.
+		if bytes.Compare(ed.key, w.deletedTo) < 0 {
+			ed.key = w.deletedTo
+		}
+		if bytes.Compare(ed.key, ed.end) < 0 {
+			w.err, w.deletedTo = w.writer.DeleteRange(ed.key, ed.end), ed.end
+		}
+	case ed.value != nil:
+		w.err = w.writer.Set(ed.key, ed.value)
+	default:
+		w.err = w.writer.Delete(ed.key)
+	}
+}
+
+func (w *tables) begin() {
+	d := w.disk
+	path := d.fs.PathJoin(d.staging, fmt.Sprintf("%d.sst", d.tables.Add(1)))
+	var file vfs.File
+	if file, w.err = d.fs.Create(path, vfs.WriteCategoryUnspecified); w.err != nil {
+		return
+	}
+	// Syncing as it goes keeps a large table from delaying the Raft log's syncs.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: d.options.BytesPerSync})
+	options := d.options.MakeWriterOptions(0, d.options.FormatMajorVersion.MaxTableFormat())
+	w.paths, w.size = append(w.paths, path), 0
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+}
+
+// cut starts a new table at next, unless a range deletion reaches past it.
+func (w *tables) cut(next []byte) {
+	if bytes.Compare(next, w.deletedTo) >= 0 {
+		w.finish()
+	}
+}
+
+func (w *tables) finish() {
+	if w.writer == nil {
+		return
+	}
+	if err := w.writer.Close(); w.err == nil {
+		w.err = err
+	}
+	w.writer, w.size = nil, 0
+}
+
+// ingest adds all the tables to the database in one durable step.
+func (w *tables) ingest() error {
+	if w.finish(); w.err == nil && len(w.paths) > 0 {
+		w.err = w.disk.db.Ingest(context.Background(), w.paths)
+	}
+	if w.err != nil {
+		w.discard()
+	}
+	w.paths = nil
+	return w.err
+}
+
+func (w *tables) discard() {
+	w.finish()
+	for _, path := range w.paths {
+		_ = w.disk.fs.Remove(path) // the next Open removes what is left
+	}
+	w.paths = nil
+}
