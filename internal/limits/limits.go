@@ -64,3 +64,18 @@ const (
 	SettingBytes = 64 << 10 // one setting, such as a token's record
 	CatalogBytes = 4 << 20  // all spaces and settings together
 )
+
+// HTTP.
+const (
+	HTTPBodyBytes = 16 << 20
+	// HTTPUploads is how many bodies over 64 KiB a node reads at once. Others wait.
+	HTTPUploads = 16
+	// HTTPTransfer is how long a body or a reply may take to cross the network.
+	HTTPTransfer = time.Minute
+	// HTTPTimeout applies to a request that has no timeout_ms and waits for no match.
+	HTTPTimeout = 30 * time.Second
+	// A node runs HTTP requests over at most HTTPSessions client sessions, each with
+	// Slots requests, and gives one token HTTPSessionsPerToken of them.
+	HTTPSessions         = 1024
+	HTTPSessionsPerToken = 4
+)

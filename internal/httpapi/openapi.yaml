@@ -1,0 +1,621 @@
+openapi: 3.0.3
+info:
+  title: Shardline
+  version: "1"
+  description: A sharded and replicated tuple space. Every node serves this on its one port.
+  license: {name: Apache-2.0}
+servers: [{url: /}]
+security: [{token: []}, {}]
+
+paths:
+  /v1/spaces/{space}/out:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: out
+      summary: Write `tuple` or `tuples`.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                tuple: {$ref: "#/components/schemas/Tuple"}
+                tuples: {$ref: "#/components/schemas/Tuples"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/in:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: in
+      summary: Remove a match, waiting for one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/inp:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: inp
+      summary: Remove a match if there is one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/rd:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: rd
+      summary: Read a match, waiting for one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/rdp:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: rdp
+      summary: Read a match if there is one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/update:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: update
+      summary: Change one tuple atomically. See the schema Update.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [kind, pattern]
+              properties:
+                kind: {$ref: "#/components/schemas/UpdateKind"}
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                field: {$ref: "#/components/schemas/Position"}
+                delta: {$ref: "#/components/schemas/Value"}
+                tuple: {$ref: "#/components/schemas/Tuple"}
+                expected: {$ref: "#/components/schemas/Tuple"}
+                initial: {$ref: "#/components/schemas/Tuple"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Updated"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/claim:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: claim
+      summary: Take a match under a lease, waiting for one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                lease_ms: {type: integer, minimum: 1000, maximum: 604800000, default: 10000}
+                max_age_ms: {type: integer, minimum: 1, description: Ends the claim however often it is renewed.}
+                tries: {type: integer, minimum: 1, default: 5, description: This many failed tries park the job.}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Claimed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/finish:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: finish
+      summary: End a claim and write its results, exactly once.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [claim]
+              properties:
+                claim: {$ref: "#/components/schemas/ClaimID"}
+                tuple: {$ref: "#/components/schemas/Tuple"}
+                tuples: {$ref: "#/components/schemas/Tuples"}
+                updates: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Update"}}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/release:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: release
+      summary: Hand a job back without counting a try.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [claim]
+              properties:
+                claim: {$ref: "#/components/schemas/ClaimID"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/fail:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: fail
+      summary: Hand a job back and count a failed try.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [claim]
+              properties:
+                claim: {$ref: "#/components/schemas/ClaimID"}
+                error: {type: string, description: The first 4 KiB are kept.}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Failed"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/renew:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: renew
+      summary: Start a claim's lease again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [claim]
+              properties:
+                claim: {$ref: "#/components/schemas/ClaimID"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/count:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: count
+      summary: Count matches.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/scan:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: scan
+      summary: List a page of waiting matches.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: From the previous page.}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/parked:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: parked
+      summary: List a page of parked matches.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: From the previous page.}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/ParkedPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/requeue:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: requeue
+      summary: Put a batch of parked matches back.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Requeued"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/wait:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: wait
+      summary: Wait until no match is waiting or claimed.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/empty:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: emptySpace
+      summary: Delete a space's tuples, claims and request IDs.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    put:
+      operationId: createSpace
+      summary: Create a space, unless it exists with the same keys.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                keys: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dropSpace
+      summary: Delete a space. The default space is emptied instead.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces:
+    get:
+      operationId: listSpaces
+      summary: List the spaces.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Spaces"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: status
+      summary: The nodes and shards as this node sees them.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bags:
+    get:
+      operationId: bags
+      summary: The largest bags and the most awaited patterns.
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Bags"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  parameters:
+    Space: {name: space, in: path, required: true, schema: {type: string}, example: default}
+  responses:
+    Error:
+      description: A 4xx changed nothing. For 503 and 504, the code says what is known.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  schemas:
+    Value:
+      description: A number is a float if it has a point or an exponent, and an int otherwise.
+      anyOf:
+        - {type: string}
+        - {type: number}
+        - {type: boolean}
+        - {type: object, additionalProperties: false, required: [bytes], properties: {bytes: {type: string, format: byte}}}
+        - {type: object, additionalProperties: false, required: [float], properties: {float: {anyOf: [{type: number}, {type: string}]}}}
+        - {type: object, additionalProperties: false, required: [int], properties: {int: {anyOf: [{type: integer}, {type: string}]}}}
+    Wildcard:
+      type: object
+      additionalProperties: false
+      required: [any]
+      properties:
+        any: {type: string, enum: [any, int, float, string, bytes, bool]}
+    Tuple: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Value"}}
+    Tuples: {type: array, items: {$ref: "#/components/schemas/Tuple"}}
+    Pattern:
+      type: array
+      minItems: 1
+      maxItems: 64
+      items: {anyOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Wildcard"}]}
+    ID: {type: string, minLength: 1, maxLength: 256, description: "With it, a repeated request takes effect once and gets the same answer."}
+    Timeout: {type: integer, minimum: 0, description: "Without it, in, rd, update, claim and wait have no limit, and the rest have 30 s."}
+    Max: {type: integer, minimum: 1, maximum: 65536, description: The most that the reply may hold; up to 1024 for a claim.}
+    ClaimID: {type: string}
+    Position: {type: integer, minimum: 0, maximum: 63}
+    UpdateKind: {type: string, enum: [add, keep_max, keep_min, swap]}
+    Keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Position"}}
+    Update:
+      type: object
+      description: add needs field and delta; keep_max and keep_min need field and tuple; swap needs expected and tuple. A finish needs initial, and takes no swap.
+      additionalProperties: false
+      required: [kind, pattern]
+      properties:
+        kind: {$ref: "#/components/schemas/UpdateKind"}
+        pattern: {$ref: "#/components/schemas/Pattern"}
+        field: {$ref: "#/components/schemas/Position"}
+        delta: {$ref: "#/components/schemas/Value"}
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        expected: {$ref: "#/components/schemas/Tuple"}
+        initial: {$ref: "#/components/schemas/Tuple"}
+    Empty:
+      type: object
+      additionalProperties: false
+    Match:
+      type: object
+      description: tuples if the request had max, and tuple otherwise. None is [] or null.
+      additionalProperties: false
+      properties:
+        tuple: {type: array, nullable: true, items: {$ref: "#/components/schemas/Value"}}
+        tuples: {$ref: "#/components/schemas/Tuples"}
+    Updated:
+      type: object
+      additionalProperties: false
+      required: [tuple, changed]
+      properties:
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        changed: {type: boolean}
+    Claim:
+      type: object
+      additionalProperties: false
+      required: [claim, tuple, failures]
+      properties:
+        claim: {$ref: "#/components/schemas/ClaimID"}
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        failures: {type: integer}
+        last_error: {type: string}
+    Claims:
+      type: object
+      description: The reply to a claim with max.
+      additionalProperties: false
+      required: [claims]
+      properties:
+        claims: {type: array, items: {$ref: "#/components/schemas/Claim"}}
+    Claimed: {oneOf: [{$ref: "#/components/schemas/Claim"}, {$ref: "#/components/schemas/Claims"}]}
+    Failed:
+      type: object
+      additionalProperties: false
+      required: [parked]
+      properties:
+        parked: {type: boolean}
+    Counts:
+      type: object
+      additionalProperties: false
+      required: [waiting, claimed, parked]
+      properties:
+        waiting: {type: integer}
+        claimed: {type: integer}
+        parked: {type: integer}
+    Page:
+      type: object
+      additionalProperties: false
+      required: [tuples, cursor]
+      properties:
+        tuples: {$ref: "#/components/schemas/Tuples"}
+        cursor: {type: string, nullable: true, description: Null after the last page.}
+    ParkedJob:
+      type: object
+      additionalProperties: false
+      required: [tuple, failures]
+      properties:
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        failures: {type: integer}
+        last_error: {type: string}
+    ParkedPage:
+      type: object
+      additionalProperties: false
+      required: [jobs, cursor]
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/ParkedJob"}}
+        cursor: {type: string, nullable: true, description: Null after the last page.}
+    Requeued:
+      type: object
+      additionalProperties: false
+      required: [requeued]
+      properties:
+        requeued: {type: integer}
+    Space:
+      type: object
+      additionalProperties: false
+      required: [id, name]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        keys: {$ref: "#/components/schemas/Keys"}
+    Spaces:
+      type: object
+      additionalProperties: false
+      required: [spaces]
+      properties:
+        spaces: {type: array, items: {$ref: "#/components/schemas/Space"}}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [cluster, nodes, shards]
+      properties:
+        cluster: {type: string}
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+        advice: {type: array, items: {type: string}}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [addr, pid, up, state]
+      properties:
+        addr: {type: string}
+        pid: {type: integer}
+        up: {type: boolean}
+        zone: {type: string}
+        state: {type: string}
+        disk_full: {type: boolean}
+    Shard:
+      type: object
+      additionalProperties: false
+      required: [id, leader, replicas, term, load]
+      properties:
+        id: {type: integer}
+        leader: {type: string}
+        replicas: {type: array, items: {type: string}}
+        learners: {type: array, items: {type: string}}
+        term: {type: integer}
+        load: {type: number}
+    Bags:
+      type: object
+      additionalProperties: false
+      required: [bags, blocked]
+      properties:
+        bags: {type: array, items: {$ref: "#/components/schemas/Bag"}}
+        blocked: {type: array, items: {$ref: "#/components/schemas/Blocked"}}
+        missing: {type: array, items: {type: integer}}
+        reservations: {type: integer}
+        outbox: {type: integer}
+        inserts: {type: integer}
+        wake_ups: {type: integer}
+    Bag:
+      type: object
+      additionalProperties: false
+      required: [space, pattern, text, waiting, claimed, done, parked, written]
+      properties:
+        space: {type: string}
+        pattern: {$ref: "#/components/schemas/Pattern"}
+        text: {type: string}
+        waiting: {type: integer}
+        claimed: {type: integer}
+        done: {type: integer}
+        parked: {type: integer}
+        written: {type: integer}
+    Blocked:
+      type: object
+      additionalProperties: false
+      required: [space, pattern, text, waiters]
+      properties:
+        space: {type: string}
+        pattern: {$ref: "#/components/schemas/Pattern"}
+        text: {type: string}
+        waiters: {type: integer}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Cause"}
+    Cause:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string, enum: [invalid, too_large, no_space, exists, id_mismatch, claim_lost, overflow, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        message: {type: string}
