@@ -1,0 +1,78 @@
+// Package metrics shows a node's counters to Prometheus. The loop counts in plain
+// fields, with no lock or atomic, and copies them once for each scrape.
+package metrics
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+const prefix = "shardline_"
+
+// Scrape is a node's metrics at one moment.
+type Scrape struct{ metrics []prometheus.Metric }
+
+// Handler serves what fill adds, beside the Go runtime's and the process's metrics.
+func Handler(fill func(*Scrape) error) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(fill), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	const concurrentScrapes = 8
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: concurrentScrapes})
+}
+
+type collector func(*Scrape) error
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (fill collector) Collect(out chan<- prometheus.Metric) {
+	var scrape Scrape
+	if err := fill(&scrape); err != nil {
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	for _, metric := range scrape.metrics {
+		out <- metric
+	}
+}
+
+// describe takes labels as names and values in turn.
+func describe(name, help string, labels []string) *prometheus.Desc {
+	fixed := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		fixed[labels[i]] = labels[i+1]
+	}
+	return prometheus.NewDesc(prefix+name, help, nil, fixed)
+}
+
+// Gauge adds a value that goes up and down.
+func (s *Scrape) Gauge(name, help string, value float64) {
+	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name, help, nil), prometheus.GaugeValue, value))
+}
+
+// Flag adds a gauge that is 1 or 0.
+func (s *Scrape) Flag(name, help string, set bool) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	s.Gauge(name, help, value)
+}
+
+// Counter adds a total. labels are names and values in turn.
+func (s *Scrape) Counter(name, help string, value uint64, labels ...string) {
+	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name+"_total", help, labels), prometheus.CounterValue, float64(value)))
+}
+
+// Durations adds a histogram, in seconds.
+func (s *Scrape) Durations(name, help string, d *Durations, labels ...string) {
+	buckets, count := map[float64]uint64{}, uint64(0)
+	for i, bound := range bounds {
+		count += d.counts[i]
+		buckets[bound.Seconds()] = count
+	}
+	count += d.counts[len(bounds)]
+	s.metrics = append(s.metrics, prometheus.MustNewConstHistogram(describe(name+"_seconds", help, labels), count, d.seconds, buckets))
+}

@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/shardline/shardline/internal/server/socket"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// dialTime bounds a whole handshake. It is short because the kernel's own retries
+// back off, and a fresh try finds a healed network sooner.
+const dialTime = 1500 * time.Millisecond
+
+// connect runs off the loop for the whole life of an outgoing connection.
+func (m *Mesh) connect(l *link) {
+	conn, err := m.dial(l.route)
+	if err != nil {
+		m.host.Post(func() { m.failed(l, err) })
+		return
+	}
+	defer context.AfterFunc(m.ctx, conn.Close)()
+	defer conn.Close()
+	conn.Buffer(&m.budget)
+	m.host.Post(func() { m.connected(l, conn) })
+	for receipts := make([]byte, 16); err == nil; {
+		_, err = conn.Stream().Read(receipts)
+		l.heard.Store(true)
+	}
+	m.host.Post(func() {
+		if l.conn == conn {
+			m.failed(l, err)
+		}
+	})
+}
+
+func (m *Mesh) dial(to route) (*socket.Conn, error) {
+	deadline := time.Now().Add(dialTime)
+	dialer := net.Dialer{Deadline: deadline, KeepAliveConfig: socket.KeepAlive}
+	if m.config.LocalIP != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: m.config.LocalIP}
+	}
+	raw, err := dialer.DialContext(m.ctx, "tcp", to.addr)
+	if err != nil {
+		return nil, err
+	}
+	conn := socket.New(raw)
+	if m.config.TLS != nil {
+		conn.Secure(tls.Client, m.config.TLS())
+	}
+	if err := m.greet(conn.Stream(), to, deadline); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (m *Mesh) greet(conn net.Conn, to route, deadline time.Time) error {
+	if err := conn.SetDeadline(deadline); err != nil {
+		return err
+	}
+	if err := writeGreeting(conn, wire.PeerPreamble, greeting{Addr: m.config.Addr, Lane: to.lane}); err != nil {
+		return fmt.Errorf("handshake (do both nodes have the same --credentials?): %w", err)
+	}
+	answer, err := readGreeting(conn)
+	if err == nil && answer.Refusal != "" {
+		return fmt.Errorf("refused: %s", answer.Refusal)
+	}
+	return err
+}

@@ -1,0 +1,229 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/env"
+	"github.com/shardline/shardline/internal/server/socket"
+)
+
+// Time is counted in ticks, so that a node which was frozen does not blame its peers.
+const (
+	ticksPerSecond = int(time.Second / env.TickInterval)
+	silentTicks    = ticksPerSecond * 3 / 2 // without a receipt, a connection is replaced
+	idleTicks      = ticksPerSecond * 60    // without a message, it is closed
+	maxRetryTicks  = ticksPerSecond / 5
+	sweepTicks     = 5
+)
+
+const (
+	// A message is dropped if its connection already holds queueBytes, or
+	// waitingBytes while it is being dialled.
+	queueBytes   = 32 << 20
+	waitingBytes = 8 << 20
+	// Once all connections together hold budgetBytes, each may hold crowdedBytes.
+	budgetBytes  = 256 << 20
+	crowdedBytes = 256 << 10
+	// inlineConns is how many peers the loop writes to itself in one turn.
+	inlineConns = 4
+)
+
+// Host is the node that a Mesh serves.
+type Host interface {
+	// Post runs f on the loop. Any goroutine may call it.
+	Post(f func())
+	// Deliver hands a message to the loop. It is called off the loop and may wait.
+	Deliver(fromAddr string, msg []byte)
+	// PeerClosed is called on the loop when a Fast connection breaks or is refused.
+	PeerClosed(addr string)
+}
+
+// Config is how a node reaches others.
+type Config struct {
+	// Addr is this node's advertised address.
+	Addr string
+	// LocalIP and TLS may be nil.
+	LocalIP net.IP
+	TLS     func() *tls.Config
+	Log     *slog.Logger
+}
+
+// Stats are a Mesh's counters.
+type Stats struct {
+	SentBytes, Dropped, Breaks uint64
+}
+
+// Mesh is a node's connections to other nodes. Its methods, but for Serve, are
+// called on the loop and never block.
+type Mesh struct {
+	config  Config
+	host    Host
+	ctx     context.Context
+	cancel  context.CancelFunc
+	budget  socket.Budget
+	writers [env.Bulk + 1]*socket.Writer
+	links   map[route]*link
+	inbound map[route]net.Conn
+	tick    int
+	stats   Stats
+}
+
+type route struct {
+	addr string
+	lane env.Lane
+}
+
+// link is an outgoing route: connected, being dialled, or waiting to be.
+type link struct {
+	route
+	conn     *socket.Conn
+	dialling bool
+	heard    atomic.Bool // a receipt has come since the last sweep
+
+	waiting      [][]byte
+	waitingBytes int
+	failures     int
+	retryTick    int
+	usedTick     int
+	owedTick     int // when the oldest send with no receipt after it was made, or 0
+}
+
+// NewMesh returns a Mesh with no connections.
+func NewMesh(config Config, host Host) *Mesh {
+	m := &Mesh{config: config, host: host, links: map[route]*link{}, inbound: map[route]net.Conn{}, tick: 1}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.budget.Limit = budgetBytes
+	for lane := range m.writers {
+		m.writers[lane] = socket.NewWriter(&m.budget)
+	}
+	return m
+}
+
+// Send stages msg for the next Release, and dials if it must.
+func (m *Mesh) Send(addr string, lane env.Lane, msg []byte) {
+	to := route{addr, lane}
+	l := m.links[to]
+	if l == nil {
+		l = &link{route: to}
+		m.links[to] = l
+	}
+	l.usedTick = m.tick
+	switch {
+	case len(msg) > MaxMessage:
+		m.stats.Dropped++
+		m.config.Log.Error("dropped a message that is over the limit", "peer", addr, "bytes", len(msg))
+	case l.conn != nil:
+		m.stage(l, msg)
+	case l.waitingBytes > waitingBytes:
+		m.stats.Dropped++
+	default:
+		l.waiting, l.waitingBytes = append(l.waiting, msg), l.waitingBytes+len(msg)
+		m.redial(l)
+	}
+}
+
+func (m *Mesh) stage(l *link, msg []byte) {
+	if unsent := l.conn.Unsent(); unsent > queueBytes || unsent > crowdedBytes && m.budget.Used() > budgetBytes {
+		m.stats.Dropped++
+		return
+	}
+	m.writers[l.lane].Stage(l.conn, func(dst []byte) []byte { return appendFrame(dst, msg) })
+	m.stats.SentBytes += uint64(len(msg))
+	if l.owedTick == 0 {
+		l.owedTick = m.tick
+	}
+}
+
+func (m *Mesh) redial(l *link) {
+	if !l.dialling && len(l.waiting) > 0 && m.tick >= l.retryTick {
+		l.dialling = true
+		go m.connect(l)
+	}
+}
+
+func (m *Mesh) connected(l *link, conn *socket.Conn) {
+	l.conn, l.dialling, l.failures = conn, false, 0
+	for _, msg := range l.waiting {
+		m.stage(l, msg)
+	}
+	l.waiting, l.waitingBytes = nil, 0
+}
+
+func (m *Mesh) failed(l *link, cause error) {
+	// A node that is merely down is the cluster's to report. Other causes need a person.
+	const repeatEvery = 300
+	if l.failures%repeatEvery == 1 && !errors.Is(cause, syscall.ECONNREFUSED) {
+		m.config.Log.Warn("cannot reach a peer", "peer", l.addr, "cause", cause)
+	}
+	if l.conn != nil {
+		m.stats.Breaks++
+		l.conn.Close()
+	}
+	m.stats.Dropped += uint64(len(l.waiting))
+	l.conn, l.dialling, l.waiting, l.waitingBytes, l.owedTick = nil, false, nil, 0, 0
+	l.retryTick = m.tick + min(l.failures, maxRetryTicks)
+	l.failures++
+	m.report(l.route)
+}
+
+// report ignores the Bulk lane, where a hiccup is no reason for an election.
+func (m *Mesh) report(r route) {
+	if r.lane == env.Fast {
+		m.host.PeerClosed(r.addr)
+	}
+}
+
+// Tick redials, and closes silent and idle connections.
+func (m *Mesh) Tick() {
+	if m.tick++; m.tick%sweepTicks != 0 {
+		return
+	}
+	for _, l := range m.links {
+		if l.heard.Swap(false) {
+			l.owedTick = 0
+		}
+		switch {
+		case l.owedTick != 0 && m.tick-l.owedTick > silentTicks:
+			m.failed(l, errors.New("it stopped answering"))
+		case m.tick-l.usedTick > idleTicks && !l.dialling:
+			m.retire(l)
+		default:
+			m.redial(l)
+		}
+	}
+}
+
+func (m *Mesh) retire(l *link) {
+	delete(m.links, l.route)
+	if l.conn != nil {
+		m.writers[l.lane].Stage(l.conn, func(dst []byte) []byte { return binary.BigEndian.AppendUint32(dst, goodbye) })
+		m.writers[l.lane].StageEnd(l.conn)
+		l.conn = nil
+	}
+}
+
+// Release sends what this turn staged.
+func (m *Mesh) Release() {
+	conns, _ := m.writers[env.Fast].Staged()
+	m.writers[env.Fast].Release(conns <= inlineConns)
+	m.writers[env.Bulk].Release(false)
+}
+
+// Stats returns the counters.
+func (m *Mesh) Stats() Stats { return m.stats }
+
+// Close drops what was not released and closes the outgoing connections.
+func (m *Mesh) Close() {
+	for _, w := range m.writers {
+		w.Close()
+	}
+	m.cancel()
+}

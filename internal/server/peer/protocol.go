@@ -1,0 +1,87 @@
+// Package peer carries messages between nodes.
+//
+// A connection carries one lane in one direction. The dialler sends
+// wire.PeerPreamble and a greeting, and the listener answers with a greeting. Then
+// come frames: a length, four bytes big-endian, and a message. The length goodbye
+// ends an idle connection. The listener sends back one byte within receiptDelay of
+// any input, so that the dialler can tell a quiet connection from a dead one.
+package peer
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/env"
+)
+
+// Version is the peer protocol that this build speaks.
+const Version = 1
+
+// MaxMessage is the largest message, in bytes.
+const MaxMessage = 64 << 20
+
+const (
+	headerBytes   = 4
+	goodbye       = 1<<32 - 1
+	greetingBytes = 4096
+	receiptDelay  = 400 * time.Millisecond
+)
+
+// greeting is JSON, so that every version can read every other's.
+type greeting struct {
+	Version int `json:"version"`
+	// Addr is the dialler's advertised address.
+	Addr string   `json:"addr,omitempty"`
+	Lane env.Lane `json:"lane,omitempty"`
+	// Refusal is why the listener hangs up.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+func appendFrame(dst, msg []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(dst, uint32(len(msg))), msg...)
+}
+
+// readFrame returns a nil message for a goodbye.
+func readFrame(r io.Reader, limit uint32) ([]byte, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size == goodbye {
+		return nil, nil
+	}
+	if size > limit {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
+	}
+	msg := make([]byte, size)
+	_, err := io.ReadFull(r, msg)
+	return msg, err
+}
+
+func writeGreeting(w io.Writer, preamble string, g greeting) error {
+	g.Version = Version
+	body, err := json.Marshal(g)
+	if err == nil {
+		_, err = w.Write(appendFrame([]byte(preamble), body))
+	}
+	return err
+}
+
+func readGreeting(r io.Reader) (g greeting, err error) {
+	body, err := readFrame(r, greetingBytes)
+	if err == nil {
+		err = json.Unmarshal(body, &g)
+	}
+	return g, err
+}
+
+// Refuse tells a dialler why it is not let in.
+func Refuse(conn io.ReadWriter, reason string) {
+	// Reading first keeps the close that follows from resetting the connection.
+	_, _ = readGreeting(conn)
+	_ = writeGreeting(conn, "", greeting{Refusal: reason})
+}

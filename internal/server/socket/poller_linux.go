@@ -1,0 +1,202 @@
+package socket
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// roundEvents is how many connections are read between two calls of afterRound.
+const roundEvents = 128
+
+// Poller reads many connections on one goroutine, with one system call for each
+// that has input.
+//
+// Its epoll descriptor is itself watched by Go's runtime, so an idle Poller is a
+// parked goroutine and not a blocked thread. None of its system calls can block, so
+// they skip the scheduler.
+type Poller struct {
+	fd         int
+	file       *os.File
+	afterRound func()
+	stopped    chan struct{}
+
+	mu     sync.Mutex
+	byFD   map[int32]*polled
+	closed bool
+
+	events      [roundEvents]unix.EpollEvent
+	ready       []*polled
+	wire, plain [ReadBytes]byte
+}
+
+// polled is a Poller's hold on one connection. Its methods need the transport's lock.
+type polled struct {
+	poller  *Poller
+	conn    *Conn
+	handler Handler
+	fd      int
+	watched bool
+}
+
+// NewPoller starts a Poller, which calls afterRound after each run of Handler calls.
+func NewPoller(afterRound func()) (*Poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	p := &Poller{fd: fd, file: os.NewFile(uintptr(fd), "epoll"), afterRound: afterRound, stopped: make(chan struct{}), byFD: map[int32]*polled{}}
+	raw, err := p.file.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, p.file.Close())
+	}
+	go func() {
+		defer close(p.stopped)
+		_ = raw.Read(func(uintptr) bool { // returns when the file is closed
+			for p.round() {
+			}
+			return false
+		})
+	}()
+	return p, nil
+}
+
+// Add takes over the reading of c, which must have been given to Buffer and must
+// hold no unread input. It reports false if c is to be read with Pump instead.
+func (p *Poller) Add(c *Conn, h Handler) bool {
+	t := &c.transport
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.closed || t.raw == nil || t.draining || t.closed.Load() {
+		return false
+	}
+	fd, err := -1, net.ErrClosed
+	_ = t.raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) })
+	if err != nil {
+		return false
+	}
+	_ = t.Conn.Close() // takes the socket out of the runtime's own epoll set
+	t.polled = &polled{poller: p, conn: c, handler: h, fd: fd}
+	p.byFD[int32(fd)] = t.polled
+	t.polled.watch(t.pauses == 0)
+	return true
+}
+
+// round reads once from each connection with input, and reports whether any had some.
+func (p *Poller) round() bool {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), roundEvents, 0, 0, 0)
+	if errno != 0 || n == 0 {
+		return errno == unix.EINTR
+	}
+	p.mu.Lock()
+	for _, event := range p.events[:n] {
+		p.ready = append(p.ready, p.byFD[event.Fd])
+	}
+	p.mu.Unlock()
+	for _, c := range p.ready {
+		if !p.read(c) {
+			p.remove(c)
+		}
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
+	p.afterRound()
+	return true
+}
+
+// read reports whether the connection is still open.
+func (p *Poller) read(c *polled) bool {
+	t := &c.conn.transport
+	if t.closed.Load() {
+		return false
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&p.wire)), ReadBytes, 0, 0, 0)
+	if errno != 0 || n == 0 {
+		return errno == unix.EAGAIN || errno == unix.EINTR
+	}
+	if c.conn.secure == nil {
+		c.handler.Received(p.wire[:n])
+		return true
+	}
+	t.inbound = p.wire[:n]
+	for {
+		n, err := c.conn.secure.Read(p.plain[:])
+		if n > 0 {
+			c.handler.Received(p.plain[:n])
+		}
+		if err != nil {
+			return errors.Is(err, syscall.EAGAIN)
+		}
+	}
+}
+
+func (p *Poller) remove(c *polled) {
+	p.mu.Lock()
+	delete(p.byFD, int32(c.fd))
+	p.mu.Unlock()
+	t := &c.conn.transport
+	t.mu.Lock()
+	t.closed.Store(true)
+	c.watch(false)
+	c.shutdown(unix.SHUT_RDWR) // drain may hold a copy of the descriptor
+	_ = unix.Close(c.fd)
+	t.mu.Unlock()
+	c.handler.Closed()
+}
+
+// Close closes every connection and stops the Poller. afterRound must not block.
+func (p *Poller) Close() {
+	p.mu.Lock()
+	p.closed = true
+	for _, c := range p.byFD {
+		c.conn.Close()
+	}
+	p.mu.Unlock()
+	_ = p.file.Close() // waits for the round under way
+	<-p.stopped
+	for _, c := range p.byFD {
+		c.watched = false
+		p.remove(c)
+	}
+}
+
+func (c *polled) watch(on bool) {
+	if on == c.watched {
+		return
+	}
+	op := unix.EPOLL_CTL_DEL
+	if c.watched = on; on {
+		op = unix.EPOLL_CTL_ADD
+	}
+	if unix.EpollCtl(c.poller.fd, op, c.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(c.fd)}) != nil {
+		c.shutdown(unix.SHUT_RDWR) // the kernel is out of watches: let the client go elsewhere
+	}
+}
+
+func (c *polled) write(p []byte) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+func (c *polled) shutdown(how int) { _ = unix.Shutdown(c.fd, how) }
+
+func (c *polled) duplicate() *os.File {
+	fd, err := unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(fd), "socket")
+}

@@ -1,0 +1,180 @@
+package socket
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A turn with at most inlineBytes may be written by the stager itself.
+	inlineBytes = 32 << 10
+	// Buffers that grew past keptBytes are not kept for the next turn.
+	keptBytes = 2 << 20
+)
+
+// Writer holds a turn's output until Release, then writes it on its own goroutine.
+// If it falls behind, it merges turns, so each connection still gets one write.
+//
+// One goroutine, the stager, calls its methods. A connection is always staged on
+// the same Writer, which keeps its bytes in order.
+type Writer struct {
+	budget *Budget
+	staged batch
+	turn   uint64
+	conns  int
+
+	mu       sync.Mutex
+	released batch
+	busy     atomic.Bool // set while there is released output that is not yet written
+	wake     chan struct{}
+	stopped  chan struct{}
+
+	// These belong to whoever is flushing.
+	flushing batch
+	touched  []*Conn
+	joined   []byte
+}
+
+type batch struct {
+	data    []byte
+	records []record
+}
+
+// record is the next size bytes of a batch, or the end of a connection if size is 0.
+type record struct {
+	conn *Conn
+	size int
+}
+
+func (b *batch) reset() {
+	clear(b.records)
+	b.data, b.records = trimmed(b.data), b.records[:0]
+}
+
+func trimmed(buffer []byte) []byte {
+	if cap(buffer) > keptBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// NewWriter starts a Writer that counts released output in budget.
+func NewWriter(budget *Budget) *Writer {
+	w := &Writer{budget: budget, turn: 1, wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	go w.run()
+	return w
+}
+
+// Stage adds what encode appends, which must be something, to c's output.
+func (w *Writer) Stage(c *Conn, encode func(dst []byte) []byte) {
+	before := len(w.staged.data)
+	w.staged.data = encode(w.staged.data)
+	size := len(w.staged.data) - before
+	c.staged.Add(int64(size))
+	w.staged.records = append(w.staged.records, record{c, size})
+	if c.turn != w.turn {
+		c.turn = w.turn
+		w.conns++
+	}
+}
+
+// StageEnd closes c once the other side has had all that was staged before.
+func (w *Writer) StageEnd(c *Conn) { w.staged.records = append(w.staged.records, record{c, 0}) }
+
+// Staged returns how many connections have output in this turn, and its size.
+func (w *Writer) Staged() (conns, bytes int) { return w.conns, len(w.staged.data) }
+
+// Release lets the turn's output go. With inline, an idle Writer writes a small turn
+// before it returns, which saves the time that waking a goroutine takes.
+func (w *Writer) Release(inline bool) {
+	if len(w.staged.records) == 0 {
+		return
+	}
+	w.turn++
+	w.conns = 0
+	w.budget.used.Add(int64(len(w.staged.data)))
+	if inline && len(w.staged.data) <= inlineBytes && !w.busy.Load() {
+		w.flush(&w.staged)
+		return
+	}
+	w.mu.Lock()
+	if len(w.released.records) == 0 {
+		w.released, w.staged = w.staged, w.released
+	} else {
+		w.released.data = append(w.released.data, w.staged.data...)
+		w.released.records = append(w.released.records, w.staged.records...)
+	}
+	idle := !w.busy.Swap(true)
+	w.mu.Unlock()
+	w.staged.reset()
+	if idle {
+		w.wake <- struct{}{}
+	}
+}
+
+// Close writes what was released, drops what was only staged, and stops the Writer.
+func (w *Writer) Close() {
+	close(w.wake)
+	<-w.stopped
+}
+
+func (w *Writer) run() {
+	defer close(w.stopped)
+	for range w.wake {
+		for w.takeReleased() {
+			w.flush(&w.flushing)
+		}
+	}
+}
+
+func (w *Writer) takeReleased() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.flushing, w.released = w.released, w.flushing
+	more := len(w.flushing.records) > 0
+	w.busy.Store(more)
+	return more
+}
+
+func (w *Writer) flush(b *batch) {
+	data := b.data
+	for _, r := range b.records {
+		if r.size == 0 {
+			w.write(r.conn)
+			r.conn.transport.end()
+			continue
+		}
+		if len(r.conn.pieces) == 0 {
+			w.touched = append(w.touched, r.conn)
+		}
+		r.conn.pieces, data = append(r.conn.pieces, data[:r.size]), data[r.size:]
+	}
+	for _, c := range w.touched {
+		w.write(c)
+	}
+	clear(w.touched)
+	w.touched, w.joined = w.touched[:0], trimmed(w.joined)
+	w.budget.used.Add(-int64(len(b.data)))
+	b.reset()
+}
+
+func (w *Writer) write(c *Conn) {
+	const keptPieces = 64
+	if len(c.pieces) == 0 {
+		return
+	}
+	data := c.pieces[0]
+	if len(c.pieces) > 1 {
+		w.joined = w.joined[:0]
+		for _, piece := range c.pieces {
+			w.joined = append(w.joined, piece...)
+		}
+		data = w.joined
+	}
+	_, _ = c.Stream().Write(data) // a broken connection is its reader's to report
+	c.staged.Add(-int64(len(data)))
+	clear(c.pieces)
+	if c.pieces = c.pieces[:0]; cap(c.pieces) > keptPieces {
+		c.pieces = nil
+	}
+}
