@@ -76,6 +76,11 @@ func (s *Shard) capture(header []byte) *capture {
 			c.edits = append(c.edits, deletePrefix(s.home.key(k, id)))
 		}
 	}
+	if s.succeeds && s.savedCapture == 0 {
+		for _, k := range spaceKinds {
+			c.edits = append(c.edits, edit{key: groupKey(k, s.home.group), end: s.home.key(k)})
+		}
+	}
 	for _, b := range s.dirty {
 		c.addBag(b)
 	}

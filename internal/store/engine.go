@@ -80,6 +80,7 @@ func (e *Engine) Shard(group uint32) (*Shard, error) {
 		s.openIndexes()
 	} else {
 		s = newShard(e, e.newHome(group))
+		s.succeeds = found
 	}
 	if err := e.Err(); err != nil {
 		return nil, err

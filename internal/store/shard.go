@@ -21,6 +21,7 @@ type Shard struct {
 
 	captures     uint64 // checkpoints begun
 	savedCapture uint64 // the last of them that is durable
+	succeeds     bool   // made while an older generation was being destroyed, which may fail
 	dead         bool
 }
 
