@@ -42,6 +42,7 @@ type Engine struct {
 
 	indexes       []*index
 	coarseIndexes []*coarseIndex
+	undeleted     [][]byte // records of indexes whose deletion failed
 	buildTurn     int
 	hasher        hasher
 	indexBuilds   int
@@ -136,6 +137,7 @@ const upkeepTicks = 50
 func (e *Engine) Tick() {
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
 		e.expireIndexes()
+		e.retryDeletions()
 		if len(e.writes) == 0 {
 			e.refreshView()
 		}

@@ -18,6 +18,7 @@ type testEnv struct {
 	fs      vfs.FS
 	now     time.Duration
 	pending []*job
+	offLoop time.Duration // real time spent in work
 }
 
 type job struct{ work, done func() }
@@ -35,7 +36,9 @@ func (e *testEnv) step(i int) {
 	j := e.pending[i]
 	if work := j.work; work != nil {
 		j.work = nil
+		start := time.Now()
 		work()
+		e.offLoop += time.Since(start)
 		return
 	}
 	e.pending = append(e.pending[:i], e.pending[i+1:]...)
@@ -95,6 +98,25 @@ func (r *rig) tick() {
 	r.now += env.TickInterval
 	r.engine.Tick()
 	r.settle()
+}
+
+// copyTo installs a snapshot of the shard as another group.
+func (r *rig) copyTo(group uint32) (copied *Shard) {
+	x, err := r.shard.Export()
+	require.NoError(r.tb, err)
+	defer x.Close()
+	im, err := r.engine.Import(group)
+	require.NoError(r.tb, err)
+	for last := false; !last; {
+		var chunk []byte
+		chunk, last, err = x.Next(1 << 20)
+		require.NoError(r.tb, err)
+		require.NoError(r.tb, im.Write(chunk))
+	}
+	r.engine.Install(im, func(s *Shard, e error) { copied, err = s, e })
+	r.settle()
+	require.NoError(r.tb, err)
+	return copied
 }
 
 // find returns the numbers of all matches, and the budget that took.
