@@ -1,0 +1,19 @@
+ROOT := $(abspath ../..)
+PYTHON ?= python3
+BIN := $(CURDIR)/.venv/bin
+
+.PHONY: test lint
+
+# The tests build the server from this checkout unless SHARDLINE_BIN names one.
+test: .venv/installed
+	$(BIN)/pytest -q
+
+lint: .venv/installed
+	$(BIN)/ruff check $(ROOT)
+	$(BIN)/ruff format --check $(ROOT)
+	$(BIN)/mypy
+
+.venv/installed: pyproject.toml
+	$(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[test,lint]'
+	touch $@

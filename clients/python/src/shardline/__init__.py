@@ -1,0 +1,80 @@
+"""The client for Shardline, a sharded and replicated Linda tuple space.
+
+`connect` returns a blocking `Space`; `shardline.aio` has the same API for asyncio.
+"""
+
+from __future__ import annotations
+
+import importlib
+from typing import TYPE_CHECKING
+
+from ._fields import ANY
+from ._operations import Counts, ParkedJob, Updated
+from .blocking import Job, Space, connect
+from .errors import (
+    ClaimLost,
+    Closed,
+    DiskFull,
+    Exists,
+    Forbidden,
+    IDMismatch,
+    Invalid,
+    InvalidField,
+    NoSpace,
+    OutcomeUnknown,
+    Overflow,
+    Overloaded,
+    Refused,
+    ShardlineError,
+    Timeout,
+    TooLarge,
+    Unauthorized,
+    Unavailable,
+    VersionMismatch,
+)
+from .updates import Update, add, keep_max, keep_min, swap
+
+__all__ = [
+    "ANY",
+    "ClaimLost",
+    "Closed",
+    "Counts",
+    "DiskFull",
+    "Exists",
+    "Forbidden",
+    "IDMismatch",
+    "Invalid",
+    "InvalidField",
+    "Job",
+    "NoSpace",
+    "OutcomeUnknown",
+    "Overflow",
+    "Overloaded",
+    "ParkedJob",
+    "Refused",
+    "ShardlineError",
+    "Space",
+    "Timeout",
+    "TooLarge",
+    "Unauthorized",
+    "Unavailable",
+    "Update",
+    "Updated",
+    "VersionMismatch",
+    "add",
+    "connect",
+    "keep_max",
+    "keep_min",
+    "swap",
+]
+
+if TYPE_CHECKING:
+    from . import aio as aio
+    from . import testing as testing
+else:
+
+    def __getattr__(name: str) -> object:
+        """Load these on first use: importing asyncio alone would triple the start-up time."""
+        if name in ("aio", "testing"):
+            return importlib.import_module(f"{__name__}.{name}")
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -1,0 +1,73 @@
+"""One request, as the caller and the engine share it."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable
+from typing import Any, Generic, TypeVar
+
+from ._wire import Message
+from .errors import Invalid, ShardlineError
+
+T = TypeVar("T")
+
+
+class Call(Generic[T]):
+    """A request and, once `notify` has been called, its reply or error.
+
+    The caller fills it in and then leaves it to the engine, which calls `notify`
+    exactly once. `parse` runs on the caller's thread.
+    """
+
+    notify: Callable[[], object]
+    reply: Message | None = None
+    error: ShardlineError | None = None
+
+    space: str | None = None
+    timeout: float | None = None
+    # For a claim: end with an empty reply once no match is waiting or claimed.
+    until_done = False
+    # For a finish that claims the next job: the reply is put here, and the job is
+    # released unless the caller pops it soon.
+    spare: list[Message] | None = None
+
+    # The rest is the engine's.
+    deadline = math.inf
+    sent = False
+    resent = False
+    given_up = False
+    ended = False
+    # The caller will not see the reply, so whatever it took must be put back.
+    orphaned = False
+    # What a confirmed cancellation is reported as, if not as a time-out.
+    if_cancelled: Message | ShardlineError | None = None
+    companion: Call[Any] | None = None
+    on_settled: Callable[[], object] | None = None
+    # The space ID came from the cache, so it may be older than this call.
+    cached_space = False
+
+    def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
+        self.request = request
+        self.parse = parse
+
+    def settle(self) -> None:
+        if self.on_settled is not None:
+            self.on_settled()
+
+    def failure(self) -> ShardlineError:
+        assert self.error is not None
+        return self.error
+
+
+def ignore(_reply: object = None) -> None:
+    """Parse a reply that carries nothing, or notify nobody."""
+
+
+def seconds(name: str, value: float) -> float:
+    """Check a duration that a user gave."""
+    try:
+        if value >= 0:
+            return float(value)
+    except TypeError:
+        pass
+    raise Invalid(f"{name} must be a number of seconds, at least 0, not {value!r}")

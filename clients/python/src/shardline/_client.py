@@ -1,0 +1,101 @@
+"""A connection's life within a process: first use, fork, SIGTERM, exit and pickling."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import signal
+import threading
+import weakref
+from typing import Any
+
+from ._dial import Target
+from ._link import Link
+from .errors import Closed
+
+_links: weakref.WeakSet[Link] = weakref.WeakSet()
+_clients: weakref.WeakSet[Client] = weakref.WeakSet()
+_unpickled: dict[Target, Client] = {}
+_lock = threading.RLock()
+
+
+class Client:
+    """What the spaces of one `connect` share. Each process that uses it gets its own link."""
+
+    def __init__(self, target: Target) -> None:
+        self.target = target
+        self.closed = False
+        self._link: Link | None = None
+
+    def link(self) -> Link:
+        return self._link or self._open()
+
+    def _open(self) -> Link:
+        with _lock:
+            if self.closed:
+                raise Closed("the client is closed")
+            if self._link is None:
+                self._link = Link(self.target)
+                _links.add(self._link)
+                _clients.add(self)
+                weakref.finalize(self, self._link.begin_close)
+                _handle_sigterm()
+            return self._link
+
+    def close(self) -> None:
+        with _lock:
+            self.closed = True
+        if self._link is not None:
+            self._link.begin_close()
+            self._link.join()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self.target,)
+
+
+def _unpickle(target: Target) -> Client:
+    """Share one client, so that a pool's worker does not connect anew for every task."""
+    with _lock:
+        client = _unpickled.get(target)
+        if client is None or client.closed:
+            client = _unpickled[target] = Client(target)
+        return client
+
+
+@atexit.register
+def _close_all() -> None:
+    links = list(_links)
+    for link in links:
+        link.begin_close()
+    for link in links:
+        link.join()
+
+
+def _handle_sigterm() -> None:
+    """Take over SIGTERM only from the default action, which the handler then carries out."""
+    on_main_thread = threading.current_thread() is threading.main_thread()
+    if on_main_thread and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+        signal.signal(signal.SIGTERM, _on_sigterm)
+
+
+def _on_sigterm(_number: int, _frame: object) -> None:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _close_all()
+    signal.raise_signal(signal.SIGTERM)
+    os._exit(128 + signal.SIGTERM)  # process 1 of a container ignores the default action
+
+
+def _after_fork_in_child() -> None:
+    """Let go of the parent's connections, which would otherwise outlive it here."""
+    global _lock
+    _lock = threading.RLock()
+    for link in list(_links):
+        link.disown()
+    _links.clear()
+    for client in list(_clients):
+        client._link = None
+    if signal.getsignal(signal.SIGTERM) is _on_sigterm:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+
+
+os.register_at_fork(after_in_child=_after_fork_in_child)

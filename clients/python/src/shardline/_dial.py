@@ -1,0 +1,154 @@
+"""Where the cluster is, and how to open a connection to one of its nodes."""
+
+from __future__ import annotations
+
+import os
+import socket
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, NamedTuple
+
+from . import _wire, errors
+
+if TYPE_CHECKING:
+    import ssl
+
+DEFAULT_ADDRESS = "127.0.0.1:7400"
+# Every node's certificate carries this name, whatever its address.
+_CERTIFICATE_NAME = "shardline"
+_CONNECT_SECONDS = 2.0
+_HANDSHAKE_SECONDS = 5.0
+
+Addresses = str | Sequence[str] | None
+Path = str | os.PathLike[str] | None
+
+
+class Target(NamedTuple):
+    """Everything needed to connect. It can be pickled."""
+
+    addresses: tuple[str, ...]
+    token: str
+    ca: str  # PEM; empty for no TLS
+
+
+def find_target(addresses: Addresses, token: str | None, credentials: Path) -> Target:
+    """Take each setting from its argument, else the environment, else the connection file."""
+    path = credentials or os.environ.get("SHARDLINE_CREDENTIALS")
+    saved = _read_connection_file(path) if path else Target((), "", "")
+    given = addresses or os.environ.get("SHARDLINE_ADDR") or saved.addresses or DEFAULT_ADDRESS
+    listed = given.replace(",", " ").split() if isinstance(given, str) else given
+    cleaned = tuple(map(str, listed))
+    for address in cleaned or ("",):
+        _split(address)
+    return Target(cleaned, token or os.environ.get("SHARDLINE_TOKEN") or saved.token, saved.ca)
+
+
+def _read_connection_file(path: str | os.PathLike[str]) -> Target:
+    import json
+
+    try:
+        with open(path, "rb") as file:
+            saved = json.load(file)
+        return Target(tuple(saved.get("addrs") or ()), saved.get("token", ""), saved.get("ca", ""))
+    except (OSError, ValueError, AttributeError, TypeError) as error:
+        raise errors.Invalid(f"cannot read the connection file {path}: {error}") from None
+
+
+def _split(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (port.isdecimal() and 0 < int(port) < 65536) or "/" in host:
+        raise errors.Invalid(f"{address!r} is not an address of the form host:port")
+    return host.strip("[]") or "127.0.0.1", int(port)
+
+
+def _tls_context(ca: str) -> ssl.SSLContext:
+    import ssl
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    try:
+        context.load_verify_locations(cadata=ca)
+    except (ssl.SSLError, TypeError) as error:
+        raise errors.Invalid(f'the connection file\'s "ca" is no certificate: {error}') from None
+    return context
+
+
+class Dialer:
+    """Opens connections, one at a time, to the nodes of one cluster."""
+
+    def __init__(self, target: Target) -> None:
+        self.addresses = list(target.addresses)
+        # The socket being opened, so that a forked child can close its copy.
+        self.socket: socket.socket | None = None
+        self._target = target
+        self._tls = _tls_context(target.ca) if target.ca else None
+        self._cluster: int | None = None
+        self._last = ""
+
+    def candidates(self) -> list[str]:
+        """Shuffle the nodes, so that clients spread out, and put the one just left last."""
+        return sorted(self.addresses, key=lambda address: (address == self._last, os.urandom(4)))
+
+    def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
+        """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
+        if self._target.token:
+            hello = {**hello, "token": self._target.token}
+        sock = self._connect(address)
+        try:
+            sock.settimeout(_HANDSHAKE_SECONDS)
+            if self._tls is not None:
+                sock = self.socket = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
+            sock.sendall(_wire.PREAMBLE + _wire.frame(hello))
+            size = _wire.body_size(_read(sock, _wire.HEADER_BYTES))
+            welcome = _wire.parse(_read(sock, size))
+            self._accept(welcome)
+        except Exception as error:
+            sock.close()
+            if reason := getattr(error, "verify_message", None):
+                message = f"{address}: {reason}; is the connection file this cluster's?"
+                raise errors.Unauthorized(message) from None
+            raise
+        self._last = address
+        self.addresses = list(dict.fromkeys((*self._target.addresses, *welcome.get("addrs", ()))))
+        sock.setblocking(False)
+        return sock, welcome
+
+    def _connect(self, address: str) -> socket.socket:
+        failure = OSError("the name has no address")
+        host, port = _split(address)
+        # As bytes, the name is looked up without loading the IDNA codec.
+        for family, kind, _, _, where in socket.getaddrinfo(
+            host.encode(), port, type=socket.SOCK_STREAM
+        ):
+            sock = self.socket = socket.socket(family, kind)
+            try:
+                sock.settimeout(_CONNECT_SECONDS)
+                sock.connect(where)
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            except OSError as error:
+                sock.close()
+                failure = error
+            else:
+                return sock
+        raise failure
+
+    def _accept(self, welcome: _wire.Message) -> None:
+        code, message = welcome.get("code"), welcome.get("message", "")
+        if code in ("unauthorized", "forbidden", "version"):
+            raise errors.from_code(code, message)
+        if code:
+            raise ConnectionError(message)
+        if self._cluster not in (None, welcome.get("cluster")):
+            raise errors.Invalid(
+                "the nodes now belong to another cluster than this client began with"
+            )
+        self._cluster = welcome.get("cluster")
+
+
+def _read(sock: socket.socket, size: int) -> bytearray:
+    data = bytearray()
+    while len(data) < size:
+        piece = sock.recv(size - len(data))
+        if not piece:
+            raise ConnectionError("no greeting (a node with TLS needs a connection file)")
+        data += piece
+    return data

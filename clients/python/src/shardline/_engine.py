@@ -1,0 +1,349 @@
+"""The client's side of the protocol, with no socket, thread or clock of its own.
+
+A request runs once because it keeps its slot and sequence number until its final reply,
+and is repeated unchanged on every new connection. A take removes one tuple because it
+has one attempt at a time, replaced only by the node's next offer. No tuple is lost
+because a request is never just forgotten: it is repeated with `cancel` until the node
+says which side won, and if the take won but its caller has left, the tuple is put back.
+"""
+
+from __future__ import annotations
+
+import math
+from collections import OrderedDict
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from . import _wire, errors
+from ._call import Call, ignore
+from ._clock import Clock
+from ._holdings import Holdings, Then
+from ._stream import Stream
+from ._wire import Message
+
+# How long a close, or an interrupted caller, waits for things to be handed back.
+SETTLE_SECONDS = 5.0
+# How long past its time-out a write waits to learn its outcome.
+_CONFIRM_SECONDS = 1.0
+_ASK_IF_DONE_AFTER = 0.05
+_STAY_AT_LEAST = 1.0
+_MAX_HINTS = 256
+# Stopping these half way could lose work that is already done.
+_RUN_TO_THE_END = _wire.CLAIM_ENDINGS | {_wire.OUT}
+_CANCELLABLE = _wire.TAKES | (_wire.READS - {_wire.SPACE}) | {_wire.UPDATE, _wire.REQUEUE}
+
+
+class Engine:
+    def __init__(self, client_id: int, clock: Clock) -> None:
+        self.client_id = client_id
+        self.clock = clock
+        self.stream: Stream | None = None
+        self.holdings = Holdings(clock, self._start_own)
+        self.closing = False
+        self._close_by = math.inf
+        self._trouble = "no node has answered yet"
+        self._can_move = False
+        self._last_stream: Stream | None = None
+        self._stamp_at_zero = 0.0
+        self._last_stamp = 0
+        self._calls: dict[Call[Any], None] = {}  # all that have not ended, oldest first
+        self._next_deadline = math.inf
+        self._unsent: OrderedDict[Call[Any], None] = OrderedDict()
+        self._slots: dict[int, Call[Any]] = {}
+        self._free_slots: list[int] = []
+        self._seq = 0
+        self._space_ids: dict[str, int] = {}
+        self._resolving: set[str] = set()
+        self._hints: dict[tuple[object, ...], tuple[object, float]] = {}
+
+    # What callers ask for.
+
+    def submit(self, call: Call[Any]) -> None:
+        if self.closing:
+            call.ended = True
+            self._tell(call, errors.Closed("the client is closed"))
+        else:
+            self._start(call)
+            if call.until_done:
+                self.clock.after(_ASK_IF_DONE_AFTER, partial(self._ask_if_done, call))
+
+    def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
+        """Stop a call whose caller has left, and say when nothing is left to put back."""
+        call.on_settled = on_settled
+        if call in self._calls:
+            call.orphaned = True
+            if call.request["op"] not in _RUN_TO_THE_END:
+                self._cancel(call)
+        elif call.reply is not None:
+            self.holdings.put_back(call, call.reply)
+        else:
+            call.settle()
+
+    def close(self) -> None:
+        """Let writes end, cancel the rest, and hand back every held claim."""
+        if self.closing:
+            return
+        self.closing = True
+        self._close_by = self.clock.now + SETTLE_SECONDS
+        ending = set()
+        for call in list(self._calls):
+            op = call.request["op"]
+            if op in _wire.CLAIM_ENDINGS:
+                ending.add(call.request["claim"])
+            elif op not in (_wire.OUT, _wire.SPACE) and not call.ended:
+                call.if_cancelled = errors.Closed("the client was closed")
+                self._cancel(call)
+        for claim in self.holdings.claims.keys() - ending:
+            self.holdings.release(claim, self.holdings.claims[claim])
+
+    @property
+    def closed(self) -> bool:
+        if not self.closing:
+            return False
+        busy = any(call.request["op"] not in _wire.READS for call in self._calls)
+        return not (busy or self.holdings.retrying) or self.clock.now >= self._close_by
+
+    def fail_all(self, error: errors.ShardlineError) -> None:
+        """End every call, because no node will ever answer."""
+        for call in list(self._calls):
+            if call.ended:
+                continue
+            if call.sent and call.request["op"] not in _wire.READS:
+                self._end(call, errors.OutcomeUnknown(f"the request got no answer: {error}"))
+            else:
+                self._end(call, errors.from_code(error.code, str(error)))
+
+    # What the connection reports.
+
+    def connected(self, welcome: Message, can_move: bool) -> None:
+        self.stream = self._last_stream = Stream(self.clock, self._last_stream)
+        self._can_move = can_move
+        self._note_stamp(welcome)
+        for call in self._slots.values():
+            call.resent = True
+            self._send(call)
+        self._send_unsent()
+
+    def disconnected(self, trouble: str) -> None:
+        self.stream = None
+        self._trouble = trouble
+        self._hints.clear()
+
+    def received(self, data: bytes) -> None:
+        assert self.stream is not None
+        for reply in self.stream.feed(data):
+            self._note_stamp(reply)
+            call = self._slots.get(reply.get("slot", 0))
+            if call is None or call.request["seq"] != reply.get("seq"):
+                continue
+            if "offer" in reply:
+                if "cancel" not in call.request:
+                    call.request["attempt"], call.request["stamp"] = reply["offer"], self._stamp()
+                    self._send(call)
+            elif reply.get("move"):
+                stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
+                self.clock.after(stay, partial(self._move, self.stream, call))
+            else:
+                self._answered(call, reply)
+
+    def tick(self) -> float:
+        """Do what is due, and return how many seconds may pass before the next tick."""
+        self.clock.fire()
+        if self.clock.now >= self._next_deadline:
+            for call in [call for call in self._calls if call.deadline <= self.clock.now]:
+                self._expire(call)
+            self._next_deadline = min((call.deadline for call in self._calls), default=math.inf)
+        self._send_unsent()
+        due = min(self._next_deadline, self._close_by)
+        if self.stream is not None:
+            due = min(due, self.stream.check(bool(self._slots), bool(self.holdings.claims)))
+        return self.clock.sleep_until(due)
+
+    def _move(self, stream: Stream, call: Call[Any]) -> None:
+        if self._can_move and not call.ended:
+            stream.broken = "the node is cut off from the cluster"
+
+    # From a new call to the wire.
+
+    def _start(self, call: Call[Any]) -> None:
+        self._calls[call] = None
+        if call.timeout is not None:
+            self._set_deadline(call, call.timeout)
+        self._route(call)
+
+    def _start_own(self, request: Message, then: Then) -> None:
+        call = Call(request, ignore)
+        call.notify = partial(then, call)
+        self._start(call)
+
+    def _route(self, call: Call[Any]) -> None:
+        name = call.space
+        if name is None or name in self._space_ids:
+            if name is not None:
+                call.request["space"], call.cached_space = self._space_ids[name], True
+            self._unsent[call] = None
+            self._send_unsent()
+        elif name not in self._resolving:
+            self._resolving.add(name)
+            self._start_own({"op": _wire.SPACE, "name": name}, self._resolved)
+
+    def _resolved(self, lookup: Call[None]) -> None:
+        name = lookup.request["name"]
+        if lookup.reply is not None:
+            self._space_ids[name] = lookup.reply["space"]
+        self._resolving.remove(name)
+        for call in list(self._calls):
+            if call.ended or call.space != name or "space" in call.request:
+                continue
+            if lookup.error is not None:
+                self._end(call, errors.from_code(lookup.error.code, str(lookup.error)))
+            else:
+                call.request["space"], call.cached_space = self._space_ids[name], False
+                self._unsent[call] = None
+
+    def _send_unsent(self) -> None:
+        while self._unsent and self.stream is not None and len(self._slots) < _wire.MAX_SLOTS:
+            call, _ = self._unsent.popitem(last=False)
+            request = call.request
+            if request["op"] == _wire.PING:  # a greeting: reaching this point is its answer
+                self._end(call, {})
+                continue
+            slot = self._free_slots.pop() if self._free_slots else len(self._slots)
+            self._slots[slot] = call
+            self._seq += 1
+            request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
+            if self._hints and request["op"] in _wire.TAKES and "name" not in request:
+                hint, expiry = self._hints.pop(_hint_key(request), (None, 0.0))
+                if self.clock.real < expiry:
+                    request["attempt"] = hint
+            call.sent = True
+            self._send(call)
+
+    def _send(self, call: Call[Any]) -> None:
+        if self.stream is not None:
+            self.stream.send(call.request)
+
+    def _note_stamp(self, message: Message) -> None:
+        if "stamp" in message:
+            self._stamp_at_zero = message["stamp"] - self.clock.real * 1000
+
+    def _stamp(self) -> int:
+        self._last_stamp = max(self._last_stamp, int(self._stamp_at_zero + self.clock.real * 1000))
+        return self._last_stamp
+
+    # From a final reply to the caller.
+
+    def _answered(self, call: Call[Any], reply: Message) -> None:
+        request, code = call.request, reply.get("code")
+        self.holdings.note(request, reply)
+        if "hint" in reply and "pattern" in request:
+            if len(self._hints) >= _MAX_HINTS:
+                self._hints.clear()
+            self._hints[_hint_key(request)] = reply["hint"], self.clock.real + _wire.HINT_SECONDS
+
+        if code == "no_space" and call.space is not None:
+            if self._space_ids.get(call.space) == request["space"]:
+                del self._space_ids[call.space]
+            # The name may now stand for a new space, and nothing can have run in the old one.
+            if call.cached_space and not (call.resent or call.given_up or "cursor" in request):
+                self._free_slot(call)
+                request.pop("attempt", None)
+                del request["space"]
+                self._route(call)
+                return
+        if code is None:
+            self._end(call, reply)
+        elif code == "timeout" and call.if_cancelled is not None:
+            self._end(call, call.if_cancelled)
+        else:
+            self._end(call, errors.from_code(code, reply.get("message", "")))
+
+    def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
+        call.ended = True
+        del self._calls[call]
+        self._unsent.pop(call, None)
+        self._free_slot(call)
+        if call.companion is not None and not call.companion.ended:
+            self._cancel(call.companion)
+        if isinstance(outcome, errors.ShardlineError):
+            self._tell(call, outcome)
+        elif call.request["op"] in _wire.TAKES and (call.orphaned or self.closing):
+            self._tell(call, errors.Closed("the client was closed"))
+            self.holdings.put_back(call, outcome)
+            return
+        else:
+            if call.spare is not None and "claims" in outcome:
+                if self.closing:
+                    self.holdings.release(outcome["claims"][0], outcome["space"])
+                else:
+                    self.holdings.keep_spare(call.spare, outcome)
+            self._tell(call, outcome)
+        call.settle()
+
+    def _tell(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
+        if call.reply is None and call.error is None:
+            if isinstance(outcome, errors.ShardlineError):
+                call.error = outcome
+            else:
+                call.reply = outcome
+            call.notify()
+
+    def _free_slot(self, call: Call[Any]) -> None:
+        if call.sent:
+            call.sent = False
+            del self._slots[call.request["slot"]]
+            self._free_slots.append(call.request["slot"])
+
+    # Time-outs and cancellation.
+
+    def _set_deadline(self, call: Call[Any], delay: float) -> None:
+        call.deadline = self.clock.now + delay
+        self._next_deadline = min(self._next_deadline, call.deadline)
+
+    def _expire(self, call: Call[Any]) -> None:
+        if call.ended:
+            return
+        call.deadline = math.inf
+        if not call.given_up:
+            self._cancel(call)
+            return
+        # The request keeps its slot and is still repeated, so a late win is put back.
+        call.orphaned = True
+        message = "timed out, and the request may or may not have taken effect"
+        self._tell(call, errors.OutcomeUnknown(message))
+
+    def _cancel(self, call: Call[Any]) -> None:
+        if call.given_up:
+            return
+        call.given_up = True
+        if call.sent and call.request["op"] in _CANCELLABLE:
+            call.request["cancel"] = True
+            self._send(call)
+        if call.sent and call.request["op"] not in _wire.READS:
+            if call.timeout is not None:
+                self._set_deadline(call, _CONFIRM_SECONDS)
+        elif call.if_cancelled is not None:
+            self._end(call, call.if_cancelled)
+        elif self.stream is None and not call.sent:
+            self._end(call, errors.Unavailable(f"no node could be reached: {self._trouble}"))
+        else:
+            self._end(call, errors.Timeout("timed out; nothing changed"))
+
+    def _ask_if_done(self, claim: Call[Any]) -> None:
+        if claim.ended or claim.given_up:
+            return
+
+        def answered() -> None:
+            if not claim.ended and not wait.given_up:
+                claim.if_cancelled = wait.error or {}
+                self._cancel(claim)
+
+        wait = Call({"op": _wire.WAIT, "pattern": claim.request["pattern"]}, ignore)
+        wait.space, wait.notify = claim.space, answered
+        claim.companion = wait
+        self._start(wait)
+
+
+def _hint_key(request: Message) -> tuple[object, ...]:
+    return request["space"], request.get("area"), request["pattern"]

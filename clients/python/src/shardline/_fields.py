@@ -1,0 +1,111 @@
+"""Python values to encoded tuples and patterns, and back."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+import msgpack
+
+from . import _wire
+from .errors import Invalid, InvalidField, TooLarge
+
+Tuple = tuple[Any, ...]
+
+ANY = object
+"""The wildcard that matches a field of any type. `...` means the same."""
+
+_WILDCARDS: dict[type, tuple[int]] = {
+    ANY: (0,),
+    int: (1,),
+    float: (2,),
+    str: (3,),
+    bytes: (4,),
+    bool: (5,),
+}
+_ALWAYS_FITS = frozenset({float, str, bytes, bool})
+_MIN_INT, _MAX_INT = -(1 << 63), (1 << 63) - 1
+
+
+def encode_tuple(fields: Sequence[object]) -> bytes:
+    if type(fields) is not tuple:
+        fields = as_fields(fields)
+    for value in fields:
+        kind = type(value)
+        if kind not in _ALWAYS_FITS and not (kind is int and _MIN_INT <= value <= _MAX_INT):
+            return _pack([_value(position, field) for position, field in enumerate(fields)])
+    return _pack(fields)
+
+
+def encode_pattern(fields: Sequence[object]) -> bytes:
+    return _pack(
+        [
+            _wildcard(position, field)
+            if field is ... or isinstance(field, type)
+            else _value(position, field)
+            for position, field in enumerate(as_fields(fields))
+        ]
+    )
+
+
+def decode_tuples(reply: _wire.Message, count: int) -> list[Tuple]:
+    array_header = b"\xdd" + count.to_bytes(4, "big")
+    return list(msgpack.unpackb(array_header + reply.get("tuples", b""), use_list=False))
+
+
+def as_fields(fields: Any) -> Tuple:
+    if isinstance(fields, (str, bytes, bytearray, dict, set)) or not hasattr(fields, "__iter__"):
+        raise InvalidField(f"expected a sequence of fields, not {type(fields).__name__}")
+    return tuple(fields)
+
+
+def _pack(fields: Sequence[object]) -> bytes:
+    if not 0 < len(fields) <= _wire.MAX_FIELDS:
+        if not fields:
+            raise Invalid("a tuple needs at least one field")
+        raise TooLarge(f"{len(fields)} fields are more than the limit of {_wire.MAX_FIELDS}")
+    try:
+        encoded: bytes = _wire.packer.pack(fields)
+    except UnicodeEncodeError as error:
+        position = fields.index(error.object)
+        raise InvalidField(f"field {position}: this str is not valid UTF-8; use bytes") from None
+    if len(encoded) > _wire.MAX_TUPLE_BYTES:
+        raise TooLarge(
+            f"a tuple of {len(encoded)} bytes is over the limit of {_wire.MAX_TUPLE_BYTES}"
+        )
+    return encoded
+
+
+def _wildcard(position: int, kind: Any) -> tuple[int]:
+    wildcard = _WILDCARDS.get(ANY if kind is ... else kind)
+    if wildcard is None:
+        raise InvalidField(
+            f"field {position}: the type {kind.__name__} is not a wildcard; "
+            "use int, float, str, bytes, bool or shardline.ANY"
+        )
+    return wildcard
+
+
+def _value(position: int, value: Any) -> object:
+    """Return value in a form that MessagePack encodes as one of the five field types."""
+    if isinstance(value, int):
+        if not _MIN_INT <= value <= _MAX_INT:
+            raise InvalidField(f"field {position}: this int does not fit in 64 signed bits")
+        return value
+    if isinstance(value, (str, float, bytes, bytearray)):
+        return value
+    if isinstance(value, memoryview):
+        return value.tobytes()
+    # A NumPy scalar can exist only if NumPy is loaded, so it need not be imported here.
+    numpy = sys.modules.get("numpy")
+    if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
+        item = value.item()
+        if not isinstance(item, numpy.generic):  # a longdouble would lose digits
+            return _value(position, item)
+    if value is ... or isinstance(value, type):
+        raise InvalidField(f"field {position} is a wildcard, but a tuple holds values only")
+    advice = "use int, float, str, bytes or bool"
+    if position == 0 and isinstance(value, (tuple, list)):
+        advice = "pass the fields as separate arguments"
+    raise InvalidField(f"field {position}: {type(value).__name__} cannot be a field; {advice}")

@@ -1,0 +1,91 @@
+"""The claims that a client holds, and giving back what no caller will collect."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any
+
+from . import _wire, errors
+from ._call import Call, ignore
+from ._clock import Clock
+from ._fields import decode_tuples
+from ._log import warn
+from ._wire import ClaimID, Message
+
+SPARE_SECONDS = 0.1
+_PUT_BACK_AGAIN_AFTER = 0.5
+
+Then = Callable[[Call[None]], object]
+
+
+class Holdings:
+    def __init__(self, clock: Clock, start: Callable[[Message, Then], object]) -> None:
+        # The claims that every new connection must name, with the space of each.
+        self.claims: dict[ClaimID, int] = {}
+        # How many outs wait to be tried again.
+        self.retrying = 0
+        self._clock, self._start = clock, start
+
+    def note(self, request: Message, reply: Message) -> None:
+        """Keep track of the claims that a final reply grants or ends."""
+        if "claim" in request:
+            code = reply.get("code")
+            if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
+                self.claims.pop(request["claim"], None)
+        if "claims" in reply:
+            reply["space"] = request["space"]
+            if not request["lease"].get("detached"):
+                self.claims.update(dict.fromkeys(reply["claims"], request["space"]))
+
+    def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
+        self.claims.pop(claim, None)
+        self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
+
+    def keep_spare(self, spare: list[Message], reply: Message) -> None:
+        """Offer a job that was claimed ahead, and release it unless it is collected soon."""
+
+        def release_if_unused() -> None:
+            try:
+                spare.remove(reply)  # atomic: either the caller gets it or this does
+            except ValueError:
+                return
+            self.release(reply["claims"][0], reply["space"])
+
+        spare.append(reply)
+        self._clock.after(SPARE_SECONDS, release_if_unused)
+
+    def put_back(self, take: Call[Any], reply: Message) -> None:
+        """Undo an unnamed take. A named one's answer stays with its name, for a retry."""
+        request, claims = take.request, reply.get("claims", ())
+        remaining = len(claims) or 1
+
+        def one_done(_call: object = None) -> None:
+            nonlocal remaining
+            remaining -= 1
+            if remaining == 0:
+                take.settle()
+
+        if request["op"] not in _wire.TAKES or "name" in request or "tuples" not in reply:
+            take.settle()
+        elif claims:
+            for claim in claims:
+                self.release(claim, request["space"], one_done)
+        else:
+            self._out(request["space"], reply, one_done)
+
+    def _out(self, space: int, taken: Message, then: Then) -> None:
+        def again() -> None:
+            self.retrying -= 1
+            self._out(space, taken, then)
+
+        def answered(out: Call[None]) -> None:
+            if out.error is not None and not isinstance(out.error, errors.NoSpace):
+                tuples = decode_tuples(taken, taken["count"])
+                warn(f"a cancelled take won {tuples}, and putting that back failed: {out.error}")
+            if isinstance(out.error, (errors.Overloaded, errors.DiskFull)):
+                self.retrying += 1
+                self._clock.after(_PUT_BACK_AGAIN_AFTER, again)
+            else:
+                then(out)
+
+        self._start({"op": _wire.OUT, "space": space, "tuples": taken["tuples"]}, answered)

@@ -1,0 +1,227 @@
+"""The thread that runs the engine over a socket.
+
+Callers never touch the engine. They append to a queue and wait, so an exception or a
+signal handler can interrupt them anywhere without leaving shared state half changed,
+and the connection is looked after while they compute.
+"""
+
+from __future__ import annotations
+
+import os
+import select
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from . import _wire, errors
+from ._call import Call
+from ._clock import Clock
+from ._dial import Dialer, Target
+from ._engine import Engine
+from ._log import warn
+
+_READ_BYTES = 1 << 16
+_WRITE_BYTES = 1 << 18
+_FIRST_BACKOFF = 0.05
+_LONGEST_BACKOFF = 2.0
+# A token that once worked may be refused for a moment by a node that is catching up.
+_REFUSALS_TOLERATED = 5
+
+
+class Link:
+    """One client identity and its connection, in one process."""
+
+    def __init__(self, target: Target) -> None:
+        self.pid = os.getpid()
+        self._dialer = Dialer(target)
+        client_id = int.from_bytes(os.urandom(8), "big") or 1
+        self._engine = Engine(client_id, Clock(time.monotonic()))
+        self._inbox: deque[Callable[[], object]] = deque()
+        self._wake_reader, self._wake_writer = socket.socketpair()
+        self._wake_writer.setblocking(False)
+        self._poll = select.poll()
+        self._poll.register(self._wake_reader, select.POLLIN)
+        self._socket: socket.socket | None = None
+        self._would_block: tuple[type[OSError], ...] = (BlockingIOError,)
+        if target.ca:
+            import ssl
+
+            self._would_block += (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+        self._stalled_write = 0  # TLS needs a write that would block repeated exactly
+        self._backoff = 0.0
+        self._refusals_left = 0
+        self.ended = False
+        self._thread = threading.Thread(target=self._run, name="shardline", daemon=True)
+        self._thread.start()
+
+    # For any thread, and for signal handlers.
+
+    def submit(self, call: Call[Any]) -> None:
+        self._post(partial(self._engine.submit, call))
+
+    def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
+        self._post(partial(self._engine.abandon, call, on_settled))
+
+    def begin_close(self) -> None:
+        if self.pid == os.getpid():
+            self._post(self._engine.close)
+
+    def join(self) -> None:
+        self._thread.join()
+
+    def disown(self) -> None:
+        """In a forked child: close its copies of the sockets, and say nothing on them."""
+        for sock in (self._socket, self._dialer.socket, self._wake_reader, self._wake_writer):
+            if sock is not None:
+                sock.close()
+
+    def _post(self, action: Callable[[], object]) -> None:
+        self._inbox.append(action)
+        with suppress(OSError):  # full, so the thread will wake; or closed, so it has ended
+            self._wake_writer.send(b"\0")
+        if self.ended:
+            self._drain()
+
+    def _drain(self) -> None:
+        while self._inbox:
+            try:
+                action = self._inbox.popleft()
+            except IndexError:  # after the end, several callers may be here
+                return
+            action()
+
+    # The link's own thread.
+
+    def _run(self) -> None:
+        engine = self._engine
+        ending: errors.ShardlineError = errors.Closed("the client was closed")
+        try:
+            self._redial()
+            while True:
+                sleep = engine.tick()
+                if engine.closed:
+                    break
+                self._turn(sleep)
+        except Exception as error:
+            warn("the connection's thread failed", error)
+            ending = errors.Closed(f"the client failed: {error!r}")
+        engine.closing = True
+        engine.disconnected(str(ending))
+        engine.fail_all(ending)
+        self.ended = True
+        self._drain()
+        self.disown()
+
+    def _turn(self, sleep: float) -> None:
+        self._flush()
+        events = self._poll.poll(sleep * 1000)
+        self._engine.clock.advance(time.monotonic())
+        for fd, event in events:
+            if fd == self._wake_reader.fileno():
+                self._wake_reader.recv(_READ_BYTES)
+            elif event != select.POLLOUT:
+                self._receive()
+        self._drain()
+
+    def _flush(self) -> None:
+        stream, sock = self._engine.stream, self._socket
+        if stream is None or sock is None:
+            return
+        if stream.broken:
+            self._drop(stream.broken)
+            return
+        while stream.outgoing:
+            size = self._stalled_write or min(len(stream.outgoing), _WRITE_BYTES)
+            try:
+                del stream.outgoing[: sock.send(stream.outgoing[:size])]
+            except self._would_block:
+                self._stalled_write = size
+                self._poll.modify(sock, select.POLLIN | select.POLLOUT)
+                return
+            except OSError as error:
+                self._drop(str(error))
+                return
+            if self._stalled_write:
+                self._stalled_write = 0
+                self._poll.modify(sock, select.POLLIN)
+
+    def _receive(self) -> None:
+        assert self._socket is not None
+        try:
+            # This is more than a TLS record, so none is left half read where poll cannot see it.
+            data = self._socket.recv(_READ_BYTES)
+            if not data:
+                raise ConnectionError("the node closed the connection")
+            self._engine.received(data)
+        except self._would_block:
+            pass
+        except OSError as error:
+            self._drop(str(error))
+
+    def _drop(self, trouble: str) -> None:
+        assert self._socket is not None
+        assert self._engine.stream is not None
+        if self._engine.clock.now - self._engine.stream.opened_at > _LONGEST_BACKOFF:
+            self._backoff = _FIRST_BACKOFF
+        self._poll.unregister(self._socket)
+        self._socket.close()
+        self._socket, self._stalled_write = None, 0
+        self._engine.disconnected(trouble)
+        self._redial()
+
+    def _redial(self) -> None:
+        jitter = os.urandom(1)[0] / 255
+        hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
+        if self._engine.holdings.claims:
+            hello["claims"] = list(self._engine.holdings.claims)
+        dial = partial(self._dial, self._backoff * jitter, hello)
+        self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
+        threading.Thread(target=dial, name="shardline dial", daemon=True).start()
+
+    def _connected(self, sock: socket.socket, welcome: _wire.Message) -> None:
+        if self.ended:
+            sock.close()
+            return
+        self._socket, self._refusals_left = sock, _REFUSALS_TOLERATED
+        self._poll.register(sock, select.POLLIN)
+        self._engine.connected(welcome, can_move=len(self._dialer.addresses) > 1)
+
+    def _not_connected(self, refusal: errors.ShardlineError | None) -> None:
+        if not self.ended:
+            if refusal is not None and self._refusals_left > 0:
+                self._refusals_left -= 1
+            elif refusal is not None:
+                self._engine.fail_all(refusal)
+            self._redial()
+
+    # A thread of its own, since name lookups and handshakes block.
+
+    def _dial(self, delay: float, hello: _wire.Message) -> None:
+        time.sleep(delay)
+        failures: list[Exception] = []
+        for address in self._dialer.candidates():
+            if self.ended:
+                return
+            try:
+                connection = self._dialer.open(address, hello)
+            except (OSError, errors.ShardlineError) as error:
+                failures.append(error)
+                self._post(partial(self._engine.disconnected, f"{address}: {error}"))
+            else:
+                self._post(partial(self._connected, *connection))
+                return
+        self._post(partial(self._not_connected, _refusal(failures)))
+
+
+def _refusal(failures: list[Exception]) -> errors.Refused | None:
+    """Return the failure that trying again will not mend, if there is one."""
+    refusals = [failure for failure in failures if isinstance(failure, errors.Refused)]
+    if len(refusals) < len(failures):
+        # One address may have passed to another cluster while ours is only down.
+        refusals = [refusal for refusal in refusals if not isinstance(refusal, errors.Invalid)]
+    return refusals[0] if refusals else None

@@ -1,0 +1,233 @@
+"""Each operation's request, and how to read its reply. Both APIs are built on these."""
+
+from __future__ import annotations
+
+import math
+import operator
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+from . import _wire
+from ._call import Call, ignore, seconds
+from ._fields import Tuple, decode_tuples, encode_pattern, encode_tuple
+from ._wire import Message
+from .errors import Invalid, InvalidField, TooLarge
+from .updates import Update
+
+T = TypeVar("T")
+Fields = Sequence[object]
+
+
+class Counts(NamedTuple):
+    """How many matches there are in each state."""
+
+    waiting: int
+    claimed: int
+    parked: int
+
+
+class Updated(NamedTuple):
+    """The tuple as it stands after an update, and whether the update changed it."""
+
+    tuple: Tuple
+    changed: bool
+
+
+class ParkedJob(NamedTuple):
+    """A job that failed too often, with the error of its last try."""
+
+    tuple: Tuple
+    failures: int
+    error: str
+
+
+def lookup(space: str) -> Call[int]:
+    return Call(
+        {"op": _wire.SPACE, "name": check_name("space", space)}, operator.itemgetter("space")
+    )
+
+
+def greeting(space: str) -> Call[None]:
+    """A request that ends as soon as the engine is connected and knows the space's ID."""
+    call = Call({"op": _wire.PING}, ignore)
+    call.space = space
+    return call
+
+
+def out(space: str, fields: Fields, name: str | None) -> Call[None]:
+    return new_call(space, {"op": _wire.OUT, "tuples": encode_tuple(fields)}, ignore, name)
+
+
+def out_many(space: str, tuples: Iterable[Fields], name: str | None) -> list[Call[None]]:
+    """Check every tuple before any is sent, and split them into requests that fit."""
+    batches = [bytearray()]
+    for index, fields in enumerate(tuples):
+        try:
+            encoded = encode_tuple(fields)
+        except (Invalid, TooLarge) as error:
+            raise type(error)(f"tuple {index}: {error}") from None
+        if len(batches[-1]) + len(encoded) > _wire.MAX_REQUEST_BYTES:
+            batches.append(bytearray())
+        batches[-1] += encoded
+    if name is not None and len(batches) > 1:
+        raise TooLarge(f"the tuples of one request ID may take {_wire.MAX_REQUEST_BYTES} bytes")
+    requests = ({"op": _wire.OUT, "tuples": batch} for batch in batches if batch)
+    return [new_call(space, request, ignore, name) for request in requests]
+
+
+def match(space: str, op: int, pattern: Fields, name: str | None = None) -> Call[Tuple]:
+    return new_call(space, {"op": op, "pattern": encode_pattern(pattern)}, _one, name)
+
+
+def probe(space: str, op: int, pattern: Fields, name: str | None = None) -> Call[Tuple | None]:
+    return new_call(space, {"op": op, "pattern": encode_pattern(pattern)}, _one_or_none, name)
+
+
+def take_many(
+    space: str, op: int, pattern: Fields, limit: int, name: str | None
+) -> Call[list[Tuple]]:
+    most = positive("limit", limit, _wire.MAX_BATCH_TUPLES)
+    return new_call(space, {"op": op, "pattern": encode_pattern(pattern), "max": most}, many, name)
+
+
+def update(space: str, change: Update, name: str | None) -> Call[Updated]:
+    def parse(reply: Message) -> Updated:
+        return Updated(_one(reply), reply.get("changed", False))
+
+    return new_call(space, {"op": _wire.UPDATE, "updates": [update_message(change)]}, parse, name)
+
+
+def count(space: str, pattern: Fields) -> Call[Counts]:
+    def parse(reply: Message) -> Counts:
+        return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
+
+    return new_call(space, {"op": _wire.COUNT, "pattern": encode_pattern(pattern)}, parse)
+
+
+def wait(space: str, pattern: Fields) -> Call[None]:
+    return new_call(space, {"op": _wire.WAIT, "pattern": encode_pattern(pattern)}, ignore)
+
+
+def requeue(space: str, pattern: Fields) -> Call[int]:
+    """Put back one batch of parked jobs."""
+    request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern)}
+    request["max"] = _wire.MAX_BATCH_TUPLES
+    return new_call(space, request, lambda reply: int(reply.get("count", 0)))
+
+
+class Scan:
+    """The pages of a scan. Run `next_page` until `done`."""
+
+    def __init__(self, space: str, pattern: Fields, area: int = 0) -> None:
+        self.done = False
+        self._space = space
+        self._request: Message = {"op": _wire.SCAN, "pattern": encode_pattern(pattern)}
+        if area:
+            self._request["area"] = area
+
+    def next_page(self, parse: Callable[[Message], T]) -> Call[T]:
+        def note_cursor(reply: Message) -> T:
+            self._request["cursor"] = reply.get("cursor")
+            self.done = not self._request["cursor"]
+            return parse(reply)
+
+        return new_call(self._space, dict(self._request), note_cursor)
+
+
+def many(reply: Message) -> list[Tuple]:
+    return decode_tuples(reply, reply.get("count", 0))
+
+
+def with_history(reply: Message) -> list[ParkedJob]:
+    jobs = [ParkedJob(fields, 0, "") for fields in many(reply)]
+    for note in reply.get("notes", ()):
+        index = note.get("index", 0)
+        jobs[index] = ParkedJob(jobs[index].tuple, note["failures"], note.get("error", ""))
+    return jobs
+
+
+def admin(command: str, body: Mapping[str, object] | None = None) -> Call[Any]:
+    import json
+
+    request: Message = {"op": _wire.ADMIN, "name": command}
+    if body is not None:
+        request["body"] = json.dumps(body).encode()
+    return Call(request, lambda reply: json.loads(reply.get("body", "null")))
+
+
+def create_space(name: str, keys: Mapping[str, int] | None) -> Call[Any]:
+    return admin("space.create", {"name": name, "keys": dict(keys or {})})
+
+
+def spaces() -> Call[dict[str, dict[str, int]]]:
+    listing = admin("space.list")
+    return Call(
+        listing.request,
+        lambda reply: {space["name"]: space.get("keys", {}) for space in listing.parse(reply)},
+    )
+
+
+def lease_terms(
+    lease: float | None, max_age: float | None, tries: int | None, detached: bool = False
+) -> Message:
+    terms: Message = {}
+    if lease is not None:
+        terms["ms"] = _millis("lease", lease)
+    if detached:
+        terms["detached"] = True
+    if max_age is not None:
+        terms["max_age_ms"] = _millis("max_age", max_age)
+    if tries is not None:
+        terms["tries"] = positive("tries", tries, (1 << 32) - 1)
+    return terms
+
+
+def new_call(
+    space: str | None, request: Message, parse: Callable[[Message], T], name: str | None = None
+) -> Call[T]:
+    if name is not None:
+        request["name"] = check_name("id", name)
+    call = Call(request, parse)
+    call.space = space
+    return call
+
+
+def check_name(what: str, name: str) -> str:
+    """Refuse here what the connection's thread could not encode."""
+    try:
+        size = len(name.encode())
+    except (AttributeError, UnicodeEncodeError):
+        size = 0
+    if size == 0:
+        raise Invalid(f"{what} must be a non-empty str, not {name!r}")
+    if size > _wire.MAX_NAME_BYTES:
+        raise TooLarge(f"{what} has {size} bytes, over the limit of {_wire.MAX_NAME_BYTES}")
+    return name
+
+
+def update_message(change: Update) -> Message:
+    if not isinstance(change, Update):
+        raise InvalidField("an update comes from shardline.add, keep_max, keep_min or swap")
+    return change.message
+
+
+def positive(what: str, value: int, most: int) -> int:
+    if not hasattr(value, "__index__") or value < 1:
+        raise Invalid(f"{what} must be a whole number, at least 1, not {value!r}")
+    if value > most:
+        raise TooLarge(f"{what} is {value}, over the limit of {most}")
+    return operator.index(value)
+
+
+def _millis(what: str, duration: float) -> int:
+    if not 0 < seconds(what, duration) < 1e12:
+        raise Invalid(f"{what} must be a finite number of seconds above 0, not {duration!r}")
+    return math.ceil(duration * 1000)
+
+
+def _one(reply: Message) -> Tuple:
+    return decode_tuples(reply, 1)[0]
+
+
+def _one_or_none(reply: Message) -> Tuple | None:
+    return _one(reply) if reply.get("count") else None

@@ -1,0 +1,86 @@
+"""The constants and framing of docs/protocol.md."""
+
+from __future__ import annotations
+
+import threading
+from typing import Any
+
+import msgpack
+
+Message = dict[str, Any]
+ClaimID = tuple[int, int]
+
+VERSION = 1
+PREAMBLE = b"\x00SLC"
+HEADER_BYTES = 4
+
+(
+    PING,
+    SPACE,
+    OUT,
+    IN,
+    INP,
+    RD,
+    RDP,
+    UPDATE,
+    CLAIM,
+    FINISH,
+    RELEASE,
+    FAIL,
+    RENEW,
+    COUNT,
+    SCAN,
+    WAIT,
+    REQUEUE,
+    ADMIN,
+) = range(1, 19)
+ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
+PARKED = 1
+
+TAKES = frozenset({IN, INP, CLAIM})
+CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL})
+READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, WAIT})
+
+MAX_FIELDS = 64
+MAX_TUPLE_BYTES = 1 << 20
+MAX_REQUEST_BYTES = 4 << 20
+MAX_REPLY_BYTES = 96 << 20
+MAX_NAME_BYTES = 256
+MAX_ERROR_BYTES = 4096
+MAX_UPDATES = 64
+MAX_BATCH_TUPLES = 65536
+MAX_BATCH_CLAIMS = 1024
+MAX_SLOTS = 16384
+HINT_SECONDS = 0.1
+
+
+class _PerThread(threading.local):
+    """A Packer owns a buffer, so it is worth keeping and unsafe to share."""
+
+    def __init__(self) -> None:
+        self.pack = msgpack.Packer().pack
+
+
+packer = _PerThread()
+
+
+def frame(message: Message) -> bytes:
+    body: bytes = packer.pack(message)
+    return len(body).to_bytes(HEADER_BYTES, "big") + body
+
+
+def body_size(header: bytes | bytearray) -> int:
+    size = int.from_bytes(header, "big")
+    if size > MAX_REPLY_BYTES:
+        raise ConnectionError("the peer does not speak the Shardline protocol")
+    return size
+
+
+def parse(body: bytes | bytearray) -> Message:
+    try:
+        message = msgpack.unpackb(body, use_list=False, unicode_errors="replace")
+    except ValueError as error:
+        raise ConnectionError(f"malformed frame: {error}") from error
+    if not isinstance(message, dict):
+        raise ConnectionError("malformed frame: not a map")
+    return message

@@ -1,0 +1,292 @@
+"""The asyncio API. Each name means what it does in `shardline.Space` and `shardline.Job`."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from . import _claims, _operations, _wire
+from ._call import Call, ignore, seconds
+from ._claims import BaseJob, Claimed, JobLoop
+from ._client import Client
+from ._dial import Addresses, Path, find_target
+from ._engine import SETTLE_SECONDS
+from ._fields import Tuple, encode_pattern
+from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from .errors import Refused, ShardlineError, Timeout
+from .updates import Update
+
+T = TypeVar("T")
+
+
+async def connect(
+    addresses: Addresses = None,
+    *,
+    space: str = "default",
+    token: str | None = None,
+    credentials: Path = None,
+    timeout: float | None = 10.0,
+) -> Space:
+    opened = Space(Client(find_target(addresses, token, credentials)), space)
+    try:
+        await opened._run(_operations.greeting(space), timeout)
+    except BaseException:
+        await opened.close()
+        raise
+    return opened
+
+
+class Space:
+    """A tuple space. Cancelling a task loses no tuple: what its call had won is put back."""
+
+    def __init__(self, client: Client, name: str) -> None:
+        self.name = check_name("space", name)
+        self._client = client
+
+    def __repr__(self) -> str:
+        return f"<Space {self.name!r} at {','.join(self._client.target.addresses)}>"
+
+    async def __aenter__(self) -> Space:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await asyncio.to_thread(self._client.close)
+
+    async def out(
+        self, *fields: object, id: str | None = None, timeout: float | None = None
+    ) -> None:
+        await self._run(_operations.out(self.name, fields, id), timeout)
+
+    async def out_many(
+        self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
+    ) -> None:
+        for call in _operations.out_many(self.name, tuples, id):
+            await self._run(call, timeout)
+
+    async def take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple:
+        return await self._run(_operations.match(self.name, _wire.IN, pattern, id), timeout)
+
+    async def try_take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple | None:
+        return await self._run(_operations.probe(self.name, _wire.INP, pattern, id), timeout)
+
+    async def take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        return await self._run(
+            _operations.take_many(self.name, _wire.IN, pattern, limit, id), timeout
+        )
+
+    async def try_take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        return await self._run(
+            _operations.take_many(self.name, _wire.INP, pattern, limit, id), timeout
+        )
+
+    async def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
+        return await self._run(_operations.match(self.name, _wire.RD, pattern), timeout)
+
+    async def try_read(self, *pattern: object, timeout: float | None = None) -> Tuple | None:
+        return await self._run(_operations.probe(self.name, _wire.RDP, pattern), timeout)
+
+    async def update(
+        self, change: Update, *, id: str | None = None, timeout: float | None = None
+    ) -> Updated:
+        return await self._run(_operations.update(self.name, change, id), timeout)
+
+    async def claim(
+        self,
+        *pattern: object,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Job:
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), 1, terms, id)
+        return Job(self, (await self._run(call, timeout))[0])
+
+    async def claim_many(
+        self,
+        *pattern: object,
+        limit: int,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> list[Job]:
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), limit, terms, id)
+        return [Job(self, claimed) for claimed in await self._run(call, timeout)]
+
+    def resume(self, claim_id: str) -> Job:
+        return Job(self, _claims.parse_claim_id(claim_id))
+
+    async def jobs(
+        self,
+        *pattern: object,
+        until_done: bool = False,
+        idle_timeout: float | None = None,
+        limit: int | None = None,
+        keep_going: bool = False,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+    ) -> AsyncGenerator[Job, None]:
+        terms = lease_terms(lease, max_age, tries)
+        loop = JobLoop(self.name, pattern, terms, limit, until_done, keep_going)
+        try:
+            while loop.remaining:
+                try:
+                    granted = loop.resume() or await self._run(loop.claim(), idle_timeout)
+                except Timeout:
+                    return
+                if not granted:
+                    return
+                loop.start(granted[0])
+                yield Job(self, granted[0], loop)
+        finally:
+            if release := loop.stop():
+                with suppress(ShardlineError):
+                    await self._run(release)
+
+    async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
+        return await self._run(_operations.count(self.name, pattern), timeout)
+
+    async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
+        scan = _operations.Scan(self.name, pattern)
+        while not scan.done:
+            for found in await self._run(scan.next_page(_operations.many), timeout):
+                yield found
+
+    async def parked(
+        self, *pattern: object, timeout: float | None = None
+    ) -> AsyncIterator[ParkedJob]:
+        scan = _operations.Scan(self.name, pattern, _wire.PARKED)
+        while not scan.done:
+            for found in await self._run(scan.next_page(_operations.with_history), timeout):
+                yield found
+
+    async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
+        # Workers may park them again meanwhile, so stop at the number parked now.
+        parked, moved = (await self.count(*pattern, timeout=timeout)).parked, 0
+        while moved < parked and (
+            n := await self._run(_operations.requeue(self.name, pattern), timeout)
+        ):
+            moved += n
+        return moved
+
+    async def wait(self, *pattern: object, timeout: float | None = None) -> None:
+        await self._run(_operations.wait(self.name, pattern), timeout)
+
+    def space(self, name: str) -> Space:
+        return Space(self._client, name)
+
+    async def create_space(
+        self, name: str, keys: Mapping[str, int] | None = None, *, timeout: float | None = None
+    ) -> Space:
+        created = self.space(name)
+        await self._run(_operations.create_space(name, keys), timeout)
+        return created
+
+    async def drop_space(self, name: str, *, timeout: float | None = None) -> None:
+        found = await self._run(_operations.lookup(name), timeout)
+        await self._run(_operations.admin("space.drop", {"id": found}), timeout)
+
+    async def empty_space(self, name: str, *, timeout: float | None = None) -> None:
+        found = await self._run(_operations.lookup(name), timeout)
+        await self._run(_operations.admin("space.empty", {"id": found}), timeout)
+
+    async def spaces(self, *, timeout: float | None = None) -> dict[str, dict[str, int]]:
+        return await self._run(_operations.spaces(), timeout)
+
+    async def status(self, *, timeout: float | None = None) -> dict[str, Any]:
+        return dict(await self._run(_operations.admin("status"), timeout))
+
+    async def _run(self, call: Call[T], timeout: float | None = None) -> T:
+        if timeout is not None:
+            call.timeout = seconds("timeout", timeout)
+        link = self._client.link()
+        ended, call.notify = _signal()
+        try:
+            link.submit(call)
+            await ended
+            if call.reply is not None:
+                return call.parse(call.reply)
+        except GeneratorExit:  # the coroutine is being destroyed, and may not wait
+            link.abandon(call, ignore)
+            raise
+        except BaseException:
+            settled, on_settled = _signal()
+            link.abandon(call, on_settled)
+            await asyncio.wait([settled], timeout=SETTLE_SECONDS)
+            raise
+        raise call.failure()
+
+
+class Job(BaseJob):
+    """A claimed tuple. `async with job:` finishes it, or fails it if the block raises."""
+
+    def __init__(self, space: Space, claimed: Claimed, loop: JobLoop | None = None) -> None:
+        super().__init__(claimed, loop)
+        self._run = space._run
+
+    async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        await self._run(self._finish(id), timeout)
+
+    async def release(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        await self._run(self._release(id), timeout)
+
+    async def fail(
+        self, reason: str, *, id: str | None = None, timeout: float | None = None
+    ) -> bool:
+        return await self._run(self._fail(reason, id), timeout)
+
+    async def renew(self, *, timeout: float | None = None) -> None:
+        await self._run(self._renew(), timeout)
+
+    async def __aenter__(self) -> Job:
+        return self
+
+    async def __aexit__(
+        self, _kind: object, error: BaseException | None, _traceback: object
+    ) -> bool:
+        if error is None and self._ends_here():
+            try:
+                await self._run(self._finish_block())
+            except Refused as refusal:
+                if not await self.__aexit__(None, refusal, None):
+                    raise
+        elif error is not None and self._ends_here():
+            with suppress(ShardlineError):
+                await self._run(self._abort_block(error))
+        return self._leave_block(error)
+
+
+def _signal() -> tuple[asyncio.Future[None], Callable[[], None]]:
+    """Return a future, and a function with which any thread can complete it."""
+    loop = asyncio.get_running_loop()
+    future = loop.create_future()
+
+    def complete() -> None:
+        if not future.done():
+            future.set_result(None)
+
+    def from_any_thread() -> None:
+        with suppress(RuntimeError):  # the loop has closed
+            loop.call_soon_threadsafe(complete)
+
+    return future, from_any_thread

@@ -1,0 +1,309 @@
+"""The blocking API. docs/python.md is its manual."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Generator, Iterable, Iterator, Mapping
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from . import _claims, _operations, _wire
+from ._call import Call, seconds
+from ._claims import BaseJob, Claimed, JobLoop
+from ._client import Client
+from ._dial import Addresses, Path, find_target
+from ._engine import SETTLE_SECONDS
+from ._fields import Tuple, encode_pattern
+from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from .errors import Refused, ShardlineError, Timeout
+from .updates import Update
+
+T = TypeVar("T")
+
+
+def connect(
+    addresses: Addresses = None,
+    *,
+    space: str = "default",
+    token: str | None = None,
+    credentials: Path = None,
+    timeout: float | None = 10.0,
+) -> Space:
+    """Connect to a cluster and return one of its spaces.
+
+    addresses are "host:port" strings, in a list or joined by commas. What is not given
+    comes from SHARDLINE_ADDR, SHARDLINE_TOKEN and the connection file that credentials or
+    SHARDLINE_CREDENTIALS names; the last resort is 127.0.0.1:7400. timeout covers only
+    this first connection.
+    """
+    opened = Space(Client(find_target(addresses, token, credentials)), space)
+    try:
+        opened._run(_operations.greeting(space), timeout)
+    except BaseException:
+        opened.close()
+        raise
+    return opened
+
+
+class Space:
+    """A tuple space. It is safe to share among threads, to fork and to pickle.
+
+    A pattern's fields are values, or the wildcards int, float, str, bytes, bool and ANY.
+    Without a timeout, which is in seconds, a call outlasts any outage. An id names a
+    request so that any process can repeat it, at any time, and it takes effect once.
+    """
+
+    def __init__(self, client: Client, name: str) -> None:
+        self.name = check_name("space", name)
+        self._client = client
+
+    def __repr__(self) -> str:
+        return f"<Space {self.name!r} at {','.join(self._client.target.addresses)}>"
+
+    def __enter__(self) -> Space:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Hand back held jobs and disconnect, for every space of this connection."""
+        self._client.close()
+
+    def out(self, *fields: object, id: str | None = None, timeout: float | None = None) -> None:
+        """Write a tuple."""
+        self._run(_operations.out(self.name, fields, id), timeout)
+
+    def out_many(
+        self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
+    ) -> None:
+        """Write many tuples. They need not all appear at once; timeout is for each 4 MiB."""
+        for call in _operations.out_many(self.name, tuples, id):
+            self._run(call, timeout)
+
+    def take(self, *pattern: object, id: str | None = None, timeout: float | None = None) -> Tuple:
+        """Remove a match for good and return it, waiting for one."""
+        return self._run(_operations.match(self.name, _wire.IN, pattern, id), timeout)
+
+    def try_take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple | None:
+        """Remove a match and return it, or return None if there is none."""
+        return self._run(_operations.probe(self.name, _wire.INP, pattern, id), timeout)
+
+    def take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        """Remove from 1 to limit matches, waiting for the first."""
+        return self._run(_operations.take_many(self.name, _wire.IN, pattern, limit, id), timeout)
+
+    def try_take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        """Remove up to limit matches. The list is empty only if there is none."""
+        return self._run(_operations.take_many(self.name, _wire.INP, pattern, limit, id), timeout)
+
+    def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
+        """Return a copy of a match, waiting for one."""
+        return self._run(_operations.match(self.name, _wire.RD, pattern), timeout)
+
+    def try_read(self, *pattern: object, timeout: float | None = None) -> Tuple | None:
+        """Return a copy of a match, or None if there is none."""
+        return self._run(_operations.probe(self.name, _wire.RDP, pattern), timeout)
+
+    def update(
+        self, change: Update, *, id: str | None = None, timeout: float | None = None
+    ) -> Updated:
+        """Apply an `add`, `keep_max`, `keep_min` or `swap` in one atomic step."""
+        return self._run(_operations.update(self.name, change, id), timeout)
+
+    def claim(
+        self,
+        *pattern: object,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Job:
+        """Hold a match until it is finished, released or failed, waiting for one.
+
+        The job comes back lease seconds (10) after this process disconnects, or max_age
+        seconds from now whatever happens. After tries failures (5) it is parked. A
+        detached claim ignores the connection, and lasts for lease from each `renew`.
+        """
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), 1, terms, id)
+        return Job(self, self._run(call, timeout)[0])
+
+    def claim_many(
+        self,
+        *pattern: object,
+        limit: int,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> list[Job]:
+        """Claim from 1 to limit matches, waiting for the first."""
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), limit, terms, id)
+        return [Job(self, claimed) for claimed in self._run(call, timeout)]
+
+    def resume(self, claim_id: str) -> Job:
+        """Return the job whose `id` this is, to end or renew it from another process."""
+        return Job(self, _claims.parse_claim_id(claim_id))
+
+    def jobs(
+        self,
+        *pattern: object,
+        until_done: bool = False,
+        idle_timeout: float | None = None,
+        limit: int | None = None,
+        keep_going: bool = False,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+    ) -> Generator[Job, None, None]:
+        """Claim one match after another, waiting for more.
+
+        until_done ends the loop once no match is waiting or claimed, idle_timeout after
+        that many seconds without a job, and limit after that many jobs. With keep_going,
+        an exception in `with job:` is logged, and the loop goes on.
+        """
+        terms = lease_terms(lease, max_age, tries)
+        loop = JobLoop(self.name, pattern, terms, limit, until_done, keep_going)
+        try:
+            while loop.remaining:
+                try:
+                    granted = loop.resume() or self._run(loop.claim(), idle_timeout)
+                except Timeout:
+                    return
+                if not granted:
+                    return
+                loop.start(granted[0])
+                yield Job(self, granted[0], loop)
+        finally:
+            if release := loop.stop():
+                with suppress(ShardlineError):
+                    self._run(release)
+
+    def count(self, *pattern: object, timeout: float | None = None) -> Counts:
+        """Count the matches that are waiting, claimed and parked."""
+        return self._run(_operations.count(self.name, pattern), timeout)
+
+    def scan(self, *pattern: object, timeout: float | None = None) -> Iterator[Tuple]:
+        """Yield the waiting matches without removing them. timeout is for each page."""
+        scan = _operations.Scan(self.name, pattern)
+        while not scan.done:
+            yield from self._run(scan.next_page(_operations.many), timeout)
+
+    def parked(self, *pattern: object, timeout: float | None = None) -> Iterator[ParkedJob]:
+        """Yield the matches that failed too often."""
+        scan = _operations.Scan(self.name, pattern, _wire.PARKED)
+        while not scan.done:
+            yield from self._run(scan.next_page(_operations.with_history), timeout)
+
+    def requeue(self, *pattern: object, timeout: float | None = None) -> int:
+        """Put parked matches back, and return how many."""
+        # Workers may park them again meanwhile, so stop at the number parked now.
+        parked, moved = self.count(*pattern, timeout=timeout).parked, 0
+        while moved < parked and (n := self._run(_operations.requeue(self.name, pattern), timeout)):
+            moved += n
+        return moved
+
+    def wait(self, *pattern: object, timeout: float | None = None) -> None:
+        """Return once no match is waiting, claimed or still being loaded."""
+        self._run(_operations.wait(self.name, pattern), timeout)
+
+    def space(self, name: str) -> Space:
+        """Return another space, on the same connection."""
+        return Space(self._client, name)
+
+    def create_space(
+        self, name: str, keys: Mapping[str, int] | None = None, *, timeout: float | None = None
+    ) -> Space:
+        """Create a space unless it exists. keys such as {"job": 1} spread tuples over shards."""
+        created = self.space(name)
+        self._run(_operations.create_space(name, keys), timeout)
+        return created
+
+    def drop_space(self, name: str, *, timeout: float | None = None) -> None:
+        """Delete a space with all that is in it."""
+        found = self._run(_operations.lookup(name), timeout)
+        self._run(_operations.admin("space.drop", {"id": found}), timeout)
+
+    def empty_space(self, name: str, *, timeout: float | None = None) -> None:
+        """Delete a space's tuples, claims and request IDs, and keep its name and keys."""
+        found = self._run(_operations.lookup(name), timeout)
+        self._run(_operations.admin("space.empty", {"id": found}), timeout)
+
+    def spaces(self, *, timeout: float | None = None) -> dict[str, dict[str, int]]:
+        """Return each space's name and keys."""
+        return self._run(_operations.spaces(), timeout)
+
+    def status(self, *, timeout: float | None = None) -> dict[str, Any]:
+        """Return the nodes and shards, as `shardline status --json` prints them."""
+        return dict(self._run(_operations.admin("status"), timeout))
+
+    def _run(self, call: Call[T], timeout: float | None = None) -> T:
+        if timeout is not None:
+            call.timeout = seconds("timeout", timeout)
+        link = self._client.link()
+        ended = threading.Lock()
+        ended.acquire()
+        call.notify = ended.release
+        try:
+            link.submit(call)
+            ended.acquire()
+            if call.reply is not None:
+                return call.parse(call.reply)
+        except BaseException:
+            # Ctrl-C, or whatever a signal handler raised: the caller will not get the answer.
+            settled = threading.Event()
+            link.abandon(call, settled.set)
+            settled.wait(SETTLE_SECONDS)
+            raise
+        raise call.failure()
+
+
+class Job(BaseJob):
+    """A claimed tuple. `with job:` finishes it, or fails it if the block raises."""
+
+    def __init__(self, space: Space, claimed: Claimed, loop: JobLoop | None = None) -> None:
+        super().__init__(claimed, loop)
+        self._run = space._run
+
+    def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        """Write the job's results and end it, exactly once. Raises ClaimLost if too late."""
+        self._run(self._finish(id), timeout)
+
+    def release(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        """Hand the job back without counting a try."""
+        self._run(self._release(id), timeout)
+
+    def fail(self, reason: str, *, id: str | None = None, timeout: float | None = None) -> bool:
+        """Count a failed try, and return whether that parked the job."""
+        return self._run(self._fail(reason, id), timeout)
+
+    def renew(self, *, timeout: float | None = None) -> None:
+        """Start a detached claim's lease again."""
+        self._run(self._renew(), timeout)
+
+    def __enter__(self) -> Job:
+        return self
+
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> bool:
+        if error is None and self._ends_here():
+            try:
+                self._run(self._finish_block())
+            except Refused as refusal:
+                if not self.__exit__(None, refusal, None):
+                    raise
+        elif error is not None and self._ends_here():
+            with suppress(ShardlineError):
+                self._run(self._abort_block(error))
+        return self._leave_block(error)

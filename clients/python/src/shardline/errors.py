@@ -1,0 +1,125 @@
+"""One exception for each error code that the server, Go and HTTP use."""
+
+from __future__ import annotations
+
+
+class ShardlineError(Exception):
+    """The base of every error here. `code` is the same in every language."""
+
+    code = "error"
+
+
+class Refused(ShardlineError):
+    """The request was turned down and changed nothing."""
+
+
+class Invalid(Refused, ValueError):
+    """A tuple, pattern or argument is malformed."""
+
+    code = "invalid"
+
+
+class InvalidField(Invalid, TypeError):
+    """A value cannot be a field. The message names its position and type."""
+
+
+class TooLarge(Refused, ValueError):
+    """The request is past a limit."""
+
+    code = "too_large"
+
+
+class NoSpace(Refused):
+    """There is no such space, or it was dropped or emptied meanwhile."""
+
+    code = "no_space"
+
+
+class Exists(Refused):
+    """The space exists with other keys."""
+
+    code = "exists"
+
+
+class IDMismatch(Refused):
+    """The request ID was used before with other arguments."""
+
+    code = "id_mismatch"
+
+
+class ClaimLost(Refused):
+    """The claim ran out or has already ended, so its results were not written."""
+
+    code = "claim_lost"
+
+
+class Overflow(Refused):
+    """An add would leave the 64-bit range."""
+
+    code = "overflow"
+
+
+class DiskFull(Refused):
+    """Writes are refused until disk space is freed."""
+
+    code = "disk_full"
+
+
+class Overloaded(Refused):
+    """A queue in the node is full. Try again later."""
+
+    code = "overloaded"
+
+
+class Unauthorized(Refused):
+    """The token is missing, unknown or revoked."""
+
+    code = "unauthorized"
+
+
+class Forbidden(Refused):
+    """The token does not allow this."""
+
+    code = "forbidden"
+
+
+class VersionMismatch(Refused):
+    """The client and the node speak different protocols."""
+
+    code = "version"
+
+
+class Closed(Refused):
+    """The client was closed."""
+
+    code = "closed"
+
+
+class Timeout(ShardlineError, TimeoutError):
+    """The time ran out, and nothing changed."""
+
+    code = "timeout"
+
+
+class Unavailable(ShardlineError, ConnectionError):
+    """No node could be reached, and nothing was sent."""
+
+    code = "unavailable"
+
+
+class OutcomeUnknown(ShardlineError):
+    """The request may or may not have taken effect."""
+
+    code = "outcome_unknown"
+
+
+_BY_CODE: dict[str, type[ShardlineError]] = {
+    kind.code: kind for kind in (*ShardlineError.__subclasses__(), *Refused.__subclasses__())
+}
+
+
+def from_code(code: str, message: str) -> ShardlineError:
+    """Return the exception for a node's error, even one that is newer than this client."""
+    error = _BY_CODE.get(code, ShardlineError)(message)
+    error.code = code
+    return error

@@ -1,0 +1,70 @@
+"""Atomic changes to one tuple, for `Space.update` and `Job.update`.
+
+Each changes the oldest match of a pattern that has a value first and a value or a
+type in every other field. With no match it waits, unless it has an `initial` tuple:
+then it applies the change to that, and stores the result.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from . import _wire
+from ._fields import encode_pattern, encode_tuple
+from .errors import Invalid
+
+Fields = Sequence[object]
+
+
+class Update(NamedTuple):
+    """An encoded change. It can be used any number of times."""
+
+    message: _wire.Message
+
+
+def add(pattern: Fields, field: int, delta: float, *, initial: Fields | None = None) -> Update:
+    """Add delta to a field. The two must have the same type."""
+    return _update(_wire.ADD, pattern, field, (delta,), None, initial)
+
+
+def keep_max(
+    pattern: Fields, field: int, candidate: Fields, *, initial: Fields | None = None
+) -> Update:
+    """Replace the match with candidate if the candidate's field is higher."""
+    return _update(_wire.KEEP_MAX, pattern, field, candidate, None, initial)
+
+
+def keep_min(
+    pattern: Fields, field: int, candidate: Fields, *, initial: Fields | None = None
+) -> Update:
+    """Replace the match with candidate if the candidate's field is lower."""
+    return _update(_wire.KEEP_MIN, pattern, field, candidate, None, initial)
+
+
+def swap(
+    pattern: Fields, expected: Fields, new: Fields, *, initial: Fields | None = None
+) -> Update:
+    """Replace the match with new if it equals expected."""
+    return _update(_wire.SWAP, pattern, 0, new, expected, initial)
+
+
+def _update(
+    kind: int,
+    pattern: Fields,
+    field: int,
+    operand: Fields,
+    expected: Fields | None,
+    initial: Fields | None,
+) -> Update:
+    message: _wire.Message = {"kind": kind, "pattern": encode_pattern(pattern)}
+    if not isinstance(field, int) or not 0 <= field < len(pattern):
+        raise Invalid(f"field must be a position from 0 to {len(pattern) - 1}, not {field!r}")
+    if field:
+        message["field"] = field
+    message["operand"] = encode_tuple(operand)
+    if expected is not None:
+        message["expected"] = encode_tuple(expected)
+    if initial is not None:
+        message["initial"] = encode_tuple(initial)
+    return Update(message)

@@ -1,0 +1,73 @@
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from textwrap import dedent
+
+import pytest
+
+import shardline
+from proxy import Proxy
+from support import ROOT
+
+
+@pytest.fixture(scope="session")
+def program(tmp_path_factory):
+    """Build the server from this checkout, unless SHARDLINE_BIN names one."""
+    if "SHARDLINE_BIN" not in os.environ:
+        binary = tmp_path_factory.mktemp("bin") / "shardline"
+        subprocess.run(["go", "build", "-o", binary, "./cmd/shardline"], cwd=ROOT, check=True)
+        os.environ["SHARDLINE_BIN"] = str(binary)
+    return Path(os.environ["SHARDLINE_BIN"])
+
+
+@pytest.fixture(scope="session")
+def shardline_cluster(program, shardline_cluster):
+    return shardline_cluster
+
+
+@pytest.fixture
+def space(shardline_space):
+    return shardline_space
+
+
+@pytest.fixture
+def trio(program):
+    """Three nodes that the test may kill."""
+    with shardline.testing.cluster(nodes=3) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def proxy(shardline_cluster):
+    with Proxy(shardline_cluster.nodes[0]) as running:
+        yield running
+
+
+@pytest.fixture
+def behind_proxy(proxy, space):
+    """The test's space, reached through the proxy."""
+    with shardline.connect(proxy.address, space=space.name) as proxied:
+        yield proxied
+
+
+@pytest.fixture
+def spawn(shardline_cluster, space):
+    """Run Python code in a process of its own, with `space` connected."""
+
+    def start(code):
+        opening = f"import shardline\nspace = shardline.connect(space={space.name!r})\n"
+        process = subprocess.Popen(
+            [sys.executable, "-u", "-c", opening + dedent(code)],
+            env={**os.environ, "SHARDLINE_ADDR": shardline_cluster.addresses},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        return process
+
+    with ExitStack() as stack:
+        yield start

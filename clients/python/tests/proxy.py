@@ -1,0 +1,77 @@
+"""A TCP proxy that understands frames, so that a test can lose exactly the one it wants."""
+
+import queue
+import socket
+import threading
+from contextlib import suppress
+
+import msgpack
+
+from shardline import _wire
+
+
+class Proxy:
+    def __init__(self, upstream):
+        host, port = upstream.split(":")
+        self._upstream = host, int(port)
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        self._sockets = []
+        self.connections = 0
+        self.requests = queue.Queue()
+        # Called with each reply. It may block, and returns whether to deliver it.
+        self.on_reply = lambda reply: True
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+        self.cut()
+
+    def cut(self):
+        sockets, self._sockets = self._sockets, []
+        for sock in sockets:
+            with suppress(OSError):
+                sock.shutdown(socket.SHUT_RDWR)
+
+    def await_request(self, op):
+        while (request := self.requests.get(timeout=30)).get("op") != op:
+            pass
+        return request
+
+    def _accept(self):
+        with suppress(OSError):
+            while True:
+                client, _ = self._listener.accept()
+                node = socket.create_connection(self._upstream)
+                self.connections += 1
+                for sock in client, node:
+                    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self._sockets += client, node
+                node.sendall(client.recv(len(_wire.PREAMBLE), socket.MSG_WAITALL))
+                for way in (client, node, self._pass_request), (node, client, self._pass_reply):
+                    threading.Thread(target=self._pump, args=way, daemon=True).start()
+
+    def _pass_request(self, request):
+        self.requests.put(request)
+        return True
+
+    def _pass_reply(self, reply):
+        if "version" in reply:
+            reply.pop("addrs", None)  # or the client would go round the proxy
+            return True
+        return self.on_reply(reply)
+
+    @staticmethod
+    def _pump(source, sink, passes):
+        with suppress(OSError, ValueError), source, source.makefile("rb") as frames:
+            while header := frames.read(4):
+                message = msgpack.unpackb(frames.read(int.from_bytes(header, "big")))
+                if passes(message):
+                    sink.sendall(_wire.frame(message))
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)

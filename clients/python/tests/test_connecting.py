@@ -1,0 +1,65 @@
+import gc
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import shardline
+from shardline import _wire
+from shardline._dial import find_target
+from support import eventually
+
+
+def test_arguments_come_before_the_environment_and_that_before_the_file(monkeypatch, tmp_path):
+    file = tmp_path / "connection.json"
+    file.write_text('{"addrs": ["file:1"], "token": "file"}')
+    monkeypatch.delenv("SHARDLINE_ADDR", raising=False)
+    monkeypatch.delenv("SHARDLINE_TOKEN", raising=False)
+    monkeypatch.setenv("SHARDLINE_CREDENTIALS", str(file))
+    assert find_target(None, None, None) == (("file:1",), "file", "")
+    monkeypatch.setenv("SHARDLINE_ADDR", "a:1, [::1]:2")
+    monkeypatch.setenv("SHARDLINE_TOKEN", "env")
+    assert find_target(None, None, None) == (("a:1", "[::1]:2"), "env", "")
+    assert find_target(["b:1"], "given", None) == (("b:1",), "given", "")
+
+
+def test_bad_settings_are_refused_before_connecting(tmp_path):
+    for address in "localhost", "http://localhost:1", "localhost:99999":
+        with pytest.raises(shardline.Invalid, match="host:port"):
+            find_target(address, None, None)
+    with pytest.raises(shardline.Invalid, match="connection file"):
+        find_target(None, None, tmp_path / "missing.json")
+
+
+def test_an_unreachable_node_is_named():
+    with socket.socket() as not_listening:
+        not_listening.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{not_listening.getsockname()[1]}"
+        with pytest.raises(shardline.Unavailable, match=address):
+            shardline.connect(address, timeout=1)
+
+
+def test_a_missing_space_is_reported_by_connect(shardline_cluster):
+    with pytest.raises(shardline.NoSpace):
+        shardline_cluster.connect("missing")
+
+
+def test_close_wakes_blocked_callers_and_hands_jobs_back(space, proxy, behind_proxy):
+    space.out("job", 1)
+    behind_proxy.claim("job", int)
+    with ThreadPoolExecutor() as pool:
+        blocked = pool.submit(behind_proxy.take, "never", int)
+        proxy.await_request(_wire.IN)
+        behind_proxy.close()
+        assert isinstance(blocked.exception(), shardline.Closed)
+    with pytest.raises(shardline.Closed):
+        behind_proxy.out("job", 2)
+    assert space.claim("job", int, timeout=5).failures == 0
+
+
+def test_a_forgotten_client_leaves_no_thread(shardline_cluster):
+    before = set(threading.enumerate())
+    shardline_cluster.connect()
+    gc.collect()
+    eventually(lambda: set(threading.enumerate()) <= before)

@@ -1,0 +1,240 @@
+"""The protocol logic against a scripted node, with no socket and a clock that the test moves."""
+
+import msgpack
+import pytest
+
+import shardline
+from shardline import _claims, _operations, _wire
+from shardline._call import ignore
+from shardline._clock import Clock
+from shardline._engine import Engine
+
+SPACE = 7
+JOB = msgpack.packb(("job", 1))
+PATTERN = ("job", int)
+
+
+class Script:
+    def __init__(self):
+        self.real = 100.0
+        self.engine = Engine(1, Clock(self.real))
+        self.connect()
+        self.submit(_operations.greeting("default"))
+        self.reply(self.sent_one(), space=SPACE)
+
+    def connect(self):
+        self.engine.connected({"stamp": 5000}, can_move=True)
+
+    def reconnect(self):
+        self.engine.disconnected("cut")
+        self.connect()
+
+    def submit(self, call, timeout=None):
+        call.notify, call.timeout = ignore, timeout
+        self.engine.submit(call)
+        return call
+
+    def take(self, name=None, timeout=None):
+        return self.submit(_operations.match("default", _wire.IN, PATTERN, name), timeout)
+
+    def sent(self, pings=False):
+        data, frames = self.engine.stream.outgoing, []
+        while data:
+            end = 4 + int.from_bytes(data[:4], "big")
+            frames.append(_wire.parse(data[4:end]))
+            del data[:end]
+        return [frame for frame in frames if (frame["op"] == _wire.PING) == pings]
+
+    def sent_one(self):
+        (request,) = self.sent()
+        return request
+
+    def reply(self, request, **fields):
+        self.engine.received(
+            _wire.frame({"slot": request["slot"], "seq": request["seq"], **fields})
+        )
+        self.engine.tick()
+
+    def run_for(self, seconds):
+        """Let time pass with the engine woken whenever it asks."""
+        end = self.real + seconds
+        while self.real < end:
+            self.jump(min(max(self.engine.tick(), 0.001), end - self.real + 1e-9))
+        self.engine.tick()
+
+    def jump(self, seconds):
+        self.real += seconds
+        self.engine.clock.advance(self.real)
+
+
+@pytest.fixture
+def script():
+    return Script()
+
+
+def test_a_request_is_repeated_unchanged_with_its_last_attempt(script):
+    script.take()
+    first = script.sent_one()
+    script.run_for(0.1)
+    script.reply(first, offer=(1, 9, 77))
+    committed = script.sent_one()
+    assert committed == {**first, "attempt": (1, 9, 77), "stamp": committed["stamp"]}
+    assert committed["stamp"] > first["stamp"]
+    script.run_for(0.1)
+    script.reconnect()
+    assert script.sent() == [committed]
+
+
+def test_offers_are_ignored_after_a_cancel(script):
+    call = script.take(timeout=0.1)
+    request = script.sent_one()
+    script.run_for(0.1)
+    assert script.sent() == [{**request, "cancel": True}]
+    script.reply(request, offer=(1, 9, 77))
+    assert script.sent() == []
+    script.reply(request, code="timeout")
+    assert isinstance(call.error, shardline.Timeout)
+
+
+def test_a_take_that_beats_its_time_out_is_returned(script):
+    call = script.take(timeout=0.1)
+    script.run_for(0.1)
+    script.reply(script.sent()[0], tuples=JOB, count=1)
+    assert call.parse(call.reply) == ("job", 1)
+
+
+def test_an_undecided_take_keeps_its_slot_and_a_late_win_is_put_back(script):
+    call = script.take(timeout=0.1)
+    request = script.sent_one()
+    script.run_for(1.2)
+    assert isinstance(call.error, shardline.OutcomeUnknown)
+    script.take()
+    assert script.sent()[-1]["slot"] != request["slot"]
+    script.reply(request, tuples=JOB, count=1)
+    out = script.sent_one()
+    assert (out["op"], out["space"], out["tuples"]) == (_wire.OUT, SPACE, JOB)
+
+
+@pytest.mark.parametrize("answered_first", [True, False])
+def test_an_abandoned_take_is_put_back_even_through_a_full_disk(script, answered_first):
+    call, settled = script.take(), []
+    request = script.sent_one()
+    if answered_first:
+        script.reply(request, tuples=JOB, count=1)
+    script.engine.abandon(call, lambda: settled.append(True))
+    if not answered_first:
+        script.reply(script.sent_one(), tuples=JOB, count=1)
+    script.reply(script.sent_one(), code="disk_full")
+    script.run_for(0.6)
+    assert not settled
+    out = script.sent_one()
+    assert out["tuples"] == JOB
+    script.reply(out)
+    assert settled
+
+
+def test_an_abandoned_named_take_stays_with_its_name(script):
+    script.engine.abandon(script.take(name="n"), ignore)
+    script.reply(script.sent()[0], tuples=JOB, count=1)
+    assert script.sent() == []
+
+
+def test_a_hint_serves_one_unnamed_take_while_it_is_fresh(script):
+    def attempt_after_hint(seconds, name=None):
+        script.take()
+        script.reply(script.sent()[-1], tuples=JOB, count=1, hint=(1, 3, 0))
+        script.jump(seconds)
+        script.take(name)
+        script.take(name)
+        return [request.get("attempt") for request in script.sent()]
+
+    assert attempt_after_hint(0.01) == [(1, 3, 0), None]
+    assert attempt_after_hint(0.2) == [None, None]
+    assert attempt_after_hint(0.01, name="n") == [None, None]
+
+
+def test_a_reply_to_an_earlier_request_in_the_slot_is_ignored(script):
+    script.submit(_operations.match("default", _wire.RD, PATTERN), timeout=0.1)
+    read = script.sent_one()
+    script.run_for(0.1)
+    call = script.take()
+    assert script.sent()[-1]["slot"] == read["slot"]
+    script.reply(read, tuples=JOB, count=1)
+    assert call.reply is None
+
+
+def test_stamps_never_go_back(script):
+    script.take()
+    first = script.sent_one()
+    script.reply(first, tuples=JOB, count=1, stamp=10)
+    script.take()
+    assert script.sent_one()["stamp"] == first["stamp"]
+
+
+def test_a_silent_node_is_left(script):
+    script.take()
+    script.run_for(2)
+    assert script.sent(pings=True)
+    assert script.engine.stream.broken
+
+
+def test_the_clients_own_pause_is_not_the_nodes_silence(script):
+    script.take()
+    script.run_for(0.3)
+    assert script.sent(pings=True)
+    script.jump(3600)
+    script.engine.tick()
+    assert not script.engine.stream.broken
+    script.reply({"slot": 0, "seq": 0}, stamp=3_605_000)
+    script.run_for(0.4)
+    assert not script.engine.stream.broken
+
+
+def test_move_leaves_a_node_but_not_one_just_reached(script):
+    script.take()
+    request = script.sent_one()
+    script.reply(request, move=True)
+    assert not script.engine.stream.broken
+    for _ in range(4):
+        script.run_for(0.3)
+        script.reply({"slot": 0, "seq": 0})
+    assert script.engine.stream.broken == "the node is cut off from the cluster"
+
+
+def test_close_hands_back_held_claims_but_not_one_being_finished(script):
+    call = script.submit(_claims.claim("default", JOB, 2, {}, None))
+    script.reply(script.sent_one(), tuples=JOB * 2, count=2, claims=[(1, 11), (2, 22)])
+    script.submit(_claims.BaseJob(call.parse(call.reply)[0])._finish(None))
+    script.engine.close()
+    finish, release = script.sent()
+    assert (finish["op"], finish["claim"]) == (_wire.FINISH, (1, 11))
+    assert (release["op"], release["claim"]) == (_wire.RELEASE, (2, 22))
+    script.reply(release)
+    assert not script.engine.closed
+    script.reply(finish)
+    assert script.engine.closed
+
+
+def test_requests_past_the_last_slot_wait_their_turn(script):
+    for _ in range(_wire.MAX_SLOTS + 1):
+        script.take()
+    sent = script.sent()
+    assert len(sent) == _wire.MAX_SLOTS
+    script.reply(sent[5], tuples=JOB, count=1)
+    assert script.sent_one()["slot"] == sent[5]["slot"]
+
+
+def test_a_repeated_request_never_moves_to_a_new_space_of_the_same_name(script):
+    call = script.take()
+    script.reconnect()
+    script.reply(script.sent_one(), code="no_space")
+    assert isinstance(call.error, shardline.NoSpace)
+
+
+def test_frames_may_arrive_in_pieces(script):
+    call = script.take()
+    request = script.sent_one()
+    for byte in _wire.frame({"slot": request["slot"], "seq": request["seq"], "tuples": JOB}):
+        assert call.reply is None
+        script.engine.received(bytes([byte]))
+    assert call.parse(call.reply) == ("job", 1)

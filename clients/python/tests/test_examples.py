@@ -1,0 +1,89 @@
+"""The programs in examples/python, and the code in the manual."""
+
+import os
+import re
+import runpy
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from support import ROOT, eventually
+
+EXAMPLES = ROOT / "examples/python"
+MANUAL = (ROOT / "docs/python.md").read_text()
+SNIPPETS = re.findall(r"^```python\n(.*?)^```", MANUAL, re.MULTILINE | re.DOTALL)
+
+
+@pytest.fixture
+def run(shardline_cluster):
+    """Run Python against an empty default space, and return what it printed."""
+    with shardline_cluster.connect() as space:
+        space.empty_space("default")
+    environment = {**os.environ, "SHARDLINE_ADDR": shardline_cluster.addresses}
+    return lambda *args: subprocess.check_output(
+        [sys.executable, *args], env=environment, text=True, timeout=60
+    )
+
+
+def promised_output(code):
+    return re.findall(r"# Output: (.*)", code)
+
+
+@pytest.mark.parametrize("name", ["barrier", "semaphore", "pipeline", "request_reply"])
+def test_linda_patterns(run, name):
+    path = EXAMPLES / f"{name}.py"
+    assert run(path).splitlines() == promised_output(path.read_text())
+
+
+@pytest.mark.parametrize("code", SNIPPETS, ids=range(len(SNIPPETS)))
+def test_the_manual(run, code, tmp_path):
+    path = tmp_path / "test_snippet.py"
+    path.write_text(code)
+    if "def test_" in code:
+        assert "1 passed" in run("-m", "pytest", "-p", "no:cacheprovider", path)
+    else:
+        assert run(path).splitlines() == promised_output(code)
+
+
+def test_the_screen_equals_a_single_process_run_despite_kills(trio):
+    script = EXAMPLES / "screen.py"
+    screen = runpy.run_path(str(script))
+
+    def start(step, **pipes):
+        environment = {**os.environ, "SHARDLINE_ADDR": trio.addresses}
+        process = subprocess.Popen([sys.executable, script, step], env=environment, **pipes)
+        stack.enter_context(process)
+        stack.callback(process.kill)
+        return process
+
+    def await_scores(count):
+        eventually(lambda: space.count(*screen["SCORE"]).waiting >= count, patience=90)
+
+    with ExitStack() as stack, trio.connect() as space:
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        report, alone = start("report", **pipes), start("alone", **pipes)
+        workers = [start("work", stderr=subprocess.DEVNULL) for _ in range(4)]
+        assert start("load").wait() == 0
+        await_scores(500)
+        workers.pop().kill()
+        busiest = max(space.status()["shards"], key=lambda shard: shard["load"])["leader"]
+        trio.kill(busiest)
+        await_scores(1500)
+        workers.pop().kill()
+        assert space.count(*screen["MOLECULE"]).waiting > 0
+        trio.restart(busiest)
+        assert start("load").wait() == 0
+
+        assert report.communicate() == alone.communicate()
+        assert [process.wait() for process in (report, alone, *workers)] == [0] * 4
+        parked = list(space.parked(*screen["MOLECULE"]))
+        assert parked
+        assert {job.error for job in parked} == {"ValueError: RDKit cannot read this SMILES"}
+        rejected = {job.tuple[1] for job in parked}
+        assert sorted(space.scan(*screen["SCORE"])) == sorted(
+            ("score", number, smiles, screen["similarity"](smiles, screen["QUERY"], 2))
+            for number, smiles in screen["molecules"]()
+            if number not in rejected
+        )

@@ -1,0 +1,127 @@
+"""Workers as real processes: signals, fork, multiprocessing and the interpreter lock."""
+
+import multiprocessing
+import random
+import signal
+import time
+
+import pytest
+
+import shardline
+
+
+def test_native_code_that_holds_the_interpreter_lock_keeps_its_job(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        import ctypes
+        with space.claim("job", int, lease=1) as job:
+            print("claimed")
+            ctypes.PyDLL(None).sleep(4)  # unlike CDLL, PyDLL keeps the lock
+            job.out("result", job.failures)
+    """)
+    assert worker.wait() == 0
+    assert list(space.scan("result", int)) == [("result", 0)]
+    assert space.count("job", int) == (0, 0, 0)
+
+
+def test_a_killed_workers_job_returns_even_if_its_forked_child_lives(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        import os, sys
+        job = space.claim("job", int, lease=1)
+        if os.fork() == 0:
+            print("forked")
+        sys.stdin.read()
+    """)
+    assert worker.stdout.readline() == "forked\n"
+    worker.kill()
+    assert space.claim("job", int, timeout=30).failures == 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_hands_held_jobs_back_at_once(space, spawn, number):
+    space.out_many(("job", i) for i in range(3))
+    worker = spawn("""
+        jobs = space.claim_many("job", int, limit=3, lease=3600)
+        with jobs[0]:
+            jobs[0].out("result", 1)
+            print("working")
+            space.take("never")
+    """)
+    assert worker.stdout.readline() == "working\n"
+    worker.send_signal(number)
+    assert worker.wait() == -number
+    assert [job.failures for job in space.claim_many("job", int, limit=3, timeout=5)] == [0] * 3
+    assert space.try_read("result", int) is None
+
+
+def test_a_programs_own_sigterm_handler_is_kept(spawn):
+    worker = spawn("""
+        import signal
+        signal.signal(signal.SIGTERM, print)
+        shardline.connect()
+        print(signal.getsignal(signal.SIGTERM) is print)
+    """)
+    assert worker.stdout.read() == "True\n"
+
+
+def test_interrupts_at_any_moment_of_a_take_lose_no_tuple(space, spawn):
+    worker = spawn("""
+        import random, signal
+        # Raises only inside the library, where the caller cannot yet have the tuple.
+        def interrupt(number, frame):
+            if frame.f_globals["__name__"] != "__main__":
+                raise KeyboardInterrupt
+        signal.signal(signal.SIGALRM, interrupt)
+        taken, interrupted = [], 0
+        print("ready")
+        while not space.try_read("stop"):
+            try:
+                signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 2e-3))
+                taken.append(space.take("job", int, timeout=1)[1])
+            except (KeyboardInterrupt, shardline.Timeout):
+                interrupted += 1
+            signal.setitimer(signal.ITIMER_REAL, 0)
+        print(interrupted, *taken)
+    """)
+    assert worker.stdout.readline() == "ready\n"
+    for i in range(500):
+        space.out("job", i)
+        time.sleep(random.random() / 1000)  # to vary which side of the race wins
+    space.out("stop")
+    interrupted, *taken = map(int, worker.stdout.read().split())
+    assert worker.wait() == 0
+    assert interrupted > 0
+    assert sorted(taken + [i for _, i in space.scan("job", int)]) == list(range(500))
+
+
+def test_forked_children_get_their_own_identity_and_leave_the_parent_unharmed(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        import os, sys
+        with space.claim("job", int, lease=1) as job:
+            for child in range(4):
+                if os.fork() == 0:
+                    space.out("child", child)  # the same slot and number in every child
+                    sys.exit()  # through the parent's `with` block, and through atexit
+            for child in range(4):
+                assert os.wait()[1] == 0
+            job.out("result", job.failures)
+    """)
+    assert worker.wait() == 0
+    assert sorted(space.scan("child", int)) == [("child", i) for i in range(4)]
+    assert list(space.scan("result", int)) == [("result", 0)]
+
+
+def work(space: shardline.Space):
+    for job in space.jobs("job", int, until_done=True):
+        with job:
+            job.out("result", job.tuple[1])
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_space_can_be_passed_to_a_process_pool(space, method):
+    space.out_many(("job", i) for i in range(200))
+    with multiprocessing.get_context(method).Pool(3) as pool:
+        pool.map(work, [space] * 6)
+    assert sorted(space.scan("result", int)) == [("result", i) for i in range(200)]
