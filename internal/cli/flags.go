@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,7 +28,7 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	f := &clientFlags{}
 	set := cmd.PersistentFlags()
 	set.StringSliceVar(&f.addrs, "addr", nil, "nodes, separated by commas (default $SHARDLINE_ADDR, or 127.0.0.1:7400)")
-	set.StringVar(&f.space, "space", admin.DefaultSpace, "the tuple space to use")
+	set.StringVar(&f.space, "space", cmp.Or(os.Getenv("SHARDLINE_SPACE"), admin.DefaultSpace), "the tuple space to use; also $SHARDLINE_SPACE")
 	set.StringVar(&f.token, "token", "", "access token (default $SHARDLINE_TOKEN)")
 	set.StringVar(&f.credentials, "credentials", "", "connection file (default $SHARDLINE_CREDENTIALS)")
 	set.DurationVar(&f.timeout, "timeout", 0, "give up after this long, such as 5s (default 30s; commands that wait have no limit)")

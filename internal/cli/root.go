@@ -56,14 +56,27 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	switch {
 	case ok:
 		return exit.code
-	case !fault.From(err).Code.Refusal(), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+	case noAnswer(err):
 		return exitNoAnswer
 	default:
 		return exitRefused
 	}
 }
 
+func noAnswer(err error) bool {
+	return !fault.From(err).Code.Refusal() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+}
+
+// stoppedPartway keeps a command that changed something from exiting as refused.
+func stoppedPartway(err error, advice string) error {
+	if err = fmt.Errorf("%w\n%s", err, advice); noAnswer(err) {
+		return err
+	}
+	return exitError{exitFailed, err}
+}
+
 func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "shardline",
 		Short:         "A sharded, replicated tuple space for parallel programs",
@@ -74,8 +87,13 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
-	addGroup(root, "Run a cluster:")// One line for each of serve, dev, demo, credentials, token, node and bench.
+	addGroup(root, "Run a cluster:") // One line for each of serve, dev, demo, credentials, token, node and bench.
 
+	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newWaitCommand(), newExportCommand(),
+		newStatusCommand(), newParkedCommand(), newCancelCommand(), newSpaceCommand())
+	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
+		newUpdateCommand(), newCountCommand(), newScanCommand())
+	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
 	return root
 }
 

@@ -79,3 +79,18 @@ const (
 	HTTPSessions         = 1024
 	HTTPSessionsPerToken = 4
 )
+
+// Files that are loaded.
+const (
+	RowBytes    = 8 << 20 // one row as it is written, with the columns that are not kept
+	FileColumns = 16384   // columns or JSON keys, with those that are not kept
+)
+
+// TopTuples is how many best tuples an export can keep.
+const TopTuples = 10_000_000
+
+// Programs run by `shardline work`.
+const (
+	OutputBytes = 4 * RequestBytes // what one job may print on standard output
+	WorkerJobs  = 4096             // jobs that one worker runs at once
+)

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+)
+
+func newSpaceCommand() *cobra.Command {
+	return commandFamily("space", "Create, list, empty and drop spaces", newSpaceCreateCommand(), newSpaceListCommand(),
+		endSpaceCommand("empty", "Delete a space's tuples, claims and request IDs, and keep its name and keys", (*shardline.Client).EmptySpace),
+		endSpaceCommand("drop", "Delete a space and all that it holds", (*shardline.Client).DropSpace))
+}
+
+func newSpaceCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Make a space, unless it exists with the same keys",
+		Example: "  shardline space create screen --key job:1 --key result:1",
+		Args:    exactArgs(1),
+	}
+	flags, keys := addClientFlags(cmd), fieldsFlag{}
+	cmd.Flags().Var(keys, "key", "spread the tuples with this name over all shards, by this field")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
+			space, err := client.CreateSpace(ctx, args[0], keys)
+			if err != nil {
+				return err
+			}
+			return flags.report(cmd, space, "")
+		})
+	}
+	return cmd
+}
+
+func newSpaceListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Print each space and its keys", Args: exactArgs(0)}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
+			spaces, err := client.Spaces(ctx)
+			if err != nil {
+				return err
+			}
+			var lines []string
+			for _, space := range spaces {
+				lines = append(lines, strings.TrimSpace(space.Name+"\t"+fieldsFlag(space.Keys).String()))
+			}
+			return flags.report(cmd, spaces, "%s", strings.Join(lines, "\n"))
+		})
+	}
+	return cmd
+}
+
+func endSpaceCommand(name, short string, end func(*shardline.Client, context.Context, string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " NAME", Short: short, Args: exactArgs(1)}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
+			if err := end(client, ctx, args[0]); err != nil {
+				return err
+			}
+			return flags.report(cmd, struct{}{}, "")
+		})
+	}
+	return cmd
+}
+
+// fieldsFlag is a repeatable flag that maps a tuple's first field to the number of another, as in job:1.
+type fieldsFlag map[string]int
+
+func (fieldsFlag) Type() string { return "name:field" }
+
+func (f fieldsFlag) Set(text string) error {
+	colon := strings.LastIndexByte(text, ':')
+	field, err := strconv.Atoi(text[colon+1:])
+	if colon < 0 || err != nil {
+		return errors.New("give a name and a field's number, such as job:1")
+	}
+	if earlier, ok := f[text[:colon]]; ok && earlier != field {
+		return fmt.Errorf("%q already has field %d", text[:colon], earlier)
+	}
+	f[text[:colon]] = field
+	return nil
+}
+
+func (f fieldsFlag) String() string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(f)) {
+		parts = append(parts, fmt.Sprintf("%s:%d", indent(name), f[name]))
+	}
+	return strings.Join(parts, " ")
+}

@@ -1,0 +1,223 @@
+package exporter
+
+// A drain removes tuples and must not lose one if it is killed at any point.
+//
+// Every take has a request ID made of the drain's random ID and a number, so a take
+// can be asked for its tuples again. A small state file holds that ID, the number
+// of the first take that is not yet safely in the output, and the output's length
+// at that point. It is saved before the first take, and later only after the output
+// has been synced. A second run cuts the output back to that length and repeats
+// the takes from that number.
+//
+// Takes are made one at a time and a run ends with its second "none", so no take
+// that an earlier run made lies beyond the end of a later one. One "none" would
+// not do: it may be the replay of an old answer.
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/tabular"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	stateSuffix = ".drain"
+	// spoolSuffix names the file that collects tuples for Parquet, which cannot be continued.
+	spoolSuffix = ".drain-tuples"
+	saveEvery   = time.Second
+)
+
+type drainState struct {
+	ID      string `json:"id"`
+	Cluster string `json:"cluster"`
+	Space   uint64 `json:"space"`
+	Pattern string `json:"pattern"`
+	Layout  string `json:"layout"`
+	Take    uint64 `json:"take"`
+	Bytes   int64  `json:"bytes"`
+	Tuples  uint64 `json:"tuples"`
+}
+
+// Unfinished is the error of a drain that must be run again to complete its file.
+type Unfinished struct{ error }
+
+func (u Unfinished) Unwrap() error { return u.error }
+
+type drain struct {
+	Export
+	path  string
+	file  *os.File // the output, or the spool
+	state drainState
+}
+
+// Drain moves the waiting matches to the end of the file at path, and counts them.
+// Cluster tells the cluster from others.
+func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {
+	d := &drain{Export: e, path: path, state: drainState{
+		ID: rand.Text(), Cluster: cluster, Space: e.Space.ID, Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout),
+	}}
+	parquet := e.Layout.Format == tabular.Parquet
+	err := d.open(parquet)
+	if d.file != nil {
+		defer func() { _ = d.file.Close() }() // synced by run
+	}
+	if err != nil {
+		return 0, err
+	}
+	if err = d.run(ctx, parquet); err == nil && parquet {
+		err = replaceFile(path, d.convert)
+	}
+	if err == nil {
+		err = os.Remove(path + stateSuffix)
+	}
+	if err != nil {
+		return 0, Unfinished{err}
+	}
+	if err = syncFolder(path); err == nil && parquet {
+		err = os.Remove(d.file.Name())
+	}
+	return d.state.Tuples, err
+}
+
+// open locks the file, and starts a drain or returns to the last saved point of one.
+func (d *drain) open(parquet bool) (err error) {
+	path := d.path
+	if parquet {
+		_, noState := os.Stat(path + stateSuffix)
+		if _, err := os.Stat(path); err == nil && noState != nil {
+			return fmt.Errorf("%s exists, and a Parquet file cannot be added to; name another", path)
+		}
+		path += spoolSuffix
+	}
+	if d.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666); err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(d.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("cannot lock %s; is another drain writing to it? %w", path, err)
+	}
+	info, err := d.file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file, so a drain could lose tuples in it", path)
+	}
+	switch saved, err := os.ReadFile(d.path + stateSuffix); {
+	case err == nil:
+		return d.resume(saved, info.Size())
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case parquet:
+		if err := d.file.Truncate(0); err != nil {
+			return err
+		}
+	}
+	return d.save()
+}
+
+func (d *drain) resume(saved []byte, size int64) error {
+	wanted := d.state
+	if err := json.Unmarshal(saved, &d.state); err != nil {
+		return fmt.Errorf("%s is damaged: %w", d.path+stateSuffix, err)
+	}
+	switch s := d.state; {
+	case s.Cluster != wanted.Cluster || s.Space != wanted.Space:
+		return fmt.Errorf("%s holds an unfinished drain of another space or cluster, or of a space since emptied", d.path)
+	case s.Pattern != wanted.Pattern || s.Layout != wanted.Layout:
+		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, s.Pattern)
+	case size < s.Bytes:
+		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples",
+			d.file.Name(), d.path+stateSuffix)
+	}
+	return d.file.Truncate(d.state.Bytes)
+}
+
+func (d *drain) save() (err error) {
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	if d.state.Bytes, err = d.file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	return replaceFile(d.path+stateSuffix, func(w io.Writer) error { return json.NewEncoder(w).Encode(d.state) })
+}
+
+func (d *drain) run(ctx context.Context, parquet bool) error {
+	write := d.spool
+	if !parquet {
+		writer, err := d.Layout.NewWriter(d.file, d.Pattern, d.state.Bytes > 0)
+		if err != nil {
+			return err
+		}
+		write = writer.WriteBatch
+	}
+	next, saved := d.startTake(ctx), time.Now()
+	for nones := 0; next != nil; {
+		reply, err := next()
+		if err != nil {
+			return err
+		}
+		if next = nil; reply.Count == 0 {
+			nones++
+		}
+		if d.state.Take++; nones < 2 {
+			next = d.startTake(ctx)
+		}
+		if err := write(reply.Tuples); err != nil {
+			return err
+		}
+		d.state.Tuples += reply.Count
+		d.Progress(reply.Count)
+		if next == nil || time.Since(saved) > saveEvery {
+			if saved, err = time.Now(), d.save(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *drain) startTake(ctx context.Context) func() (wire.Reply, error) {
+	return d.Space.Start(ctx, wire.Request{
+		Op: wire.OpInp, Pattern: d.Pattern.Encoded, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%d", d.state.ID, d.state.Take),
+	})
+}
+
+func (d *drain) spool(batch []byte) error {
+	_, err := d.file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(batch))), batch...))
+	return err
+}
+
+// convert writes the spool's tuples to w.
+func (d *drain) convert(w io.Writer) error {
+	writer, err := d.Layout.NewWriter(w, d.Pattern, false)
+	if err != nil {
+		return err
+	}
+	spool := bufio.NewReader(io.NewSectionReader(d.file, 0, d.state.Bytes))
+	for {
+		batch, err := wire.ReadFrame(spool, limits.FrameBytes)
+		if errors.Is(err, io.EOF) {
+			return writer.Close()
+		}
+		if err == nil {
+			err = writer.WriteBatch(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

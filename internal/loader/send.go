@@ -1,0 +1,64 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/tabular"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// batchBytes decides which rows a request ID stands for, so it is part of a plan's ID.
+	batchBytes      = 256 << 10
+	batchesInFlight = 8
+)
+
+// send reads the file again and writes the rows of parts, which follow one another to its end.
+func (l *load) send(ctx context.Context, parts []*plan) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(batchesInFlight)
+	input := l.source.open(ctx, "loading", l.Progress)
+	defer input.close()
+	table, err := tabular.Open(input, l.Options.Options)
+	if err != nil {
+		return err
+	}
+	var (
+		seen   = newDigest()
+		name   = []byte(l.name)
+		fields []tuple.Field
+		batch  []byte
+		first  = parts[0].From // the batch's first row
+	)
+	err = table.Encode(l.schema, func(rowHash uint64, row []tuple.Field) error {
+		part, number := parts[0], seen.rows
+		if seen.add(rowHash); number < part.From {
+			return nil
+		}
+		fields = l.assemble(fields[:0], row, name, number)
+		batch = tuple.AppendFields(batch, fields)
+		if seen.rows == part.Rows {
+			if parts = parts[1:]; seen.sum() != part.Digest {
+				return tabular.ErrChanged
+			}
+		} else if len(batch) < batchBytes {
+			return nil
+		}
+		request := wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: batch}
+		group.Go(func() error {
+			_, err := l.space.Call(ctx, request)
+			return err
+		})
+		batch, first = make([]byte, 0, batchBytes+batchBytes/8), seen.rows
+		return nil
+	})
+	return cmp.Or(group.Wait(), err)
+}

@@ -1,0 +1,178 @@
+package tabular
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+)
+
+const (
+	sampleRows = 200 // rows that decide a file's layout
+	titleRows  = 20  // most rows above a header
+)
+
+// sampled is a record from the head of a file.
+type sampled struct {
+	cells      []string
+	line, last int // its first and last lines
+}
+
+func (s sampled) cell(i int) string {
+	if i < len(s.cells) {
+		return strings.TrimSpace(s.cells[i])
+	}
+	return ""
+}
+
+func (s sampled) filled() (count, width int) {
+	for i := range s.cells {
+		if s.cell(i) != "" {
+			count, width = count+1, i+1
+		}
+	}
+	return count, width
+}
+
+// sampleRecords stops at a broken record, which the full read reports.
+func sampleRecords(s sample, delimiter byte) (rows []sampled) {
+	r := records{lines: s.lines(), delimiter: delimiter}
+	for cells, err := r.next(); err == nil && len(rows) < sampleRows; cells, err = r.next() {
+		row := sampled{line: r.start, last: r.lines.number}
+		for _, c := range cells {
+			row.cells = append(row.cells, string(c.text))
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// commonWidth returns the most common number of cells, other than one, and how
+// many rows have it. The earliest wins a tie, because that is the header's.
+func commonWidth(rows []sampled) (width, count int) {
+	counts := map[int]int{}
+	for _, row := range rows {
+		counts[len(row.cells)]++
+	}
+	width = 1
+	for _, row := range rows {
+		if n := len(row.cells); n > 1 && counts[n] > count {
+			width, count = n, counts[n]
+		}
+	}
+	return width, count
+}
+
+// findDelimiter picks the one that splits most rows alike. Commas lose a tie,
+// because they may be decimal.
+func findDelimiter(s sample, format Format) byte {
+	best, most := byte(','), 0
+	if format == TSV {
+		best = '\t'
+	}
+	for _, delimiter := range []byte("\t;,") {
+		rows := sampleRecords(s, delimiter)
+		_, count := commonWidth(rows)
+		if count > most && (delimiter == best || count*3 > len(rows) && (format != TSV || count == len(rows))) {
+			best, most = delimiter, count
+		}
+	}
+	if most == 0 && len(sampleRecords(s, best)) == 0 { // the rows are too long to sample
+		for _, delimiter := range []byte("\t;,") {
+			if bytes.IndexByte(s.text, delimiter) >= 0 {
+				return delimiter
+			}
+		}
+	}
+	return best
+}
+
+func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
+	o := &t.options
+	if first, _ := s.lines().next(); s.skip == 0 && len(first) == len("sep=;") && bytes.EqualFold(first[:4], []byte("sep=")) {
+		s.skip, lines.skip, o.Delimiter = 1, 1, cmp.Or(o.Delimiter, first[4])
+	}
+	if o.Delimiter == 0 {
+		o.Delimiter = findDelimiter(s, o.Format)
+	}
+	d := &delimitedRows{records: records{lines: lines, delimiter: o.Delimiter}, minWidth: 1, maxWidth: headBytes}
+	rows := sampleRecords(s, o.Delimiter)
+	if len(rows) == 0 {
+		return d, nil
+	}
+	top, header, err := findTop(rows, o.Header)
+	if err != nil {
+		return nil, err
+	}
+	if top > 0 {
+		t.note("skipped what is above line %d as a title", rows[top].line)
+	}
+	rows = rows[top:]
+	lines.skip, d.maxWidth = rows[0].line-1, len(rows[0].cells)
+	for _, row := range rows {
+		_, width := row.filled()
+		d.minWidth = max(d.minWidth, min(width, d.maxWidth))
+	}
+	if header {
+		lines.skip = rows[0].last
+		for i := range rows[0].cells {
+			d.header = append(d.header, rows[0].cell(i))
+		}
+		if len(rows) > 2 && isUnits(rows[1], rows[2:]) {
+			lines.skip = rows[1].last
+			t.note("skipped line %d as a row of units", rows[1].line)
+		}
+	}
+	return d, nil
+}
+
+// findTop returns the table's first row, and whether that is a header. It skips
+// a row only if that cannot be data, so a doubtful one is loaded or refused.
+func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
+	if given != nil && !*given {
+		return 0, false, nil
+	}
+	// A header is the first row that is as full as any, but for the cell above row labels.
+	width, _ := commonWidth(rows)
+	fullest := 0
+	for _, row := range rows {
+		if count, _ := row.filled(); len(row.cells) == width {
+			fullest = max(fullest, count)
+		}
+	}
+	top = slices.IndexFunc(rows, func(row sampled) bool {
+		count, _ := row.filled()
+		return count >= fullest || count == fullest-1 && row.cell(0) == "" && judgeHeader(row, rows[1:]) == isHeader
+	})
+	if top > 0 && top <= titleRows {
+		body := rows[top+1:]
+		verdict := judgeHeader(rows[top], body)
+		if verdict == isHeader || verdict == unsure && given != nil {
+			return top, true, nil
+		}
+		if isTitle(rows[:top], rows[top:]) {
+			_, header, err = findTop(rows[top:], given)
+			return top, header, err
+		}
+	}
+	if given != nil {
+		return 0, true, nil
+	}
+	verdict := judgeHeader(rows[0], rows[1:])
+	if verdict == unsure {
+		return 0, false, lineError(rows[0].line, "cannot tell whether %.60q names the columns; give --header or --no-header",
+			strings.Join(rows[0].cells, ", "))
+	}
+	return 0, verdict == isHeader, nil
+}
+
+// isTitle reports whether rows above a table with no clear header are lone lines of
+// text, set apart by a blank row or by standing over numbers.
+func isTitle(above, table []sampled) bool {
+	for _, row := range above {
+		if _, width := row.filled(); width != 1 || isValue(row.cell(0)) {
+			return false
+		}
+	}
+	return len(table) > 1 && (table[0].line > above[len(above)-1].last+1 || holdsValues(table, 0) || strings.HasPrefix(above[0].cell(0), "#"))
+}

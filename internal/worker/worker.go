@@ -1,0 +1,207 @@
+// Package worker runs a program once for each job that it claims.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/tuple"
+)
+
+// lastCallWait is how long a worker that was told to stop tries to end its claims.
+const lastCallWait = 10 * time.Second
+
+// Config says which jobs to claim and what to run.
+type Config struct {
+	Pattern shardline.Pattern
+	Claim   []shardline.Option
+	// Command is the program and the arguments that come before the job's fields.
+	Command []string
+	Env     []string
+	Rules   Rules
+	Slots   int
+	// TimeLimit bounds one job, and IdleLimit a time with no job at all. 0 is no limit.
+	TimeLimit, IdleLimit time.Duration
+	// UntilDone ends the worker once no job is waiting, claimed or being loaded.
+	UntilDone bool
+	// Log gets the programs' error output and a line for each job that did not finish.
+	Log io.Writer
+}
+
+// Totals count how a worker's claims ended.
+type Totals struct {
+	Finished int `json:"finished"`
+	Failed   int `json:"failed"`
+	Parked   int `json:"parked"` // of the failed
+	Released int `json:"released"`
+	Lost     int `json:"lost"`
+}
+
+type worker struct {
+	Config
+	client *shardline.Client
+	idle   *time.Timer // runs while no job does
+
+	mu      sync.Mutex
+	totals  Totals
+	running int
+}
+
+var errDone = errors.New("the campaign is over")
+
+// Run works until ctx ends, when it stops its programs and hands their jobs back, or
+// until a limit of its Config or an error ends it.
+func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error) {
+	if _, err := exec.LookPath(c.Command[0]); err != nil {
+		return Totals{}, err
+	}
+	w := &worker{Config: c, client: client}
+	group, working := errgroup.WithContext(ctx)
+	// When claiming ends, jobs that are running go on.
+	claiming, stopClaiming := context.WithCancelCause(working)
+	defer stopClaiming(nil)
+	errIdle := fault.New(fault.Timeout, "no job came for %v", c.IdleLimit)
+	if c.IdleLimit > 0 {
+		w.idle = time.AfterFunc(c.IdleLimit, func() { stopClaiming(errIdle) })
+		defer w.idle.Stop()
+	}
+	if c.UntilDone {
+		group.Go(func() error {
+			err := client.Wait(claiming, c.Pattern)
+			if claiming.Err() != nil {
+				return nil
+			}
+			stopClaiming(errDone)
+			return err
+		})
+	}
+	for slot := range c.Slots {
+		group.Go(func() error { return w.serve(claiming, working, slot) })
+	}
+	if err := group.Wait(); err != nil || !errors.Is(context.Cause(claiming), errIdle) {
+		return w.totals, err
+	}
+	return w.totals, errIdle
+}
+
+// serve runs one job after another.
+func (w *worker) serve(claiming, working context.Context, slot int) error {
+	ending, cancel := context.WithCancel(context.WithoutCancel(working))
+	defer cancel()
+	defer context.AfterFunc(working, func() { time.AfterFunc(killGrace+lastCallWait, cancel) })()
+	for claiming.Err() == nil {
+		claim, err := w.client.Claim(claiming, w.Pattern, w.Claim...)
+		switch {
+		case err == nil:
+			w.count(&w.running, 1)
+			err = w.do(working, ending, claim, slot)
+			w.count(&w.running, -1)
+		case claiming.Err() != nil:
+			return nil
+		case passing(err):
+			err = nil
+			pause(claiming)
+		}
+		if errors.Is(err, shardline.ErrClaimLost) {
+			w.count(&w.totals.Lost, 1)
+			w.logf(claim, "its lease ran out, so it was given to another worker")
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// passing reports whether an error says nothing about the request, so that it is worth repeating.
+func passing(err error) bool {
+	return errors.Is(err, shardline.ErrOverloaded) || errors.Is(err, shardline.ErrDiskFull)
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Second):
+	}
+}
+
+// do runs a job until working ends, and ends its claim by the time that ending does.
+func (w *worker) do(working, ending context.Context, claim *shardline.Claim, slot int) error {
+	effects, err := w.run(working, claim, slot)
+	if err == nil {
+		err = w.finish(working, ending, claim, effects)
+	}
+	failure, failed := errors.AsType[*jobFailure](err)
+	switch {
+	case err == nil:
+		w.count(&w.totals.Finished, 1)
+		return nil
+	case errors.Is(err, shardline.ErrClaimLost), errors.Is(err, shardline.ErrOutcomeUnknown):
+		return err
+	case failed && working.Err() == nil:
+		return w.fail(ending, claim, failure)
+	}
+	if releaseErr := claim.Release(ending); releaseErr != nil {
+		return releaseErr
+	}
+	if w.count(&w.totals.Released, 1); working.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// finish keeps a job's results while the cluster has no room for them.
+func (w *worker) finish(working, ending context.Context, claim *shardline.Claim, effects shardline.Effects) error {
+	for tries := 0; ; tries++ {
+		switch err := claim.Finish(ending, effects); {
+		case errors.Is(err, shardline.ErrInvalid), errors.Is(err, shardline.ErrTooLarge), errors.Is(err, shardline.ErrOverflow):
+			return &jobFailure{cause: "its results were refused: " + err.Error()}
+		case !passing(err) || working.Err() != nil:
+			return err
+		case tries == 0:
+			w.logf(claim, "waiting to write its results: %v", err)
+		}
+		pause(working)
+	}
+}
+
+func (w *worker) fail(ctx context.Context, claim *shardline.Claim, failure *jobFailure) error {
+	parked, err := claim.Fail(ctx, failure.Error())
+	if err != nil {
+		return err
+	}
+	if w.count(&w.totals.Failed, 1); parked {
+		w.count(&w.totals.Parked, 1)
+		w.logf(claim, "try %d failed, and the job is parked: %s", claim.Failures+1, failure.cause)
+	} else {
+		w.logf(claim, "try %d failed: %s", claim.Failures+1, failure.cause)
+	}
+	return nil
+}
+
+func (w *worker) count(counter *int, change int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*counter += change
+	switch {
+	case w.idle == nil:
+	case w.running == 0:
+		w.idle.Reset(w.IdleLimit)
+	default:
+		w.idle.Stop()
+	}
+}
+
+func (w *worker) logf(claim *shardline.Claim, format string, args ...any) {
+	encoded, _ := tuple.Append(nil, claim.Tuple...) // it came from the cluster
+	_, _ = fmt.Fprintf(w.Log, "shardline: %.200s: %s\n", notation.Text(encoded), fmt.Sprintf(format, args...))
+}
