@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,7 +47,9 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.Bool("no-header", false, "the first row is data")
 	set.IntVar(&o.Skip, "skip", 0, "ignore this many lines at the top")
 	abandon := set.Bool("abandon", false, "load nothing, and stop wait from waiting for interrupted loads of the name in --as")
+	dryRun := set.Bool("dry-run", false, "check the file and print its tuples, without a cluster")
 	cmd.MarkFlagsMutuallyExclusive("header", "no-header")
+	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")
 	cmd.RunE = func(_ *cobra.Command, paths []string) error {
 		if *abandon {
 			return abandonLoads(cmd, flags, o.As, paths)
@@ -65,6 +69,9 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 			if _, err := os.Stat(path); err != nil && path != "-" {
 				return err
 			}
+		}
+		if *dryRun {
+			return previewFiles(cmd, flags, paths, o)
 		}
 		o.Progress = func(stage string, bytes int64) io.WriteCloser {
 			return newProgressBar(cmd, stage, bytes, progressbar.OptionShowBytes(true))
@@ -112,39 +119,53 @@ func readLayoutFlags(cmd *cobra.Command, o *tabular.Options) error {
 }
 
 func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space, paths []string, o loader.Options) error {
+	err := eachSource(paths, func(path string, source *loader.Source) error {
+		result, err := loader.Load(ctx, space, source, o)
+		if err != nil {
+			return err
+		}
+		return reportLoad(cmd, flags, path, result)
+	})
+	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished || err != nil && len(paths) > 1 {
+		return stoppedPartway(err, "the load is unfinished; running it again completes it and adds no duplicate")
+	}
+	return err
+}
+
+func previewFiles(cmd *cobra.Command, flags *clientFlags, paths []string, o loader.Options) error {
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	return eachSource(paths, func(path string, source *loader.Source) error {
+		result, err := loader.Preview(cmd.Context(), source, o, func(encoded []byte) error {
+			_, err := out.Write(append(flags.appendTuple(out.AvailableBuffer(), encoded), '\n'))
+			return err
+		})
+		printNotes(cmd, path, result)
+		return cmp.Or(err, out.Flush())
+	})
+}
+
+// eachSource opens each file in turn, and names it in any error.
+func eachSource(paths []string, visit func(path string, source *loader.Source) error) error {
 	for _, path := range paths {
-		result, err := loadFile(ctx, space, path, o)
+		source, err := loader.OpenSource(path)
+		if err != nil {
+			return err
+		}
 		if path == "-" {
 			path = "stdin"
 		}
-		if err != nil {
-			err = fmt.Errorf("%s: %w", path, err)
-			if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished || len(paths) > 1 {
-				return stoppedPartway(err, "the load is unfinished; running it again completes it and adds no duplicate")
-			}
-			return err
-		}
-		if err := reportLoad(cmd, flags, path, result); err != nil {
-			return err
+		err = visit(path, source)
+		if source.Close(); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return nil
 }
 
-func loadFile(ctx context.Context, space bulk.Space, path string, o loader.Options) (result loader.Result, err error) {
-	file := os.Stdin
-	if path != "-" {
-		if file, err = os.Open(path); err != nil {
-			return result, err
-		}
-		defer func() { _ = file.Close() }()
+func printNotes(cmd *cobra.Command, path string, r loader.Result) {
+	for _, note := range r.Notes {
+		cmd.PrintErrf("%s: %s\n", path, note)
 	}
-	source, err := loader.NewSource(file, path)
-	if err != nil {
-		return result, err
-	}
-	defer source.Close()
-	return loader.Load(ctx, space, source, o)
 }
 
 func reportLoad(cmd *cobra.Command, flags *clientFlags, path string, r loader.Result) error {
@@ -158,9 +179,7 @@ func reportLoad(cmd *cobra.Command, flags *clientFlags, path string, r loader.Re
 			"already_loaded": r.Earlier, "resumed": r.Resumed, "notes": append([]string{}, r.Notes...),
 		})
 	}
-	for _, note := range r.Notes {
-		cmd.PrintErrf("%s: %s\n", path, note)
-	}
+	printNotes(cmd, path, r)
 	summary := "loaded " + plural(r.Rows-r.Earlier, "row")
 	switch {
 	case r.Rows == 0:

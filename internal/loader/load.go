@@ -11,6 +11,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,12 +65,31 @@ type load struct {
 	schema *tabular.Schema
 }
 
-// Load loads source. Unless its error is Unfinished, a load that fails has written no row.
-func Load(ctx context.Context, space bulk.Space, source *Source, o Options) (result Result, err error) {
+func newLoad(source *Source, o Options) *load {
 	if o.Format == "" {
 		o.Format, _ = tabular.FormatOf(source.Name)
 	}
-	l := &load{Options: o, space: space, source: source, name: o.As}
+	return &load{Options: o, source: source, name: o.As}
+}
+
+// Preview checks source as Load does, and passes its tuples to visit instead of a space.
+func Preview(ctx context.Context, source *Source, o Options, visit func(encoded []byte) error) (Result, error) {
+	l := newLoad(source, o)
+	result, err := l.survey(ctx, func() (func(uint64), error) { return func(uint64) {}, nil })
+	if err != nil {
+		return result, err
+	}
+	var encoded []byte
+	return result, l.eachTuple(ctx, func(_ uint64, fields []tuple.Field) error {
+		encoded = tuple.AppendFields(encoded[:0], fields)
+		return visit(encoded)
+	})
+}
+
+// Load loads source. Unless its error is Unfinished, a load that fails has written no row.
+func Load(ctx context.Context, space bulk.Space, source *Source, o Options) (result Result, err error) {
+	l := newLoad(source, o)
+	l.space = space
 	defer func() {
 		if l.marker != nil {
 			if stopErr := l.marker.stop(ctx); err == nil && stopErr != nil {
@@ -77,15 +97,17 @@ func Load(ctx context.Context, space bulk.Space, source *Source, o Options) (res
 			}
 		}
 	}()
-	past, err := l.survey(ctx)
-	if err != nil {
+	if err := l.mark(ctx); err != nil {
 		return result, err
 	}
-	result = Result{Columns: l.schema.Columns, Notes: l.schema.Notes, Rows: l.schema.Rows}
-	if result.Rows == 0 {
-		return result, nil
-	}
-	if result.Pattern, err = l.pattern(); err != nil {
+	var past *history
+	result, err = l.survey(ctx, func() (func(uint64), error) {
+		if err = l.mark(ctx); err == nil {
+			past, err = readHistory(ctx, space, l.name, filepath.Base(source.Name), o.Again)
+		}
+		return past.see, err
+	})
+	if err != nil || result.Rows == 0 {
 		return result, err
 	}
 	parts, err := past.decide(result.Pattern, o)
@@ -103,9 +125,6 @@ func Load(ctx context.Context, space bulk.Space, source *Source, o Options) (res
 
 // mark sets the marker as soon as the tuples' name is known.
 func (l *load) mark(ctx context.Context) (err error) {
-	if len(l.name) > limits.NameBytes {
-		return fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
-	}
 	if l.marker == nil && l.name != "" {
 		l.marker, err = startMarker(ctx, l.space, l.name, l.source.Name)
 	}
@@ -114,34 +133,51 @@ func (l *load) mark(ctx context.Context) (err error) {
 
 var errNeedsName = errors.New("the first column is not one word throughout; name the tuples, as in --as job")
 
-// survey reads the whole file, and compares it with earlier loads.
-func (l *load) survey(ctx context.Context) (*history, error) {
-	if err := l.mark(ctx); err != nil {
-		return nil, err
-	}
+// survey reads the whole file. Once the tuples' name is known it calls named, whose
+// result gets the hash of each row.
+func (l *load) survey(ctx context.Context, named func() (see func(rowHash uint64), err error)) (result Result, err error) {
 	input := l.source.open(ctx, "checking", l.Progress)
 	defer input.close()
 	table, err := tabular.Open(input, l.Options.Options)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	if l.name == "" {
-		l.name = table.First
+	if l.name = cmp.Or(l.name, table.First); len(l.name) > limits.NameBytes {
+		return result, fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
 	}
-	if err := l.mark(ctx); err != nil {
-		return nil, err
-	}
-	past, err := readHistory(ctx, l.space, l.name, filepath.Base(l.source.Name), l.Again)
+	see, err := named()
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	if l.schema, err = table.Survey(past.see); err != nil {
-		return nil, err
+	if l.schema, err = table.Survey(see); err != nil {
+		return result, err
 	}
-	if l.As == "" && l.schema.Rows > 0 && (l.schema.Label == "" || l.schema.Label != l.name) {
-		return nil, errNeedsName
+	result = Result{Columns: l.schema.Columns, Notes: l.schema.Notes, Rows: l.schema.Rows}
+	switch {
+	case result.Rows == 0:
+	case l.As == "" && (l.schema.Label == "" || l.schema.Label != l.name):
+		err = errNeedsName
+	default:
+		result.Pattern, err = l.pattern()
 	}
-	return past, nil
+	return result, err
+}
+
+// eachTuple reads the surveyed file again. The fields are valid during the visit.
+func (l *load) eachTuple(ctx context.Context, visit func(rowHash uint64, fields []tuple.Field) error) error {
+	input := l.source.open(ctx, "loading", l.Progress)
+	defer input.close()
+	table, err := tabular.Open(input, l.Options.Options)
+	if err != nil {
+		return err
+	}
+	var fields []tuple.Field
+	name, number := []byte(l.name), uint64(0)
+	return table.Encode(l.schema, func(rowHash uint64, row []tuple.Field) error {
+		fields = l.assemble(fields[:0], row, name, number)
+		number++
+		return visit(rowHash, fields)
+	})
 }
 
 // assemble appends a tuple's fields to dst, given those of its row.

@@ -25,25 +25,13 @@ func (l *load) send(ctx context.Context, parts []*plan) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchesInFlight)
-	input := l.source.open(ctx, "loading", l.Progress)
-	defer input.close()
-	table, err := tabular.Open(input, l.Options.Options)
-	if err != nil {
-		return err
-	}
-	var (
-		seen   = newDigest()
-		name   = []byte(l.name)
-		fields []tuple.Field
-		batch  []byte
-		first  = parts[0].From // the batch's first row
-	)
-	err = table.Encode(l.schema, func(rowHash uint64, row []tuple.Field) error {
-		part, number := parts[0], seen.rows
-		if seen.add(rowHash); number < part.From {
+	var batch []byte
+	seen, first := newDigest(), parts[0].From // first is the batch's first row
+	err := l.eachTuple(ctx, func(rowHash uint64, fields []tuple.Field) error {
+		part := parts[0]
+		if seen.add(rowHash); seen.rows <= part.From {
 			return nil
 		}
-		fields = l.assemble(fields[:0], row, name, number)
 		batch = tuple.AppendFields(batch, fields)
 		if seen.rows == part.Rows {
 			if parts = parts[1:]; seen.sum() != part.Digest {

@@ -14,47 +14,54 @@ import (
 type Source struct {
 	// Name is the file's absolute path, or "stdin" for any pipe with no name of its own.
 	Name        string
-	file        *os.File
+	input, file *os.File // file is input, or the copy of it
 	start, size int64
-	copied      bool
 	pipe        io.Reader // nil once it has been read
 }
 
-// NewSource prepares to read file, which was opened from path, or is standard input if path is "-".
-func NewSource(file *os.File, path string) (*Source, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	s := &Source{Name: "stdin"}
+// OpenSource opens a file, or standard input if path is "-".
+func OpenSource(path string) (s *Source, err error) {
+	s = &Source{Name: "stdin", input: os.Stdin}
 	if dir := filepath.Dir(path); path != "-" && dir != "/dev" && dir != "/dev/fd" {
 		if s.Name, err = filepath.Abs(path); err != nil {
 			return nil, err
 		}
 		s.Name = strings.ToValidUTF8(s.Name, "?")
 	}
-	switch {
-	case info.IsDir():
-		return nil, fmt.Errorf("%s is a folder", path)
-	case info.Mode().IsRegular():
-		// What is appended from now on belongs to a later load.
-		s.start, err = file.Seek(0, io.SeekCurrent)
-		s.file, s.size = file, info.Size()-s.start
-		return s, err
+	if path != "-" {
+		if s.input, err = os.Open(path); err != nil {
+			return nil, err
+		}
 	}
-	if s.file, err = os.CreateTemp("", "shardline-load-"); err != nil {
+	if err := s.prepare(); err != nil {
+		s.Close()
 		return nil, err
 	}
-	s.pipe, s.copied = file, true
-	return s, os.Remove(s.file.Name())
+	return s, nil
 }
 
-// Close frees the copy of a pipe.
-func (s *Source) Close() {
-	if s.copied {
-		_ = s.file.Close()
+func (s *Source) prepare() error {
+	info, err := s.input.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		return fmt.Errorf("%s is a folder", s.input.Name())
+	case info.Mode().IsRegular():
+		// What is appended from now on belongs to a later load.
+		s.start, err = s.input.Seek(0, io.SeekCurrent)
+		s.file, s.size = s.input, info.Size()-s.start
+		return err
 	}
+	if s.file, err = os.CreateTemp("", "shardline-load-"); err != nil {
+		return err
+	}
+	s.pipe = s.input
+	return os.Remove(s.file.Name())
 }
+
+// Close closes the input and frees the copy of a pipe.
+func (s *Source) Close() { _, _ = s.input.Close(), s.file.Close() } // both were only read
 
 // pass is one reading of a source.
 type pass struct {
