@@ -1,0 +1,129 @@
+package consensus
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// What one Flush applies, so that a replica that catches up holds up nothing else.
+const (
+	applyBytesPerFlush = 2 << 20
+	// applyEntryCost is counted for each entry besides its data.
+	applyEntryCost = 1 << 10
+)
+
+// applyBatch is committed entries, and what to tell Raft once they are applied.
+type applyBatch struct {
+	entries []*pb.Entry
+	done    *pb.Message
+}
+
+func (r *replica) queueApply(m *pb.Message) {
+	r.toApply = append(r.toApply, applyBatch{m.Entries, m.Responses[0]})
+	r.wantApply()
+}
+
+func (r *replica) wantApply() {
+	if !r.isApplying && !r.loading && len(r.toApply) > 0 {
+		r.isApplying = true
+		r.host.applying = append(r.host.applying, r)
+	}
+}
+
+// applyCommitted gives replicas their turns in order. It reports whether it
+// stopped only because it had done enough.
+func (h *Host) applyCommitted() (more bool) {
+	budget := applyBytesPerFlush
+	for len(h.applying) > 0 && h.err == nil && !h.engine.Backlogged() {
+		if budget <= 0 {
+			return true
+		}
+		r := h.applying[0]
+		h.applying[0] = nil
+		h.applying = h.applying[1:]
+		r.applyNext(&budget)
+		r.isApplying = false
+		r.wantApply()
+	}
+	return false
+}
+
+// applyNext applies what the budget allows of the replica's first batch.
+func (r *replica) applyNext(budget *int) {
+	if r.removed {
+		r.toApply = nil
+	}
+	if len(r.toApply) == 0 {
+		return
+	}
+	r.touch()
+	for len(r.toApply[0].entries) > 0 {
+		e := r.toApply[0].entries[0]
+		if *budget <= 0 || r.removed {
+			return
+		}
+		if onDisk(e) {
+			r.loadBatch()
+			return
+		}
+		*budget -= len(e.Data) + applyEntryCost
+		r.toApply[0].entries = r.toApply[0].entries[1:]
+		r.apply(e)
+	}
+	done := r.toApply[0].done
+	r.toApply[0] = applyBatch{}
+	r.toApply = r.toApply[1:]
+	r.step(done)
+	r.evictApplied()
+}
+
+func (r *replica) apply(e *pb.Entry) {
+	r.followIfDeposed()
+	r.applied = entryID{e.GetTerm(), e.GetIndex()}
+	r.host.checkpoints.noteApplied(r.host.ticks)
+	switch {
+	case e.GetType() != pb.EntryNormal:
+		r.applyChange(parseChange(e.GetIndex(), e.Data))
+	case len(e.Data) > 0:
+		if r.leads() {
+			r.leadership.unappliedBytes -= len(e.Data)
+		}
+		r.host.stats.Applied++
+		r.machine.Apply(e.GetIndex(), e.Data)
+	}
+	if l := r.leadership; l != nil && r.leading == 0 && l.term == e.GetTerm() {
+		r.leading = l.term
+		r.machine.Lead(l.term)
+	}
+}
+
+// loadBatch reads the first batch's data from the log on disk.
+func (r *replica) loadBatch() {
+	entries, node := r.toApply[0].entries, r.raft
+	// Entries that are committed and not applied never leave the log.
+	positions, _ := r.log.locate(entries)
+	r.loading = true
+	r.host.log.Read(positions, func(data [][]byte, err error) {
+		r.loading = false
+		if r.raft == node && err != nil {
+			r.host.fail(fmt.Errorf("read entries of group %d: %w", r.group, err))
+		} else if r.raft == node {
+			r.toApply[0].entries, _ = fill(entries, data)
+		}
+		r.wantApply()
+	})
+}
+
+// evictApplied drops from memory the entries that nobody is about to need.
+func (r *replica) evictApplied() {
+	index := r.applied.index
+	if l := r.leadership; l != nil {
+		for _, f := range l.followers {
+			if l.answers(f) && f.match >= r.log.firstCached()-1 {
+				index = min(index, f.match)
+			}
+		}
+	}
+	r.log.evict(min(index, r.stable))
+}

@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// maxUnwrittenBytes bounds what waits in memory for the disk. Past it, proposals
+// are refused and appends dropped.
+const maxUnwrittenBytes = 64 << 20
+
+// Receive takes what another Host sent, without the headroom, and keeps it. The
+// caller has checked that it is from this cluster and for this NodeID.
+func (h *Host) Receive(from NodeID, msg []byte) {
+	d := openPacket(msg)
+	for m := d.next(); m != nil && h.err == nil; m = d.next() {
+		h.receive(from, m)
+	}
+	if d.bad {
+		h.stats.BadMessages++
+	}
+}
+
+func (h *Host) receive(from NodeID, m *message) {
+	switch m.kind {
+	case msgPing:
+		h.send(from, m.reply(msgPong))
+		return
+	case msgPong:
+		h.ponged(from)
+		return
+	case msgChunk:
+		h.receiveChunk(from, m)
+		return
+	case msgChunkAck:
+		h.receiveChunkAck(m)
+		return
+	}
+	r := h.replicas[m.group]
+	switch {
+	case r != nil && r.id < m.to:
+		// The group has given this node a newer replica, so it has removed this one.
+		r.remove()
+	case r != nil && r.id == m.to:
+		r.receive(from, m)
+	case r == nil && m.kind == msgOffer:
+		h.receiveOffer(from, m)
+	case h.storeBusy[m.group]:
+	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello:
+		missing := m.reply(msgMissing)
+		missing.term = m.term
+		h.send(from, missing)
+	}
+}
+
+func (r *replica) receive(from NodeID, m *message) {
+	if m.kind == msgRemoved {
+		r.remove()
+		return
+	}
+	if r.removed || r.raft == nil && r.vouching == nil {
+		return
+	}
+	if _, ok := r.members.byID(m.from); !ok {
+		if m.from <= r.applied.index {
+			// The entry that added it has been applied here, and so has its removal.
+			r.host.send(from, m.reply(msgRemoved))
+			return
+		}
+		r.meet(Member{ID: m.from, Node: from}, m)
+	}
+	switch {
+	case m.kind == msgAsk:
+		r.answer(from, m)
+	case m.kind == msgAnswer && r.vouching != nil:
+		r.vouching.receive(m)
+	case r.raft != nil:
+		r.receiveRaft(from, m)
+	}
+}
+
+// meet notes where to answer a leader or candidate that was added by an entry
+// that this replica has yet to apply.
+func (r *replica) meet(stranger Member, m *message) {
+	leads := m.kind == pb.MsgApp || m.kind == pb.MsgHeartbeat || m.kind == msgOffer
+	runs := m.kind == pb.MsgVote || m.kind == pb.MsgPreVote
+	if r.stranger == stranger || m.term < r.state.Term || !leads && !runs {
+		return
+	}
+	if runs && r.leader != 0 && r.leader == r.stranger.ID {
+		return
+	}
+	r.stranger = stranger
+	r.host.peers, r.membersChanged = nil, true
+	r.touch()
+}
+
+func (r *replica) receiveRaft(from NodeID, m *message) {
+	if m.term == 0 {
+		r.host.stats.BadMessages++
+		return
+	}
+	switch m.kind {
+	case pb.MsgApp:
+		if len(m.entries) == 0 || r.host.log.PendingBytes() < maxUnwrittenBytes {
+			r.stepFromLeader(m)
+		}
+	case pb.MsgHeartbeat:
+		r.receiveHeartbeat(m)
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		r.step(m.toRaft())
+		if l := r.leadership; l != nil && l.term == m.term {
+			l.heard(m)
+		}
+	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
+		r.advance()
+		if r.admitElectionMessage(from, m) {
+			r.step(m.toRaft())
+		}
+	case msgOffer:
+		r.host.receiveOffer(from, m)
+	case msgHello, msgResigned, msgMissing, msgLost:
+		r.advance()
+		r.receiveNotice(from, m)
+	}
+}
+
+func (r *replica) stepFromLeader(m *message) {
+	if m.term >= r.state.Term {
+		r.allHave = m.token
+	}
+	r.step(m.toRaft())
+}
+
+// receiveHeartbeat checks the leader's idea of this replica's log before Raft acts
+// on it. After a disk has gone back in time, the entries that the heartbeat would
+// commit may be missing, or may be others that were overwritten since.
+func (r *replica) receiveHeartbeat(m *message) {
+	intact := m.index <= r.state.Commit || m.index <= r.log.lastIndex() && (m.logTerm == 0 || m.logTerm == r.log.term(m.index))
+	if !intact && m.term >= r.state.Term {
+		r.send(message{kind: msgLost, to: m.from, term: m.term})
+		return
+	}
+	r.stepFromLeader(m)
+}
+
+func (r *replica) receiveNotice(from NodeID, m *message) {
+	l := r.leadership
+	switch {
+	case l != nil && m.kind == msgHello:
+		l.beatSoon()
+	case l != nil && m.kind == msgMissing && m.term == l.term:
+		l.heardMissing(m.from)
+	case l != nil && m.kind == msgLost && m.term == l.term:
+		// Raft never lowers its record of what a follower has, but a new term starts without one.
+		r.host.config.Log.Warn("a replica has lost entries that it had acknowledged; it gets them again", "group", r.group, "node", from)
+		r.resign()
+	case l == nil && m.kind == msgHello && m.flag:
+		r.host.send(from, message{kind: msgResigned, group: r.group, from: r.id, to: m.from, term: r.state.Term})
+	case l == nil && m.from == r.leader && m.term >= r.state.Term && (m.kind == msgResigned || m.kind == msgMissing):
+		r.loseLeader()
+	}
+}

@@ -1,0 +1,157 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/wal"
+)
+
+const (
+	releaseTicks = 25
+	// retainedShare is the part of the free disk that the log may take for members that lag.
+	retainedShare = 4
+	// maxRetainedEntries bounds the memory that says where those entries are.
+	maxRetainedEntries = 2 << 20
+	// staleCheckpoints is how many checkpoints' worth of log may pass an entry that is
+	// still not applied, before it is copied forward.
+	staleCheckpoints = 4
+)
+
+// retention bounds the log on disk and in memory.
+type retention struct {
+	// freeBytes is the disk's free space, if freeKnown.
+	freeBytes            int64
+	freeKnown, measuring bool
+	cacheGrew            bool
+	// undestroyed are removed groups that the store could not delete yet.
+	undestroyed []uint32
+}
+
+func (h *Host) tickRetention() {
+	t := &h.retention
+	if t.cacheGrew && h.ticks%2 == 0 {
+		t.cacheGrew = !h.boundCache()
+	}
+	if h.ticks%releaseTicks != 0 {
+		return
+	}
+	for _, group := range t.undestroyed {
+		h.destroy(group)
+	}
+	t.undestroyed = nil
+	if first, last := h.log.Segments(); first < last {
+		h.measureDisk()
+		h.releaseLog()
+	}
+}
+
+// boundCache evicts what is applied and then what is merely durable, until the cache fits.
+func (h *Host) boundCache() (fits bool) {
+	excess := -h.config.CacheBytes
+	for _, r := range h.inOrder() {
+		excess += r.log.cacheBytes
+	}
+	for _, appliedOnly := range []bool{true, false} {
+		for _, r := range h.inOrder() {
+			if excess <= 0 {
+				return true
+			}
+			index := r.stable
+			if appliedOnly {
+				index = min(index, r.applied.index)
+			}
+			excess -= r.log.cacheBytes
+			r.log.evict(index)
+			excess += r.log.cacheBytes
+		}
+	}
+	return excess <= 0
+}
+
+func (h *Host) measureDisk() {
+	t := &h.retention
+	if t.measuring {
+		return
+	}
+	t.measuring = true
+	disk, dir := h.env.Disk(), h.config.Dir
+	var (
+		free  uint64
+		known bool
+	)
+	h.env.Go(func() {
+		usage, err := disk.GetDiskUsage(dir)
+		free, known = usage.AvailBytes, err == nil
+	}, func() { t.freeBytes, t.freeKnown, t.measuring = int64(free), known, false })
+}
+
+// releaseLog gives up the segments that neither a restart nor, within bounds, a
+// lagging member needs.
+func (h *Host) releaseLog() {
+	_, last := h.log.Segments()
+	keepFrom, replayFrom := last, last
+	limit, entries := h.config.RetainBytes, 0
+	stale := h.log.FirstWithin(staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes)
+	for _, r := range h.inOrder() {
+		if segment, ok := r.log.segmentAfter(r.saved.Applied); ok {
+			replayFrom = min(replayFrom, segment)
+			if segment < stale {
+				r.relocate()
+			}
+		}
+		wanted := r.allHave
+		if index, ok := r.snapshotInUse(); ok {
+			wanted, limit = min(wanted, index), math.MaxInt64
+		}
+		if segment, ok := r.log.segmentAfter(wanted); ok {
+			keepFrom = min(keepFrom, segment)
+		}
+		entries += len(r.log.refs)
+	}
+	if t := &h.retention; t.freeKnown {
+		limit = min(limit, (t.freeBytes+h.log.Bytes())/retainedShare)
+	}
+	if entries > maxRetainedEntries {
+		limit = min(limit, h.log.Bytes()/4*3)
+	}
+	keepFrom = min(max(keepFrom, h.log.FirstWithin(limit)), replayFrom)
+	for _, r := range h.inOrder() {
+		r.log.compact(r.log.lastBelow(keepFrom))
+	}
+	h.log.Release(keepFrom, replayFrom)
+}
+
+// relocate copies the entries after the checkpoint to the end of the log. A group
+// without a majority would otherwise keep every later segment from being released.
+func (r *replica) relocate() {
+	idle := func() bool { return r.saved.Applied == r.state.Commit && !r.installing && !r.retired }
+	if r.relocating || !idle() {
+		return
+	}
+	var tail []*pb.Entry
+	for index := r.saved.Applied + 1; index <= r.log.lastIndex(); index++ {
+		tail = append(tail, r.log.entry(index))
+	}
+	last := r.log.last()
+	positions, _ := r.log.locate(tail)
+	r.relocating = true
+	r.host.log.Read(positions, func(data [][]byte, err error) {
+		r.relocating = false
+		r.advance()
+		switch {
+		case !idle() || r.log.last() != last || r.saved.Applied+1 != tail[0].GetIndex():
+		case err == nil:
+			tail, _ = fill(slices.Clip(tail), data)
+			r.writeEntries(tail)
+			r.saveState()
+			r.afterSync(func() { r.synced(last, nil) })
+		case !errors.Is(err, wal.ErrReleased):
+			r.host.fail(fmt.Errorf("read entries of group %d: %w", r.group, err))
+		}
+	})
+}
