@@ -6,13 +6,14 @@ import "time"
 
 // Sizes of what a request may carry.
 const (
-	Fields       = 64      // fields in a tuple or pattern
-	TupleBytes   = 1 << 20 // one encoded tuple or pattern
-	RequestBytes = 4 << 20 // the tuples and updates of one out or finish
-	FrameBytes   = RequestBytes + 2<<20
-	NameBytes    = 256  // a named request ID
-	ErrorBytes   = 4096 // the text kept with a failed try
-	Updates      = 64   // updates in one finish
+	Fields        = 64      // fields in a tuple or pattern
+	TupleBytes    = 1 << 20 // one encoded tuple or pattern
+	RequestBytes  = 4 << 20 // the tuples and updates of one out or finish
+	RequestTuples = 1 << 18 // the tuples of one out or finish
+	FrameBytes    = RequestBytes + 2<<20
+	NameBytes     = 256  // a named request ID
+	ErrorBytes    = 4096 // the text kept with a failed try
+	Updates       = 64   // updates in one finish
 )
 
 // Sizes of an answer. A batch ends at whichever bound comes first, and holds at
@@ -45,6 +46,8 @@ const (
 	LostGatewayLeases = 6
 	// DefaultTries is how many failed tries park a job.
 	DefaultTries = 5
+	// ShardClaims is how many claims one shard holds at once.
+	ShardClaims = 1_000_000
 )
 
 // Request records. A shard remembers a library request for RecordAge, or for

@@ -1,0 +1,161 @@
+package machine
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// talliedBags bounds the bags whose finished jobs are counted for display.
+const talliedBags = 1024
+
+// Claim is a tuple that was removed under a lease.
+type Claim struct {
+	Secret uint64
+	Bag    store.BagKey
+	Tuple  []byte
+	Lease  wire.Lease
+	Note   wire.Note
+	// Timer belongs to the leader. It is not replicated, and the machine ignores it.
+	Timer Timer
+	saved bool
+}
+
+// Timer is a leader's view of when a claim ends. The zero value has not started.
+type Timer struct {
+	Started, Deadline time.Duration
+	Running           bool
+	Orphaned          bool
+	Expiring          bool
+}
+
+// Claim returns a claim in force, or nil.
+func (m *Machine) Claim(secret uint64) *Claim { return m.claims[secret] }
+
+// Claims yields the claims in force, in no fixed order.
+func (m *Machine) Claims() iter.Seq[*Claim] { return maps.Values(m.claims) }
+
+// Finished yields how many jobs were finished from each bag, in no fixed order.
+func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
+
+// InProgress reports whether a matching job is claimed, or finished with effects
+// still on their way.
+func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
+	for _, claim := range m.claims {
+		if claim.Bag.Space() == space && pattern.Matches(claim.Tuple) {
+			return true
+		}
+	}
+	for _, box := range m.outboxes {
+		for i := range box.parcels {
+			if posted := &box.parcels[i]; posted.Parcel.Space == space && pattern.Matches(posted.Job) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.Outcome) {
+	rest := haul.Tuples
+	for i := range haul.Count {
+		claim := &Claim{Secret: haul.Secret + i, Bag: bag, Lease: *lease}
+		claim.Tuple, rest = tuple.Cut(rest)
+		m.claims[claim.Secret] = claim
+	}
+	for _, note := range haul.Notes {
+		m.claims[haul.Secret+uint64(note.Index)].Note = wire.Note{Failures: note.Failures, Error: note.Error}
+	}
+}
+
+func (m *Machine) removeClaim(claim *Claim) {
+	delete(m.claims, claim.Secret)
+	if claim.saved {
+		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret))
+	}
+}
+
+// settleClaim runs a Finish, Release, Fail or Renew.
+func (m *Machine) settleClaim(c *command.Command) command.Outcome {
+	claim := m.claims[c.Claim]
+	if claim == nil || claim.Bag.Space() != c.Space {
+		return command.Refuse(fault.New(fault.ClaimLost,
+			"the claim has run out or was already ended; its job may have gone to another worker"))
+	}
+	outcome := command.Outcome{Status: command.Done}
+	switch c.Kind {
+	case command.Finish:
+		return m.finish(c, claim)
+	case command.Release:
+		m.handBack(claim, claim.Bag)
+	case command.Fail:
+		outcome.Changed = m.fail(claim, c.Error)
+	default: // a Renew only proves that the claim is in force
+	}
+	return outcome
+}
+
+func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
+	m.removeClaim(claim)
+	if finished := m.ledger.finished; len(finished) < talliedBags || finished[claim.Bag] > 0 {
+		finished[claim.Bag]++
+	}
+	var receipts []command.Receipt
+	for i := range c.Parcels {
+		if parcel := &c.Parcels[i]; parcel.Shard == m.shard {
+			m.storeParcel(c.Space, wire.Waiting, parcel)
+		} else {
+			if receipts == nil {
+				receipts = make([]command.Receipt, 0, len(c.Parcels))
+			}
+			receipts = append(receipts, m.post(c.Space, parcel, claim.Tuple))
+		}
+	}
+	outcome := command.Outcome{Status: command.Done}
+	if c.Pick != nil {
+		if next := m.take(c); next.Status == command.Done {
+			outcome = next
+		}
+	}
+	outcome.Receipts = receipts
+	return outcome
+}
+
+func (m *Machine) expire(secrets []uint64) {
+	for _, secret := range secrets {
+		if claim := m.claims[secret]; claim != nil {
+			m.fail(claim, "the claim ran out: its worker died, was cut off or took too long")
+		}
+	}
+}
+
+// fail counts a failed try and reports whether that parked the job.
+func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
+	claim.Note.Failures++
+	claim.Note.Error = reason
+	bag := claim.Bag
+	if parked = claim.Note.Failures >= cmp.Or(claim.Lease.Tries, limits.DefaultTries); parked {
+		bag = inArea(bag, wire.Parked)
+	} else {
+		claim.Note.Error = "" // only a parked job's error is ever shown
+	}
+	m.handBack(claim, bag)
+	return parked
+}
+
+// handBack ends a claim and stores a new tuple with the same fields.
+func (m *Machine) handBack(claim *Claim, bag store.BagKey) {
+	m.removeClaim(claim)
+	seq := m.insert(bag, 1, claim.Tuple)
+	if claim.Note.Failures > 0 {
+		m.putNote(bag, seq, claim.Note)
+	}
+}

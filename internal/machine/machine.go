@@ -1,0 +1,173 @@
+// Package machine is a shard's replicated state machine: commands in, outcomes
+// out. It has no clock, socket or goroutine, and no outcome depends on an index,
+// a reservation or map order, so all replicas stay equal.
+package machine
+
+import (
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Machine is one replica of one shard.
+type Machine struct {
+	shard uint32
+	store *store.Shard
+
+	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
+	// valid during the call only.
+	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
+
+	ledger   ledger
+	slots    map[slotID]*slotRecord
+	unsaved  []*slotRecord
+	claims   map[uint64]*Claim
+	outboxes map[uint32]*outbox
+
+	// stamp is the leader's clock when it proposed the entry being applied.
+	stamp   uint64
+	decoded command.Command
+	targets map[string]*target
+	fields  []tuple.Field
+}
+
+// Open loads a shard's state from s.
+func Open(shard uint32, s *store.Shard) *Machine {
+	m := &Machine{
+		shard:    shard,
+		store:    s,
+		slots:    map[slotID]*slotRecord{},
+		claims:   map[uint64]*Claim{},
+		outboxes: map[uint32]*outbox{},
+		targets:  map[string]*target{},
+	}
+	m.load()
+	return m
+}
+
+// BeginEntry starts a log entry. Encoded commands follow.
+func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst, stamp) }
+
+// Apply runs the commands of one log entry in order. If report is not nil, it is
+// called after each. An outcome is never changed later.
+func (m *Machine) Apply(entry []byte, report func(*command.Outcome)) {
+	var err error
+	m.stamp, entry, err = msgp.ReadUint64Bytes(entry)
+	mustDecode(err)
+	var outcome command.Outcome
+	for len(entry) > 0 {
+		m.decoded = command.Command{}
+		entry, err = m.decoded.UnmarshalMsg(entry)
+		mustDecode(err)
+		outcome = m.execute(&m.decoded)
+		if report != nil {
+			report(&outcome)
+		}
+	}
+}
+
+func (m *Machine) execute(c *command.Command) command.Outcome {
+	done := command.Outcome{Status: command.Done}
+	switch c.Kind {
+	case command.Deliver:
+		done.Count = m.deliver(c)
+	case command.Delivered:
+		m.trimOutbox(c.Shard, c.Position)
+	case command.Expire:
+		m.expire(c.Claims)
+	case command.Forget:
+		m.forget(c.Stamp)
+	case command.Drop:
+		m.drop(c.Space)
+	case command.Advance:
+		return m.advance(c)
+	default:
+		return m.runOnce(c)
+	}
+	return done
+}
+
+// run carries out a request that has no recorded outcome.
+func (m *Machine) run(c *command.Command) command.Outcome {
+	if c.DiskFull {
+		return command.Refuse(fault.New(fault.DiskFull,
+			"a disk of shard %d is nearly full; take tuples out, drop a space or free some room", m.shard))
+	}
+	switch c.Kind {
+	case command.Out:
+		m.storeParcel(c.Space, c.Area, &c.Parcels[0])
+		return command.Outcome{Status: command.Done}
+	case command.Take:
+		return m.take(c)
+	case command.Update:
+		return m.update(c.Space, &c.Parcels[0].Updates[0], refuseOverflow)
+	case command.Finish, command.Release, command.Fail, command.Renew:
+		return m.settleClaim(c)
+	case command.Close:
+		return command.Outcome{Status: c.Ending}
+	case command.Keep:
+		return command.Outcome{}
+	default:
+		panic("machine: the log holds a command of an unknown kind")
+	}
+}
+
+// storeParcel cannot fail.
+func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
+	for _, run := range parcel.Runs {
+		m.insert(m.BagOf(space, area, run.Tuples), int(run.Count), run.Tuples)
+	}
+	for i := range parcel.Updates {
+		m.update(space, &parcel.Updates[i], clampOverflow)
+	}
+}
+
+// insert is the only way in which a tuple appears.
+func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
+	first := m.store.Append(bag, count, batch)
+	if m.OnInsert != nil {
+		m.OnInsert(bag, first, count, batch)
+	}
+	return first
+}
+
+// BagOf returns the bag of a batch's first tuple.
+func (m *Machine) BagOf(space uint64, area wire.Area, batch []byte) store.BagKey {
+	m.fields = tuple.Fields(batch, m.fields)
+	var scratch [96]byte
+	return store.NewBagKey(space, area, tuple.AppendSignature(scratch[:0], m.fields))
+}
+
+// Dropped reports whether the space is gone.
+func (m *Machine) Dropped(space uint64) bool { return m.ledger.dropped[space] }
+
+func (m *Machine) drop(space uint64) {
+	if m.Dropped(space) {
+		return
+	}
+	m.ledger.dropped[space] = true
+	for _, claim := range m.claims {
+		if claim.Bag.Space() == space {
+			m.removeClaim(claim)
+		}
+	}
+	for _, counts := range []map[store.BagKey]uint64{m.ledger.finished, m.ledger.noted} {
+		for bag := range counts {
+			if bag.Space() == space {
+				delete(counts, bag)
+			}
+		}
+	}
+	m.store.DropSpace(space)
+}
+
+// mustDecode stops on bytes that passed their checksum and still do not decode.
+func mustDecode(err error) {
+	if err != nil {
+		panic("machine: " + err.Error())
+	}
+}

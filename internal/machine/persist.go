@@ -1,0 +1,157 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// Slots, claims and outboxes change with every job, so they live in memory and
+// reach the store only if they last until a checkpoint.
+
+// Record keys. Names, homes and notes belong to their space and go when it is dropped.
+const (
+	noSpace      = 0
+	ledgerKey    = "L"
+	slotPrefix   = "s"
+	claimPrefix  = "c"
+	parcelPrefix = "p"
+	namePrefix   = "n"
+	homePrefix   = "h"
+	notePrefix   = "f"
+)
+
+// ledger is the state that is small enough to save whole.
+type ledger struct {
+	floor    uint64
+	dropped  map[uint64]bool
+	received map[uint32]uint64
+	// finished counts each bag's finished jobs, and noted its tuples that have a note.
+	finished, noted map[store.BagKey]uint64
+}
+
+// Save puts all that is only in memory into the store.
+func (m *Machine) Save() {
+	for _, record := range m.unsaved {
+		if record.unsaved {
+			record.unsaved = false
+			m.store.Put(noSpace, record.key(), encode(record))
+		}
+	}
+	m.unsaved = nil
+	for _, claim := range m.claims {
+		if !claim.saved {
+			claim.saved = true
+			record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
+			m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), encode(&record))
+		}
+	}
+	record := ledgerRecord{
+		Floor:    m.ledger.floor,
+		Dropped:  slices.Sorted(maps.Keys(m.ledger.dropped)),
+		Finished: bagCounters(m.ledger.finished),
+		Noted:    bagCounters(m.ledger.noted),
+	}
+	for _, shard := range slices.Sorted(maps.Keys(m.ledger.received)) {
+		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
+	}
+	for _, shard := range m.Destinations() {
+		box := m.outboxes[shard]
+		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
+		for i := range box.parcels {
+			if position := box.delivered + 1 + uint64(i); position > box.saved {
+				m.store.Put(noSpace, parcelKey(shard, position), encode(&box.parcels[i]))
+				box.saved = position
+			}
+		}
+	}
+	m.store.Put(noSpace, ledgerKey, encode(&record))
+}
+
+func (m *Machine) load() {
+	m.loadLedger()
+	m.store.Records(noSpace, slotPrefix, func(_ string, value []byte) {
+		record := &slotRecord{}
+		decode(value, record)
+		m.slots[slotID{record.Client, record.Slot}] = record
+	})
+	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
+		var record claimRecord
+		decode(value, &record)
+		m.claims[record.Secret] = &Claim{
+			Secret: record.Secret, Bag: m.BagOf(record.Space, wire.Waiting, record.Tuple),
+			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, saved: true,
+		}
+	})
+	m.store.Records(noSpace, parcelPrefix, func(key string, value []byte) {
+		var posted postedParcel
+		decode(value, &posted)
+		box := m.outbox(binary.BigEndian.Uint32([]byte(key[len(parcelPrefix):])))
+		box.parcels = append(box.parcels, posted)
+		box.saved = box.delivered + uint64(len(box.parcels))
+	})
+}
+
+func (m *Machine) loadLedger() {
+	var record ledgerRecord
+	if value, ok := m.store.Get(noSpace, ledgerKey); ok {
+		decode(value, &record)
+	}
+	m.ledger = ledger{
+		floor:    record.Floor,
+		dropped:  map[uint64]bool{},
+		received: map[uint32]uint64{},
+		finished: bagCounts(record.Finished),
+		noted:    bagCounts(record.Noted),
+	}
+	for _, space := range record.Dropped {
+		m.ledger.dropped[space] = true
+	}
+	for _, received := range record.Received {
+		m.ledger.received[received.Shard] = received.Value
+	}
+	for _, delivered := range record.Delivered {
+		m.outbox(delivered.Shard).delivered = delivered.Value
+	}
+}
+
+func bagCounters(counts map[store.BagKey]uint64) (counters []bagCounter) {
+	for _, bag := range slices.Sorted(maps.Keys(counts)) {
+		counters = append(counters, bagCounter{string(bag), counts[bag]})
+	}
+	return counters
+}
+
+func bagCounts(counters []bagCounter) map[store.BagKey]uint64 {
+	counts := make(map[store.BagKey]uint64, len(counters))
+	for _, c := range counters {
+		counts[store.BagKey(c.Bag)] = c.Value
+	}
+	return counts
+}
+
+func (r *slotRecord) key() string {
+	return numberedKey(slotPrefix, r.Client) + string(binary.BigEndian.AppendUint32(nil, r.Slot))
+}
+
+func parcelKey(shard uint32, position uint64) string {
+	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(parcelPrefix), shard)), position)
+}
+
+func numberedKey(prefix string, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+// encode returns a record in a slice of just its size, since the store keeps it.
+func encode(record msgp.Marshaler) []byte { return bytes.Clone(wire.Append(nil, record)) }
+
+func decode(value []byte, record msgp.Unmarshaler) {
+	_, err := record.UnmarshalMsg(value)
+	mustDecode(err)
+}

@@ -1,0 +1,111 @@
+package machine
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// take removes what the leader picked. With nothing left to remove, a take that
+// may wait stays undecided, and the leader tries again.
+func (m *Machine) take(c *command.Command) command.Outcome {
+	if c.Lease != nil && len(m.claims) >= limits.ShardClaims {
+		return command.Refuse(fault.New(fault.Overloaded,
+			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
+	}
+	haul := command.Outcome{Status: command.Done}
+	bag := store.NewBagKey(c.Space, c.Area, c.Pick.Signature)
+	for _, span := range c.Pick.Spans {
+		m.remove(bag, span, &haul)
+	}
+	if haul.Count == 0 {
+		if seq, ok := m.firstMatch(bag, m.target(c.Space, c.Pattern).pattern, c.Pick.From); ok {
+			m.remove(bag, command.Span{First: seq, End: seq + 1}, &haul)
+		}
+	}
+	switch {
+	case haul.Count == 0 && c.Patience == command.Once:
+		return command.Outcome{Status: command.Missed}
+	case haul.Count == 0:
+		return command.Outcome{}
+	case c.Requeue:
+		m.insert(inArea(bag, wire.Waiting), int(haul.Count), haul.Tuples)
+		return command.Outcome{Status: command.Done, Count: haul.Count}
+	case c.Lease != nil:
+		haul.Secret = c.Pick.Secret
+		m.addClaims(bag, c.Lease, &haul)
+	}
+	return haul
+}
+
+// firstMatch searches without a budget, so that all replicas find the same tuple.
+func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint64) (seq uint64, found bool) {
+	budget := math.MaxInt
+	m.store.Find(bag, pattern, from, &budget, func(at uint64, _ []byte) bool {
+		seq, found = at, true
+		return false
+	})
+	return seq, found
+}
+
+// remove moves a span's tuples, and the notes on them, to haul.
+func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
+	m.visitNotes(bag, span, haul, func(key string) {
+		m.store.Delete(bag.Space(), key)
+		if m.ledger.noted[bag]--; m.ledger.noted[bag] == 0 {
+			delete(m.ledger.noted, bag)
+		}
+	})
+	var count int
+	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	haul.Count += uint64(count)
+}
+
+// Copy adds a span's tuples, and the notes on them, to page.
+func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcome) {
+	m.visitNotes(bag, span, page, func(string) {})
+	var count int
+	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
+	page.Count += uint64(count)
+}
+
+// visitNotes adds a span's notes to out, whose tuples the span's are about to follow.
+func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.Outcome, visit func(key string)) {
+	for index, from := out.Count, span.First; from < span.End && m.ledger.noted[bag] > 0; index++ {
+		seq, _, count, _ := m.store.Span(bag, from, 1, limits.TupleBytes)
+		if count == 0 || seq >= span.End {
+			return
+		}
+		from = seq + 1
+		key := noteKey(bag, seq)
+		if value, ok := m.store.Get(bag.Space(), key); ok {
+			var note wire.Note
+			decode(value, &note)
+			note.Index = uint32(index)
+			out.Notes = append(out.Notes, note)
+			visit(key)
+		}
+	}
+}
+
+func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
+	m.store.Put(bag.Space(), noteKey(bag, seq), encode(&note))
+	m.ledger.noted[bag]++
+}
+
+func noteKey(bag store.BagKey, seq uint64) string {
+	key := binary.BigEndian.AppendUint64([]byte(notePrefix), xxhash.Sum64String(string(bag)))
+	return string(binary.BigEndian.AppendUint64(key, seq))
+}
+
+func inArea(bag store.BagKey, area wire.Area) store.BagKey {
+	return store.NewBagKey(bag.Space(), area, bag.Signature())
+}

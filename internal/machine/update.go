@@ -1,0 +1,134 @@
+package machine
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// overflowRule is what an add does at the end of the 64-bit range. A finish's
+// updates must be unable to fail, so they stop there.
+type overflowRule bool
+
+const (
+	refuseOverflow overflowRule = false
+	clampOverflow  overflowRule = true
+)
+
+// update replaces the oldest match. The gateway has checked that the update's
+// tuples fit its pattern.
+func (m *Machine) update(space uint64, u *wire.Update, rule overflowRule) command.Outcome {
+	target := m.target(space, u.Pattern)
+	seq, found := m.firstMatch(target.bag, target.pattern, 0)
+	var current []byte
+	switch {
+	case found:
+		current, _ = m.store.Read(target.bag, seq, seq+1, nil)
+	case len(u.Initial) > 0:
+		current = bytes.Clone(u.Initial)
+	default:
+		return command.Outcome{}
+	}
+	next, changed, overflowed := m.evaluate(u, current)
+	if overflowed && rule == refuseOverflow {
+		return command.Refuse(fault.New(fault.Overflow, "the sum does not fit a 64-bit int"))
+	}
+	if found && changed {
+		// The old tuple lands in current, which next no longer shares.
+		m.remove(target.bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: current[:0]})
+	}
+	if changed || !found {
+		m.insert(target.bag, 1, next)
+	}
+	return command.Outcome{Status: command.Done, Tuples: next, Count: 1, Changed: changed || !found}
+}
+
+// evaluate returns the tuple that u makes of current: a new slice if it changed,
+// and current otherwise.
+func (m *Machine) evaluate(u *wire.Update, current []byte) (next []byte, changed, overflowed bool) {
+	m.fields = tuple.Fields(current, m.fields)
+	var scratch [8]tuple.Field
+	switch u.Kind {
+	case wire.Add:
+		overflowed = add(&m.fields[u.Field], &tuple.Fields(u.Operand, scratch[:])[0])
+		return tuple.AppendFields(make([]byte, 0, len(current)+8), m.fields), true, overflowed
+	case wire.Swap:
+		changed = tuple.MustParsePattern(u.Expected).Matches(current)
+	default:
+		changed = beats(&tuple.Fields(u.Operand, scratch[:])[u.Field], &m.fields[u.Field], u.Kind == wire.KeepMax)
+	}
+	if changed {
+		return bytes.Clone(u.Operand), true, false
+	}
+	return current, false, false
+}
+
+func add(field, delta *tuple.Field) (overflowed bool) {
+	if field.Kind == tuple.Float {
+		amount := delta.Float()
+		if delta.Kind == tuple.Int {
+			amount = float64(int64(delta.Bits))
+		}
+		sum := field.Float() + amount
+		if math.IsNaN(sum) {
+			sum = math.NaN() // processors differ in the bits of the NaN they make
+		}
+		field.Bits = math.Float64bits(sum)
+		return false
+	}
+	value, amount := int64(field.Bits), int64(delta.Bits)
+	sum := value + amount
+	switch {
+	case amount > 0 && sum < value:
+		sum, overflowed = math.MaxInt64, true
+	case amount < 0 && sum > value:
+		sum, overflowed = math.MinInt64, true
+	}
+	field.Bits = uint64(sum)
+	return overflowed
+}
+
+// beats reports whether challenger is strictly better. Any number beats NaN.
+func beats(challenger, holder *tuple.Field, higher bool) bool {
+	if holder.Kind == tuple.Int {
+		a, b := int64(challenger.Bits), int64(holder.Bits)
+		return higher && a > b || !higher && a < b
+	}
+	a, b := challenger.Float(), holder.Float()
+	return higher && a > b || !higher && a < b || math.IsNaN(b) && !math.IsNaN(a)
+}
+
+// target is a decoded pattern, with its bag if it has just one.
+type target struct {
+	space   uint64
+	pattern *tuple.Pattern
+	bag     store.BagKey
+}
+
+// A hot tuple's pattern is decoded once, not once per update.
+const (
+	cachedTargets     = 1024
+	cachedTargetBytes = 256
+)
+
+func (m *Machine) target(space uint64, encoded []byte) *target {
+	if known := m.targets[string(encoded)]; known != nil && known.space == space {
+		return known
+	}
+	t := &target{space: space, pattern: tuple.MustParsePattern(bytes.Clone(encoded))}
+	if signature, ok := t.pattern.Signature(); ok {
+		t.bag = store.NewBagKey(space, wire.Waiting, signature)
+	}
+	if len(m.targets) >= cachedTargets {
+		clear(m.targets)
+	}
+	if len(encoded) <= cachedTargetBytes {
+		m.targets[string(encoded)] = t
+	}
+	return t
+}
