@@ -19,9 +19,9 @@ type Placement struct {
 
 // Shard returns the shard of a tuple with these fields and this signature.
 func (p *Placement) Shard(fields []Field, signature Signature) uint32 {
-	if key, ok := p.key(fields); ok {
+	if key := p.KeyField(fields); key > 0 {
 		var scratch [64]byte
-		return p.Home(key.AppendKey(scratch[:0]))
+		return p.Home(fields[key].AppendKey(scratch[:0]))
 	}
 	return p.Home(signature)
 }
@@ -37,11 +37,11 @@ func (p *Placement) Home(key []byte) uint32 {
 // pattern is directed: sure to name one shard in a cluster of any size.
 func (p *Placement) Candidates(pattern *Pattern) (shards []uint32, directed bool) {
 	fields := pattern.Fields
-	key, keyed := p.key(fields)
-	if fields[0].Wild || keyed && key.Wild {
+	key := p.KeyField(fields)
+	if fields[key].Wild {
 		return p.All(), false
 	}
-	if keyed {
+	if key > 0 {
 		return []uint32{p.Shard(fields, nil)}, true
 	}
 	var scratch [64]byte
@@ -70,13 +70,13 @@ func (p *Placement) All() []uint32 {
 	return shards
 }
 
-func (p *Placement) key(fields []Field) (*Field, bool) {
+// KeyField returns the index of the field that places a tuple, or 0 if its signature does.
+func (p *Placement) KeyField(fields []Field) int {
 	if len(p.Keys) == 0 || fields[0].Kind != String || fields[0].Wild {
-		return nil, false
+		return 0
 	}
-	index, ok := p.Keys[string(fields[0].Data)]
-	if !ok || index >= len(fields) {
-		return nil, false
+	if index := p.Keys[string(fields[0].Data)]; index < len(fields) {
+		return index
 	}
-	return &fields[index], true
+	return 0
 }

@@ -1,0 +1,320 @@
+package gateway
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// task is a request that is running.
+type task struct {
+	*Request
+	client  *Client
+	gateway *Gateway
+	began   time.Duration
+	calls   []*link.Call
+
+	// hunt is where the task waits for an offer, at place, and probe where it waits to
+	// learn whether there is a match.
+	hunt  *hunt
+	place *list.Element
+	probe *probe
+	// offered is the attempt that the client has yet to accept.
+	offered *wire.Attempt
+	// attempt is the number of an open take's last attempt.
+	attempt uint32
+
+	// onCancel is what a cancel does now. If it is nil, the task runs on.
+	onCancel func(*task)
+	ended    bool
+}
+
+// stuckBytes bounds the tuples that a gateway holds for shards that do not answer.
+const stuckBytes = 256 << 20
+
+func (t *task) start() {
+	if t.unknownSpace {
+		t.learnSpace()
+		return
+	}
+	switch t.Op {
+	case wire.OpSpace:
+		t.resolveSpace()
+	case wire.OpAdmin:
+		t.administer()
+	case wire.OpOut:
+		t.out()
+	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpRenew:
+		t.settleClaim()
+	case wire.OpUpdate:
+		update := t.identify(command.Update)
+		update.Parcels = t.parcels
+		t.callCancellable(t.parcels[0].Shard, update)
+	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpRequeue:
+		if t.directed {
+			t.callCancellable(t.shards[0], t.takeCommand())
+		} else {
+			t.startOpenTake()
+		}
+	default:
+		t.startReading()
+	}
+}
+
+func (t *task) startReading() {
+	if t.onCancel = (*task).timeOut; t.Cancel {
+		t.timeOut()
+		return
+	}
+	switch t.Op {
+	case wire.OpCount:
+		t.count()
+	case wire.OpScan:
+		t.scan()
+	case wire.OpWait:
+		t.wait()
+	default:
+		t.read()
+	}
+}
+
+// repeat takes in a copy of the request that cancels it or accepts an offer.
+func (t *task) repeat(r *Request) {
+	cancels := r.Cancel && !t.Cancel
+	t.Cancel = t.Cancel || r.Cancel
+	switch {
+	case t.offered != nil && r.Attempt != nil && *r.Attempt == *t.offered:
+		t.Attempt, t.Stamp, t.offered = r.Attempt, r.Stamp, nil
+		t.commit(*r.Attempt)
+	case t.unknownSpace:
+	case cancels && t.onCancel != nil:
+		t.onCancel(t)
+	}
+}
+
+// identify starts a command that carries the request's IDs.
+func (t *task) identify(kind command.Kind) *command.Command {
+	return &command.Command{
+		Kind: kind, Space: t.Space, Area: t.Area,
+		Client: t.client.id, Slot: t.Slot, Seq: t.Seq, Stamp: t.Stamp, Name: t.Name, Digest: t.digest,
+	}
+}
+
+func (t *task) takeCommand() *command.Command {
+	take := t.identify(command.Take)
+	take.Pattern, take.Max = t.Pattern, t.Max
+	if t.probes() {
+		take.Patience = command.Probe
+	}
+	switch t.Op {
+	case wire.OpClaim:
+		take.Lease = t.lease()
+	case wire.OpRequeue:
+		take.Area, take.Requeue = wire.Parked, true
+	default:
+	}
+	return take
+}
+
+// probes reports whether the request ends when there is no match.
+func (t *task) probes() bool {
+	return t.Op == wire.OpInp || t.Op == wire.OpRdp || t.Op == wire.OpRequeue
+}
+
+func (t *task) lease() *wire.Lease {
+	if t.Lease == nil {
+		return &wire.Lease{}
+	}
+	return t.Lease
+}
+
+func (t *task) call(shard uint32, c *command.Command, handler link.Handler) {
+	if len(t.calls) > 0 && !t.calls[0].Waiting() {
+		t.calls = slices.DeleteFunc(t.calls, func(call *link.Call) bool { return !call.Waiting() })
+	}
+	t.calls = append(t.calls, t.gateway.links.Call(shard, c, handler))
+}
+
+// callCancellable runs a command that may block. A cancel is logged, even if the
+// command was never sent from here: a copy may be on its way from another gateway.
+func (t *task) callCancellable(shard uint32, c *command.Command) {
+	conclude := func(a *command.Answer) { t.conclude(shard, &a.Outcome) }
+	t.onCancel = func(*task) {
+		t.withdrawCalls()
+		cancel := t.identify(command.Close)
+		cancel.Ending = command.Cancelled
+		t.call(shard, cancel, conclude)
+	}
+	if t.Cancel {
+		t.onCancel(t)
+	} else {
+		t.call(shard, c, conclude)
+	}
+}
+
+// withdrawCalls gives up the task's calls. A claim that one of them has won all the
+// same belongs to the client, and runs out if that is gone.
+func (t *task) withdrawCalls() {
+	for _, call := range t.calls {
+		if !call.Waiting() {
+			continue
+		}
+		var late link.Handler
+		if t.claims() {
+			late = func(a *command.Answer) {
+				if t.client.place == nil {
+					t.hold(call.Shard(), &a.Outcome)
+				}
+			}
+		}
+		t.gateway.links.Withdraw(call, late)
+	}
+	t.calls = nil
+}
+
+func (t *task) claims() bool { return t.Op == wire.OpClaim || t.Op == wire.OpFinish }
+
+func (t *task) out() {
+	if t.refuseIfStuck() {
+		return
+	}
+	pending, stored := len(t.parcels), false
+	var refusal *command.Outcome
+	answered := func(a *command.Answer) {
+		if a.Outcome.Status == command.Done {
+			stored = true
+		} else if refusal == nil {
+			refusal = new(a.Outcome)
+		}
+		switch pending--; {
+		case pending > 0:
+		case refusal == nil:
+			t.reply(&wire.Reply{})
+		case stored && refusal.Code != string(fault.NoSpace):
+			t.fail(fault.New(fault.OutcomeUnknown, "only some shards stored their tuples: %s", refusal.Message))
+		default:
+			t.conclude(0, refusal)
+		}
+	}
+	for i := range t.parcels {
+		out := t.identify(command.Out)
+		out.Parcels = t.parcels[i : i+1]
+		t.call(t.parcels[i].Shard, out, answered)
+	}
+	if len(t.parcels) == 0 {
+		t.reply(&wire.Reply{})
+	}
+}
+
+// refuseIfStuck ends a write for which there is no room. It may be a retry, so its
+// outcome is not known.
+func (t *task) refuseIfStuck() bool {
+	links := t.gateway.links
+	if links.StuckBytes() < stuckBytes {
+		return false
+	}
+	silent := t.Claim != nil && links.Silence(t.Claim.Shard) > time.Second ||
+		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.Silence(p.Shard) > time.Second })
+	if silent {
+		t.fail(fault.New(fault.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer"))
+	}
+	return silent
+}
+
+var claimCommands = map[wire.Op]command.Kind{
+	wire.OpFinish: command.Finish, wire.OpRelease: command.Release, wire.OpFail: command.Fail, wire.OpRenew: command.Renew,
+}
+
+func (t *task) settleClaim() {
+	if len(t.parcels) > 0 && t.refuseIfStuck() {
+		return
+	}
+	claim := *t.Claim
+	c := t.identify(claimCommands[t.Op])
+	c.Claim, c.Error, c.Parcels = claim.Secret, t.Error, t.parcels
+	if t.pattern != nil && (!t.directed || t.shards[0] == claim.Shard) {
+		c.Pattern, c.Lease = t.Pattern, t.lease()
+	}
+	t.call(claim.Shard, c, func(a *command.Answer) {
+		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
+			t.gateway.holds.remove(claim)
+		}
+		t.conclude(claim.Shard, &a.Outcome)
+	})
+}
+
+// conclude gives the client the outcome from a shard.
+func (t *task) conclude(shard uint32, outcome *command.Outcome) {
+	t.reply(t.replyFor(shard, outcome, &wire.Reply{}))
+}
+
+func (t *task) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
+	switch outcome.Status {
+	case command.Done:
+		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
+		if t.claims() {
+			reply.Claims = t.hold(shard, outcome)
+		}
+	case command.None:
+	case command.Refused:
+		reply.Code, reply.Message = outcome.Code, outcome.Message
+	case command.Cancelled:
+		reply.Code, reply.Message = string(fault.Timeout), timedOut
+	default:
+		reply.Code, reply.Message = string(fault.IDMismatch), "this request's slot and number were already used for another"
+	}
+	return reply
+}
+
+// hold returns the claims in an outcome, and keeps them alive while the client is connected.
+func (t *task) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
+	if outcome.Count == 0 {
+		return nil
+	}
+	claims := make([]wire.ClaimID, outcome.Count)
+	for i := range claims {
+		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
+		if t.Lease == nil || !t.Lease.Detached {
+			t.gateway.holds.add(claims[i], t.client, t.gateway.env.Now())
+		}
+	}
+	return claims
+}
+
+const timedOut = "timed out; nothing was changed"
+
+func (t *task) timeOut() { t.reply(&wire.Reply{Code: string(fault.Timeout), Message: timedOut}) }
+
+func (t *task) fail(err error) { t.reply(errorReply(err)) }
+
+// reply ends the task, unless it has ended already.
+func (t *task) reply(reply *wire.Reply) {
+	if !t.ended {
+		t.client.send(t.Request, reply)
+		t.end()
+	}
+}
+
+func (t *task) end() {
+	t.ended = true
+	t.client.tasks[t.Slot] = nil
+	t.withdrawCalls()
+	t.stopWaiting()
+	if t.offered != nil {
+		t.gateway.decline(*t.offered)
+	}
+}
+
+// after runs f later, unless the task has ended by then.
+func (t *task) after(d time.Duration, f func()) {
+	t.gateway.after(d, func() {
+		if !t.ended {
+			f()
+		}
+	})
+}

@@ -1,0 +1,338 @@
+package link
+
+import (
+	"container/list"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// A stream with unanswered calls pings after firstPing, and less often while it
+	// stays quiet, down to lastPing.
+	firstPing = 100 * time.Millisecond
+	lastPing  = time.Second
+	// suspectAfter is the silence after which the leader is looked for again.
+	suspectAfter = 100 * time.Millisecond
+	// stuckAfter is the silence after which a stream's calls no longer count as
+	// backlog, so that one dead shard cannot hold back the rest.
+	stuckAfter = time.Second
+)
+
+// Handler receives a call's Dry notices and then its one answer. It may keep the
+// answer's slices, but not the answer.
+type Handler func(*command.Answer)
+
+// Call is a command that has not been answered yet.
+type Call struct {
+	command   *command.Command
+	handler   Handler
+	stream    *stream
+	place     *list.Element // nil once answered
+	id        uint64
+	bytes     int
+	withdrawn bool
+}
+
+// Shard is where the call goes.
+func (c *Call) Shard() uint32 { return c.stream.shard }
+
+// Waiting reports whether the call is still unanswered.
+func (c *Call) Waiting() bool { return c.place != nil }
+
+type callers struct {
+	streams []*stream // by shard
+	busy    []*stream // those that had calls at the last tick or since
+	dirty   []*stream
+	calls   map[uint64]*Call
+	lastID  uint64
+	answer  command.Answer
+	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
+	backlog    atomic.Int64
+	stuckBytes int
+}
+
+type stream struct {
+	shard  uint32
+	leader cluster.NodeID
+	calls  list.List
+	bytes  int
+	out    buffer
+
+	// epoch is 0 until the stream has a leader to greet, and session until it answers.
+	epoch, session uint64
+	sent, heard    uint64
+
+	pingAt, pingEvery time.Duration
+	// silentSince is when the first unanswered ping was due, if waiting is set.
+	silentSince time.Duration
+	waiting     bool
+	ping        bool
+
+	isBusy, isDirty, isStuck bool
+}
+
+// Call sends c to a shard's leader, and again to each new one, until it is
+// answered. c must not change meanwhile. A nil handler ignores the answer.
+func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
+	s := l.stream(shard)
+	l.lastID++
+	call := &Call{command: c, handler: handler, stream: s, id: l.lastID}
+	for i := range c.Parcels {
+		call.bytes += c.Parcels[i].Bytes()
+	}
+	if c.Kind == command.Update || c.Kind == command.Deliver {
+		call.bytes = 0 // the first may block, and the second is bounded by its sender
+	}
+	l.account(s, call.bytes)
+	call.place = s.calls.PushBack(call)
+	l.calls[call.id] = call
+	if !s.isBusy {
+		s.isBusy = true
+		l.busy = append(l.busy, s)
+	}
+	if s.session != 0 {
+		l.write(s, call)
+	} else if s.epoch == 0 && !s.waiting {
+		l.greet(s)
+	}
+	return call
+}
+
+// Withdraw gives up a call, which may have run or may still run. If it is answered
+// all the same, late gets the answer in place of the call's handler.
+func (l *Links) Withdraw(call *Call, late Handler) {
+	if call.place == nil || call.withdrawn {
+		return
+	}
+	call.handler, call.withdrawn = late, true
+	if call.stream.session != 0 {
+		l.write(call.stream, call)
+	}
+	if late == nil && call.bytes == 0 || call.stream.session == 0 {
+		l.forget(call)
+	}
+}
+
+// Backlog is the bytes of tuples on their way to shards that answer. It is safe
+// from any goroutine.
+func (l *Links) Backlog() int64 { return l.backlog.Load() }
+
+// StuckBytes is the bytes of tuples held for shards that do not answer.
+func (l *Links) StuckBytes() int { return l.stuckBytes }
+
+// Silence is how long a shard has left this node without a reply.
+func (l *Links) Silence(shard uint32) time.Duration {
+	if s := l.stream(shard); s.waiting {
+		return l.env.Now() - s.silentSince
+	}
+	return 0
+}
+
+// LongestSilence is the highest Silence of any shard.
+func (l *Links) LongestSilence() (longest time.Duration) {
+	for _, s := range l.busy {
+		longest = max(longest, l.Silence(s.shard))
+	}
+	return longest
+}
+
+// LeaderChanged moves a shard's stream to its new leader.
+func (l *Links) LeaderChanged(shard uint32) {
+	if int(shard) >= len(l.streams) || l.streams[shard] == nil {
+		return
+	}
+	s := l.streams[shard]
+	if leader, ok := l.router.Leader(shard); ok && (leader != s.leader || s.session == 0) {
+		l.restart(s)
+	}
+}
+
+func (l *Links) stream(shard uint32) *stream {
+	if missing := int(shard) + 1 - len(l.streams); missing > 0 {
+		l.streams = append(l.streams, make([]*stream, missing)...)
+	}
+	if l.streams[shard] == nil {
+		l.streams[shard] = &stream{shard: shard}
+	}
+	return l.streams[shard]
+}
+
+func (l *Links) account(s *stream, bytes int) {
+	s.bytes += bytes
+	if s.isStuck {
+		l.stuckBytes += bytes
+	} else if bytes != 0 {
+		l.backlog.Add(int64(bytes))
+	}
+}
+
+func (l *Links) setStuck(s *stream, stuck bool) {
+	if bytes := s.bytes; stuck != s.isStuck {
+		l.account(s, -bytes)
+		s.isStuck = stuck
+		l.account(s, bytes)
+	}
+}
+
+func (l *Links) forget(call *Call) {
+	l.account(call.stream, -call.bytes)
+	call.stream.calls.Remove(call.place)
+	call.place = nil
+	delete(l.calls, call.id)
+}
+
+// restart abandons the stream's epoch.
+func (l *Links) restart(s *stream) {
+	s.epoch, s.session, s.out = 0, 0, s.out[:0]
+	for place := s.calls.Front(); place != nil; {
+		call := place.Value.(*Call)
+		if place = place.Next(); call.withdrawn {
+			l.forget(call)
+		}
+	}
+	if s.calls.Len() > 0 {
+		l.greet(s)
+	}
+}
+
+// greet opens an epoch with an empty batch. The calls follow once it is answered,
+// so that a wrong guess at the leader costs little however many wait.
+func (l *Links) greet(s *stream) {
+	l.expectReply(s)
+	leader, ok := l.router.Leader(s.shard)
+	if !ok {
+		l.router.Refresh(s.shard)
+		return
+	}
+	s.leader, s.epoch, s.sent, s.heard = leader, l.env.Random()|1, 0, 0
+	s.ping, s.pingEvery = true, firstPing
+	l.markDirty(s)
+}
+
+func (l *Links) expectReply(s *stream) {
+	if !s.waiting {
+		s.waiting, s.silentSince = true, l.env.Now()
+	}
+}
+
+func (l *Links) write(s *stream, call *Call) {
+	s.out = msgp.AppendUint64(s.out.open(), call.id)
+	if call.withdrawn {
+		s.out = msgp.AppendNil(s.out)
+	} else {
+		s.out = wire.Append(s.out, call.command)
+	}
+	if s.pingEvery != firstPing || s.calls.Len() == 1 {
+		s.pingEvery, s.pingAt = firstPing, l.env.Now()+firstPing
+	}
+	if len(s.out) >= batchBytes {
+		l.sendCalls(s)
+	} else {
+		l.markDirty(s)
+	}
+}
+
+func (l *Links) markDirty(s *stream) {
+	if !s.isDirty {
+		s.isDirty = true
+		l.dirty = append(l.dirty, s)
+	}
+}
+
+func (l *Links) flushCalls() {
+	for _, s := range l.dirty {
+		if s.isDirty = false; s.epoch != 0 && (s.ping || len(s.out) > 0) {
+			l.sendCalls(s)
+		}
+	}
+	l.dirty = l.dirty[:0]
+}
+
+func (l *Links) sendCalls(s *stream) {
+	s.sent++
+	h := header{Shard: s.shard, Epoch: s.epoch, Seq: s.sent}
+	if s.ping {
+		h.Flags, s.ping, s.pingAt = isPing, false, l.env.Now()+s.pingEvery
+	}
+	s.out = l.send(s.leader, h, s.out)
+}
+
+// Tick pings the streams that have calls, and looks for the leaders of silent ones.
+func (l *Links) Tick() {
+	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
+		if s.isBusy = s.calls.Len() > 0; !s.isBusy {
+			s.waiting = false
+			l.setStuck(s, false)
+		}
+		return !s.isBusy
+	})
+	for _, s := range l.busy {
+		silence := l.Silence(s.shard)
+		l.setStuck(s, silence >= stuckAfter)
+		if silence >= suspectAfter {
+			l.router.Refresh(s.shard)
+		}
+		switch {
+		case s.epoch == 0:
+			l.greet(s)
+		case l.env.Now() >= s.pingAt:
+			if !s.waiting {
+				s.pingEvery = min(2*s.pingEvery, lastPing)
+			} else {
+				s.pingEvery = firstPing
+			}
+			s.ping = true
+			l.expectReply(s)
+			l.markDirty(s)
+		}
+	}
+}
+
+func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
+	s := l.stream(h.Shard)
+	switch {
+	case h.Epoch != s.epoch || from != s.leader:
+		return
+	case h.Flags&isReset != 0 && s.session == 0:
+		s.epoch = 0 // greeted again at the next tick
+		l.router.Refresh(s.shard)
+		return
+	case h.Flags&isReset == 0 && h.Session == s.session && h.Seq <= s.heard:
+		return
+	case h.Flags&isReset != 0 || h.Seq != s.heard+1 || s.session != 0 && h.Session != s.session:
+		l.restart(s)
+		return
+	}
+	s.heard, s.waiting = h.Seq, false
+	if s.session == 0 {
+		s.session = h.Session
+		for place := s.calls.Front(); place != nil; place = place.Next() {
+			l.write(s, place.Value.(*Call))
+		}
+	}
+	for len(items) > 0 {
+		id, rest, err := msgp.ReadUint64Bytes(items)
+		if l.answer = (command.Answer{}); err == nil {
+			items, err = l.answer.UnmarshalMsg(rest)
+		}
+		if err != nil {
+			l.restart(s)
+			return
+		}
+		if call := l.calls[id]; call != nil {
+			if l.answer.Outcome.Status != command.Dry {
+				l.forget(call)
+			}
+			if call.handler != nil {
+				call.handler(&l.answer)
+			}
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package link
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// sessionTimeout is the silence after which a node's waiters are dropped.
+const sessionTimeout = 5 * lastPing / 2
+
+// Server is a shard's leader, as a Desk sees it.
+type Server interface {
+	// Serve takes a call, and must answer it unless the desk closes first. It may
+	// keep the command's slices, but not the command.
+	Serve(Ticket, *command.Command)
+}
+
+// Waiter is a call that can be withdrawn.
+type Waiter interface{ Withdraw() }
+
+// Desk is the leader's end of one shard's streams.
+type Desk struct {
+	links    *Links
+	shard    uint32
+	server   Server
+	sessions map[cluster.NodeID]*session
+	decoded  command.Command
+}
+
+type session struct {
+	desk        *Desk
+	node        cluster.NodeID
+	epoch, id   uint64
+	sent, heard uint64
+	heardAt     time.Duration
+	waiters     map[uint64]Waiter
+	out         buffer
+	isDirty     bool
+	closed      bool
+}
+
+// Ticket is the way back to a caller.
+type Ticket struct {
+	session *session
+	call    uint64
+}
+
+// OpenDesk passes a shard's calls to server until the desk is closed.
+func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
+	d := &Desk{links: l, shard: shard, server: server, sessions: map[cluster.NodeID]*session{}}
+	l.desks[shard] = d
+	return d
+}
+
+// Close sends the answers given so far and tells all callers to look elsewhere. No
+// waiter is withdrawn: the server is expected to go too.
+func (d *Desk) Close() {
+	delete(d.links.desks, d.shard)
+	for _, node := range slices.Sorted(maps.Keys(d.sessions)) {
+		s := d.sessions[node]
+		if len(s.out) > 0 {
+			s.flush()
+		}
+		s.closed = true
+		d.links.reset(node, d.shard, s.epoch)
+	}
+}
+
+// DropSilent withdraws the waiters of nodes that have stopped pinging.
+func (d *Desk) DropSilent() {
+	var silent []cluster.NodeID
+	for node, s := range d.sessions {
+		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout {
+			silent = append(silent, node)
+		}
+	}
+	slices.Sort(silent)
+	for _, node := range silent {
+		d.sessions[node].close()
+	}
+}
+
+func (l *Links) reset(node cluster.NodeID, shard uint32, epoch uint64) {
+	l.send(node, header{Flags: isAnswer | isReset, Shard: shard, Epoch: epoch}, nil)
+}
+
+func (l *Links) receiveCalls(from cluster.NodeID, h *header, items []byte) {
+	d := l.desks[h.Shard]
+	if d == nil {
+		l.reset(from, h.Shard, h.Epoch)
+		return
+	}
+	s := d.sessions[from]
+	if h.Seq == 1 && (s == nil || s.epoch != h.Epoch) {
+		if s != nil {
+			s.close()
+		}
+		s = &session{desk: d, node: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
+		d.sessions[from] = s
+	}
+	switch {
+	case s == nil || s.epoch != h.Epoch || h.Seq > s.heard+1:
+		l.reset(from, h.Shard, h.Epoch)
+	case h.Seq == s.heard+1:
+		s.heard, s.heardAt = h.Seq, l.env.Now()
+		if h.Flags&isPing != 0 {
+			s.markDirty()
+		}
+		if err := s.serve(items); err != nil {
+			s.close()
+		}
+	}
+}
+
+func (s *session) serve(items []byte) error {
+	for len(items) > 0 {
+		call, rest, err := msgp.ReadUint64Bytes(items)
+		if err != nil {
+			return err
+		}
+		if msgp.IsNil(rest) {
+			items = rest[1:]
+			if waiter := s.waiters[call]; waiter != nil {
+				waiter.Withdraw()
+			}
+			continue
+		}
+		s.desk.decoded = command.Command{}
+		if items, err = s.desk.decoded.UnmarshalMsg(rest); err != nil {
+			return err
+		}
+		s.desk.server.Serve(Ticket{s, call}, &s.desk.decoded)
+	}
+	return nil
+}
+
+func (s *session) close() {
+	s.closed = true
+	delete(s.desk.sessions, s.node)
+	for _, call := range slices.Sorted(maps.Keys(s.waiters)) {
+		if waiter := s.waiters[call]; waiter != nil {
+			waiter.Withdraw()
+		}
+	}
+}
+
+func (s *session) markDirty() {
+	if !s.isDirty {
+		s.isDirty = true
+		s.desk.links.sessions = append(s.desk.links.sessions, s)
+	}
+}
+
+func (s *session) flush() {
+	s.sent++
+	h := header{Flags: isAnswer, Shard: s.desk.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
+	s.out = s.desk.links.send(s.node, h, s.out)
+}
+
+func (l *Links) flushAnswers() {
+	for _, s := range l.sessions {
+		if s.isDirty = false; !s.closed {
+			s.flush()
+		}
+	}
+	clear(l.sessions)
+	l.sessions = l.sessions[:0]
+}
+
+// Await has w withdrawn if, before the answer, the caller gives up or goes away.
+func (t Ticket) Await(w Waiter) { t.session.waiters[t.call] = w }
+
+// Answer sends a notice or the answer. It does nothing on the zero Ticket.
+func (t Ticket) Answer(a *command.Answer) {
+	s := t.session
+	if s == nil || s.closed {
+		return
+	}
+	if a.Outcome.Status != command.Dry && len(s.waiters) > 0 {
+		delete(s.waiters, t.call)
+	}
+	s.out = wire.Append(msgp.AppendUint64(s.out.open(), t.call), a)
+	if len(s.out) >= batchBytes {
+		s.flush()
+	} else {
+		s.markDirty()
+	}
+}

@@ -1,0 +1,138 @@
+// Package link carries calls from any node to a shard's leader, and answers back.
+//
+// Each node has one stream per shard. The batches on a stream are numbered in both
+// directions, so either all calls and answers arrive in order, or one side sees a
+// gap. After a gap, or a change of leader, the caller starts a new epoch and sends
+// every unanswered call again, and the leader drops the waiters of the old one. So
+// no call needs a timer of its own, and a blocked call costs nothing while it waits.
+// A call may run more than once; request IDs make that harmless.
+package link
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/env"
+)
+
+// Router finds leaders and reaches nodes. *cluster.Cluster is one.
+type Router interface {
+	Self() cluster.NodeID
+	Send(to cluster.NodeID, payload []byte)
+	Leader(shard uint32) (cluster.NodeID, bool)
+	Refresh(shard uint32)
+}
+
+// Links is both ends of one node's streams.
+type Links struct {
+	env    env.Env
+	router Router
+	// Clock is the cluster's clock. Every batch carries it.
+	Clock *Clock
+
+	callers
+	desks    map[uint32]*Desk
+	sessions []*session // those with something to send
+	// local holds batches that this node has sent to itself.
+	local [][]byte
+}
+
+// New returns links that use the router given to Attach.
+func New(e env.Env) *Links {
+	return &Links{env: e, Clock: newClock(e), callers: callers{calls: map[uint64]*Call{}}, desks: map[uint32]*Desk{}}
+}
+
+// Attach must come before any call or batch.
+func (l *Links) Attach(router Router) { l.router = router }
+
+// Receive takes a batch from another node, and keeps it.
+func (l *Links) Receive(from cluster.NodeID, batch []byte) {
+	if len(batch) < headerBytes {
+		return
+	}
+	h := readHeader(batch)
+	l.Clock.Observe(h.Stamp)
+	if h.Flags&isAnswer != 0 {
+		l.receiveAnswers(from, &h, batch[headerBytes:])
+	} else {
+		l.receiveCalls(from, &h, batch[headerBytes:])
+	}
+}
+
+// Flush sends what is buffered and handles what this node sent to itself. It
+// reports whether there was any of the latter, which may have made more work.
+func (l *Links) Flush() (again bool) {
+	l.flushCalls()
+	l.flushAnswers()
+	local := l.local
+	l.local = nil
+	for _, batch := range local {
+		l.Receive(l.router.Self(), batch)
+	}
+	return len(local) > 0
+}
+
+// batchBytes is the size at which a batch is sent without waiting for Flush.
+const batchBytes = 1 << 20
+
+type flags uint8
+
+const (
+	isAnswer flags = 1 << iota
+	// isPing asks for a batch in return, even an empty one.
+	isPing
+	// isReset says that the sender does not lead the shard, or has missed a batch.
+	isReset
+)
+
+// header starts a batch. Pairs of a call's number and its command or answer follow.
+// A nil in place of a command withdraws the call.
+type header struct {
+	Flags flags
+	Shard uint32
+	Epoch uint64
+	// Session tells apart two sessions that a repeated first batch opened.
+	Session uint64
+	Seq     uint64
+	Stamp   uint64
+}
+
+const headerBytes = 37
+
+// buffer is a batch being filled, with room for its header.
+type buffer []byte
+
+func (b buffer) open() buffer {
+	if len(b) == 0 {
+		return append(b, make([]byte, headerBytes)...)
+	}
+	return b
+}
+
+// send sends b and returns the buffer for the next batch.
+func (l *Links) send(to cluster.NodeID, h header, b buffer) buffer {
+	b = b.open()
+	h.Stamp = l.Clock.Now()
+	h.put(b)
+	if to == l.router.Self() {
+		l.local = append(l.local, append([]byte(nil), b...))
+	} else {
+		l.router.Send(to, b)
+	}
+	if cap(b) > 2*batchBytes {
+		return nil
+	}
+	return b[:0]
+}
+
+func (h *header) put(b []byte) {
+	b = binary.BigEndian.AppendUint32(append(b[:0], byte(h.Flags)), h.Shard)
+	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp} {
+		b = binary.BigEndian.AppendUint64(b, word)
+	}
+}
+
+func readHeader(b []byte) header {
+	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[5+8*i:]) }
+	return header{flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3)}
+}
