@@ -1,0 +1,35 @@
+GOLANGCI_LINT := .tools/golangci-lint
+VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+
+.PHONY: build test test-go test-python lint generate release
+
+build:
+	CGO_ENABLED=0 go build -o bin/shardline ./cmd/shardline
+
+test: test-go test-python
+
+# Many tests start whole clusters, so a package gets about four cores.
+test-go:
+	go test -timeout 60m -p $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) ./...
+
+test-python: build
+	SHARDLINE_BIN=$(CURDIR)/bin/shardline $(MAKE) -C clients/python test
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run
+	cd bench/peerbench && go vet ./... && ../../$(GOLANGCI_LINT) run
+	$(MAKE) -C clients/python lint
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+
+generate:
+	go generate ./...
+
+release:
+	for platform in $(PLATFORMS); do \
+	  CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -trimpath -ldflags '-s -w' \
+	    -o dist/shardline-$(VERSION)-$${platform%/*}-$${platform#*/} ./cmd/shardline || exit; \
+	done
