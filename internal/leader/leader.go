@@ -1,0 +1,166 @@
+package leader
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/store"
+)
+
+// leader is one term of office.
+type leader struct {
+	*replica
+	desk *link.Desk
+
+	log          log
+	barrier      barrier
+	waiters      waiters
+	reservations reservations
+	couriers     couriers
+	upkeep       upkeep
+
+	served, inserts, wakeUps uint64
+	written                  map[store.BagKey]uint64
+
+	isDirty, deposed bool
+}
+
+// call is a command that the leader has not answered yet.
+type call struct {
+	command.Command
+	leader *leader
+	ticket link.Ticket
+	// arrival orders the calls of one leader.
+	arrival uint64
+
+	// group is that of the call's pattern, and place is where it waits there, if it does.
+	group *group
+	place *list.Element
+	// held is the reservation of a take on its way through the log.
+	held *reservation
+	// watch is the token of a Watch that has been told Dry.
+	watch uint64
+
+	// blocked is set once the call has found no match.
+	blocked   bool
+	withdrawn bool
+}
+
+func takeOffice(r *replica) *leader {
+	l := &leader{replica: r, waiters: newWaiters(), reservations: newReservations(), written: map[store.BagKey]uint64{}}
+	l.desk = r.host.links.OpenDesk(r.shard, l)
+	r.host.leaders = append(r.host.leaders, l)
+	r.host.links.Clock.Observe(r.machine.Floor())
+	r.machine.OnInsert = l.inserted
+	l.startUpkeep()
+	l.startCouriers()
+	return l
+}
+
+func (l *leader) leaveOffice() {
+	l.deposed = true
+	l.machine.OnInsert = nil
+	l.stopCouriers()
+	l.desk.Close()
+	l.host.leaders = slices.DeleteFunc(l.host.leaders, func(other *leader) bool { return other == l })
+}
+
+// Serve is where every call enters.
+func (l *leader) Serve(ticket link.Ticket, received *command.Command) {
+	l.served++
+	c := &call{Command: *received, leader: l, ticket: ticket, arrival: l.served}
+	switch c.Kind {
+	case command.Out:
+		c.DiskFull = l.host.diskFull(l.shard)
+		l.propose(c)
+		l.handOff(c.Space, c.Area, &c.Parcels[0])
+	case command.Take:
+		l.serveTake(c)
+	case command.Reserve:
+		ticket.Await(c)
+		l.enqueue(c)
+	case command.Decline:
+		l.release(l.reservations.redeem(c.Token))
+		c.answer(command.Outcome{Status: command.Done})
+	case command.Update:
+		if len(c.Parcels[0].Updates[0].Initial) == 0 {
+			ticket.Await(c)
+		}
+		l.propose(c)
+	case command.Finish:
+		l.serveFinish(c)
+	case command.Renew:
+		l.renew(c.Claim)
+		l.propose(c)
+	case command.Deliver:
+		l.serveDeliver(c)
+	case command.Release, command.Fail, command.Close, command.Advance, command.Drop:
+		l.propose(c)
+	case command.Read, command.Watch:
+		if c.Patience == command.Wait {
+			ticket.Await(c)
+		}
+		l.afterBarrier(c)
+	case command.Hold:
+		l.hold(c)
+		l.afterBarrier(c)
+	case command.Recheck, command.Count, command.Scan, command.Home, command.Inspect:
+		l.afterBarrier(c)
+	default:
+		c.answer(command.Refuse(fault.New(fault.Version, "this node does not know command %d", c.Kind)))
+	}
+}
+
+// applied is where every logged call leaves.
+func (l *leader) applied(c *call, outcome *command.Outcome) {
+	l.release(c.held)
+	c.held = nil
+	if outcome.Status == command.Undecided && (c.Kind == command.Take || c.Kind == command.Update) {
+		l.enqueue(c)
+		return
+	}
+	l.answerTwins(c)
+	switch {
+	case len(outcome.Receipts) > 0:
+		l.awaitDelivery(c, *outcome)
+	case c.Kind == command.Take && c.Patience == command.Once:
+		c.ticket.Answer(&command.Answer{Outcome: *outcome, Stocked: l.stocked(c)})
+	case c.Kind == command.Drop:
+		l.refuseWaiters(c.Space)
+		fallthrough
+	default:
+		c.answer(*outcome)
+	}
+}
+
+func (c *call) answer(outcome command.Outcome) { c.ticket.Answer(&command.Answer{Outcome: outcome}) }
+
+func (l *leader) now() time.Duration { return l.host.env.Now() }
+
+func (l *leader) markDirty() {
+	if !l.isDirty {
+		l.isDirty = true
+		l.host.dirty = append(l.host.dirty, l)
+	}
+}
+
+func (l *leader) flush() (proposed bool) {
+	l.serveAwake()
+	l.dispatch()
+	confirming := l.flushBarrier()
+	return l.flushLog() || confirming
+}
+
+func (l *leader) tick() {
+	l.expireReservations()
+	l.tickWaiters()
+	l.tickCouriers()
+	l.tickUpkeep()
+	if l.log.waiting() {
+		l.markDirty()
+	}
+}

@@ -1,0 +1,122 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/machine"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// entryBytes is the size past which the next command starts a new entry.
+	entryBytes = 256 << 10
+	// An entry that is not full waits while openEntries are in flight, which makes
+	// batches grow with the load. A full one waits for fullEntries.
+	openEntries = 2
+	fullEntries = 16
+)
+
+// log is the leader's proposals. Consensus applies them in the order proposed, so
+// the oldest entry in flight is always the one being applied.
+type log struct {
+	inFlight []entry
+	unsent   []entry
+	// lastBytes sizes the next entry's buffer.
+	lastBytes int
+}
+
+type entry struct {
+	data  []byte
+	calls []*call
+}
+
+func (g *log) waiting() bool { return len(g.unsent) > 0 }
+
+// propose puts c in the next entry.
+func (l *leader) propose(c *call) {
+	g := &l.log
+	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
+		data := make([]byte, 0, min(g.lastBytes, entryBytes)*5/4+c.Msgsize())
+		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(data, l.host.links.Clock.Now())})
+	}
+	last := &g.unsent[len(g.unsent)-1]
+	last.data, last.calls = wire.Append(last.data, &c.Command), append(last.calls, c)
+	l.markDirty()
+}
+
+// proposeOwn logs a command that no caller waits for.
+func (l *leader) proposeOwn(c *command.Command) { l.propose(&call{Command: *c, leader: l}) }
+
+func (l *leader) flushLog() (proposed bool) {
+	g := &l.log
+	for g.waiting() {
+		limit := fullEntries
+		if len(g.unsent) == 1 && len(g.unsent[0].data) < entryBytes {
+			limit = openEntries
+		}
+		if len(g.inFlight) >= limit || !l.raft.Propose(g.unsent[0].data) {
+			break
+		}
+		g.lastBytes = len(g.unsent[0].data)
+		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
+		g.unsent[0] = entry{}
+		g.unsent, proposed = g.unsent[1:], true
+	}
+	return proposed
+}
+
+func (l *leader) apply(data []byte) {
+	calls := l.log.inFlight[0].calls
+	l.log.inFlight[0] = entry{}
+	l.log.inFlight = l.log.inFlight[1:]
+	l.host.Stats.Entries++
+	l.host.Stats.Commands += uint64(len(calls))
+	l.waiters.applying = true
+	l.machine.Apply(data, func(outcome *command.Outcome) {
+		l.applied(calls[0], outcome)
+		calls = calls[1:]
+	})
+	l.waiters.applying = false
+	l.recheckProbes()
+	l.serveAwake()
+	l.markDirty()
+}
+
+// barrier holds reads until a majority has confirmed this leader since they came.
+// The applied state is then at least as new as anything acknowledged before them.
+type barrier struct {
+	unsent   []*call
+	inFlight [][]*call
+}
+
+// barriersInFlight makes batches of reads grow with the load.
+const barriersInFlight = 2
+
+func (l *leader) afterBarrier(c *call) {
+	l.barrier.unsent = append(l.barrier.unsent, c)
+	l.markDirty()
+}
+
+func (l *leader) flushBarrier() bool {
+	b := &l.barrier
+	if len(b.unsent) == 0 || len(b.inFlight) >= barriersInFlight {
+		return false
+	}
+	b.inFlight, b.unsent = append(b.inFlight, b.unsent), nil
+	l.lastTicket++
+	l.raft.Confirm(l.lastTicket)
+	return true
+}
+
+func (l *leader) confirmed(ticket uint64) {
+	b := &l.barrier
+	for len(b.inFlight) > 0 && l.lastTicket-uint64(len(b.inFlight)) < ticket {
+		calls := b.inFlight[0]
+		b.inFlight[0] = nil
+		b.inFlight = b.inFlight[1:]
+		l.host.Stats.Reads += uint64(len(calls))
+		for _, c := range calls {
+			l.serveConfirmed(c)
+		}
+	}
+	l.markDirty()
+}

@@ -1,0 +1,118 @@
+package leader_test
+
+import (
+	"slices"
+)
+
+// model is a naive tuple space of (tag, key, serial) tuples, with claims and named requests.
+type model struct {
+	waiting, parked []job
+	claims          map[uint64]job
+	answers         map[string][]item
+}
+
+type item struct {
+	tag         string
+	key, serial int64
+}
+
+type job struct {
+	item
+	failures uint32
+}
+
+// query matches one tag, and one key unless that is negative.
+type query struct {
+	tag string
+	key int64
+}
+
+const modelTries = 2
+
+func (q query) matches(j job) bool { return j.tag == q.tag && (q.key < 0 || j.key == q.key) }
+
+func matching(jobs []job, q query) (items []item) {
+	for _, j := range jobs {
+		if q.matches(j) {
+			items = append(items, j.item)
+		}
+	}
+	return items
+}
+
+// once runs op unless the name has an answer.
+func (m *model) once(name string, op func() []item) []item {
+	if answer, ok := m.answers[name]; ok {
+		return answer
+	}
+	m.answers[name] = op()
+	return m.answers[name]
+}
+
+func (m *model) out(items ...item) []item {
+	for _, it := range items {
+		m.waiting = append(m.waiting, job{item: it})
+	}
+	return nil
+}
+
+func takeFrom(jobs *[]job, q query, most int) (taken []job) {
+	*jobs = slices.DeleteFunc(*jobs, func(j job) bool {
+		if len(taken) == most || !q.matches(j) {
+			return false
+		}
+		taken = append(taken, j)
+		return true
+	})
+	return taken
+}
+
+func (m *model) take(q query, most int) []item { return matching(takeFrom(&m.waiting, q, most), q) }
+
+func (m *model) claim(q query, secret uint64) []item {
+	taken := takeFrom(&m.waiting, q, 1)
+	for _, j := range taken {
+		m.claims[secret] = j
+	}
+	return matching(taken, q)
+}
+
+// end ends a claim, and hands its job back with that many more failures unless it is negative.
+func (m *model) end(secret uint64, failures int) (held bool) {
+	j, held := m.claims[secret]
+	delete(m.claims, secret)
+	switch j.failures += uint32(max(failures, 0)); {
+	case !held || failures < 0:
+	case j.failures >= modelTries:
+		m.parked = append(m.parked, j)
+	default:
+		m.waiting = append(m.waiting, j)
+	}
+	return held
+}
+
+func (m *model) requeue(q query) int {
+	taken := matching(takeFrom(&m.parked, q, 1000), q)
+	m.out(taken...)
+	return len(taken)
+}
+
+// add raises the serial of the oldest match, or of a new tuple.
+func (m *model) add(q query, amount int64) []item {
+	next := item{q.tag, q.key, 0}
+	for _, old := range m.take(q, 1) {
+		next = old
+	}
+	next.serial += amount
+	m.out(next)
+	return []item{next}
+}
+
+func (m *model) claimed(q query) (count int) {
+	for _, j := range m.claims {
+		if q.matches(j) {
+			count++
+		}
+	}
+	return count
+}

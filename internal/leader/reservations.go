@@ -1,0 +1,187 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/store"
+)
+
+// A reservation only keeps takers from fighting over one tuple. It decides nothing,
+// readers ignore it, and it ends with its take, a time-out or the leadership, so it
+// cannot be stranded.
+
+// offerTime is how long an offer's reservation waits for its commit.
+const offerTime = 500 * time.Millisecond
+
+// reservation is tuples of one bag that the leader has set aside for one taker.
+type reservation struct {
+	group *group
+	bag   store.BagKey
+	spans []command.Span
+	count int
+	bytes int
+	// tail is the bag's end when the tuples were found.
+	tail uint64
+
+	token   uint64
+	expires time.Duration
+}
+
+type reservations struct {
+	// marks holds each bag's reserved spans, in order. They do not overlap.
+	marks map[store.BagKey][]command.Span
+	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
+	offers map[uint64]*reservation
+	byAge  []*reservation
+}
+
+func newReservations() reservations {
+	return reservations{marks: map[store.BagKey][]command.Span{}, offers: map[uint64]*reservation{}}
+}
+
+// markAfter returns the index of the first mark that ends after seq.
+func markAfter(marks []command.Span, seq uint64) int {
+	if len(marks) == 0 || marks[len(marks)-1].End <= seq {
+		return len(marks)
+	}
+	if marks[0].End > seq {
+		return 0
+	}
+	i, _ := slices.BinarySearchFunc(marks, seq+1, func(mark command.Span, end uint64) int { return cmp.Compare(mark.End, end) })
+	return i
+}
+
+// reserve adds free matches of g's pattern to held, which may be nil, until it has
+// `want`. All come from one bag. It returns nil if there is still none.
+func (l *leader) reserve(g *group, held *reservation, want int, budget *int) *reservation {
+	for held == nil || held.count < want && held.bytes < limits.BatchBytes {
+		at := g.free.current(&g.query, l.store, budget)
+		if at == nil || held != nil && at.bag != held.bag {
+			break
+		}
+		marks := l.reservations.marks[at.bag]
+		span, count, bytes, done := l.nextFree(g, at, marks, want-held.size(), limits.BatchBytes-held.weight(), budget)
+		if count > 0 {
+			if held == nil {
+				held = &reservation{group: g, bag: at.bag, tail: l.store.Bag(at.bag).Tail}
+				g.users++
+			}
+			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
+			l.reservations.marks[at.bag] = slices.Insert(marks, markAfter(marks, span.First), span)
+		}
+		if done {
+			g.free.dropCurrent()
+		}
+	}
+	return held
+}
+
+func (r *reservation) size() int {
+	if r == nil {
+		return 0
+	}
+	return r.count
+}
+
+func (r *reservation) weight() int {
+	if r == nil {
+		return 0
+	}
+	return r.bytes
+}
+
+// nextFree moves `at` past the next span of unreserved matches and returns it. The
+// span may be empty. done says that the bag has no more.
+func (l *leader) nextFree(g *group, at *lead, marks []command.Span, maxCount, maxBytes int, budget *int) (
+	span command.Span, count, bytes int, done bool,
+) {
+	if g.pattern.Selective() {
+		at.from, done = l.store.Find(at.bag, g.pattern, at.from, budget, func(seq uint64, match []byte) bool {
+			if i := markAfter(marks, seq); i == len(marks) || marks[i].First > seq {
+				span, count, bytes = command.Span{First: seq, End: seq + 1}, 1, len(match)
+			}
+			return count == 0
+		})
+		if count > 0 {
+			at.from, done = span.End, false
+		}
+		return span, count, bytes, done
+	}
+	*budget--
+	if span.First, span.End, count, bytes = l.store.Span(at.bag, at.from, maxCount, maxBytes); count == 0 {
+		return span, 0, 0, true
+	}
+	i := markAfter(marks, span.First)
+	switch {
+	case i == len(marks) || marks[i].First >= span.End:
+	case marks[i].First <= span.First:
+		for at.from = marks[i].End; i+1 < len(marks) && marks[i+1].First == at.from; i++ {
+			at.from = marks[i+1].End
+		}
+		return span, 0, 0, false
+	default:
+		// Each sequence number is at most one tuple, so this many stay short of the mark
+		// unless there are gaps, and then the first tuple alone does.
+		limit := marks[i].First
+		if _, span.End, count, bytes = l.store.Span(at.bag, span.First, int(limit-span.First), maxBytes); span.End > limit {
+			_, span.End, count, bytes = l.store.Span(at.bag, span.First, 1, maxBytes)
+		}
+		span.End = min(span.End, limit)
+	}
+	at.from = span.End
+	return span, count, bytes, false
+}
+
+// release ends a reservation, which may be nil, and offers again what is left of it.
+func (l *leader) release(held *reservation) {
+	if held == nil {
+		return
+	}
+	marks := l.reservations.marks[held.bag]
+	for _, span := range held.spans {
+		if i := markAfter(marks, span.First); i == 0 {
+			marks = marks[1:]
+		} else {
+			marks = slices.Delete(marks, i, i+1)
+		}
+	}
+	if len(marks) == 0 {
+		delete(l.reservations.marks, held.bag)
+	} else {
+		l.reservations.marks[held.bag] = marks
+	}
+	for _, span := range held.spans {
+		if left, count := l.store.Read(held.bag, span.First, span.End, nil); count > 0 {
+			l.announce(held.bag, span.First, left)
+		}
+	}
+	l.leave(held.group)
+}
+
+// offer keeps a reservation for a commit that is to come, and returns its token.
+func (l *leader) offer(held *reservation) uint64 {
+	held.token, held.expires = l.host.env.Random()|1, l.now()+offerTime
+	l.reservations.offers[held.token] = held
+	l.reservations.byAge = append(l.reservations.byAge, held)
+	return held.token
+}
+
+// redeem returns an offer's reservation, or nil if that has ended.
+func (r *reservations) redeem(token uint64) *reservation {
+	held := r.offers[token]
+	delete(r.offers, token)
+	return held
+}
+
+func (l *leader) expireReservations() {
+	r := &l.reservations
+	for len(r.byAge) > 0 && r.byAge[0].expires <= l.now() {
+		l.release(r.redeem(r.byAge[0].token))
+		r.byAge[0] = nil
+		r.byAge = r.byAge[1:]
+	}
+}

@@ -1,0 +1,114 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/store"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// searchBudget is about how many tuples one search may examine in a turn.
+const searchBudget = 8192
+
+// maxLeads bounds a search's list. Past it, the search starts again.
+const maxLeads = 64
+
+// query is a pattern in one area of one space.
+type query struct {
+	space   uint64
+	area    wire.Area
+	pattern *tuple.Pattern
+	// bag is the only bag that can match, or empty if there may be several.
+	bag store.BagKey
+}
+
+func newQuery(space uint64, area wire.Area, pattern []byte) query {
+	q := query{space: space, area: area, pattern: tuple.MustParsePattern(pattern)}
+	if signature, ok := q.pattern.Signature(); ok {
+		q.bag = store.NewBagKey(space, area, signature)
+	}
+	return q
+}
+
+// nextBag returns the first bag after `after` that can hold a match.
+func (q *query) nextBag(s *store.Shard, after store.BagKey) (store.BagKey, bool) {
+	if q.bag != "" {
+		return q.bag, after < q.bag
+	}
+	return s.NextBag(q.space, q.area, q.pattern, after)
+}
+
+// search is the places where a query may still find something. It can be put down
+// and taken up again while the shard changes: tuples never change, and each one that
+// appears is added as a lead. So when no place is left, there is no match at that
+// instant.
+type search struct {
+	leads []lead
+	// walking is set while the bags after `walked` are yet to be tried.
+	walking bool
+	walked  store.BagKey
+}
+
+// lead is a bag from some sequence number on.
+type lead struct {
+	bag  store.BagKey
+	from uint64
+}
+
+func (s *search) restart() { *s = search{leads: s.leads[:0], walking: true} }
+
+func (s *search) exhausted() bool { return len(s.leads) == 0 && !s.walking }
+
+func (s *search) add(bag store.BagKey, from uint64) {
+	for i := range s.leads {
+		if known := &s.leads[i]; known.bag == bag {
+			known.from = min(known.from, from)
+			return
+		}
+	}
+	switch {
+	case s.walking && bag > s.walked:
+	case len(s.leads) == maxLeads:
+		s.restart()
+	default:
+		s.leads = append(s.leads, lead{bag, from})
+	}
+}
+
+// current returns the place to look next, or nil if there is none or the budget is spent.
+func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
+	if *budget <= 0 {
+		return nil
+	}
+	if len(s.leads) == 0 && s.walking {
+		*budget -= 16
+		if s.walked, s.walking = q.nextBag(shard, s.walked); s.walking {
+			s.leads = append(s.leads, lead{bag: s.walked})
+		}
+	}
+	if len(s.leads) == 0 {
+		return nil
+	}
+	return &s.leads[0]
+}
+
+// dropCurrent says that the current place has nothing more.
+func (s *search) dropCurrent() { s.leads = append(s.leads[:0], s.leads[1:]...) }
+
+// findAny returns a match, reserved or not, and stays at it.
+func (s *search) findAny(q *query, shard *store.Shard, budget *int) (match []byte) {
+	for at := s.current(q, shard, budget); at != nil; at = s.current(q, shard, budget) {
+		next, done := shard.Find(at.bag, q.pattern, at.from, budget, func(seq uint64, found []byte) bool {
+			at.from, match = seq, append([]byte(nil), found...)
+			return false
+		})
+		switch {
+		case match != nil:
+			return match
+		case done:
+			s.dropCurrent()
+		default:
+			at.from = next
+		}
+	}
+	return nil
+}

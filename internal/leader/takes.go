@@ -1,0 +1,235 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// A taker is a Take, a Reserve, or an Update that found no match. They share one
+// queue per pattern.
+
+func (l *leader) serveTake(c *call) {
+	if c.Patience == command.Wait {
+		c.ticket.Await(c)
+	}
+	held := l.reservations.redeem(c.Token)
+	if c.Token = 0; held == nil {
+		l.enqueue(c)
+		return
+	}
+	// The token comes from a client, so it may be that of another pattern.
+	if c.group = l.groupOf(c.Space, c.Area, c.Pattern); c.group != held.group {
+		l.release(held)
+		l.enqueue(c)
+		return
+	}
+	budget := searchBudget
+	if c.group.takers.Len() == 0 {
+		held = l.reserve(c.group, held, c.want(), &budget)
+	}
+	l.grant(c, held)
+}
+
+func (c *call) want() int {
+	if c.Kind == command.Reserve {
+		return 1
+	}
+	return max(1, int(c.Max))
+}
+
+// enqueue serves a taker if it can be served at once, and queues it otherwise.
+func (l *leader) enqueue(c *call) {
+	if c.withdrawn {
+		c.answer(command.Outcome{Status: command.Cancelled})
+		return
+	}
+	if outcome := l.machine.Decided(&c.Command); outcome.Status != command.Undecided {
+		c.answer(outcome)
+		return
+	}
+	pattern := c.Pattern
+	if c.Kind == command.Update {
+		pattern = c.Parcels[0].Updates[0].Pattern
+	}
+	g := l.groupOf(c.Space, c.Area, pattern)
+	c.group = g
+	budget := searchBudget
+	if l.nobodyWaits(g) && c.Kind != command.Update {
+		if held := l.reserve(g, nil, c.want(), &budget); held != nil {
+			l.grant(c, held)
+			return
+		}
+	}
+	c.park(&g.takers)
+	l.rememberTwin(c)
+	if c.Patience != command.Wait || c.Kind == command.Reserve {
+		g.undecided = append(g.undecided, c)
+	} else {
+		c.blocked = true
+	}
+	l.wake(g)
+}
+
+// nobodyWaits reports whether a newcomer may take from g without passing anyone.
+func (l *leader) nobodyWaits(g *group) bool { return g.takers.Len() == 0 && !l.waiters.applying }
+
+// serveTakers reports whether it got to the end of the queue or of the matches.
+func (l *leader) serveTakers(g *group, budget *int) (done bool) {
+	var passed *reservation
+	for g.takers.Len() > 0 {
+		c := g.takers.Front().Value.(*call)
+		// Updates leave a match in place, so the one found for the first serves the rest.
+		held := l.reserve(g, passed, c.want(), budget)
+		if passed = nil; held == nil {
+			return g.free.exhausted()
+		}
+		c.unpark()
+		if c.Kind == command.Update {
+			l.propose(c)
+			passed = held
+		} else {
+			l.grant(c, held)
+		}
+	}
+	l.release(passed)
+	return true
+}
+
+// grant logs a take of reserved tuples, or offers them.
+func (l *leader) grant(c *call, held *reservation) {
+	l.countWakeUp(c)
+	if c.Kind == command.Reserve {
+		// An offer from a leader that has lost its majority would tie its taker to a
+		// shard that cannot answer.
+		c.Token = l.offer(held)
+		l.afterBarrier(c)
+		return
+	}
+	l.pick(c, held)
+	l.propose(c)
+}
+
+func (l *leader) countWakeUp(c *call) {
+	if c.blocked {
+		l.wakeUps++
+		l.host.Stats.WakeUps++
+	}
+}
+
+func (l *leader) pick(c *call, held *reservation) {
+	c.held = held
+	c.Pick = &command.Pick{Signature: held.bag.Signature(), Spans: held.spans, From: held.tail, Secret: l.secretFor(c)}
+}
+
+func (l *leader) secretFor(c *call) uint64 {
+	if c.Lease == nil {
+		return 0
+	}
+	return l.host.env.Random()
+}
+
+// handOff logs a take right behind the command that stores a lone tuple, if someone
+// waits for it, so that both cost one round of consensus.
+func (l *leader) handOff(space uint64, area wire.Area, parcel *command.Parcel) {
+	if len(l.waiters.families) == 0 || len(parcel.Runs) != 1 || parcel.Runs[0].Count != 1 {
+		return
+	}
+	bag := l.machine.BagOf(space, area, parcel.Runs[0].Tuples)
+	var oldest *group
+	l.waiters.eachMatch(bag, parcel.Runs[0].Tuples, func(g *group, _ []byte) {
+		if g.takers.Len() > 0 && (oldest == nil || g.oldest() < oldest.oldest()) {
+			oldest = g
+		}
+	})
+	if oldest == nil || !oldest.free.exhausted() {
+		return
+	}
+	c := oldest.takers.Front().Value.(*call)
+	if c.Kind != command.Take {
+		return
+	}
+	c.unpark()
+	l.countWakeUp(c)
+	l.host.Stats.HandOffs++
+	c.Pick = &command.Pick{Signature: bag.Signature(), From: l.store.Bag(bag).Tail, Secret: l.secretFor(c)}
+	l.propose(c)
+}
+
+// serveFinish logs a finish, and with it the claim of the next job if one is free.
+func (l *leader) serveFinish(c *call) {
+	c.DiskFull = len(c.Parcels) > 0 && l.host.diskFull(l.shard)
+	if len(c.Pattern) > 0 {
+		budget := searchBudget
+		if g := l.groupOf(c.Space, c.Area, c.Pattern); l.nobodyWaits(g) {
+			if held := l.reserve(g, nil, 1, &budget); held != nil {
+				l.pick(c, held)
+			}
+		}
+	}
+	l.propose(c)
+}
+
+// stocked guesses whether another take like c would find a match.
+func (l *leader) stocked(c *call) bool {
+	if c.Pick == nil || c.group == nil || c.group.takers.Len() > 0 || c.group.free.exhausted() {
+		return false
+	}
+	bag := c.group.bag
+	return bag == "" || l.store.Bag(bag).Live > uint64(len(l.reservations.marks[bag]))
+}
+
+// closeWith logs that a queued take ends without a tuple, since a late copy of it
+// must not remove one that nobody will collect.
+//
+// A "none" needs no read barrier. The leader saw no match after the call came, and
+// the entry can commit only if no later leader had acknowledged anything by then.
+func (l *leader) closeWith(c *call, ending command.Status) {
+	c.unpark()
+	c.Kind, c.Ending, c.Pattern, c.Pick = command.Close, ending, nil, nil
+	l.propose(c)
+}
+
+// requestID is a name, or a library slot.
+type requestID struct {
+	space, client uint64
+	slot          uint32
+	name          string
+}
+
+func (c *call) requestID() requestID {
+	if c.Name != "" {
+		return requestID{space: c.Space, name: c.Name}
+	}
+	return requestID{client: c.Client, slot: c.Slot}
+}
+
+func (l *leader) rememberTwin(c *call) {
+	if c.Kind != command.Reserve {
+		id := c.requestID()
+		l.waiters.twins[id] = append(l.waiters.twins[id], c)
+	}
+}
+
+func (l *leader) forgetTwin(c *call) {
+	id := c.requestID()
+	if twins := l.waiters.twins[id]; len(twins) > 1 {
+		l.waiters.twins[id] = slices.DeleteFunc(slices.Clone(twins), func(twin *call) bool { return twin == c })
+	} else {
+		delete(l.waiters.twins, id)
+	}
+}
+
+// answerTwins answers the queued copies of a request that has just been decided.
+func (l *leader) answerTwins(decided *call) {
+	if len(l.waiters.twins) == 0 {
+		return
+	}
+	for _, twin := range l.waiters.twins[decided.requestID()] {
+		if outcome := l.machine.Decided(&twin.Command); outcome.Status != command.Undecided {
+			twin.unpark()
+			twin.answer(outcome)
+		}
+	}
+}
