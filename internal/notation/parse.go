@@ -207,7 +207,7 @@ func ParsePlain(text []byte, kind tuple.Kind) (tuple.Field, error) {
 	case tuple.Float:
 		var x float64
 		x, err = strconv.ParseFloat(string(text), 64)
-		if field.Bits = math.Float64bits(x); slices.Contains(text, '_') || bytes.ContainsAny(text, "xX") {
+		if field.Bits = math.Float64bits(x); slices.ContainsFunc(text, func(c byte) bool { return c == '_' || c|0x20 == 'x' }) {
 			err = strconv.ErrSyntax
 		}
 	case tuple.Bool:

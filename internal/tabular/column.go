@@ -2,6 +2,7 @@ package tabular
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 
@@ -54,7 +55,8 @@ func (w *witness) see(line int, text []byte) {
 // reading is what a column is under one decimal mark.
 type reading struct {
 	kind    tuple.Kind // Any until a value is seen
-	text    witness    // what made a column of other values a String
+	first   witness    // the first value
+	text    witness    // what made a column that also has other values a String
 	refused error      // the first cell that does not fit a given type
 }
 
@@ -63,6 +65,9 @@ func (r *reading) widen(kind tuple.Kind, line int, text []byte) {
 	case r.kind == kind:
 	case r.kind == tuple.Any:
 		r.kind = kind
+		r.first.see(line, text)
+	case r.kind == tuple.String:
+		r.text = cmp.Or(r.text, r.first)
 	case r.kind == tuple.Int && kind == tuple.Float, r.kind == tuple.Float && kind == tuple.Int:
 		r.kind = tuple.Float
 	default:
@@ -80,6 +85,7 @@ type tally struct {
 	Column
 	given        bool    // Kind is the user's
 	point, comma reading // by decimal mark
+	cells        int
 	filled       bool
 	missing      witness
 	withComma    witness
@@ -89,8 +95,8 @@ type tally struct {
 
 func (t *tally) see(c cell, line int) {
 	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
-	if t.point.kind == tuple.String && t.comma.kind == tuple.String {
-		return
+	if t.cells++; t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
+		return // its type is settled, and it had its chance to show values
 	}
 	text := bytes.TrimSpace(c.text)
 	hasComma, hasPoint := bytes.IndexByte(text, ',') >= 0, bytes.IndexByte(text, '.') >= 0

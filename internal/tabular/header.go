@@ -18,7 +18,7 @@ const (
 )
 
 // headerWords are common in the names of columns and rare in their cells.
-var headerWords = strings.Fields(`id ids name names smiles smi inchi inchikey mol molecule compound ligand structure
+var headerWords = strings.Fields(`id ids name names smiles smi inchi inchikey mol molecule compound ligand structure formula
 	title label key value param params parameter score path file filename url text description type category
 	sequence input job task code note notes comment date`)
 

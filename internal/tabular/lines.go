@@ -27,9 +27,12 @@ func newLines(r io.Reader, skip int) *lines {
 
 // splitLine keeps the line's ending.
 func splitLine(data []byte, atEOF bool) (int, []byte, error) {
-	end := 0
-	for end < len(data) && (data[end] > '\r' || data[end] != '\n' && data[end] != '\r') {
-		end++
+	end := bytes.IndexByte(data, '\n')
+	if end < 0 {
+		end = len(data)
+	}
+	if cr := bytes.IndexByte(data[:end], '\r'); cr >= 0 {
+		end = cr
 	}
 	switch {
 	case end < len(data) && data[end] == '\n':

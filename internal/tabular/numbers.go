@@ -2,8 +2,9 @@ package tabular
 
 import (
 	"bytes"
-	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/notation"
 	"github.com/shardline/shardline/internal/tuple"
@@ -25,7 +26,7 @@ func classify(text []byte, decimal byte) tuple.Kind {
 	text = respell(text, decimal)
 	kind, ok := notation.NumberKind(text)
 	switch {
-	case ok && len(text) < 19 && (kind == tuple.Int || !bytes.ContainsAny(text, "eE")):
+	case ok && len(text) < 19 && (kind == tuple.Int || !slices.ContainsFunc(text, func(c byte) bool { return c > '9' })):
 		return kind
 	case ok:
 	case len(text) == 0 || len(text) > len("-infinity"):
@@ -54,54 +55,61 @@ func isNonFinite(text []byte) bool {
 	return bytes.EqualFold(text, []byte("nan")) || bytes.EqualFold(word, []byte("inf")) || bytes.EqualFold(word, []byte("infinity"))
 }
 
-// spellings match numbers as spreadsheets write them, by decimal mark.
-var spellings = map[byte]*regexp.Regexp{
-	'.': regexp.MustCompile(`^[-+−]?([1-9]\d{0,2}([,\x{a0}\x{202f}]\d{3})+|\d*)(\.\d*)?([eE][-+]?\d+)?$`),
-	',': regexp.MustCompile(`^[-+−]?([1-9]\d{0,2}([.\x{a0}\x{202f}]\d{3})+|\d*)(,\d*)?([eE][-+]?\d+)?$`),
-}
-
-// respell rewrites a number as JSON would write it. For other text, the result is
-// not such a number.
+// respell rewrites a number, as spreadsheets write them, the way JSON would. For
+// other text, the result is not such a number.
 func respell(text []byte, decimal byte) []byte {
 	text = bytes.TrimSpace(text)
-	if len(text) == 0 || len(text) > 64 || text[0] > '9' && text[0] != "−"[0] {
+	if len(text) == 0 || text[0] > '9' && text[0] != minus[0] {
 		return text
 	}
-	if decimal == '.' || bytes.IndexByte(text, '.') < 0 {
-		simple := text
-		if decimal == ',' && bytes.IndexByte(text, ',') >= 0 {
-			simple = bytes.Replace(text, []byte(","), []byte("."), 1)
-		}
-		if _, ok := notation.NumberKind(simple); ok {
-			return simple
-		}
-	}
-	if isNonFinite(text) {
+	if _, ok := notation.NumberKind(text); ok && (decimal == '.' || bytes.IndexByte(text, '.') < 0) || isNonFinite(text) {
 		return text
 	}
-	if !bytes.ContainsAny(text, ".,−\u00a0\u202f") || !bytes.ContainsAny(text, "0123456789") || !spellings[decimal].Match(text) {
+	plain := make([]byte, 0, len(text)+2)
+	rest, plus := bytes.CutPrefix(text, []byte("+"))
+	for _, sign := range []string{"-", minus} {
+		if unsigned, ok := bytes.CutPrefix(rest, []byte(sign)); ok && !plus && len(plain) == 0 {
+			plain, rest = append(plain, '-'), unsigned
+		}
+	}
+	whole, rest := cutDigits(rest)
+	if plain = append(plain, whole...); len(whole) == 0 {
+		plain = append(plain, '0')
+	} else if len(whole) <= 3 && whole[0] != '0' {
+		plain, rest = appendThousands(plain, rest, decimal)
+	}
+	var fraction []byte
+	if len(rest) > 0 && rest[0] == decimal {
+		fraction, rest = cutDigits(rest[1:])
+		plain = append(append(append(plain, '.'), fraction...), '0')
+	} else if plus {
 		return nil
 	}
-	plain := strings.TrimPrefix(strings.Map(func(r rune) rune {
-		switch r {
-		case rune(decimal):
-			return '.'
-		case '−':
-			return '-'
-		case '.', ',', '\u00a0', '\u202f':
-			return -1
-		default:
-			return r
-		}
-	}, string(text)), "+")
-	if whole, fraction, ok := strings.Cut(plain, "."); ok {
-		if whole == "" || whole == "-" {
-			whole += "0"
-		}
-		if fraction == "" {
-			fraction = "0"
-		}
-		plain = whole + "." + fraction
+	if len(whole)+len(fraction) == 0 || len(rest) > 0 && rest[0]|0x20 != 'e' {
+		return nil
 	}
-	return []byte(plain)
+	return append(plain, rest...)
+}
+
+// minus is the typographic sign.
+const minus = "\u2212"
+
+func cutDigits(text []byte) (digits, rest []byte) {
+	end := 0
+	for end < len(text) && text[end]-'0' <= 9 {
+		end++
+	}
+	return text[:end], text[end:]
+}
+
+// appendThousands appends the groups of three digits that text starts with.
+func appendThousands(dst, text []byte, decimal byte) (out, rest []byte) {
+	for {
+		mark, size := utf8.DecodeRune(text)
+		group, rest := cutDigits(text[size:])
+		if mark == rune(decimal) || len(group) != 3 || !strings.ContainsRune(".,\u00a0\u202f", mark) {
+			return dst, text
+		}
+		dst, text = append(dst, group...), rest
+	}
 }

@@ -90,6 +90,9 @@ func (s *survey) track(width int) error {
 		if n < len(o.Types) && o.Types[n] != tuple.Any {
 			t.given, t.Kind, t.point.kind, t.comma.kind = true, o.Types[n], o.Types[n], o.Types[n]
 		}
+		if s.fixedDecimal() == '.' && !t.given {
+			t.comma.kind = tuple.String // which saves reading each cell both ways
+		}
 		if s.count > 0 {
 			t.see(cell{}, s.first)
 		}
@@ -221,15 +224,20 @@ func (s *survey) settle(t *tally) (err error) {
 	return nil
 }
 
+// fixedDecimal is the decimal mark that the options or the format dictate, or 0.
+func (s *survey) fixedDecimal() byte {
+	if o := s.options; o.Decimal == 0 && (o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES) {
+		return '.'
+	}
+	return s.options.Decimal
+}
+
 // decimal picks a column's decimal mark. A column of numbers like 1,234 or 1.234
 // reads both ways, and follows the file's other columns or its delimiter.
 func (s *survey) decimal(t *tally) (byte, error) {
-	o := s.options
 	switch {
-	case o.Decimal != 0:
-		return o.Decimal, nil
-	case o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES:
-		return '.', nil
+	case s.fixedDecimal() != 0:
+		return s.fixedDecimal(), nil
 	case !t.point.numeric() || !t.comma.numeric() || !t.withPoint && t.withComma.line == 0:
 		return cmp.Or(t.ownDecimal(), '.'), nil
 	}
@@ -244,7 +252,7 @@ func (s *survey) decimal(t *tally) (byte, error) {
 		return proven[0], nil
 	case t.withComma.line == 0:
 		return '.', nil
-	case o.Delimiter == ';' && !t.withPoint:
+	case s.options.Delimiter == ';' && !t.withPoint:
 		return ',', nil
 	default:
 		return 0, lineError(t.withComma.line, "%s: the comma in %s may be decimal or mark thousands; give --decimal , or --decimal .",

@@ -105,16 +105,15 @@ func Open(r io.Reader, o Options) (*Table, error) {
 	lines := newLines(text, o.Skip)
 	switch o.Format {
 	case CSV, TSV:
-		t.rows, err = t.openDelimited(sample, lines)
+		if t.rows, err = t.openDelimited(sample, lines); err != nil {
+			return nil, err
+		}
 	case JSONLines:
 		t.rows = &jsonRows{lines: lines, index: map[string]int{}}
 	case SMILES:
 		t.rows = openSMILES(sample, lines, o.Header)
 	default:
-		err = fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl or smi", o.Format)
-	}
-	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl or smi", o.Format)
 	}
 	if t.pending, err = t.rows.next(); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
