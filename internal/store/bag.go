@@ -65,7 +65,7 @@ func decodeBag(value []byte) (*bag, error) {
 	}
 	b.durableEnd, b.stored = b.storedEnd, true
 	if len(d.rest) > 0 {
-		p, err := decodePacked(b.tail, d.rest)
+		p, err := decodePacked(b.tail, slices.Clone(d.rest))
 		if err != nil {
 			return nil, err
 		}

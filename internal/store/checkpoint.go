@@ -199,9 +199,10 @@ func (c *capture) end(saved bool) {
 		case !saved:
 			b.trim = b.trim || b.trimmed
 			b.markDirty()
-		case b.live == 0 && b.canLeave():
-			b.leave()
 		default:
+			if b.live == 0 {
+				s.engine.emptied = append(s.engine.emptied, b.bag)
+			}
 			b.durableEnd = b.storedEnd
 			b.saves++
 		}

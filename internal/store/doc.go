@@ -32,9 +32,10 @@
 // A block holds the tuples with numbers in [first, end), up to 1,024 of them and
 // 16 KiB unless it is a single tuple. Its value is end less first, the count of
 // tuples, the steps between their numbers if some are missing, and the tuples as
-// clients encoded them. Pebble compresses and checksums it. Removals write a mask
-// until half the block is gone, then a smaller block, and at last a range
-// deletion. Readers start at the bag's head, and so never cross what was drained.
+// clients encoded them. Under key 7, all that is compressed as one MinLZ block.
+// Pebble checksums everything. Removals write a mask until half the block is
+// gone, then a smaller block, and at last a range deletion. Readers start at the
+// bag's head, and so never cross what was drained.
 //
 // A posting is 32 bits of the xxHash of some fields' keys, and 30 bits that give,
 // from base, the first tuple of a block with that hash. Its top 14 bits are the

@@ -36,6 +36,7 @@ type Engine struct {
 	generation uint64 // the last one given out
 
 	residents    list.List // of *bag, in the order of eviction
+	emptied      []*bag    // were empty when saved, and leave memory unless refilled
 	cachedBytes  int64
 	unsavedBytes int64
 	savingBytes  int64

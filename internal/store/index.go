@@ -3,10 +3,6 @@ package store
 import (
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/shardline/shardline/internal/tuple"
 )
 
 // index speeds up the patterns that give one set of a bag's fields. It only
@@ -33,22 +29,6 @@ const (
 	// tolerableMisses is the waste in one search that is not worth an index.
 	tolerableMisses = 8
 )
-
-// hasher hashes the bound fields of tuples, so that fields that match hash alike.
-type hasher struct {
-	fields []tuple.Field
-	key    []byte
-}
-
-func (h *hasher) ofFields(fields []tuple.Field, bound uint64) uint64 {
-	h.key = tuple.AppendBoundKey(h.key[:0], fields, bound)
-	return xxhash.Sum64(h.key)
-}
-
-func (h *hasher) ofTuple(t []byte, bound uint64) uint64 {
-	h.fields = tuple.Fields(t, h.fields)
-	return h.ofFields(h.fields, bound)
-}
 
 func (b *bag) addIndex(bound uint64) *index {
 	e := b.shard().engine

@@ -2,6 +2,8 @@ package store
 
 import (
 	"slices"
+
+	"github.com/minio/minlz"
 )
 
 // blockSource is all that is needed to read one bag's blocks from a view, on the
@@ -38,6 +40,10 @@ func (src blockSource) read(v *view, from, limit uint64, visit func(*block) bool
 }
 
 func (src blockSource) decode(v *view, end uint64, value []byte) (*block, error) {
+	value, err := minlz.Decode(nil, value)
+	if err != nil {
+		return nil, damaged("a compressed block")
+	}
 	p, err := decodePacked(end, value)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -82,12 +81,18 @@ func (e *Engine) Unsaved() int64 { return e.unsavedBytes + e.savingBytes }
 func (e *Engine) Backlogged() bool { return e.Unsaved() > e.tuning.backlogBytes }
 
 // evictionVisits bounds the time that one round of eviction takes from the loop.
-const evictionVisits = 1 << 14
+const evictionVisits = 1 << 12
 
 // evict goes round the bags in memory, giving whatever was used since the last
 // round one more, until the cache is within its budget. It runs only between
 // calls on a shard, so those may keep pointers to blocks.
 func (e *Engine) evict() {
+	for range min(len(e.emptied), evictionVisits) {
+		if b := e.emptied[0]; b.place != nil && b.live == 0 && b.canLeave() {
+			b.leave()
+		}
+		e.emptied[0], e.emptied = nil, e.emptied[1:]
+	}
 	// Captured blocks count as cached, but cannot leave yet.
 	limit := e.tuning.cacheBytes + e.savingBytes
 	if e.cachedBytes <= limit {
@@ -119,9 +124,6 @@ func (b *bag) leave() {
 }
 
 func (b *bag) evictBlocks(wanted int64) {
-	if len(b.blocks) > evictionVisits {
-		wanted = math.MaxInt64 // a long walk should not be needed again soon
-	}
 	b.blocks = slices.DeleteFunc(b.blocks, func(blk *block) bool {
 		keep := wanted <= 0 || blk.used || blk.open || blk.dirty || blk.pinned
 		if blk.used = false; !keep {

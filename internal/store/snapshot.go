@@ -159,7 +159,7 @@ func (im *Importer) advance(k kind) {
 		im.kind++
 		im.key = im.home.key(im.kind)
 		start := groupKey(im.kind, im.home.group)
-		if im.tables.size >= im.tables.tableBytes/64 {
+		if im.kind == kindBlock {
 			im.tables.cut(start)
 		}
 		im.tables.add(edit{key: start, end: bytes.Clone(im.key)})

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/minio/minlz"
 )
 
 // edit is one change to the disk. With only a key, it deletes that key. A range
@@ -64,14 +65,14 @@ func blockRun(edits []edit) (n, size int) {
 // tables writes edits, given in key order, to staged files. The first failure
 // sticks, and ingest returns it.
 type tables struct {
-	disk       *disk
-	tableBytes int
-	paths      []string
-	writer     *sstable.Writer
-	size       int    // of the table being written, before compression
-	deletedTo  []byte // the end of the last range deletion
-	scratch    []byte
-	err        error
+	disk              *disk
+	tableBytes        int
+	paths             []string
+	writer            *sstable.Writer
+	size              int    // of the table being written, before compression
+	deletedTo         []byte // the end of the last range deletion
+	plain, compressed []byte
+	err               error
 }
 
 func (d *disk) newTables(t *tuning) *tables { return &tables{disk: d, tableBytes: t.tableBytes} }
@@ -87,8 +88,12 @@ func (w *tables) add(ed edit) {
 		return
 	}
 	if ed.block != nil {
-		w.scratch = ed.block.encode(w.scratch[:0])
-		ed.value = w.scratch
+		// Compressing here and not in Pebble lets snapshots copy blocks as they are.
+		w.plain = ed.block.encode(w.plain[:0])
+		if w.compressed, w.err = minlz.Encode(w.compressed[:cap(w.compressed)], w.plain, minlz.LevelFastest); w.err != nil {
+			return
+		}
+		ed.value = w.compressed
 	}
 	w.size += len(ed.key) + len(ed.value)
 	switch {

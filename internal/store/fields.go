@@ -1,0 +1,113 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/tuple"
+)
+
+// fieldSizes gives the size of a MessagePack value from its first byte: all of
+// it if positive, or minus the size of the length that follows.
+var fieldSizes = func() (sizes [256]int8) {
+	for b := range sizes {
+		switch {
+		case b < 0x80 || b >= 0xe0:
+			sizes[b] = 1
+		case b >= 0xa0 && b < 0xc0:
+			sizes[b] = int8(1 + b - 0xa0)
+		}
+	}
+	copy(sizes[0xc2:], []int8{1, 1, -1, -2, -4})
+	copy(sizes[0xca:], []int8{5, 9, 2, 3, 5, 9, 2, 3, 5, 9})
+	copy(sizes[0xd9:], []int8{-1, -2, -4})
+	return sizes
+}()
+
+// tupleSize returns the size of the first tuple of b, or -1 if it is malformed.
+// It runs for every tuple stored or loaded, and knows only what a tuple can
+// hold, which makes it faster than tuple.Cut.
+func tupleSize(b []byte) int {
+	arity, at := tupleHeader(b)
+	if arity == 0 {
+		return -1
+	}
+	return skipFields(b, at, arity)
+}
+
+// tupleHeader returns a zero arity if b does not start with a tuple.
+func tupleHeader(b []byte) (arity, size int) {
+	switch {
+	case len(b) > 0 && b[0]&0xf0 == 0x90:
+		return int(b[0] & 0x0f), 1
+	case len(b) > 2 && b[0] == 0xdc:
+		return int(b[2]), 3
+	case len(b) > 4 && b[0] == 0xdd:
+		return int(b[4]), 5
+	}
+	return 0, 0
+}
+
+// skipFields returns where count fields that start at b[at] end, or -1.
+func skipFields(b []byte, at, count int) int {
+	for ; count > 0; count-- {
+		if uint(at) >= uint(len(b)) {
+			return -1
+		}
+		size := int(fieldSizes[b[at]])
+		if size <= 0 {
+			header := 1 - size
+			if size == 0 || at+header > len(b) {
+				return -1
+			}
+			size = 0
+			for _, digit := range b[at+1 : at+header] {
+				size = size<<8 | int(digit)
+			}
+			size += header
+		}
+		at += size
+	}
+	if at > len(b) {
+		return -1
+	}
+	return at
+}
+
+// hasher hashes the bound fields of tuples, so that fields that match hash alike.
+type hasher struct {
+	fields []tuple.Field
+	key    []byte
+
+	// The last tuple's bound fields, as a tuple, and their hash. Neighbours often
+	// share them, as the results of one job do.
+	last, next []byte
+	lastHash   uint64
+}
+
+func (h *hasher) ofFields(fields []tuple.Field, bound uint64) uint64 {
+	h.key = tuple.AppendBoundKey(h.key[:0], fields, bound)
+	return xxhash.Sum64(h.key)
+}
+
+// ofTuple decodes only the bound fields of t, and those only if they are new.
+func (h *hasher) ofTuple(t []byte, bound uint64) uint64 {
+	h.next = msgp.AppendArrayHeader(h.next[:0], uint32(bits.OnesCount64(bound)))
+	for _, at := tupleHeader(t); bound != 0; {
+		unbound := bits.TrailingZeros64(bound)
+		start := skipFields(t, at, unbound)
+		at = skipFields(t, start, 1)
+		h.next = append(h.next, t[start:at]...)
+		bound >>= unbound + 1
+	}
+	if !bytes.Equal(h.next, h.last) {
+		h.last, h.next = h.next, h.last
+		h.fields = tuple.Fields(h.last, h.fields)
+		h.lastHash = h.ofFields(h.fields, math.MaxUint64)
+	}
+	return h.lastHash
+}
