@@ -54,7 +54,7 @@ type NodeStatus struct {
 	PID      int    `json:"pid"`
 	Up       bool   `json:"up"`
 	Zone     string `json:"zone,omitempty"`
-	State    string `json:"state"` // active, draining, gateway or unvouched
+	State    string `json:"state"` // active, copying, draining, gateway or unvouched
 	DiskFull bool   `json:"disk_full,omitempty"`
 }
 

@@ -98,7 +98,7 @@ type Request struct {
 	Pattern []byte `msg:"pattern,omitempty,zerocopy"`
 	// Max is how many tuples the reply may hold. 0 is 1, or a full batch for OpScan.
 	Max     uint32   `msg:"max,omitempty"`
-	Updates []Update `msg:"updates,omitempty"`
+	Updates []Update `msg:"updates,omitempty,limit=1024"`
 	Lease   *Lease   `msg:"lease,omitempty"`
 	Claim   *ClaimID `msg:"claim,omitempty"`
 	Error   string   `msg:"error,omitempty"`

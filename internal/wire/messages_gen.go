@@ -1291,6 +1291,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Updates")
 				return
 			}
+			if zb0004 > 1024 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
 			if cap(z.Updates) >= int(zb0004) {
 				z.Updates = (z.Updates)[:zb0004]
 			} else {
