@@ -42,3 +42,11 @@ ID and the result under the name does both.
 A shard that drops a record raises a floor to that request's stamp and refuses unrecorded requests below it.
 The first sketch locked out a take that had been blocked for longer than records are kept. The leader now logs
 a record for each such waiter before it forgets anything.
+
+## Updates in large bags
+
+At first an `update` always searched at apply, on every replica. In a bag of millions with no index yet, one
+update would have held up three nodes' loops for seconds. In a large bag the leader now searches first, a slice
+at a time, and the entry names the match as a take's does. Updates inside a `finish` must be unable to fail, so
+they still search at apply. Replicas index a bag that they update as it grows, but the first such update to a
+large bag that was loaded some other way is slow.

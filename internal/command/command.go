@@ -140,7 +140,7 @@ type Run struct {
 	Tuples []byte `msg:",zerocopy"`
 }
 
-// Pick names the tuples that the leader found for a Take. If all of them are gone
+// Pick names the tuples that the leader found for a Take or Update. If all of them are gone
 // when it is applied, the first match at or after From is taken instead.
 type Pick struct {
 	Signature []byte `msg:",zerocopy"`

@@ -87,10 +87,7 @@ func (l *leader) Serve(ticket link.Ticket, received *command.Command) {
 		l.release(l.reservations.redeem(c.Token))
 		c.answer(command.Outcome{Status: command.Done})
 	case command.Update:
-		if len(c.Parcels[0].Updates[0].Initial) == 0 {
-			ticket.Await(c)
-		}
-		l.propose(c)
+		l.serveUpdate(c)
 	case command.Finish:
 		l.serveFinish(c)
 	case command.Renew:

@@ -115,6 +115,10 @@ func (l *leader) noMatch(c *call) {
 	switch {
 	case c.Kind == command.Take:
 		l.closeWith(c, command.None)
+	case c.Kind == command.Update:
+		c.unpark()
+		c.Pick = &command.Pick{From: l.store.Bag(c.group.bag).Tail}
+		l.propose(c)
 	case c.Patience == command.Probe:
 		c.unpark()
 		c.answer(command.Outcome{Status: command.None})

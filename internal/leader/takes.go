@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// A taker is a Take, a Reserve, or an Update that found no match. They share one
+// A taker is a Take, a Reserve, or an Update that has yet to find its match. They share one
 // queue per pattern.
 
 func (l *leader) serveTake(c *call) {
@@ -30,6 +30,20 @@ func (l *leader) serveTake(c *call) {
 		held = l.reserve(c.group, held, c.want(), &budget)
 	}
 	l.grant(c, held)
+}
+
+func (l *leader) serveUpdate(c *call) {
+	update := &c.Parcels[0].Updates[0]
+	if len(update.Initial) == 0 {
+		c.ticket.Await(c)
+	} else {
+		c.Patience = command.Probe
+	}
+	if l.machine.NeedsPick(c.Space, update) {
+		l.enqueue(c)
+	} else {
+		l.propose(c)
+	}
 }
 
 func (c *call) want() int {
@@ -87,6 +101,7 @@ func (l *leader) serveTakers(g *group, budget *int) (done bool) {
 		}
 		c.unpark()
 		if c.Kind == command.Update {
+			c.Pick = &command.Pick{Spans: held.spans, From: held.tail}
 			l.propose(c)
 			passed = held
 		} else {

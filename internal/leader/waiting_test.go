@@ -164,3 +164,25 @@ func TestAFullDiskRefusesOutsAndLeavesTheirNamesOpen(t *testing.T) {
 	r.diskFull = false
 	require.Equal(t, command.Done, r.do(r.request(named)).Outcome.Status)
 }
+
+func TestUpdatesInALargeBagCreateOneTupleAndLoseNoAdd(t *testing.T) {
+	r := newRig(t, 1)
+	var many []item
+	for key := range int64(40_000) {
+		many = append(many, item{"job", key, 0})
+	}
+	r.do(r.request(outOf(many...)))
+
+	for _, key := range []int64{39_000, 50_000} {
+		q := query{"job", key}
+		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(1), Initial: encode("job", key, 0)}
+		for range 3 {
+			for range 10 {
+				r.send(r.request(command.Command{Kind: command.Update, Parcels: []command.Parcel{{Updates: []wire.Update{add}}}}))
+			}
+			r.settle()
+		}
+		taken := r.do(r.request(command.Command{Kind: command.Take, Pattern: q.pattern(), Max: 5}))
+		require.Equal(t, []item{{"job", key, 30}}, itemsOf(taken))
+	}
+}

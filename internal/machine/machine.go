@@ -104,7 +104,7 @@ func (m *Machine) run(c *command.Command) command.Outcome {
 	case command.Take:
 		return m.take(c)
 	case command.Update:
-		return m.update(c.Space, &c.Parcels[0].Updates[0], refuseOverflow)
+		return m.update(c.Space, &c.Parcels[0].Updates[0], c.Pick, refuseOverflow)
 	case command.Finish, command.Release, command.Fail, command.Renew:
 		return m.settleClaim(c)
 	case command.Close:
@@ -122,7 +122,7 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 		m.insert(m.BagOf(space, area, run.Tuples), int(run.Count), run.Tuples)
 	}
 	for i := range parcel.Updates {
-		m.update(space, &parcel.Updates[i], clampOverflow)
+		m.update(space, &parcel.Updates[i], nil, clampOverflow)
 	}
 }
 

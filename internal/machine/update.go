@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/store"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
@@ -20,16 +21,40 @@ const (
 	clampOverflow  overflowRule = true
 )
 
-// update replaces the oldest match. The gateway has checked that the update's
-// tuples fit its pattern.
-func (m *Machine) update(space uint64, u *wire.Update, rule overflowRule) command.Outcome {
+// searchedAtApply is the size of bag up to which an update finds its own match.
+const searchedAtApply = 1 << 15
+
+// NeedsPick reports whether the leader should search for an update's match, because
+// searching at apply could hold up every replica.
+func (m *Machine) NeedsPick(space uint64, u *wire.Update) bool {
 	target := m.target(space, u.Pattern)
-	seq, found := m.firstMatch(target.bag, target.pattern, 0)
+	return target.pattern.Selective() && m.store.Bag(target.bag).Live > searchedAtApply
+}
+
+// locate finds an update's match. A pick names the match that the leader saw, if any.
+// If that has gone and no newer one has come, older ones may remain, so the answer is not sure.
+func (m *Machine) locate(t *target, pick *command.Pick) (seq uint64, found, sure bool) {
+	if pick == nil {
+		pick = &command.Pick{}
+	}
+	for _, span := range pick.Spans {
+		if first, _, count, _ := m.store.Span(t.bag, span.First, 1, limits.TupleBytes); count > 0 && first < span.End {
+			return first, true, true
+		}
+	}
+	seq, found = m.firstMatch(t.bag, t.pattern, pick.From)
+	return seq, found, found || len(pick.Spans) == 0
+}
+
+// update replaces a match. The gateway has checked that the update's tuples fit its pattern.
+func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule overflowRule) command.Outcome {
+	target := m.target(space, u.Pattern)
+	seq, found, sure := m.locate(target, pick)
 	var current []byte
 	switch {
 	case found:
 		current, _ = m.store.Read(target.bag, seq, seq+1, nil)
-	case len(u.Initial) > 0:
+	case sure && len(u.Initial) > 0:
 		current = bytes.Clone(u.Initial)
 	default:
 		return command.Outcome{}
