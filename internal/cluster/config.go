@@ -3,11 +3,15 @@ package cluster
 import (
 	"errors"
 	"log/slog"
+	"time"
+
+	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/store"
 )
 
 // NodeID names one life of a data folder. It is random and never zero. A node
 // that loses its data comes back under a new one.
-type NodeID uint64
+type NodeID = consensus.NodeID
 
 // ErrRestart is in the Err of a node that can repair itself: Close it, then Open
 // it again.
@@ -22,7 +26,7 @@ type Config struct {
 	Addr string
 	// Zone is the node's failure domain, if it is wider than its host.
 	Zone string
-	// MemoryDir is this node's own folder on the Env's Memory.
+	// MemoryDir is a folder on the Env's Memory. Nodes may share it.
 	MemoryDir string
 	// Join holds addresses of members.
 	Join []string
@@ -36,10 +40,29 @@ type Config struct {
 	GatewayOnly bool
 	// MemoryBytes bounds the store's memory. Zero is the store's default.
 	MemoryBytes int64
+	// RebuildAfter is how long a node may stay silent before its replicas are rebuilt
+	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
+	RebuildAfter time.Duration
+	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
+	// kept for replicas that lag. Zero is 64 MiB. Tests shrink it to force snapshots.
+	LogBytes int64
 	// PID is shown in the cluster's status.
 	PID int
 	// Log may be nil.
 	Log *slog.Logger
+}
+
+// App is the part of a node that serves tuples. Only OpenShard is called before
+// Open returns.
+type App interface {
+	// OpenShard makes the state machine of a local replica.
+	OpenShard(shard uint32, s *store.Shard, g consensus.Group) consensus.Machine
+	// Deliver brings what another node passed to Send. payload is the callee's.
+	Deliver(from NodeID, payload []byte)
+	// LeaderChanged says that Leader(shard) now gives another answer.
+	LeaderChanged(shard uint32)
+	// Load counts the commands that the local leader of shard has applied.
+	Load(shard uint32) uint64
 }
 
 // Stats are a node's counters, since it opened, and its gauges.
@@ -61,4 +84,6 @@ type Stats struct {
 	CatalogVersion uint64
 	// DiskFull is set while this node's disk is nearly full.
 	DiskFull bool
+	// Consensus has the details, and counts the catalog's group too.
+	Consensus consensus.Stats
 }

@@ -49,11 +49,9 @@ func (s *State) apply(c *Change) (result Result) {
 		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && !unknown {
 			group.retarget(c.Voters)
 		}
-	case Fence:
-		s.Groups[c.Group].Term = max(s.Groups[c.Group].Term, c.Term)
 	case Settle:
-		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && group.Term <= c.Term {
-			group.Leaving, group.Term = nil, c.Term
+		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch {
+			group.Leaving, group.Settled = nil, *c.Settled
 		}
 	case CreateSpace:
 		result.Space, result.Err = s.createSpace(*c.Space)

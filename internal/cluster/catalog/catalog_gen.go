@@ -25,7 +25,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Term == 0 {
+	if z.Settled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
@@ -73,16 +73,29 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Epoch)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
-			// string "t"
-			o = append(o, 0xa1, 0x74)
-			o = msgp.AppendUint64(o, z.Term)
+			// string "s"
+			o = append(o, 0xa1, 0x73)
+			if z.Settled == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Settled.Index)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Settled.Replicas)))
+				for za0001 := range z.Settled.Replicas {
+					// array header, size 2
+					o = append(o, 0x92)
+					o = msgp.AppendUint64(o, z.Settled.Replicas[za0001].ID)
+					o = msgp.AppendUint64(o, z.Settled.Replicas[za0001].Node)
+				}
+			}
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-			for za0001 := range z.Voters {
-				o = msgp.AppendUint64(o, z.Voters[za0001])
+			for za0002 := range z.Voters {
+				o = msgp.AppendUint64(o, z.Voters[za0002])
 			}
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
@@ -174,28 +187,82 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Epoch")
 				return
 			}
-		case "t":
-			z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Term")
-				return
+		case "s":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Settled = nil
+			} else {
+				if z.Settled == nil {
+					z.Settled = new(Configuration)
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settled")
+					return
+				}
+				if zb0003 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+					return
+				}
+				z.Settled.Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settled", "Index")
+					return
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Settled", "Replicas")
+					return
+				}
+				if cap(z.Settled.Replicas) >= int(zb0004) {
+					z.Settled.Replicas = (z.Settled.Replicas)[:zb0004]
+				} else {
+					z.Settled.Replicas = make([]Replica, zb0004)
+				}
+				for za0001 := range z.Settled.Replicas {
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settled", "Replicas", za0001)
+						return
+					}
+					if zb0005 != 2 {
+						err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+						return
+					}
+					z.Settled.Replicas[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settled", "Replicas", za0001, "ID")
+						return
+					}
+					z.Settled.Replicas[za0001].Node, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Settled", "Replicas", za0001, "Node")
+						return
+					}
+				}
 			}
 		case "v":
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Voters")
 				return
 			}
-			if cap(z.Voters) >= int(zb0003) {
-				z.Voters = (z.Voters)[:zb0003]
+			if cap(z.Voters) >= int(zb0006) {
+				z.Voters = (z.Voters)[:zb0006]
 			} else {
-				z.Voters = make([]uint64, zb0003)
+				z.Voters = make([]uint64, zb0006)
 			}
-			for za0001 := range z.Voters {
-				z.Voters[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.Voters {
+				z.Voters[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Voters", za0001)
+					err = msgp.WrapError(err, "Voters", za0002)
 					return
 				}
 			}
@@ -227,14 +294,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Setting == nil {
 					z.Setting = new(Setting)
 				}
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Setting")
 					return
 				}
-				for zb0004 > 0 {
-					zb0004--
+				for zb0007 > 0 {
+					zb0007--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Setting")
@@ -282,7 +349,13 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Member.Msgsize()
 	}
-	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 6
+	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2
+	if z.Settled == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Settled.Replicas) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + 6
 	if z.Space == nil {
 		s += msgp.NilSize
 	} else {
@@ -294,6 +367,82 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Setting.Key) + 6 + msgp.StringPrefixSize + len(z.Setting.Value)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replicas)))
+	for za0001 := range z.Replicas {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Replicas[za0001].ID)
+		o = msgp.AppendUint64(o, z.Replicas[za0001].Node)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Replicas")
+		return
+	}
+	if cap(z.Replicas) >= int(zb0002) {
+		z.Replicas = (z.Replicas)[:zb0002]
+	} else {
+		z.Replicas = make([]Replica, zb0002)
+	}
+	for za0001 := range z.Replicas {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Replicas[za0001].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0001, "ID")
+			return
+		}
+		z.Replicas[za0001].Node, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replicas", za0001, "Node")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Configuration) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replicas) * (9 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -441,7 +590,16 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Leaving[za0002])
 	}
 	o = msgp.AppendUint32(o, z.Epoch)
-	o = msgp.AppendUint64(o, z.Term)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Settled.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled.Replicas)))
+	for za0003 := range z.Settled.Replicas {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Settled.Replicas[za0003].ID)
+		o = msgp.AppendUint64(o, z.Settled.Replicas[za0003].Node)
+	}
 	return
 }
 
@@ -498,10 +656,53 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
-	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Term")
+		err = msgp.WrapError(err, "Settled")
 		return
+	}
+	if zb0004 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		return
+	}
+	z.Settled.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Settled", "Index")
+		return
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Settled", "Replicas")
+		return
+	}
+	if cap(z.Settled.Replicas) >= int(zb0005) {
+		z.Settled.Replicas = (z.Settled.Replicas)[:zb0005]
+	} else {
+		z.Settled.Replicas = make([]Replica, zb0005)
+	}
+	for za0003 := range z.Settled.Replicas {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", "Replicas", za0003)
+			return
+		}
+		if zb0006 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+			return
+		}
+		z.Settled.Replicas[za0003].ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", "Replicas", za0003, "ID")
+			return
+		}
+		z.Settled.Replicas[za0003].Node, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", "Replicas", za0003, "Node")
+			return
+		}
 	}
 	o = bts
 	return
@@ -509,7 +710,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Leaving) * (msgp.Uint64Size)) + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Leaving) * (msgp.Uint64Size)) + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Settled.Replicas) * (9 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -630,6 +831,48 @@ func (z *MemberState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z MemberState) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Replica) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendUint64(o, z.Node)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Node, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Node")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Replica) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

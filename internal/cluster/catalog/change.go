@@ -14,11 +14,7 @@ const (
 	Remove
 	// Retarget gives Group new Voters, if it is still at Epoch.
 	Retarget
-	// Fence raises Group's Term. A leader changes its group's configuration only
-	// while it sees its own term there, and Settle is refused from earlier terms. So
-	// no leader can act on an old placement after a replica was destroyed.
-	Fence
-	// Settle records that the leader of Term has brought Group to the Voters of Epoch.
+	// Settle records that Group has reached the Voters of Epoch, as Settled.
 	Settle
 	// CreateSpace reads Space.Name and Space.Keys. DropSpace and EmptySpace read Space.ID.
 	CreateSpace
@@ -31,14 +27,14 @@ const (
 
 // Change is one command to the catalog.
 type Change struct {
-	Kind    Kind     `msg:"k"`
-	Member  *Member  `msg:"m,omitempty"`
-	Group   uint32   `msg:"g,omitempty"`
-	Epoch   uint32   `msg:"e,omitempty"`
-	Term    uint64   `msg:"t,omitempty"`
-	Voters  []uint64 `msg:"v,omitempty"`
-	Space   *Space   `msg:"space,omitempty"`
-	Setting *Setting `msg:"setting,omitempty"`
+	Kind    Kind           `msg:"k"`
+	Member  *Member        `msg:"m,omitempty"`
+	Group   uint32         `msg:"g,omitempty"`
+	Epoch   uint32         `msg:"e,omitempty"`
+	Settled *Configuration `msg:"s,omitempty"`
+	Voters  []uint64       `msg:"v,omitempty"`
+	Space   *Space         `msg:"space,omitempty"`
+	Setting *Setting       `msg:"setting,omitempty"`
 }
 
 // Entry is one entry of the catalog's log. It makes one new version.

@@ -15,7 +15,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -file . -o catalog_gen.go
 
-//msgp:tuple Member Group
+//msgp:tuple Member Group Configuration Replica
 //msgp:ignore Result
 
 // MemberState is how far a member is from leaving.
@@ -49,12 +49,24 @@ func (m *Member) Stores() bool { return m.State == Active && !m.GatewayOnly }
 // configuration follow.
 type Group struct {
 	Voters []uint64
-	// Leaving may still be in the group's configuration, so they keep their replicas.
+	// Leaving may still be in the group's configuration.
 	Leaving []uint64
 	// Epoch counts the changes of Voters. At zero they are the group's founders.
 	Epoch uint32
-	// Term is the only term whose leader may change the configuration. See Fence.
-	Term uint64
+	// Settled is the configuration that the last move ended with. It proves to a node
+	// that was away that its replica was removed.
+	Settled Configuration
+}
+
+// Configuration is a group's voters from one index of its log on.
+type Configuration struct {
+	Index    uint64
+	Replicas []Replica
+}
+
+// Replica is one voter: its ID within the group, and its node.
+type Replica struct {
+	ID, Node uint64
 }
 
 // Moving reports whether the group has yet to reach its Voters.

@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const diskCheckGap = 500 * time.Millisecond
+
+// diskWatch notices a filling disk early enough for takes to go on being logged.
+type diskWatch struct {
+	full      bool
+	checking  bool
+	nextCheck time.Duration
+	// tidied is set once data that was set aside has been removed.
+	tidied bool
+}
+
+// diskReserve is the free space below which writes are refused: a twentieth of
+// the disk, from 256 MiB to 2 GiB, and never over a quarter of it.
+func diskReserve(total uint64) uint64 { return min(max(total/20, 256<<20), 2<<30, total/4) }
+
+func (c *Cluster) watchDisk() {
+	if c.disk.checking || c.awake < c.disk.nextCheck {
+		return
+	}
+	c.disk.checking, c.disk.nextCheck = true, c.awake+diskCheckGap
+	// Once every shard has a leader, none depends on what this node set aside.
+	tidy := !c.disk.tidied && c.Ready() && c.awake-c.copy.freshAt < diskCheckGap
+	var usage vfs.DiskUsage
+	var usageErr, tidyErr error
+	c.env.Go(func() {
+		if tidy {
+			tidyErr = c.folder.removeSetAside()
+		}
+		usage, usageErr = c.folder.fs.GetDiskUsage(c.folder.dir)
+	}, func() {
+		c.disk.checking, c.disk.tidied = false, c.disk.tidied || tidy
+		if tidyErr != nil {
+			c.log.Warn("cannot remove data that was set aside", "error", tidyErr)
+		}
+		if usageErr == nil {
+			c.noteDiskUsage(usage)
+		}
+	})
+}
+
+func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
+	reserve := diskReserve(usage.TotalBytes)
+	switch {
+	case !c.disk.full && usage.AvailBytes < reserve:
+		c.disk.full = true
+		c.log.Warn("the disk is nearly full: new tuples are refused, and takes go on", "free_bytes", usage.AvailBytes)
+	case c.disk.full && usage.AvailBytes >= reserve+reserve/4:
+		c.disk.full = false
+		c.log.Info("the disk has room again", "free_bytes", usage.AvailBytes)
+	}
+}
+
+func (c *Cluster) countFullDisks() {
+	c.peers.full = 0
+	for _, p := range c.peers.watched {
+		if p.diskFull && !p.down {
+			c.peers.full++
+		}
+	}
+}
+
+// DiskFull reports whether some live replica of a shard led here is near a full disk.
+func (c *Cluster) DiskFull(shard uint32) bool {
+	return c.disk.full || c.peers.full > 0 && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
+		p := c.peers.byID[NodeID(id)]
+		return p != nil && p.watched && p.diskFull && !p.down
+	})
+}

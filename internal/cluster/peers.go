@@ -1,0 +1,238 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// A node beats every heartbeatGap, or more slowly if it has so many peers that it
+	// would send more often than once in heartbeatGapPerPeer.
+	heartbeatGap, heartbeatGapPerPeer = 100 * time.Millisecond, 4 * time.Millisecond
+	// missedHeartbeats of silence make a peer down.
+	missedHeartbeats = 5
+	// addressLoyalty is how long an address must be silent before its node is believed
+	// to have moved. It keeps a copy of a running node's folder from posing as that node.
+	addressLoyalty = time.Second
+	// strangerMemory is how long a node that is no member is remembered.
+	strangerMemory = 30 * time.Second
+)
+
+// peers is what this node knows of the others' whereabouts and health.
+//
+// A peer is up while heartbeats make the round trip: each one echoes the serial of
+// the last that came the other way, and only a newer echo counts. So a link that
+// works one way is down at both ends, and messages that were already on their way
+// when a connection closed do not bring a dead node back.
+type peers struct {
+	byID map[NodeID]*peer
+	// watched share a group with this node, and exchange heartbeats with it.
+	watched       []*peer
+	stale         bool // watched may be out of date
+	serial        uint64
+	nextHeartbeat time.Duration
+	// full counts the watched peers whose disks are nearly full.
+	full int
+
+	stranger   string
+	strangerAt time.Duration
+}
+
+type peer struct {
+	id NodeID
+	// addr is where messages go. It runs ahead of listed, the catalog's, when the node moves.
+	addr, listed string
+	// heard is when any message last came, or zero. closed is set if the connection broke since.
+	heard  time.Duration
+	closed bool
+
+	watched, down       bool
+	boot, formerBoot    uint64
+	serial, echo        uint64
+	echoed, gap         time.Duration
+	resigning, diskFull bool
+}
+
+func (c *Cluster) peer(id NodeID) *peer {
+	p := c.peers.byID[id]
+	if p == nil {
+		p = &peer{id: id}
+		c.peers.byID[id] = p
+	}
+	return p
+}
+
+// addrOf returns a node's address, or "" if it is unknown.
+func (c *Cluster) addrOf(id NodeID) string {
+	if id == c.me.ID {
+		return c.me.Addr
+	}
+	if p := c.peers.byID[id]; p != nil {
+		return p.addr
+	}
+	return ""
+}
+
+// isDown reports whether there is evidence that a node cannot be reached.
+func (c *Cluster) isDown(id NodeID) bool {
+	p := c.peers.byID[id]
+	return p != nil && (p.watched && p.down || !p.watched && p.closed)
+}
+
+// listPeers takes addresses from the catalog.
+func (c *Cluster) listPeers() {
+	for _, member := range c.state.Members {
+		if NodeID(member.ID) == c.me.ID {
+			continue
+		}
+		if p := c.peer(NodeID(member.ID)); p.listed != member.Addr {
+			if p.listed = member.Addr; !c.lately(p) {
+				p.addr = member.Addr
+			}
+		}
+	}
+	maps.DeleteFunc(c.peers.byID, func(id NodeID, p *peer) bool {
+		return !p.watched && c.awake-p.heard > strangerMemory && c.state.Member(uint64(id)) == nil
+	})
+}
+
+func (c *Cluster) lately(p *peer) bool {
+	return p.heard != 0 && !p.closed && c.awake-p.heard < addressLoyalty
+}
+
+// heardFrom notes a message from this cluster, and reports whether to accept it.
+func (c *Cluster) heardFrom(id NodeID, addr string) bool {
+	p := c.peer(id)
+	if p.addr != addr {
+		if c.lately(p) {
+			return false
+		}
+		p.addr = addr
+	}
+	p.heard, p.closed = max(c.awake, 1), false
+	return true
+}
+
+func (c *Cluster) noteStranger(addr, why string) {
+	if c.peers.stranger == "" || c.awake-c.peers.strangerAt > strangerMemory {
+		c.peers.stranger, c.peers.strangerAt = addr, c.awake
+		c.log.Warn("ignoring another node; check --join and the data folders", "addr", addr, "reason", why)
+	}
+}
+
+// PeerClosed says that the connection with addr broke or could not be made.
+func (c *Cluster) PeerClosed(addr string) {
+	if c.state == nil || c.err != nil {
+		return
+	}
+	var closed []*peer
+	for _, p := range c.peers.byID {
+		if p.addr == addr {
+			closed = append(closed, p)
+		}
+	}
+	slices.SortFunc(closed, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	for _, p := range closed {
+		if !p.closed {
+			p.closed = true
+			c.doubtLeader(p.id)
+		}
+		if p.watched && !p.down {
+			p.echo = c.peers.serial
+			c.setDown(p, true)
+			c.sendHeartbeat(p, false) // if only the connection died, this soon shows it
+		}
+	}
+	c.checkSurvey()
+}
+
+func (c *Cluster) setDown(p *peer, down bool) {
+	p.down = down
+	c.host.SetReachable(p.id, !down)
+	c.countFullDisks()
+	if down {
+		c.log.Info("lost contact with a node", "addr", p.addr)
+	} else {
+		c.log.Info("in contact with a node", "addr", p.addr)
+	}
+}
+
+// rewatch makes the watched peers those that share a group with this node.
+func (c *Cluster) rewatch() {
+	c.peers.stale = false
+	ids, old := c.host.Peers(), c.peers.watched
+	c.peers.watched = make([]*peer, len(ids))
+	for _, p := range old {
+		if _, stays := slices.BinarySearch(ids, p.id); !stays {
+			p.watched, p.down = false, false
+			c.host.SetReachable(p.id, true)
+		}
+	}
+	for i, id := range ids {
+		p := c.peer(id)
+		if c.peers.watched[i] = p; !p.watched {
+			p.watched, p.echoed = true, c.awake
+			c.sendHeartbeat(p, false)
+		}
+	}
+	c.countFullDisks()
+}
+
+func (c *Cluster) heartbeatGap() time.Duration {
+	return max(heartbeatGap, heartbeatGapPerPeer*time.Duration(len(c.peers.watched)))
+}
+
+func (c *Cluster) tickPeers() {
+	if c.peers.stale {
+		c.rewatch()
+	}
+	gap := c.heartbeatGap()
+	beat := c.awake >= c.peers.nextHeartbeat
+	if beat {
+		c.peers.nextHeartbeat = max(c.peers.nextHeartbeat+gap, c.awake+gap/2)
+	}
+	for _, p := range c.peers.watched {
+		if !p.down && c.awake-p.echoed > missedHeartbeats*max(gap, p.gap) {
+			c.setDown(p, true)
+		}
+		if beat {
+			c.sendHeartbeat(p, false)
+		}
+	}
+}
+
+func (c *Cluster) sendHeartbeat(p *peer, reply bool) {
+	c.peers.serial++
+	c.post(p.id, kindHeartbeat, &heartbeat{
+		Boot: c.boot, Serial: c.peers.serial, Echo: p.serial, Millis: uint32(c.heartbeatGap().Milliseconds()),
+		Version: c.state.Version, Urgent: p.down, Reply: reply, Resigning: c.replicas.resigning, DiskFull: c.disk.full,
+	})
+}
+
+func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
+	if m.Boot == p.formerBoot {
+		return
+	}
+	newBoot := m.Boot != p.boot
+	if newBoot {
+		if p.formerBoot, p.boot = p.boot, m.Boot; p.formerBoot != 0 {
+			c.host.Restarted(p.id)
+		}
+	}
+	p.serial, p.gap, p.resigning = m.Serial, time.Duration(m.Millis)*time.Millisecond, m.Resigning
+	if p.diskFull != m.DiskFull {
+		p.diskFull = m.DiskFull
+		c.countFullDisks()
+	}
+	if m.Echo > p.echo && m.Echo <= c.peers.serial {
+		if p.echo, p.echoed = m.Echo, c.awake; p.down {
+			c.setDown(p, false)
+		}
+	}
+	if !m.Reply && (m.Urgent || newBoot || !p.watched || p.down) {
+		c.sendHeartbeat(p, true)
+	}
+	c.notePeerVersion(p.id, m.Version)
+}
