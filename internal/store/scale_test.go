@@ -77,8 +77,9 @@ func moleculePattern(job int) *tuple.Pattern {
 // buildIndex asks for an absent molecule until its index covers the bag.
 func (r *rig) buildIndex() {
 	for from := uint64(0); len(r.engine.coarseIndexes) == 0; {
-		budget, done := 1<<16, false
-		if from, done = r.shard.Find(resultKey, moleculePattern(-1), from, &budget, nil); done {
+		budget := 1 << 16
+		next, done := r.shard.Find(resultKey, moleculePattern(-1), from, &budget, nil)
+		if from = next; done {
 			from = 0
 		}
 	}
