@@ -153,7 +153,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
                 lease_ms: {type: integer, minimum: 1000, maximum: 604800000, default: 10000}
-                max_age_ms: {type: integer, minimum: 1, description: Ends the claim however often it is renewed.}
+                max_age_ms: {type: integer, minimum: 1, maximum: 604800000, description: Ends the claim however often it is renewed.}
                 tries: {type: integer, minimum: 1, default: 5, description: This many failed tries park the job.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}

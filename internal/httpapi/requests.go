@@ -57,10 +57,11 @@ func readTuples(m *members, r *wire.Request) {
 
 func readLease(m *members, r *wire.Request) {
 	r.Max = uint32(m.number("max", 1, limits.BatchClaims))
+	shortest, longest := uint64(limits.MinLease.Milliseconds()), uint64(limits.MaxLease.Milliseconds())
 	r.Lease = &wire.Lease{
 		Detached:     true,
-		Millis:       m.number("lease_ms", uint64(limits.MinLease.Milliseconds()), uint64(limits.MaxLease.Milliseconds())),
-		MaxAgeMillis: m.number("max_age_ms", 1, maxMillis),
+		Millis:       m.number("lease_ms", shortest, longest),
+		MaxAgeMillis: m.number("max_age_ms", 1, longest),
 		Tries:        uint32(m.number("tries", 1, math.MaxUint32)),
 	}
 }

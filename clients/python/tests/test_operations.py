@@ -158,6 +158,14 @@ def test_failures_park_a_job_and_releases_do_not(space):
     assert space.count("job", int) == (1, 0, 0)
 
 
+@pytest.mark.parametrize("error", [KeyboardInterrupt, shardline.DiskFull])
+def test_what_is_not_the_jobs_fault_counts_no_try_and_stops_the_loop(space, error):
+    space.out("job", 1)
+    with pytest.raises(error), next(space.jobs("job", int, keep_going=True, tries=1)):
+        raise error
+    assert space.count("job", int) == (1, 0, 0)
+
+
 def test_a_refused_finish_fails_the_job(space):
     space.out("job", 1)
     with pytest.raises(shardline.Invalid), space.claim("job", int, tries=1) as job:

@@ -15,7 +15,16 @@ from ._fields import Tuple, as_fields, encode_pattern, encode_tuple
 from ._log import warn
 from ._operations import Fields, new_call
 from ._wire import ClaimID, Message
-from .errors import ClaimLost, Invalid, TooLarge
+from .errors import (
+    ClaimLost,
+    Closed,
+    DiskFull,
+    Invalid,
+    OutcomeUnknown,
+    Overloaded,
+    TooLarge,
+    Unavailable,
+)
 from .updates import Update
 
 # A loop that asks for its next job within this long of ending one is prompt.
@@ -61,6 +70,12 @@ def parse_claim_id(text: str) -> Claimed:
     except (ValueError, TypeError, struct.error):
         raise Invalid(f"{text!r} is not a claim ID") from None
     return Claimed(space, (shard, secret))
+
+
+def _is_jobs_fault(error: BaseException | None) -> bool:
+    """Ctrl-C, exit, cancellation and the cluster's own troubles must not park a good job."""
+    troubles = (Closed, DiskFull, OutcomeUnknown, Overloaded, Unavailable)
+    return isinstance(error, Exception) and not isinstance(error, troubles)
 
 
 class BaseJob:
@@ -159,8 +174,7 @@ class BaseJob:
         return call
 
     def _abort_block(self, error: BaseException) -> Call[bool]:
-        """An error is a failed try. Ctrl-C, exit and cancellation are not the job's fault."""
-        if isinstance(error, Exception):
+        if _is_jobs_fault(error):
             return self._fail(f"{type(error).__name__}: {error}", None)
         call = self._release(None)
         call.timeout = _HAND_BACK_SECONDS
@@ -171,7 +185,7 @@ class BaseJob:
         if self._loop is None:
             return False
         self._loop.block_ended_at = time.monotonic()
-        if not (self._loop.keep_going and isinstance(error, Exception)):
+        if not (self._loop.keep_going and _is_jobs_fault(error)):
             return False
         warn(f"job {self.tuple!r:.200} failed", error)
         return True

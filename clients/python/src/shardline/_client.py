@@ -38,7 +38,8 @@ class Client:
                 self._link = Link(self.target)
                 _links.add(self._link)
                 _clients.add(self)
-                weakref.finalize(self, self._link.begin_close)
+                # Not at exit, where it would run before the program's own exit handlers.
+                weakref.finalize(self, self._link.begin_close).atexit = False
                 _handle_sigterm()
             return self._link
 

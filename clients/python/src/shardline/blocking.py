@@ -15,7 +15,7 @@ from ._dial import Addresses, Path, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple, encode_pattern
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
-from .errors import Refused, ShardlineError, Timeout
+from .errors import ShardlineError, Timeout
 from .updates import Update
 
 T = TypeVar("T")
@@ -300,8 +300,8 @@ class Job(BaseJob):
         if error is None and self._ends_here():
             try:
                 self._run(self._finish_block())
-            except Refused as refusal:
-                if not self.__exit__(None, refusal, None):
+            except ShardlineError as failure:
+                if not self.__exit__(None, failure, None):
                     raise
         elif error is not None and self._ends_here():
             with suppress(ShardlineError):

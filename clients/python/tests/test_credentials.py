@@ -1,0 +1,85 @@
+"""TLS and tokens, for the library and for HTTP."""
+
+import json
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import shardline
+from support import eventually
+
+
+@pytest.fixture(scope="module")
+def secured(program, tmp_path_factory):
+    """A node's address, and the folder of its connection files."""
+    folder = tmp_path_factory.mktemp("secured")
+    for name in "ours", "theirs":
+        subprocess.run([program, "credentials", "create", folder / name], check=True)
+    command = [program, "dev", "--nodes=1", "--shards=4", "--port=0", f"--data={folder}/data"]
+    command.append(f"--credentials={folder}/ours/node.json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
+        try:
+            yield dev.stdout.readline().split()[1], folder / "ours"
+        finally:
+            dev.terminate()
+
+
+def test_large_and_concurrent_requests_cross_tls(secured):
+    def round_trip(i):
+        rows = [("blob", i, bytes([n]) * 900_000) for n in range(8)]
+        space.out_many(rows)
+        return [space.take("blob", i, bytes) for _ in rows] == rows
+
+    address, folder = secured
+    space = shardline.connect(address, credentials=folder / "worker.json")
+    with space, ThreadPoolExecutor() as pool:
+        assert all(pool.map(round_trip, range(4)))
+        with pytest.raises(shardline.Forbidden):
+            space.drop_space("default")
+
+
+def test_wrong_credentials_are_refused_with_the_cause(secured):
+    address, folder = secured
+    with pytest.raises(shardline.Unauthorized, match="token"):
+        shardline.connect(address, credentials=folder / "worker.json", token="wrong")
+    with pytest.raises(shardline.Unauthorized, match="connection file"):
+        shardline.connect(address, credentials=folder / "../theirs/worker.json")
+    with pytest.raises(shardline.ShardlineError, match=r"TLS|connection file"):
+        shardline.connect(address, timeout=1)
+
+
+def test_a_revoked_token_stops_working_in_the_library_and_over_http(secured, program, tmp_path):
+    address, folder = secured
+    file = tmp_path / "reader.json"
+
+    def manage(*args):
+        as_admin = f"--addr={address}", f"--credentials={folder}/admin.json"
+        subprocess.run([program, "token", *args, *as_admin], check=True)
+
+    def http_status(operation, token):
+        request = urllib.request.Request(
+            f"https://{address}/v1/spaces/default/{operation}",
+            data=b'{"pattern": ["job"]}',
+            headers={"Authorization": f"Bearer {token}"},
+        )
+        try:
+            with urllib.request.urlopen(request, context=trust) as response:
+                return response.status
+        except urllib.error.HTTPError as error:
+            return error.code
+
+    manage("create", "reader", "--role=read-only", f"--out={file}")
+    saved = json.loads(file.read_text())
+    trust = ssl.create_default_context(cadata=saved["ca"])
+    with shardline.connect(address, credentials=file) as space, ThreadPoolExecutor() as pool:
+        blocked = pool.submit(space.read, "never")
+        assert {http_status("rdp", saved["token"]) for _ in range(8)} == {200}
+        assert http_status("inp", saved["token"]) == 403
+        assert http_status("rdp", "wrong") == 401
+        manage("revoke", "reader")
+        assert isinstance(blocked.exception(30), shardline.Unauthorized)
+    eventually(lambda: {http_status("rdp", saved["token"]) for _ in range(8)} == {401})
