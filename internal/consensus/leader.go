@@ -27,7 +27,9 @@ type leadership struct {
 	followers []*follower
 	sinceBeat int
 	// commits is the commit index at the last few heartbeats, oldest first.
-	commits        [3]uint64
+	commits [3]uint64
+	// lasts is the log's last index at the last two.
+	lasts          [2]uint64
 	unappliedBytes int
 	reads          reads
 	transfer       transfer
@@ -221,6 +223,7 @@ func (l *leadership) tick() (active bool) {
 	if l.sinceBeat++; l.sinceBeat >= beatTicks {
 		l.sinceBeat = 0
 		l.commits = [3]uint64{l.commits[1], l.commits[2], r.state.Commit}
+		l.lasts = [2]uint64{l.lasts[1], r.log.lastIndex()}
 		r.allHave = l.allHave()
 		r.stepLocal(pb.MsgBeat, 0)
 		for _, f := range l.followers {

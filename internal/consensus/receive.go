@@ -68,6 +68,10 @@ func (r *replica) receive(from NodeID, m *message) {
 		}
 		r.meet(Member{ID: m.from, Node: from}, m)
 	}
+	if (m.kind == msgAsk || m.kind == msgHello) && m.from == r.leader && r.leadership == nil {
+		// A leader sends neither, so it has restarted.
+		r.loseLeader()
+	}
 	switch {
 	case m.kind == msgAsk:
 		r.answer(from, m)

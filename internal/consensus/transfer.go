@@ -2,8 +2,8 @@ package consensus
 
 const (
 	transferTicks = 25
-	// outrunTicks is how long a follower must be ahead of a leader with a stuck
-	// disk to take over. Nodes that share one disk stall together, and then stay put.
+	// outrunTicks is how long a follower must keep up, and be ahead of a leader with
+	// a stuck disk, to take over. Nodes that share one disk stall together, and then stay put.
 	outrunTicks = 5
 )
 
@@ -85,7 +85,8 @@ func (l *leadership) tickTransfer() {
 	var successor *follower
 	if r.host.stuckNow() {
 		successor = l.bestSuccessor(func(f *follower) bool {
-			return l.answers(f) && f.match >= r.state.Commit && (f.match > r.stable || f.applied > r.applied.index)
+			keepsUp := l.answers(f) && f.match >= max(l.lasts[0], l.commits[0])
+			return keepsUp && (f.match > r.stable || f.applied > r.applied.index)
 		})
 	}
 	if successor == nil {

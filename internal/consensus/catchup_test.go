@@ -1,0 +1,123 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestALaggingFollowerIsServedFromTheLogOnDisk(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes = 8 << 20 })
+	leader, lagging := w.leader(0), w.follower(0)
+	lagging.kill()
+	w.write(0, 500, 4000)
+	w.run(time.Second)
+	stats := leader.host.Stats()
+	require.Greater(t, stats.Checkpoints, uint64(10))
+	require.LessOrEqual(t, stats.CacheBytes, int64(64<<10))
+	require.Greater(t, stats.LogBytes, int64(2_000_000))
+
+	// The other follower has kept the log too.
+	leader.kill()
+	lagging.start()
+	w.until("the follower to catch up", time.Second, w.settled)
+	require.Zero(t, w.snapshots())
+
+	leader.start()
+	w.until("the log to be released", 3*time.Second, func() bool { return w.leader(0).host.Stats().LogBytes < 400<<10 })
+}
+
+func TestAFarBehindFollowerNeedsOneSnapshotUnderSteadyWrites(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes = 128 << 10 })
+	leader, lagging := w.leader(0), w.follower(0)
+	lagging.kill()
+	l := w.startLoad(0, 2*ms, 12000)
+	w.run(1200 * ms)
+	require.Less(t, leader.host.Stats().LogBytes, int64(1<<20))
+
+	// Far more than RetainBytes is written while the snapshot crawls to its disk.
+	lagging.syncTime = 100 * ms
+	lagging.start()
+	w.until("the snapshot", 5*time.Second, func() bool { return w.snapshots() == 1 })
+	require.Greater(t, leader.host.Stats().SnapshotBytes, uint64(chunkWindow*chunkBytes))
+	lagging.syncTime = ms
+	w.run(time.Second)
+	l.stopped = true
+	w.until("the follower to catch up", time.Second, w.settled)
+	require.EqualValues(t, 1, w.snapshots())
+	require.LessOrEqual(t, l.longestStall, 10*ms)
+}
+
+func TestASnapshotSurvivesLossAndRestarts(t *testing.T) {
+	for seed := range uint64(4) {
+		w := newWorld(t, seed, 4, 3, 1)
+		w.write(0, 100, 60000)
+		added := w.nodes[3]
+		w.lossPercent, w.maxDelay = 20, 20*ms
+		moved := func() bool { return w.replace(0, w.nodes...) }
+		w.until("a chunk", 10*time.Second, func() bool {
+			return moved() || len(added.host.receiving) > 0 && added.host.receiving[0].next > 0
+		})
+		victim := []*node{added, w.leader(0)}[seed%2]
+		victim.cutPower()
+		victim.start()
+		w.until("the new voter", 20*time.Second, moved)
+		require.Equal(t, 100, added.machines[0].count)
+	}
+}
+
+func TestARestartReplaysLittle(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes = 8 << 20 })
+	w.follower(0).kill()
+	w.write(0, 500, 4000)
+	n := w.leader(0)
+	n.kill()
+	n.start()
+	require.Less(t, len(n.host.replicas[0].log.refs), 60)
+	w.until("a leader", time.Second, w.settled)
+	require.Equal(t, 500, n.machines[0].count)
+}
+
+func TestAGroupWithoutAMajorityDoesNotPinTheLog(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2)
+	n := w.leader(1)
+	w.drop = func(_, _ *node, m *message) bool { return m.group == 1 }
+	w.offerLoad(1, 100)
+	w.run(checkpointTicks * 20 * ms)
+	w.write(0, 1000, 4000)
+	require.Less(t, n.host.Stats().LogBytes, int64(1<<20))
+
+	n.cutPower()
+	n.start()
+	require.EqualValues(t, firstIndex+2, n.host.replicas[1].log.lastIndex(), "the entry was dropped, not copied")
+}
+
+func TestAFullDiskLosesNothing(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	l := w.startLoad(0, 2*ms, 1000)
+	w.run(200 * ms)
+	for _, n := range w.nodes {
+		n.full.Store(true)
+	}
+	w.run(time.Second)
+	commands := w.ledgers[0].commands()
+	w.run(time.Second)
+	require.Equal(t, commands, w.ledgers[0].commands())
+	require.True(t, w.leader(0).host.Stuck())
+
+	restarted := w.nodes[0]
+	restarted.kill()
+	restarted.full.Store(true)
+	err := restarted.open()
+	require.ErrorContains(t, err, "no space")
+	require.NotErrorIs(t, err, ErrDamaged)
+
+	for _, n := range w.nodes {
+		n.resume()
+	}
+	restarted.start()
+	w.until("new commits", 2*time.Second, func() bool { return w.ledgers[0].commands() > commands+10 })
+	l.stopped = true
+	w.until("all to agree", time.Second, w.settled)
+}

@@ -1,0 +1,175 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+var chaosSeeds = flag.Uint64("seeds", 24, "how many seeds TestChaos runs")
+
+func TestChaos(t *testing.T) {
+	for seed := range *chaosSeeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			runChaos(t, seed)
+		})
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	require.Equal(t, runChaos(t, 1).packetDigest, runChaos(t, 1).packetDigest)
+}
+
+// chaos strikes at random. Each machine checks safety as it goes.
+type chaos struct {
+	*world
+	voters int
+	// targets says where each group's voters should be.
+	targets [][]*node
+	// backup is of victim's disk. Disks go wrong on one node at a time.
+	victim *node
+	backup *vfs.MemFS
+}
+
+func runChaos(t *testing.T, seed uint64) *world {
+	const groups = 3
+	voters := 3 + int(seed%2)*2
+	c := &chaos{voters: voters, world: newWorld(t, seed, voters+1, voters, groups, func(config *Config) {
+		config.RetainBytes >>= seed % 5
+	})}
+	var loads []*load
+	for group := range uint32(groups) {
+		c.targets = append(c.targets, c.nodes[:voters])
+		loads = append(loads, c.startLoad(group, 10*ms<<(3*group), 600))
+	}
+	for range 3 {
+		c.victim = c.pick()
+		c.backup = nil
+		for range 12 {
+			c.strike()
+			for range c.random.IntN(12) {
+				c.run(c.upTo(60 * ms))
+				c.move()
+			}
+		}
+		c.recover()
+		if c.random.IntN(3) == 0 {
+			c.victim.kill()
+			c.victim.wipe()
+			c.victim.start()
+			c.recover()
+		}
+	}
+	for group, l := range loads {
+		l.stopped = true
+		c.write(uint32(group), 1, 10)
+	}
+	c.until("all to agree", 35*time.Second, c.settled)
+	c.run(time.Second)
+	for _, n := range c.nodes {
+		require.Empty(t, n.host.ticking, "node %d is not quiet\n%s", n.id, c.world)
+		require.Zero(t, n.host.Unvouched())
+	}
+	return c.world
+}
+
+func (c *chaos) pick() *node { return c.nodes[c.random.IntN(len(c.nodes))] }
+
+func (c *chaos) strike() {
+	n := c.pick()
+	if leader := c.leader(0); leader != nil && c.random.IntN(2) == 0 {
+		n = leader
+	}
+	switch c.random.IntN(16) {
+	case 0:
+		n.kill()
+	case 1:
+		n.cutPower()
+	case 2:
+		n.frozen = n.host != nil
+	case 3:
+		n.stuck = n.host != nil
+	case 4:
+		n.full.Store(n.host != nil)
+	case 5:
+		c.isolate(n)
+	case 6:
+		c.cut[[2]int{n.slot, c.pick().slot}] = true
+	case 7:
+		c.lossPercent, c.maxDelay = 1+c.random.IntN(30), c.upTo(300*ms)
+	case 8:
+		group := c.random.IntN(len(c.targets))
+		c.targets[group] = slices.DeleteFunc(slices.Clone(c.nodes), func(other *node) bool { return other == n })
+	case 9:
+		if n.host != nil && !n.frozen {
+			_ = n.host.Transfer(0, 0)
+		}
+	case 10, 11:
+		c.rollBack()
+	case 12:
+		for _, n := range c.nodes {
+			n.cutPower()
+		}
+		c.cure()
+	default:
+		c.cure()
+	}
+}
+
+func (c *chaos) rollBack() {
+	n := c.victim
+	if c.backup == nil {
+		c.backup = n.backup()
+		return
+	}
+	if n.kill(); c.random.IntN(2) == 0 {
+		n.memory = vfs.NewMem()
+	}
+	n.disk = c.backup.CrashClone(vfs.CrashCloneCfg{})
+	n.start()
+}
+
+func (c *chaos) cure() {
+	c.heal()
+	c.lossPercent = 0
+	for _, n := range c.nodes {
+		if n.resume(); n.host == nil {
+			n.start()
+		}
+	}
+}
+
+func (c *chaos) move() (done bool) {
+	done = true
+	for group, target := range c.targets {
+		done = c.replace(uint32(group), target...) && done
+	}
+	return done
+}
+
+func (c *chaos) recover() {
+	c.cure()
+	c.until("the groups to recover", 10*time.Second, func() bool {
+		c.prune()
+		return c.move() && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.Unvouched() > 0 })
+	})
+	// Every replica, the victim's included, must be whole before another disk may go wrong.
+	c.run(500 * ms)
+}
+
+func (c *chaos) prune() {
+	for group := range uint32(len(c.targets)) {
+		if leader := c.leader(group); leader != nil {
+			status, _ := leader.host.Status(group)
+			for _, n := range c.nodes {
+				n.host.Prune(group, status.Membership)
+			}
+		}
+	}
+}

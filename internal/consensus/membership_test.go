@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestReplicasMoveUnderLoadAndNeverReuseAnID(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		w := newWorld(t, 1, 2*size, size, 1)
+		l := w.startLoad(0, 2*ms, 200)
+		var highest uint64
+		for round := range 4 {
+			target := w.nodes[(round+1)%2*size:][:size]
+			w.until("the move", 5*time.Second, func() bool { return w.replace(0, target...) })
+			status, _ := w.leader(0).host.Status(0)
+			require.Greater(t, status.Members[0].ID, highest)
+			highest = status.Members[size-1].ID
+		}
+		require.LessOrEqual(t, l.longestStall, 10*ms)
+		l.stopped = true
+		w.until("the old replicas to go", time.Second, w.settled)
+		w.run(time.Second)
+		saved, err := w.nodes[size].engine.Groups()
+		require.NoError(t, err)
+		require.Empty(t, saved)
+	}
+}
+
+func TestAWipedNodeReturnsUnderANewIdentity(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 20)
+	w.write(0, 5, 100)
+	wiped := w.nodes[0]
+	wiped.kill()
+	wiped.wipe()
+	wiped.start()
+	w.until("the rebuild", 3*time.Second, func() bool {
+		done := true
+		for group := range uint32(20) {
+			done = w.replace(group, w.nodes...) && done
+		}
+		return done
+	})
+	require.Equal(t, 5, wiped.machines[0].count)
+}
+
+func TestUnsafeChangesAreRefused(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	leader, live, dead, spare := w.nodes[0], w.nodes[1], w.nodes[2], w.nodes[3]
+	dead.kill()
+	spare.frozen = true
+	w.run(100 * ms)
+	require.ErrorIs(t, live.host.AddLearner(0, spare.id), ErrNotLeader)
+	require.ErrorIs(t, leader.host.Remove(0, leader.id), ErrUnsafe)
+	require.ErrorIs(t, leader.host.Remove(0, live.id), ErrUnsafe)
+	require.ErrorIs(t, leader.host.Promote(0, spare.id), ErrNotMember)
+	require.NoError(t, leader.host.AddLearner(0, spare.id))
+	require.ErrorIs(t, leader.host.Remove(0, dead.id), ErrBusy)
+	w.run(100 * ms)
+	require.ErrorIs(t, leader.host.Promote(0, spare.id), ErrBehind)
+	require.Error(t, spare.host.Bootstrap(1, []NodeID{spare.id, spare.id}))
+	require.ErrorIs(t, spare.host.Bootstrap(1, []NodeID{leader.id}), ErrNotMember)
+}
+
+func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	gone := w.nodes[2]
+	w.drop = func(_, to *node, _ *message) bool { return to == gone }
+	w.until("the move", 3*time.Second, func() bool { return w.replace(0, w.nodes[0], w.nodes[1], w.nodes[3]) })
+	w.run(time.Second)
+	w.drop = nil
+	require.Len(t, gone.host.Groups(), 1)
+	w.until("the sweep", (sweepTicks+5)*20*ms, w.settled)
+
+	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	require.Empty(t, gone.host.Groups())
+	w.run(100 * ms)
+	gone.kill()
+	gone.start()
+	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	w.until("the remade replica to go", time.Second, w.settled)
+}
+
+func TestPruneNeedsProof(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	first, _ := w.nodes[0].host.Status(0)
+	gone, added := w.nodes[2], w.nodes[3]
+	w.isolate(gone)
+	w.until("the move", 3*time.Second, func() bool { return w.replace(0, w.nodes[0], w.nodes[1], added) })
+	latest, _ := w.leader(0).host.Status(0)
+	added.host.Prune(0, first.Membership)
+	added.host.Prune(0, latest.Membership)
+	gone.host.Prune(0, latest.Membership)
+	w.run(100 * ms)
+	require.Len(t, added.host.Groups(), 1)
+	require.Empty(t, gone.host.Groups())
+}
+
+func TestAFirstMemberThatNeverBootstrapsGetsASnapshot(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 0)
+	w.ledgers[0] = newLedger()
+	for _, n := range w.nodes[1:] {
+		require.NoError(t, n.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	}
+	w.until("all three", 6*time.Second, w.settled)
+}
+
+func FuzzPacket(f *testing.F) {
+	packet, _ := encodePacket(0, []message{
+		{kind: pb.MsgApp, group: 7, index: 9, flag: true, entries: []*pb.Entry{newEntry(10, 2, pb.EntryNormal, []byte("x"))}},
+		{kind: msgAnswer, body: []byte("[]")},
+	})
+	f.Add(packet[packetOverhead:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		d := decoder{rest: body}
+		for m := d.next(); m != nil; m = d.next() {
+			again, _ := encodePacket(0, []message{*m})
+			reader := openPacket(again)
+			require.Equal(t, m.append(nil), reader.next().append(nil))
+			again[len(again)-1] ^= 1
+			require.True(t, openPacket(again).bad)
+		}
+	})
+}

@@ -1,0 +1,228 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// restore restarts a node from a backup, on a machine that kept its memory or was rebooted.
+func (n *node) restore(backup *vfs.MemFS, rebooted bool) {
+	if n.kill(); rebooted {
+		n.memory = vfs.NewMem()
+	}
+	n.disk = backup
+	n.start()
+}
+
+func eachWayBack(t *testing.T, test func(t *testing.T, rebooted bool)) {
+	t.Run("same boot", func(t *testing.T) { test(t, false) })
+	t.Run("rebooted", func(t *testing.T) { test(t, true) })
+}
+
+func TestARestartedProcessRejoinsWhileAnotherNodeIsDown(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2)
+	w.write(0, 5, 100)
+	w.nodes[0].kill()
+	w.nodes[1].kill()
+	w.nodes[1].start()
+	require.Zero(t, w.nodes[1].host.Unvouched())
+	w.until("leaders", 400*ms, w.settled)
+	w.write(0, 1, 100)
+}
+
+func TestARebootedNodeWaitsForBothPeersOrTheOperator(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 2)
+	w.write(0, 5, 100)
+	w.nodes[0].kill()
+	rebooted := w.nodes[1]
+	rebooted.cutPower()
+	rebooted.start()
+	w.run(3 * time.Second)
+	require.Nil(t, w.leader(0))
+
+	rebooted.kill()
+	rebooted.start()
+	w.run(3 * time.Second)
+	require.Nil(t, w.leader(0), "restarting the process ended the doubt")
+	require.Equal(t, 2, rebooted.host.Unvouched())
+
+	rebooted.host.Vouch()
+	w.until("leaders", 2*time.Second, w.settled)
+	w.write(0, 1, 100)
+	require.Equal(t, 6, w.ledgers[0].commands())
+}
+
+func TestAWholeClusterReturnsAfterAPowerCut(t *testing.T) {
+	for _, size := range []int{1, 2, 3, 5} {
+		w := newWorld(t, 1, size, size, 4)
+		l := w.startLoad(0, ms, 700)
+		for range 3 {
+			w.run(300 * ms)
+			for _, n := range w.nodes {
+				n.cutPower()
+			}
+			commands := w.ledgers[0].commands()
+			for _, n := range w.nodes {
+				w.run(w.upTo(100 * ms))
+				n.start()
+			}
+			w.until("new commits", time.Second, func() bool { return w.ledgers[0].commands() > commands+10 })
+		}
+		l.stopped = true
+		w.until("all to agree", time.Second, w.settled)
+	}
+}
+
+func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 2)
+	w.write(0, 5, 100)
+	for _, n := range w.nodes {
+		n.cutPower()
+	}
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	w.until("leaders", 2*time.Second, w.settled)
+	w.write(0, 1, 100)
+}
+
+// With Raft's defaults the older replica would help the one that missed the
+// commands to an election, and the commands would be lost.
+func TestAnOlderDiskElectsNoLeaderThatLacksCommittedEntries(t *testing.T) {
+	eachWayBack(t, func(t *testing.T, rebooted bool) {
+		w := newWorld(t, 1, 3, 3, 1)
+		leader, older, behind := w.nodes[0], w.nodes[1], w.nodes[2]
+		backup := older.backup()
+		w.isolate(behind)
+		w.write(0, 5, 100)
+		leader.kill()
+		w.heal()
+		older.restore(backup, rebooted)
+		w.run(3 * time.Second)
+		require.Nil(t, w.leader(0))
+
+		// The leader is back just long enough to answer.
+		w.drop = func(from, _ *node, m *message) bool { return from == leader && m.kind != msgAnswer }
+		leader.start()
+		w.until("the answers", time.Second, func() bool { return older.host.replicas[0].raft != nil })
+		leader.kill()
+		older.kill()
+		older.start()
+		w.run(3 * time.Second)
+		require.Nil(t, w.leader(0))
+
+		w.drop = nil
+		leader.start()
+		w.until("a leader", 2*time.Second, w.settled)
+		require.Equal(t, 5, older.machines[0].count)
+	})
+}
+
+func TestAFloorHoldsBackAVote(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	leader, older, behind := w.nodes[0], w.nodes[1], w.nodes[2]
+	backup := older.backup()
+	w.drop = func(_, to *node, m *message) bool { return to == behind && m.kind == pb.MsgApp }
+	w.write(0, 5, 100)
+	w.drop = func(from, _ *node, m *message) bool { return from == leader && m.kind != msgAnswer }
+	older.restore(backup, true)
+	w.until("the answers", time.Second, func() bool { return older.host.replicas[0].raft != nil })
+	leader.kill()
+	w.run(3 * time.Second)
+	require.Nil(t, w.leader(0))
+	require.Equal(t, 1, older.host.Unvouched())
+}
+
+func TestALeaderRepairsAFollowerThatLostWhatItAcknowledged(t *testing.T) {
+	eachWayBack(t, func(t *testing.T, rebooted bool) {
+		for _, commands := range []int{3, 400} {
+			w := newWorld(t, 1, 3, 3, 1)
+			older := w.follower(0)
+			backup := older.backup()
+			w.write(0, commands, 1000)
+			w.run(time.Second)
+			older.restore(backup, rebooted)
+			w.until("the repair", 2*time.Second, w.settled)
+			require.Equal(t, commands, older.machines[0].count)
+		}
+	})
+}
+
+func TestAnOlderDiskDoesNotCommitEntriesThatWereOverwritten(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	older := w.leader(0)
+	w.isolate(older)
+	for range 10 {
+		w.offerLoad(0, 100)
+	}
+	w.run(time.Second)
+	backup := older.backup()
+	w.heal()
+	w.write(0, 3, 100)
+	w.until("all to agree", time.Second, w.settled)
+	older.restore(backup, true)
+	w.until("the repair", 2*time.Second, w.settled)
+	require.Equal(t, 3, older.machines[0].count)
+}
+
+func TestABackupFromBeforeAReplicaWasMadeOrRemoved(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	gone, added := w.nodes[2], w.nodes[3]
+	withReplica, withoutReplica := gone.backup(), added.backup()
+	w.until("the move", 3*time.Second, func() bool { return w.replace(0, w.nodes[0], w.nodes[1], added) })
+	w.write(0, 5, 100)
+
+	gone.restore(withReplica, true)
+	w.until("the old replica to go", time.Second, w.settled)
+	added.restore(withoutReplica, true)
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == msgAnswer }
+	w.until("a snapshot", 3*time.Second, func() bool { return added.machines[0] != nil })
+	require.Equal(t, 1, added.host.Unvouched(), "it may have voted before")
+	w.drop = nil
+	w.until("the repair", 2*time.Second, w.settled)
+}
+
+func TestASoleReplicaThatIsKnownToBeOlderWaitsForTheOperator(t *testing.T) {
+	w := newWorld(t, 1, 1, 1, 1)
+	n := w.nodes[0]
+	backup := n.backup()
+	w.write(0, 3, 100)
+	n.restore(backup, false)
+	w.run(time.Second)
+	require.Nil(t, w.leader(0))
+
+	w.ledgers[0] = newLedger()
+	n.machines[0].ledger = w.ledgers[0]
+	n.host.Vouch()
+	w.write(0, 1, 100)
+}
+
+func TestOpenRefusesDataThatDoesNotFit(t *testing.T) {
+	for name, spoil := range map[string]func(n *node, early *vfs.MemFS) error{
+		"no log":       func(n *node, _ *vfs.MemFS) error { return n.disk.RemoveAll("log") },
+		"no store":     func(n *node, _ *vfs.MemFS) error { return n.disk.RemoveAll("store") },
+		"another node": func(n *node, _ *vfs.MemFS) error { n.id = 77; return nil },
+		"an older store": func(n *node, early *vfs.MemFS) error {
+			if err := n.disk.RemoveAll("store"); err != nil {
+				return err
+			}
+			_, err := vfs.Clone(early, n.disk, "store", "store")
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 1, 1, 1)
+			n := w.nodes[0]
+			early := n.backup()
+			w.write(0, 300, 1000)
+			w.run(time.Second)
+			n.kill()
+			require.NoError(t, spoil(n, early))
+			require.ErrorIs(t, n.open(), ErrDamaged)
+		})
+	}
+}
