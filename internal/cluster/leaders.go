@@ -126,11 +126,11 @@ func (c *Cluster) doubtLeader(node NodeID) {
 
 func (c *Cluster) tickLeaders() {
 	t := &c.leaders
-	if c.awake >= t.nextSweep {
+	if t.unknown == 0 || t.nextSweep == 0 {
 		t.nextSweep = c.awake + c.reportGap()
-		if c.awake > c.reportGap() && c.outOfTouch() {
-			c.sweepLeaders()
-		}
+	} else if c.awake >= t.nextSweep {
+		t.nextSweep = c.awake + c.reportGap()
+		c.sweepLeaders()
 	}
 	if len(t.sought) == 0 || c.awake < t.nextSearch {
 		return
@@ -155,8 +155,8 @@ func (c *Cluster) tickLeaders() {
 	}
 }
 
-// sweepLeaders asks after some of the shards with no known leader, while the
-// catalog's leader is not there to tell.
+// sweepLeaders asks after some of the shards whose leader has stayed unknown. The
+// catalog's leader may be down, and it tells of each leadership only once.
 func (c *Cluster) sweepLeaders() {
 	t := &c.leaders
 	for seen, asked := 0, 0; seen < len(t.groups) && asked < min(t.unknown, searchBatch); seen++ {

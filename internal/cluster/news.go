@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,7 +19,9 @@ const (
 	pullGap       = 100 * time.Millisecond
 	// historyEntries and historyBytes bound the entries kept for copies that lag.
 	historyEntries, historyBytes = 512, 1 << 20
-	saveRetryGap                 = time.Second
+	// farewellTime lets a removed node answer the command that removed it.
+	farewellTime = 250 * time.Millisecond
+	saveRetryGap = time.Second
 )
 
 var (
@@ -40,6 +43,9 @@ type catalogCopy struct {
 	saving   bool
 	nextSave time.Duration
 
+	// leaveAt is when to stop, once the node has been removed.
+	leaveAt time.Duration
+
 	cursor cursor
 	// freshAt is when the catalog's leader was last heard.
 	freshAt time.Duration
@@ -53,13 +59,12 @@ type catalogCopy struct {
 // adopt makes state the latest version. It may be called from inside the Host.
 func (c *Cluster) adopt(state *catalog.State) {
 	if state.Member(uint64(c.me.ID)) == nil {
-		if former := state.FormerMember(uint64(c.me.ID)); former != nil && former.State == catalog.Removed {
-			c.err = errRemoved
-		} else {
+		if former := state.FormerMember(uint64(c.me.ID)); former == nil || former.State != catalog.Removed {
 			c.me.remember(state)
 			c.condemn(errForgotten)
+			return
 		}
-		return
+		c.copy.leaveAt = cmp.Or(c.copy.leaveAt, c.awake+farewellTime)
 	}
 	if c.state == nil {
 		c.leaders.open(len(state.Groups))
@@ -170,6 +175,10 @@ func (c *Cluster) outOfTouch() bool {
 }
 
 func (c *Cluster) tickNews() {
+	if c.copy.leaveAt != 0 && c.awake >= c.copy.leaveAt {
+		c.err = errRemoved
+		return
+	}
 	c.saveCopy()
 	leader, gap := c.catalogLeader(), c.reportGap()
 	if c.copy.urgent || leader != c.copy.reportedTo {

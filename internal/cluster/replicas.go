@@ -91,6 +91,9 @@ func (o owner) LeaderChanged(group uint32, leader NodeID, term uint64) {
 func (o owner) MembersChanged(group uint32) {
 	c := o.c
 	c.peers.stale = true
+	if c.leaders.groups[group].node == 0 {
+		c.Refresh(group) // a deleted replica hears no more
+	}
 	if at, ok := c.ledIndex(group); ok {
 		c.replicas.led[at].unsettled, c.replicas.stirred = true, true
 	}
