@@ -200,3 +200,41 @@ func BenchmarkScaleRecords(b *testing.B) {
 	r.reportLatency(b, "present", func() { r.shard.Get(1, name(rand.IntN(count))) })
 	r.reportLatency(b, "absent", func() { r.shard.Get(1, name(count+rand.IntN(count))) })
 }
+
+// BenchmarkScaleCampaign turns saved jobs into results, on one shard or spread
+// over many, with checkpoints that are small or large.
+func BenchmarkScaleCampaign(b *testing.B) {
+	for _, c := range []struct{ shards, jobsPerCheckpoint int }{{1, 2000}, {1, 60_000}, {64, 60_000}} {
+		b.Run(fmt.Sprintf("shards=%d,jobsPerCheckpoint=%d", c.shards, c.jobsPerCheckpoint), func(b *testing.B) {
+			r, jobs := diskRig(b), *scaleTuples/resultsPerJob
+			shards := make([]*Shard, c.shards)
+			for i := range shards {
+				shards[i], _ = r.engine.Shard(uint32(i))
+			}
+			each := func(jobsPerCheckpoint int, op func(job int)) {
+				for job := range jobs {
+					r.shard = shards[job%len(shards)]
+					if op(job); (jobs-1-job)%jobsPerCheckpoint == 0 {
+						r.engine.Checkpoint(shards, make([][]byte, len(shards)), func(err error) { require.NoError(b, err) })
+					}
+					if r.settle(); job%1000 == 0 {
+						r.tick()
+					}
+				}
+			}
+			each(1<<20, func(job int) { r.shard.Append(jobKey, 1, encode("job", scatter(job), fmt.Sprintf("%x", rand.Uint64()))) })
+			var buffer []byte
+			watch := r.stopwatch()
+			each(c.jobsPerCheckpoint, func(job int) {
+				buffer, _ = r.takeHead(jobKey, 1, buffer)
+				buffer = appendResults(buffer[:0], job, resultsPerJob)
+				r.shard.Append(resultKey, resultsPerJob, buffer)
+				r.shard.Put(0, fmt.Sprint("slot", job%500), appendNumbers(nil, rand.Uint64()))
+			})
+			watch.report(b, "job", jobs)
+			r.reportSize(b, "result", jobs*resultsPerJob)
+			b.ReportMetric(float64(r.engine.disk.db.Metrics().Total().TablesCount), "tables")
+			b.ReportMetric(float64(r.engine.coldReads), "cold-reads")
+		})
+	}
+}
