@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"time"
 
@@ -33,6 +34,12 @@ func addClientFlags(cmd *cobra.Command) *clientFlags {
 	set.StringVar(&f.credentials, "credentials", "", "connection file (default $SHARDLINE_CREDENTIALS)")
 	set.DurationVar(&f.timeout, "timeout", 0, "give up after this long, such as 5s (default 30s; commands that wait have no limit)")
 	set.BoolVar(&f.json, "json", false, "print JSON")
+	cmd.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if f.timeout < 0 {
+			return errors.New("--timeout cannot be negative")
+		}
+		return nil
+	}
 	return f
 }
 

@@ -1,0 +1,16 @@
+#!/bin/sh
+# A whole campaign on a running cluster. Usage: campaign.sh [FILE.smi]
+set -eu
+here=$(dirname "$0")
+
+jobs=$(shardline load "${1:-$here/molecules.smi}" --as job --number)
+
+# Start as many workers as you like, on any machine.
+shardline work "$jobs" --jobs 4 --until-done --keep-max best:1 -- "$here/score.sh"
+
+echo "The best:"
+shardline rd '("best", ?int, ?int)'
+echo "The top three:"
+shardline export '("result", ?int, ?int)' --top 3 --names kind,molecule,score
+echo "Parked:"
+shardline parked list "$jobs"

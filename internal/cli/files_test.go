@@ -1,0 +1,237 @@
+package cli_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFiles(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"load twice": loadTwice, "grown and edited": grownAndEdited, "broken file": brokenFile, "several files": severalFiles,
+		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
+	})
+}
+
+func rows(first, end int) string     { return numbered("%d,CCO\n", first, end) }
+func exported(first, end int) string { return numbered("job,%d,CCO\n", first, end) }
+
+func loadTwice(s *shell) {
+	file := s.write("jobs.csv", "id,smiles\n"+rows(0, 3))
+	s.prints(`("job", 0, "CCO")`+"\n"+`("job", 1, "CCO")`+"\n"+`("job", 2, "CCO")`, "load", file, "--as", "job", "--dry-run")
+	s.counts(jobs, 0, 0, 0)
+	s.prints(jobs, "load", file, "--as", "job")
+	s.ok("inp", jobs)
+	s.prints(jobs, "load", file, "--as", "job")
+	require.Contains(s, s.start("load", "--as", "job", "--json").feed("0;CCO\r\n1;CCO\r\n2;CCO").exits(0), `"already_loaded":3`)
+	s.sameLines(exported(1, 3), s.ok("export", jobs))
+	for copies := range 2 {
+		s.ok("load", file, "--as", "job", "--again")
+		s.counts(jobs, 5+3*copies, 0, 0)
+	}
+	s.prints(`("job", ?int, ?string, ?string)`, "load", file, "--as", "job", "--number", "--types", "string,any")
+	s.prints(`("job", 2, "2", "CCO")`, "rd", `("job", 2, ?, ?)`)
+	s.ok("space", "empty", s.space)
+	s.ok("load", file, "--as", "job")
+	s.counts(jobs, 3, 0, 0)
+}
+
+func grownAndEdited(s *shell) {
+	load := func(content string) []string { return []string{"load", s.write("jobs.csv", content), "--as", "job"} }
+	for _, end := range []int{30_000, 30_001, 60_000, 30_000} {
+		s.ok(load(rows(0, end))...)
+	}
+	s.fails(2, "earlier version", load(rows(1, 60_001))...)
+	s.fails(2, "earlier version", load(rows(0, 59_000)+rows(59_001, 60_001))...)
+	s.fails(2, `this one is ("job", ?float, ?string)`, load(rows(0, 60_000)+"0.5,CCO\n")...)
+	s.ok(load(rows(60_000, 60_010))...) // the same name, but another file
+	s.sameLines(exported(0, 60_010), s.ok("export", jobs))
+
+	s.ok("cancel", jobs)
+	s.ok(append(load(rows(60_001, 60_010)), "--again")...)
+	s.ok(load(rows(60_001, 60_020))...)
+	s.sameLines(exported(60_001, 60_020), s.ok("export", jobs))
+}
+
+func brokenFile(s *shell) {
+	s.fails(2, "jobs.csv: line 100001: the row has 1 of", "load", s.write("jobs.csv", rows(0, 100_000)+"7"), "--as", "job")
+	s.start("load", "--as", "job").feed(rows(0, 100_000) + "7").exits(2)
+	s.fails(2, "--as job", "load", s.write("plain.csv", rows(0, 3)))
+	s.fails(2, "no such file", "load", "absent.csv", "--as", "job")
+	s.fails(2, "is a folder", "load", ".", "--as", "job")
+	s.fails(2, "--columns", "load", s.write("wide.csv", strings.Repeat("1,", 63)+"1"), "--as", "job")
+	s.prints("", "load", s.write("empty.csv", ""), "--as", "job")
+	s.counts(jobs, 0, 0, 0)
+	s.ok("wait", jobs)
+}
+
+func severalFiles(s *shell) {
+	args := []string{"load", s.write("a.csv", rows(0, 3)), s.write("b.csv", rows(3, 6)+"x"), "--as", "job"}
+	s.start(args...).exits(4)
+	s.sameLines(exported(0, 3), s.ok("export", jobs))
+	s.ok("cancel", jobs)
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	s.write("b.csv", rows(3, 6))
+	s.ok(args...)
+	s.sameLines(exported(3, 6), s.ok("export", jobs))
+	s.ok("cancel", jobs)
+	s.ok("wait", jobs)
+}
+
+func (s *shell) startPipedLoad() *process {
+	p := s.start("load", "--as", "job")
+	s.untilPrints(`"unfinished_loads":[{"as":"job","file":"stdin"}]`, "status", "--json")
+	return p
+}
+
+func slowPipe(s *shell) {
+	slow := s.startPipedLoad().feed(rows(0, 2))
+	worker := s.start("work", jobs, "--until-done", "--json", "--", "true")
+	s.start("load", "--as", "job").feed(rows(10, 13)).exits(0)
+	s.ok("wait", `("other", ?int)`)
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	slow.feed(rows(2, 4)).exits(0)
+	require.Contains(s, worker.exits(0), `"finished":7`)
+
+	s.startPipedLoad().signal(syscall.SIGINT).waitUntilGone().exits(3)
+	s.ok("wait", jobs)
+}
+
+func loadDuringWait(s *shell) {
+	s.ok("out", `("job", 0, "CCO")`)
+	worker := s.start("work", jobs, "--until-done", "--json", "--", s.script(`shardline rd '("go", 1)'`))
+	s.untilPrints(`"claimed":1`, "count", jobs, "--json")
+	load := s.startPipedLoad()
+	s.ok("out", `("go", 1)`)
+	s.untilPrints(`"claimed":0`, "count", jobs, "--json")
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	load.feed(rows(1, 3)).exits(0)
+	require.Contains(s, worker.exits(0), `"finished":3`)
+}
+
+// waitUntilGone keeps the input open until the load has removed its marker.
+func (p *process) waitUntilGone() *process {
+	p.shell.until(func() bool { return !strings.Contains(p.shell.ok("status", "--json"), "unfinished_loads") })
+	return p
+}
+
+func killedPipe(s *shell) {
+	s.startPipedLoad().kill()
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	s.start("load", "--as", "job").feed(rows(0, 3)).exits(0)
+	s.prints("3", "cancel", jobs)
+	s.ok("wait", jobs)
+
+	s.startPipedLoad().kill()
+	s.ok("load", "--abandon", "--as", "job")
+	s.ok("wait", jobs)
+}
+
+func export(s *shell) {
+	const results = `("r", ?int, ?string, ?float)`
+	s.ok("out", `("r", 1, "=cmd", -7.0)`, `("r", 2, "007", nan)`)
+	s.prints("r,1,\"'=cmd\",-7.0\nr,2,\"007\",nan", "export", results)
+	s.prints(`["r",1,"=cmd",-7.0]`+"\n"+`["r",2,"007",{"float":"nan"}]`, "export", results, "--json")
+	s.prints("wrote 2 tuples to r.jsonl.gz", "export", results, "-o", "r.jsonl.gz", "--names", "kind,id,text,score")
+	before := s.ok("scan", results)
+	s.ok("cancel", results)
+	s.prints(results, "load", "r.jsonl.gz")
+	s.prints(before, "scan", results)
+
+	s.fails(2, "needs --output", "export", results, "--drain")
+	s.fails(2, "2 names for the pattern's 4", "export", results, "--names", "a,b")
+	s.fails(2, "no such file", "export", results, "--drain", "-o", "absent/r.csv")
+	s.fails(2, "not a plain file", "export", results, "--drain", "-o", os.DevNull)
+	s.fails(2, "cannot write the format", "export", results, "--format", "xlsx")
+	s.counts(results, 2, 0, 0)
+}
+
+func top(s *shell) {
+	const results = `("r", ?int, ?float)`
+	s.start("out", "-").feed(`("r", -1, nan)` + "\n" + numbered("(\"r\", %[1]d, -%[1]d.5)\n", 0, 100) + `("r", 100, 3.0)`).exits(0)
+	s.prints("r,100,3.0\nr,0,-0.5\nr,1,-1.5", "export", results, "--top", "3")
+	s.prints("r,99,-99.5\nr,98,-98.5", "export", results, "--top", "2", "--lowest")
+	s.prints("r,-1,nan\nr,0,-0.5", "export", results, "--top", "2", "--by", "1", "--lowest")
+	require.True(s, strings.HasSuffix(s.ok("export", results, "--top", "500"), "r,99,-99.5\nr,-1,nan"))
+	s.fails(2, "must be ?int or ?float", "export", results, "--top", "1", "--by", "0")
+}
+
+func drain(s *shell) {
+	for round := range 2 {
+		s.start("load", "--as", "job").feed(rows(3*round, 3*round+3)).exits(0)
+		s.prints("wrote 3 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv", "--names", "kind,id,smiles")
+		s.counts(jobs, 0, 0, 0)
+	}
+	require.Equal(s, "kind,id,smiles\n"+exported(0, 6), s.read("out.csv"))
+	s.fails(2, "cannot be added to", "export", jobs, "--drain", "-o", s.write("old.parquet", "PAR1"))
+}
+
+// manyRows take long enough to load or drain for a kill to land in the middle.
+const manyRows = 1_000_000
+
+func (s *shell) size(name string) int64 {
+	info, err := os.Stat(filepath.Join(s.dir, name))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func TestKilledLoadsAndDrainsLoseAndRepeatNothing(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for output, spaceFlags := range map[string][]string{"out.csv": {"--key", "job:1"}, "out.parquet": nil} {
+		s := newShell(t, cluster, spaceFlags...)
+		load := []string{"load", s.write("jobs.csv", rows(0, manyRows)), "--as", "job"}
+		p := s.start(load...)
+		s.until(func() bool { return s.ok("count", jobs) != "0" })
+		_ = p.Process.Kill() // it may have won the race
+		_ = p.Wait()
+		s.write("jobs.csv", rows(0, manyRows+10))
+		s.ok(load...)
+
+		drain, growing := []string{"export", jobs, "--drain", "-o", output}, output
+		if output == "out.parquet" {
+			growing += ".drain-tuples"
+		}
+		for _, size := range []int64{1, 3 << 20} {
+			p = s.start(drain...)
+			s.until(func() bool { return s.size(growing) >= size || s.size("out.parquet") > 0 })
+			_ = p.Process.Kill()
+			_ = p.Wait()
+		}
+		if s.size(output+".drain") > 0 {
+			s.fails(2, "unfinished drain", "export", jobs, "-o", output)
+			s.fails(2, "unfinished drain", "export", `("job", 1, ?string)`, "--drain", "-o", output)
+			s.ok(drain...)
+		}
+		s.sameLines(exported(0, manyRows+10), s.readAsCSV(output))
+		s.counts(jobs, 0, 0, 0)
+		s.ok("wait", jobs)
+	}
+}
+
+func (s *shell) readAsCSV(name string) string {
+	content := s.read(name)
+	if !strings.HasSuffix(name, ".parquet") {
+		return content
+	}
+	rows, err := parquet.Read[struct {
+		Kind   string `parquet:"field0"`
+		ID     int64  `parquet:"field1"`
+		SMILES string `parquet:"field2"`
+	}](bytes.NewReader([]byte(content)), int64(len(content)))
+	require.NoError(s, err)
+	var text []byte
+	for _, row := range rows {
+		text = fmt.Appendf(text, "%s,%d,%s\n", row.Kind, row.ID, row.SMILES)
+	}
+	return string(text)
+}
