@@ -99,7 +99,7 @@ func (p *parser) list(fields []tuple.Field) ([]tuple.Field, error) {
 		}
 		fields = append(fields, field)
 		comma := p.take(',')
-		done = !(comma && p.json) && p.take(closer)
+		done = (!comma || !p.json) && p.take(closer)
 		if !comma && !done {
 			return nil, p.expected(fmt.Sprintf("',' or '%c'", closer))
 		}

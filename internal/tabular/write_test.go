@@ -2,6 +2,7 @@ package tabular
 
 import (
 	"bytes"
+	"io"
 	"math"
 	"testing"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/tuple"
 )
 
-func pattern(t *testing.T, text string) *tuple.Pattern {
+func pattern(t testing.TB, text string) *tuple.Pattern {
 	t.Helper()
 	encoded, err := notation.ParsePattern(nil, []byte(text))
 	require.NoError(t, err)
@@ -68,4 +69,24 @@ func TestParquetKeepsOrderTypesAndValues(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"z"}, {"a b"}, {"m"}, {"b"}, {"c"}}, opened.Schema().Columns())
 	require.ErrorContains(t, Layout{Format: Parquet}.Check(pattern(t, `("r", ?)`)), "field 1 of the pattern needs one")
+}
+
+func BenchmarkWrite(b *testing.B) {
+	const tuples = 40_000
+	var batch []byte
+	for i := range tuples {
+		batch, _ = tuple.Append(batch, "result", i*7919, i%22, math.Sqrt(float64(i)))
+	}
+	for name, l := range map[string]Layout{
+		"csv": {Format: CSV}, "csv.gz": {Format: CSV, Gzip: true}, "jsonl": {Format: JSONLines}, "parquet": {Format: Parquet},
+	} {
+		b.Run(name, func(b *testing.B) {
+			w, err := l.NewWriter(io.Discard, pattern(b, `("result", ?int, ?int, ?float)`), false)
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, w.WriteBatch(batch))
+			}
+			b.ReportMetric(float64(b.N*tuples)/b.Elapsed().Seconds(), "tuples/s")
+		})
+	}
 }
