@@ -58,6 +58,10 @@ func WithDialer(dial func(ctx context.Context, addr string) (net.Conn, error)) C
 // also fails over to nodes that the cluster names.
 func WithFixedAddrs() ConnectOption { return func(o *connectOptions) { o.FixedAddrs = true } }
 
+// WithoutEnvironment ignores the SHARDLINE_ variables, for a program that talks to
+// another cluster than the one they describe.
+func WithoutEnvironment() ConnectOption { return func(o *connectOptions) { o.NoEnvironment = true } }
+
 // Connect connects to one of the nodes at addrs, chosen at random. With no addrs it
 // uses $SHARDLINE_ADDR, or else the connection file's, or else 127.0.0.1:7400.
 // It tries until ctx's deadline, or for ten seconds if there is none. The client

@@ -24,6 +24,8 @@ type Config struct {
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// FixedAddrs ignores the addresses that nodes suggest.
 	FixedAddrs bool
+	// NoEnvironment makes Resolve ignore the environment.
+	NoEnvironment bool
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -32,21 +34,28 @@ type Config struct {
 func (c Config) Resolve(credentials string) (Config, error) {
 	file := &connfile.File{}
 	var err error
-	if path := cmp.Or(credentials, os.Getenv("SHARDLINE_CREDENTIALS")); path != "" {
+	if path := cmp.Or(credentials, c.getenv("SHARDLINE_CREDENTIALS")); path != "" {
 		if file, err = connfile.Read(path); err != nil {
 			return c, err
 		}
 	}
-	for _, addrs := range [][]string{SplitAddrs(os.Getenv("SHARDLINE_ADDR")), file.Addrs, {DefaultAddr}} {
+	for _, addrs := range [][]string{SplitAddrs(c.getenv("SHARDLINE_ADDR")), file.Addrs, {DefaultAddr}} {
 		if len(c.Addrs) == 0 {
 			c.Addrs = addrs
 		}
 	}
-	c.Token = cmp.Or(c.Token, os.Getenv("SHARDLINE_TOKEN"), file.Token)
+	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
 	if c.TLS == nil {
 		c.TLS, err = file.TLS()
 	}
 	return c, err
+}
+
+func (c Config) getenv(name string) string {
+	if c.NoEnvironment {
+		return ""
+	}
+	return os.Getenv(name)
 }
 
 // SplitAddrs splits a comma-separated list of addresses.

@@ -1,0 +1,160 @@
+// Package screen is a made-up screening campaign whose every result can be checked.
+// A worker computes a job's scores from the tuples that it was given. A collector
+// computes them again from nothing but the job's ID.
+package screen
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline"
+)
+
+// The campaign's shape.
+const (
+	Poses  = 22   // results of each job
+	Params = 1000 // parameter tuples, read with Zipf 1.1
+)
+
+// The campaign's tuples.
+var (
+	JobPattern    = shardline.Pattern{"job", shardline.Int, shardline.String, shardline.Int}   // ID, SMILES, parameter key
+	ParamPattern  = shardline.Pattern{"param", shardline.Int, shardline.String}                // key, value
+	ResultPattern = shardline.Pattern{"result", shardline.Int, shardline.Int, shardline.Float} // ID, pose, score
+	BestPattern   = shardline.Pattern{"best", shardline.Int, shardline.Float}                  // ID, score
+
+	noBest = shardline.Tuple{"best", -1, -1.0}
+)
+
+// Campaign generates jobs numbered from 0. Each seed gives other IDs and scores.
+type Campaign struct{ Seed uint32 }
+
+// Multiplying by an odd number permutes the 32-bit integers, and its inverse undoes that.
+const (
+	shuffle   = 0x9e3779b1
+	unshuffle = 0x0e8b2f51
+)
+
+// ID returns the ID of the job with this number. IDs are not in order.
+func (c Campaign) ID(number int64) int64 { return int64(uint32(number)*shuffle ^ c.Seed) }
+
+// Number undoes ID. It is negative for what cannot be an ID.
+func (c Campaign) Number(id int64) int64 {
+	if id < 0 || id > math.MaxUint32 {
+		return -1
+	}
+	return int64((uint32(id) ^ c.Seed) * unshuffle)
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// fraction maps a hash to [0, 1).
+func fraction(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
+
+var fragments = [16]string{
+	"CC(C)", "C(=O)", "NCCOC", "C1CC1", "OCCNC", "C(Cl)", "C=CCN", "CC(F)",
+	"N(C)C", "C(Br)", "SCCCO", "C(OC)", "C#CCC", "C(=S)", "CC(N)", "C(CO)",
+}
+
+type smiles [50]byte
+
+func smilesOf(id int64) (s smiles) {
+	for i, bits := 0, mix(uint64(id)); i < len(s); bits >>= 4 {
+		i += copy(s[i:], fragments[bits%16])
+	}
+	return s
+}
+
+// paramWeights are the running sums of the Zipf weights, and paramValues the tuples' values.
+var paramWeights, paramValues = func() (weights [Params]float64, values [Params]string) {
+	sum := 0.0
+	for key := range Params {
+		// Rounding keeps processes on different processors in agreement.
+		sum += math.Round(1e6 * math.Pow(float64(key+1), -1.1))
+		weights[key] = sum
+		values[key] = "receptor=" + strconv.Itoa(key) + " box=22.5,22.5,22.5 exhaustiveness=8 modes=22"
+	}
+	return weights, values
+}()
+
+func paramOf(id int64) int64 {
+	key, _ := slices.BinarySearch(paramWeights[:], fraction(mix(^uint64(id)))*paramWeights[Params-1])
+	return int64(key)
+}
+
+// docking stands for the work on one job.
+type docking uint64
+
+func dock(id int64, smilesHash uint64, param string) docking {
+	return docking(mix(uint64(id)^smilesHash) ^ xxhash.Sum64String(param))
+}
+
+func (d docking) score(pose int64) float64 { return fraction(mix(uint64(d) + uint64(pose))) }
+
+// expected docks a job without looking at any tuple.
+func expected(id int64) docking {
+	s := smilesOf(id)
+	return dock(id, xxhash.Sum64(s[:]), paramValues[paramOf(id)])
+}
+
+// LoadParams writes the parameter tuples.
+func LoadParams(ctx context.Context, client *shardline.Client) error {
+	var batch shardline.Batch
+	for key, value := range paramValues {
+		batch.Text("param").Int(int64(key)).Text(value).End()
+	}
+	return client.OutBatch(ctx, &batch)
+}
+
+// loadBatchJobs keeps a batch near 300 kB, so that it does not hold up claims for long.
+const loadBatchJobs = 5000
+
+// Load writes the jobs numbered from first up to end, and counts its requests.
+func (c Campaign) Load(ctx context.Context, client *shardline.Client, first, end int64) (requests int64, err error) {
+	var batch shardline.Batch
+	for number := first; number < end && err == nil; number++ {
+		id := c.ID(number)
+		s := smilesOf(id)
+		batch.Text("job").Int(id).Text(string(s[:])).Int(paramOf(id)).End()
+		if batch.Len() == loadBatchJobs || number == end-1 {
+			err = client.OutBatch(ctx, &batch)
+			batch.Reset()
+			requests++
+		}
+	}
+	return requests, err
+}
+
+// Worker does jobs, one at a time.
+type Worker struct {
+	results shardline.Batch
+	best    [1]shardline.Update
+}
+
+// Do reads a job's parameter and returns its effects, which are valid until the next call.
+func (w *Worker) Do(ctx context.Context, client *shardline.Client, job shardline.Tuple) (shardline.Effects, error) {
+	id, key := job.Int(1), job.Int(3)
+	param, err := client.Rd(ctx, shardline.Pattern{"param", job[3], shardline.String})
+	if err != nil {
+		return shardline.Effects{}, fmt.Errorf("reading parameter %d: %w", key, err)
+	}
+	docked, best := dock(id, xxhash.Sum64String(job.Text(2)), param.Text(2)), 0.0
+	w.results.Reset()
+	for pose := range int64(Poses) {
+		score := docked.score(pose)
+		best = max(best, score)
+		w.results.Text("result").Int(id).Int(pose).Float(score).End()
+	}
+	w.best[0] = shardline.KeepMax(BestPattern, 2, shardline.Tuple{"best", job[1], best}).OrCreate(noBest)
+	return shardline.Effects{Batch: &w.results, Updates: w.best[:]}, nil
+}
