@@ -2,10 +2,9 @@ package shardline
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"strings"
 
+	"github.com/shardline/shardline/internal/claimid"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/session"
@@ -88,26 +87,18 @@ func (t *claimTerms) decode(reply *wire.Reply, claims []*Claim) ([]*Claim, error
 	return claims, nil
 }
 
-// claimHandle is the content of [Claim.ID].
-type claimHandle struct {
-	Space uint64
-	Claim wire.ClaimID
-}
-
 // ID returns text that lets [Client.ResumeClaim] end this claim from another
 // process. Keep it as secret as the job.
 func (c *Claim) ID() string {
-	handle, _ := binary.Append(nil, binary.BigEndian, claimHandle{c.terms.space, c.id}) // fixed-size
-	return base64.RawURLEncoding.EncodeToString(handle)
+	return claimid.Handle{Space: c.terms.space, Claim: c.id}.String()
 }
 
 // ResumeClaim returns the claim with this ID, without its Tuple. It does not keep the
 // claim alive, so it is meant for [Detached] ones.
 func (c *Client) ResumeClaim(id string) (*Claim, error) {
-	var handle claimHandle
-	data, err := base64.RawURLEncoding.DecodeString(id)
-	if n, _ := binary.Decode(data, binary.BigEndian, &handle); err != nil || n == 0 || n != len(data) {
-		return nil, fault.New(fault.Invalid, "%.40q is not a claim ID", id)
+	handle, err := claimid.Parse(id)
+	if err != nil {
+		return nil, err
 	}
 	return &Claim{id: handle.Claim, terms: &claimTerms{session: c.session, space: handle.Space}}, nil
 }

@@ -62,13 +62,13 @@ func (c Campaign) patterns() []shardline.Pattern {
 type campaignRun struct {
 	Campaign
 	*bench
-	audit        screen.Audit
+	audit              screen.Audit
 	take, read, finish latency
 	// loaded counts the jobs written, and ranDry the times that the loader found none waiting.
 	loaded, ranDry int64
 	// tupleOps and requests count what happened in the timed run.
 	tupleOps, requests atomic.Int64
-	finished, lost atomic.Int64
+	finished, lost     atomic.Int64
 	// elapsed lasts until the collectors hold the last result.
 	elapsed time.Duration
 }

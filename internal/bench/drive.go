@@ -22,13 +22,13 @@ type phase struct {
 	start   time.Time
 	tickets atomic.Int64
 	// nodeBack is when, since start, the struck node returned.
-	nodeBack     atomic.Int64
-	stallsAfter  latency
+	nodeBack    atomic.Int64
+	stallsAfter latency
 
 	// These are the outcome. elapsed lasts until the last step has ended.
-	elapsed      time.Duration
-	serverCPU    time.Duration
-	steps        atomic.Int64
+	elapsed   time.Duration
+	serverCPU time.Duration
+	steps     atomic.Int64
 }
 
 // worker is one connection's view of a phase.

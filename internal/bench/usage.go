@@ -13,8 +13,8 @@ type usage struct {
 	at        time.Time
 	clientCPU time.Duration
 	// nodeCPU is by process ID. It and memory are known for a run's own cluster on Linux.
-	nodeCPU     map[int]time.Duration
-	nodeMemory  int
+	nodeCPU    map[int]time.Duration
+	nodeMemory int
 	// terms is the sum of the shards' Raft terms, or 0 if the cluster did not say.
 	terms uint64
 }
