@@ -37,7 +37,7 @@ func (s *Session) receive(reply *wire.Reply) {
 		s.stamps.hear(reply.Stamp, now())
 	}
 	if reply.Seq == pingSeq {
-		s.slack.observe(now() - s.conn.pingedAt)
+		s.slack.observe(s.conn.pingedAt, now())
 		return
 	}
 	if int(reply.Slot) >= len(s.slots) {

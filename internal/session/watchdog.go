@@ -24,7 +24,8 @@ const (
 	maxLastChances = 4
 
 	maxSlack    = 10 * time.Second
-	slackMemory = 5 * time.Second
+	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
+	slackMemory = 2 * blockedPingEvery
 
 	// pingSeq marks pings. Requests count from 1.
 	pingSeq = 0
@@ -93,6 +94,9 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
 	}
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	if s.idle() && len(s.claims) == 0 {
+		deadline += maxSlack // nothing is at stake
+	}
 	// A timer that fires late shows that this process was starved or paused. The pong
 	// may be waiting unread, so the silence is not yet the node's fault.
 	switch late := at - conn.due; {
@@ -102,7 +106,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.lastChances++
 		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
 	default:
-		s.slack.raise(2*s.slack.at(at)+pongWait, at)
+		s.slack.set(2*s.slack.at(at)+pongWait, at)
 		return false
 	}
 	return true
@@ -133,13 +137,13 @@ func (s *slack) at(at time.Duration) time.Duration {
 	return s.extra
 }
 
-func (s *slack) raise(extra, at time.Duration) {
-	if extra = min(extra, maxSlack); extra > s.at(at) {
-		s.extra, s.until = extra, at+slackMemory+2*extra
-	}
+func (s *slack) set(extra, at time.Duration) {
+	s.extra = min(extra, maxSlack)
+	s.until = at + slackMemory + s.extra
 }
 
-func (s *slack) observe(pingTime time.Duration) { s.raise(3*pingTime, now()) }
+// observe lets slack rise at once and fall by halves.
+func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }
 
 // moves slows down a session that every node sends elsewhere.
 type moves struct{ pause, lastAt time.Duration }
