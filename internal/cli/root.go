@@ -89,6 +89,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addGroup(root, "Run a cluster:") // One line for each of serve, dev, demo, credentials, token, node and bench.
 
+	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newParkedCommand(), newCancelCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
