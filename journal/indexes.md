@@ -1,0 +1,64 @@
+# Indexes that build themselves
+
+## The problem
+
+A pattern such as `("result", 17, ?int, ?float)` must be answered within 5 ms among 2 billion tuples, present or absent,
+and `("counter", 17, ?int)` 500,000 times a second among thousands. Nobody declares an index. An earlier trial had put one
+random index key per tuple at 6.8 µs, twenty times what the loop can spend on a result. The machine and the data are those
+of [storage.md](storage.md).
+
+## What both kinds share
+
+An index only names places where a match may be, and each is checked against the bag. So removals never touch an index,
+and a stale one is slow but right. Appends do not touch one either: it covers a bag up to some number, and a search scans
+the rest. That is also why answers are right while it is being built.
+
+An index is built once scans for its fields have wasted about what building would cost. Scans near the tail of a large bag
+do not count, since followers make those when they check a logged "none". In a large bag only blocks with no match count,
+so an export of one tuple in 22 builds nothing. An index goes when most of it is about removed tuples, or when it has not
+been used for 5 minutes, or 6 hours if it has reached the disk.
+
+## Small bags: hash → tuples, in memory
+
+Up to 262,144 tuples with the default budget. Searches extend and prune it.
+
+| Work | Time |
+|---|---|
+| Find one of 1,000 parameters | 0.29 µs |
+| Find, remove and append, 1 counter | 0.35 µs |
+| The same, 5,000 counters | 1.4–1.6 µs |
+| The same, 200,000 counters | 3.8 µs |
+
+## Large bags: hash → blocks, on disk
+
+A posting is 32 bits of hash and the place of a block, so a job's 22 results share one. Sealed blocks are hashed off the
+loop into sorted segments, and about a million postings at a time go to disk. The question was how to turn them into keys.
+With 52 million random postings (`alternatives_test.go` in commit f663ee8):
+
+| Layout | Write and compact, ns | Disk, B | Written, B | Lookup p50 / p99, µs |
+|---|---|---|---|---|
+| A key per posting | 1,598 | 18.8 | 80 | 47 / 280 |
+| A key per 18 bits of hash, then segment | 451 | 8.7 | 34 | 45 / 285 |
+| **A key per 14 bits of hash, then segment** | 127 | 6.4 | 30 | 87 / 363 |
+| A key per 10 bits of hash, then segment | 80 | 6.1 | 32 | 124 / 2,055 |
+| Segment first, so nothing is ever compacted | 75 | 6.3 | 6.3 | 597 / 2,261 |
+
+Segment first writes least, but a lookup reads once per segment, and 2 billion results make about 90 of them. With the hash
+first, Pebble's compactions do the merging, and a lookup is one short range that is already in the bag's order.
+
+A segment goes to disk only when the tuples that it describes are in a checkpoint. Otherwise a crash could bring back a
+tuple that had been removed before it was indexed, and the index would hide it.
+
+The first builder decoded every field and took 184 ns a tuple. Decoding only the indexed fields, and only when they differ
+from the previous tuple's, brought that to 104 ns. When every ID is different, sorting dominates and it is 375 ns.
+
+## Bugs found
+
+- **A full disk leaked indexes.** The write that deletes an expired index failed, and was not tried again before a restart.
+  The property test found the keys left in an emptied store. Deletions are now retried, unless a new index has taken the name.
+
+## Known weak points
+
+- An index is local to a replica, so a new leader builds its own, and scans until it has.
+- A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
+  every ID were different. The latter was not measured.
