@@ -1,0 +1,224 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/gateway"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/server/socket"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	// requestCost is about what a request holds in memory, beyond its frame.
+	requestCost = 512
+	// A client with unreadToHold bytes of replies unread is not read from. With a
+	// quarter of the node's share, or unreadWhenCrowded once that share is full, it is
+	// sent what it has and hung up on. It then reconnects and asks again for the rest.
+	unreadToHold      = 1 << 20
+	unreadWhenCrowded = 16 << 10
+)
+
+// client is one connection as the loop sees it.
+type client struct {
+	// These do not change once connect has run, so the connection's reader may use them.
+	clients *clients
+	conn    *visitor
+	gateway *gateway.Client // nil if it was refused
+	grant   *auth.Grant     // nil on a node without tokens
+
+	token      *tokenUse
+	writer     *socket.Writer
+	slots      []slot
+	unanswered int64 // the cost of the requests in slots
+	held       bool
+	ended      bool // it gets no more replies
+	detached   bool // the gateway has been told
+}
+
+// slot is an unanswered request, if op is set.
+type slot struct {
+	seq      uint64
+	began    time.Duration
+	size     int32
+	op       wire.Op
+	reserved bool
+	command  string // the slot's last admin command, whose reply may need filtering
+}
+
+func (c *client) connect(hello *wire.Hello) {
+	cs := c.clients
+	cs.nextWriter++
+	c.writer = cs.writers[cs.nextWriter%len(cs.writers)]
+	welcome := c.join(hello)
+	c.writer.Stage(c.conn.Conn, func(dst []byte) []byte { return wire.AppendFrame(dst, &welcome) })
+	if c.gateway == nil {
+		c.detached = true
+		c.hangUp()
+		return
+	}
+	cs.all[c] = struct{}{}
+	if c.grant != nil {
+		if c.token = cs.tokens[hello.Token]; c.token == nil {
+			c.token = &tokenUse{token: hello.Token, grant: c.grant}
+			cs.tokens[hello.Token] = c.token
+		}
+		c.token.clients++
+	}
+}
+
+// join checks the token again, on the loop, so that no revocation can slip between
+// the door's check and dropRevoked's.
+func (c *client) join(hello *wire.Hello) (welcome wire.Welcome) {
+	if credentials := c.clients.credentials.Load(); credentials != nil {
+		var err error
+		if c.grant, err = credentials.Authenticate(hello.Token, c.clients.cluster.View()); err != nil {
+			return refused(err)
+		}
+		hello.Client = c.grant.ClientID(hello.Client)
+	}
+	c.gateway, welcome = c.clients.gateway.Connect(c, hello)
+	return welcome
+}
+
+func (c *client) handle(event *clientEvent) {
+	if c.ended {
+		c.clients.unreserve(event.size)
+		return
+	}
+	c.track(event.wire, event.size)
+	if event.prepared != nil {
+		c.gateway.Handle(event.prepared)
+	} else {
+		c.recheck(event.wire, true)
+	}
+	if !c.held && c.mustHold() {
+		c.held = true
+		c.conn.Pause()
+		c.clients.held = append(c.clients.held, c)
+		c.clients.stats.holds++
+	}
+}
+
+func (c *client) mustHold() bool {
+	return !c.ended && (c.unanswered > c.clients.allowance || c.conn.Unsent() > unreadToHold)
+}
+
+// recheck answers a request that the token did not allow, unless it is for a space
+// that this node had yet to hear of.
+func (c *client) recheck(r *wire.Request, mayCatchUp bool) {
+	view := c.clients.cluster.View()
+	switch err := c.grant.Check(r, view); {
+	case err == nil:
+		c.gateway.Handle(gateway.Prepare(r, view))
+	case mayCatchUp && errors.Is(err, &fault.Error{Code: fault.NoSpace}) && !view.WasSpace(r.Space):
+		c.clients.cluster.Sync(func(err error) {
+			if err != nil {
+				c.hangUp() // this node cannot tell; another may
+			} else if !c.ended {
+				c.recheck(r, false)
+			}
+		})
+	default:
+		c.refuse(r, err)
+	}
+}
+
+func (c *client) refuse(r *wire.Request, err error) {
+	cause := fault.From(err)
+	c.Reply(&wire.Reply{Slot: r.Slot, Seq: r.Seq, Code: string(cause.Code), Message: cause.Message})
+}
+
+// track accounts for a request until its final reply.
+func (c *client) track(r *wire.Request, size int) {
+	if r.Op == wire.OpPing || r.Op == 0 || r.Slot >= limits.Slots {
+		c.clients.unreserve(size)
+		return
+	}
+	if missing := int(r.Slot) + 1 - len(c.slots); missing > 0 {
+		c.slots = append(c.slots, make([]slot, missing)...)
+	}
+	s := &c.slots[r.Slot]
+	if r.Op == wire.OpAdmin {
+		s.command = r.Name
+	}
+	if s.op != 0 && r.Seq <= s.seq { // a repeat
+		c.clients.unreserve(size)
+		return
+	}
+	c.untrack(s)
+	s.op, s.seq, s.began, s.size = r.Op, r.Seq, c.clients.loop.now, int32(size)
+	c.unanswered += int64(size) + requestCost
+	// Other requests may wait for ever, and must not keep large frames out meanwhile.
+	if s.reserved = r.Op == wire.OpOut || r.Op == wire.OpFinish; !s.reserved {
+		c.clients.unreserve(size)
+	}
+}
+
+func (c *client) untrack(s *slot) {
+	if s.op == 0 {
+		return
+	}
+	if s.reserved {
+		c.clients.unreserve(int(s.size))
+	}
+	c.unanswered -= int64(s.size) + requestCost
+	s.op = 0
+}
+
+// Reply implements gateway.Conn.
+func (c *client) Reply(r *wire.Reply) {
+	if c.ended {
+		return
+	}
+	cs, command := c.clients, ""
+	if int(r.Slot) < len(c.slots) {
+		s := &c.slots[r.Slot]
+		if command = s.command; s.op != 0 && s.seq == r.Seq && r.Final() {
+			cs.stats.observe(s.op, r.Code, cs.loop.now-s.began)
+			c.untrack(s)
+		}
+	}
+	if len(r.Body) > 0 && c.grant != nil {
+		shown := *r
+		shown.Body = cs.credentials.Load().Show(c.grant, command, r.Body, cs.cluster.View())
+		r = &shown
+	}
+	unread := c.conn.Unsent() + int64(len(r.Tuples))
+	if unread > unreadWhenCrowded && (unread > cs.unsent.Limit/4 || cs.crowded()) {
+		cs.stats.slowReaders++
+		c.hangUp()
+		return
+	}
+	c.writer.Stage(c.conn.Conn, func(dst []byte) []byte { return wire.AppendFrame(dst, r) })
+}
+
+// hangUp closes the connection once it has had the replies so far. The gateway may be
+// the caller, so it is told later.
+func (c *client) hangUp() {
+	if !c.ended {
+		c.ended = true
+		c.writer.StageEnd(c.conn.Conn)
+		c.clients.leaving = append(c.clients.leaving, c)
+	}
+}
+
+func (c *client) detach() {
+	if c.detached {
+		return
+	}
+	c.ended, c.detached = true, true
+	c.gateway.Close()
+	for i := range c.slots {
+		c.untrack(&c.slots[i])
+	}
+	delete(c.clients.all, c)
+	if c.token != nil {
+		if c.token.clients--; c.token.clients == 0 {
+			delete(c.clients.tokens, c.token.token)
+		}
+	}
+}

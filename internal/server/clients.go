@@ -1,0 +1,186 @@
+package server
+
+import (
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/gateway"
+	"github.com/shardline/shardline/internal/server/socket"
+)
+
+// inlineClients is how many clients the loop writes to itself in one turn. That
+// saves a lone request a wake-up, and under load no turn is so small.
+const inlineClients = 1
+
+// clients is the loop's side of all client connections.
+//
+// Overload is pushed back into the clients' sockets at three points. Readers wait
+// while the inbox is full. Large frames wait for room before they are read. And while
+// the shards are behind, a connection with much unanswered is held: it is not read.
+// Light users are never held, so a shard that is down does not stop the others.
+type clients struct {
+	loop        *loop
+	gateway     *gateway.Gateway
+	cluster     *cluster.Cluster
+	credentials *credentials
+	inbox       *inbox[clientEvent]
+	largeFrames *semaphore.Weighted
+	unsent      socket.Budget
+
+	writers    []*socket.Writer
+	nextWriter int
+	all        map[*client]struct{}
+	held       []*client
+	leaving    []*client
+	// allowance is the unanswered cost past which a connection is held, in this turn.
+	allowance int64
+
+	// tokens are those in use. They were last checked against these.
+	tokens             map[string]*tokenUse
+	checkedView        *cluster.View
+	checkedCredentials *auth.Node
+
+	stats clientStats
+}
+
+type tokenUse struct {
+	token   string
+	grant   *auth.Grant
+	clients int
+}
+
+func newClients(l *loop, credentials *credentials) *clients {
+	cs := &clients{
+		loop: l, gateway: l.node.Gateway(), cluster: l.node.Cluster(), credentials: credentials,
+		inbox:       newInbox[clientEvent](clientInboxItems, clientInboxBytes, l.wake),
+		largeFrames: semaphore.NewWeighted(l.config.largeFrameBytes()),
+		all:         map[*client]struct{}{},
+		tokens:      map[string]*tokenUse{},
+		stats:       clientStats{refusals: map[string]uint64{}},
+	}
+	cs.unsent.Limit = l.config.unsentBytes()
+	for range parallelism() {
+		cs.writers = append(cs.writers, socket.NewWriter(&cs.unsent))
+	}
+	return cs
+}
+
+// newClient, post and unreserve may be called off the loop.
+
+func (cs *clients) newClient(conn *visitor) *client {
+	conn.Buffer(&cs.unsent)
+	return &client{clients: cs, conn: conn}
+}
+
+func (cs *clients) post(f func()) { cs.inbox.put(0, clientEvent{run: f}) }
+
+// unreserve gives back the room of a frame, if it was large enough to need any.
+func (cs *clients) unreserve(frameSize int) {
+	if frameSize > largeFrame {
+		cs.largeFrames.Release(int64(frameSize))
+	}
+}
+
+func (cs *clients) handleEvents() {
+	cs.dropRevoked()
+	cs.updateAllowance()
+	events := cs.inbox.take()
+	for i := range events {
+		if event := &events[i]; event.run != nil {
+			event.run()
+		} else {
+			event.client.handle(event)
+		}
+	}
+}
+
+func (cs *clients) updateAllowance() {
+	const (
+		unlimited = 1 << 62
+		lightUse  = 8 * requestCost
+		hopeless  = 16 // times the pressure bound
+	)
+	before := cs.allowance
+	switch backlog, bound := cs.gateway.Backlog(), cs.loop.config.pressureBytes(); {
+	case backlog > hopeless*bound:
+		cs.allowance = 0
+	case backlog > bound:
+		cs.allowance = lightUse
+	default:
+		cs.allowance = unlimited
+	}
+	if cs.allowance > before {
+		cs.resumeHeld()
+	}
+}
+
+func (cs *clients) tick() { cs.resumeHeld() }
+
+func (cs *clients) resumeHeld() {
+	cs.held = slices.DeleteFunc(cs.held, func(c *client) bool {
+		if c.held = c.mustHold(); !c.held {
+			c.conn.Resume()
+		}
+		return !c.held
+	})
+}
+
+// dropRevoked hangs up on tokens that no longer allow what they did.
+func (cs *clients) dropRevoked() {
+	view, credentials := cs.cluster.View(), cs.credentials.Load()
+	if view == cs.checkedView && credentials == cs.checkedCredentials {
+		return
+	}
+	cs.checkedView, cs.checkedCredentials = view, credentials
+	for token, use := range cs.tokens {
+		if grant, err := credentials.Authenticate(token, view); err == nil && grant.Equal(use.grant) {
+			continue
+		}
+		cs.loop.config.Node.Log.Info("closing the connections of a revoked token", "name", use.grant.Name, "connections", use.clients)
+		for c := range cs.all {
+			if c.token == use {
+				c.hangUp()
+				c.detach()
+			}
+		}
+	}
+}
+
+// release sends the turn's replies, and reports whether another turn is needed.
+func (cs *clients) release() (more bool) {
+	total := 0
+	for _, w := range cs.writers {
+		conns, _ := w.Staged()
+		total += conns
+	}
+	for _, w := range cs.writers {
+		w.Release(total <= inlineClients)
+	}
+	more = len(cs.leaving) > 0
+	for len(cs.leaving) > 0 {
+		c := cs.leaving[0]
+		cs.leaving = cs.leaving[1:]
+		c.detach()
+	}
+	return more
+}
+
+// crowded reports whether replies that clients have not read fill their share of memory.
+func (cs *clients) crowded() bool {
+	used := cs.unsent.Used()
+	for _, w := range cs.writers {
+		_, bytes := w.Staged()
+		used += int64(bytes)
+	}
+	return used > cs.unsent.Limit
+}
+
+func (cs *clients) close() {
+	cs.inbox.close()
+	for _, w := range cs.writers {
+		w.Close()
+	}
+}

@@ -1,0 +1,102 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/node"
+)
+
+// Bounds on Config.MemoryBytes.
+const (
+	DefaultMemoryBytes = 2 << 30
+	MinMemoryBytes     = 128 << 20
+)
+
+// Config is how a server is started.
+type Config struct {
+	// Node needs Dir. Its Addr is the advertised address, by default the one listened
+	// on. The server sets its MemoryBytes, PID and, unless it is given, MemoryDir.
+	Node node.Config
+	// Listen is a host and port. It must be on loopback unless there are Credentials.
+	Listen string
+	// Credentials is the path of the node's credentials. With it, every connection
+	// needs TLS, and a token or a node's certificate.
+	Credentials string
+	// MemoryBytes is what the whole node may use.
+	MemoryBytes int64
+	// Opened, if set, is called once the data folder is locked and open.
+	Opened func() error
+	// Disk and Wall replace the real ones, so that a test can make them misbehave.
+	Disk vfs.FS
+	Wall func() time.Time
+}
+
+// complete checks c and fills in its defaults.
+func (c *Config) complete() error {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
+	if c.MemoryBytes < MinMemoryBytes {
+		return fmt.Errorf("--memory must be at least %d MiB", MinMemoryBytes>>20)
+	}
+	c.Node.MemoryBytes, c.Node.PID = c.MemoryBytes/2, os.Getpid()
+	c.Node.Log = cmp.Or(c.Node.Log, slog.New(slog.DiscardHandler))
+	c.Disk = cmp.Or(c.Disk, vfs.Default)
+	if c.Wall == nil {
+		c.Wall = time.Now
+	}
+	if err := c.checkAddr("--listen", c.Listen); err != nil {
+		return err
+	}
+	if c.Node.Addr == "" {
+		c.Node.Addr = c.Listen
+		if host, port, _ := net.SplitHostPort(c.Listen); unspecified(host) {
+			name, err := os.Hostname()
+			if err != nil {
+				return fmt.Errorf("give --advertise: %w", err)
+			}
+			c.Node.Addr = net.JoinHostPort(name, port)
+		}
+	}
+	if host, _, err := net.SplitHostPort(c.Node.Addr); err == nil && unspecified(host) {
+		return fmt.Errorf("--advertise must name this machine, which %q does not", c.Node.Addr)
+	}
+	err := c.checkAddr("--advertise", c.Node.Addr)
+	for _, addr := range c.Node.Join {
+		err = errors.Join(err, c.checkAddr("--join", addr))
+	}
+	return err
+}
+
+func unspecified(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// loopback does not look names up, because the answer could change afterwards.
+func loopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func (c *Config) checkAddr(flag, addr string) error {
+	host, port, err := net.SplitHostPort(addr)
+	if number, _ := strconv.Atoi(port); err != nil || number < 1 || number > 65535 {
+		return fmt.Errorf("%s takes host:port with a port from 1 to 65535, not %q", flag, addr)
+	}
+	if c.Credentials == "" && !loopback(host) {
+		return fmt.Errorf("%s %s is not on loopback, so it needs TLS and tokens: run `shardline credentials create DIR --addr HOST:PORT,...`, then add --credentials DIR/node.json", flag, addr)
+	}
+	return nil
+}
+
+// Shares of the node's memory. The store has half, and the rest is for connections,
+// the Raft log's tail and the garbage collector.
+func (c *Config) pressureBytes() int64   { return c.MemoryBytes / 128 }
+func (c *Config) largeFrameBytes() int64 { return c.MemoryBytes / 16 }
+func (c *Config) unsentBytes() int64     { return c.MemoryBytes / 16 }

@@ -1,0 +1,235 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/server/peer"
+	"github.com/shardline/shardline/internal/server/socket"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	handshakeTime = 10 * time.Second
+	// maxStrangers bounds the connections that have not yet said what they are.
+	maxStrangers = 8192
+	// maxSpareFiles descriptors, or a quarter of all, are kept from clients: half for
+	// peers, and half for the disk.
+	maxSpareFiles = 4096
+	acceptPause   = 50 * time.Millisecond
+	tlsRecord     = 0x16 // the first byte from a TLS client
+)
+
+// door takes connections on the node's one port, and sorts them into clients, peers
+// and HTTP.
+type door struct {
+	*server
+	readers    []*reader
+	nextReader atomic.Uint32
+	accepting  sync.WaitGroup
+
+	open, strangers      atomic.Int64
+	maxClients, maxConns int64
+	turnedAway           atomic.Uint64
+
+	// TLS handshakes take turns, so that a crowd of them leaves cores for the loop.
+	// Peers have their own queue.
+	clientHandshakes, peerHandshakes *semaphore.Weighted
+	largeHellos                      *semaphore.Weighted
+}
+
+// parallelism is how many goroutines share a kind of socket work.
+func parallelism() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+
+func openDoor(s *server) (*door, error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, err
+	}
+	all := int64(min(files.Cur, 1<<30))
+	spare := min(all/4, maxSpareFiles)
+	n := int64(parallelism())
+	d := &door{
+		server: s, maxClients: all - spare, maxConns: all - spare/2,
+		clientHandshakes: semaphore.NewWeighted(n), peerHandshakes: semaphore.NewWeighted(n), largeHellos: semaphore.NewWeighted(n),
+	}
+	for range n {
+		r := &reader{intake: intake{clients: s.loop.clients}}
+		var err error
+		if r.poller, err = socket.NewPoller(r.intake.flush); err != nil {
+			return nil, err
+		}
+		d.readers = append(d.readers, r)
+	}
+	return d, s.listener.SetDeadline(time.Time{})
+}
+
+// reader is a Poller and the requests that it has read in its current round.
+type reader struct {
+	poller *socket.Poller
+	intake intake
+}
+
+func (d *door) startAccepting() { d.accepting.Go(d.accept) }
+
+func (d *door) accept() {
+	for {
+		raw, err := d.listener.Accept()
+		switch {
+		case os.IsTimeout(err) || errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			d.config.Node.Log.Warn("cannot accept a connection", "cause", err)
+			time.Sleep(acceptPause)
+		case d.open.Load() >= d.maxConns || d.strangers.Load() >= maxStrangers:
+			d.turnedAway.Add(1)
+			_ = raw.Close()
+		default:
+			go d.serve(d.admit(raw))
+		}
+	}
+}
+
+// close leaves the port open, for the node's next life.
+func (d *door) close() {
+	_ = d.listener.SetDeadline(time.Unix(1, 0))
+	d.accepting.Wait()
+	for _, r := range d.readers {
+		r.poller.Close()
+	}
+}
+
+// visitor is a connection that the door counts.
+type visitor struct {
+	*socket.Conn
+	// inProcess is set for the HTTP API's own connections, which need no TLS.
+	inProcess bool
+	// known ends its time as a stranger, and leave closes it. Both may be repeated.
+	known, leave func()
+}
+
+func (d *door) admit(raw net.Conn) *visitor {
+	d.open.Add(1)
+	d.strangers.Add(1)
+	_ = raw.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, which the first read finds
+	v := &visitor{Conn: socket.New(raw), known: sync.OnceFunc(func() { d.strangers.Add(-1) })}
+	forget := context.AfterFunc(d.ctx, v.Close)
+	v.leave = sync.OnceFunc(func() {
+		forget()
+		v.Close()
+		v.known()
+		d.open.Add(-1)
+	})
+	return v
+}
+
+// dialInProcess connects the HTTP API to this node.
+func (d *door) dialInProcess(context.Context) (net.Conn, error) {
+	near, far := net.Pipe()
+	v := d.admit(far)
+	v.inProcess = true
+	go d.serve(v)
+	return near, nil
+}
+
+// serve passes v to its owner, which calls leave.
+func (d *door) serve(v *visitor) {
+	preamble, state, err := d.identify(v)
+	if err != nil {
+		v.leave()
+		return
+	}
+	var refusal *fault.Error
+	switch {
+	case v.inProcess:
+	case d.credentials.required() && state == nil:
+		refusal = fault.New(fault.Unauthorized, "this node needs TLS: connect with a connection file (--credentials or SHARDLINE_CREDENTIALS), or over https")
+	case preamble == wire.PeerPreamble:
+		if state != nil && len(state.VerifiedChains) == 0 {
+			refusal = fault.New(fault.Unauthorized, "a peer needs a node's certificate")
+		}
+	case d.open.Load() > d.maxClients:
+		refusal = fault.New(fault.Overloaded, "this node has its limit of %d connections; raise its limit of open files, or add nodes", d.maxClients)
+	}
+	if refusal != nil {
+		d.turnedAway.Add(1)
+	}
+	switch preamble {
+	case wire.ClientPreamble:
+		d.serveClient(v, refusal)
+	case wire.PeerPreamble:
+		d.servePeer(v, refusal)
+	default:
+		d.web.serve(v, preamble, refusal)
+	}
+}
+
+func (d *door) servePeer(v *visitor, refusal *fault.Error) {
+	defer v.leave()
+	if refusal != nil {
+		peer.Refuse(v.Stream(), refusal.Message)
+		return
+	}
+	v.known()
+	d.loop.peers.Serve(v.Stream())
+}
+
+// identify reads the first bytes, inside TLS if the visitor speaks it. state is nil
+// if it does not.
+func (d *door) identify(v *visitor) (preamble string, state *tls.ConnectionState, err error) {
+	first, err := v.Peek(len(wire.ClientPreamble))
+	if err != nil {
+		return "", nil, err
+	}
+	if first[0] == tlsRecord {
+		if !d.credentials.required() {
+			return "", nil, errors.New("this node has no certificate")
+		}
+		if state, err = d.handshake(v); err != nil {
+			return "", nil, err
+		}
+	}
+	first = make([]byte, len(first))
+	_, err = io.ReadFull(v.Stream(), first)
+	return string(first), state, err
+}
+
+// handshake holds a turn only from reading the client's hello to answering it. That
+// is where the cost is, and it involves no waiting for a slow or silent client.
+func (d *door) handshake(v *visitor) (*tls.ConnectionState, error) {
+	endTurn := func() {}
+	defer func() { endTurn() }()
+	secure := v.Secure(tls.Server, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config, queue := d.credentials.Load().ForClients, d.clientHandshakes
+		if slices.Contains(hello.SupportedProtos, auth.PeerProtocol) {
+			config, queue = d.credentials.Load().ForPeers, d.peerHandshakes
+		}
+		if err := queue.Acquire(d.ctx, 1); err != nil {
+			return nil, err
+		}
+		endTurn = sync.OnceFunc(func() { queue.Release(1) })
+		v.BeforeWrite(endTurn)
+		if v.Abandoned() {
+			return nil, errors.New("the client gave up while it waited")
+		}
+		return config, nil
+	}})
+	if err := secure.Handshake(); err != nil {
+		return nil, err
+	}
+	return new(secure.ConnectionState()), nil
+}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/httpapi"
+)
+
+// guard keeps other sites' pages from using the node through a visitor's browser.
+func (w *web) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		out.Header().Set("X-Content-Type-Options", "nosniff")
+		out.Header().Set("X-Frame-Options", "DENY")
+		refusal, _ := r.Context().Value(refusalKey{}).(*fault.Error)
+		if refusal == nil {
+			refusal = crossSite(r, w.credentials.required())
+		}
+		if refusal != nil {
+			out.Header().Set("Connection", "close")
+			httpapi.WriteError(out, refusal)
+			return
+		}
+		next.ServeHTTP(out, r)
+	})
+}
+
+// crossSite is stricter than http.CrossOriginProtection, which lets every GET through.
+func crossSite(r *http.Request, hasTokens bool) *fault.Error {
+	// A site can point its own name at 127.0.0.1, and is then the same origin as the
+	// node. With TLS that name fails the certificate, and the page has no token.
+	if host := strings.ToLower((&url.URL{Host: r.Host}).Hostname()); !hasTokens && !loopback(host) {
+		return fault.New(fault.Forbidden, "a node without tokens answers only to localhost and loopback addresses, not to the host %q", host)
+	}
+	if origin := r.Header.Get("Origin"); origin != "" {
+		if from, err := url.Parse(origin); err != nil || !strings.EqualFold(from.Host, r.Host) {
+			return fault.New(fault.Forbidden, "pages from %q may not use this node", origin)
+		}
+	}
+	site := r.Header.Get("Sec-Fetch-Site")
+	linkToDashboard := r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Dest") == "document"
+	if site != "" && site != "same-origin" && site != "none" && !linkToDashboard {
+		return fault.New(fault.Forbidden, "pages from other sites may not use this node")
+	}
+	return nil
+}

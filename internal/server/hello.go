@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// catchUpTime is how long an unknown token waits for this node to learn of it.
+const catchUpTime = 250 * time.Millisecond
+
+var errNotJoined = fault.New(fault.Unavailable, "this node has not joined a cluster yet")
+
+// serveClient takes a client from its Hello to the reading of its requests.
+func (d *door) serveClient(v *visitor, refusal *fault.Error) {
+	hello, err := d.readHello(v)
+	switch {
+	case refusal != nil:
+		err = refusal
+	case err != nil:
+	case d.draining.Load() && !v.inProcess:
+		err = fault.New(fault.Unavailable, "this node is stopping")
+	case d.credentials.required():
+		_, err = d.authenticate(hello.Token)
+	}
+	if err != nil {
+		welcome := refused(err)
+		_, _ = v.Stream().Write(wire.AppendFrame(nil, &welcome)) // the client may be gone
+		v.leave()
+		return
+	}
+	v.known()
+	v.LimitRetransmission()
+	early := v.Buffered()
+	c := d.loop.clients.newClient(v)
+	connected := make(chan struct{})
+	d.loop.clients.post(func() {
+		c.connect(hello)
+		close(connected)
+	})
+	select {
+	case <-connected:
+	case <-d.ctx.Done():
+		return
+	}
+
+	own := &intake{clients: d.loop.clients}
+	input := &input{client: c, ctx: d.ctx, intake: own, broken: c.gateway == nil}
+	input.Received(early)
+	own.flush()
+	r := d.readers[int(d.nextReader.Add(1))%len(d.readers)]
+	if input.intake = &r.intake; !r.poller.Add(v.Conn, input) {
+		input.intake = own
+		v.Pump(input, own.flush)
+	}
+}
+
+func refused(err error) wire.Welcome {
+	cause := fault.From(err)
+	return wire.Welcome{Version: wire.Version, Code: string(cause.Code), Message: cause.Message}
+}
+
+func (d *door) readHello(v *visitor) (*wire.Hello, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(v.Stream(), header[:]); err != nil {
+		return nil, errNoHello(err)
+	}
+	size := int(binary.BigEndian.Uint32(header[:]))
+	if err := checkFrameSize(size); err != nil {
+		return nil, err
+	}
+	if size > largeFrame { // strangers cannot make the node hold many of these
+		ctx, cancel := context.WithTimeout(d.ctx, handshakeTime)
+		defer cancel()
+		if err := d.largeHellos.Acquire(ctx, 1); err != nil {
+			return nil, errNoHello(err)
+		}
+		defer d.largeHellos.Release(1)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(v.Stream(), body); err != nil {
+		return nil, errNoHello(err)
+	}
+	hello := &wire.Hello{}
+	return hello, wire.Decode(body, hello)
+}
+
+// errNoHello is no refusal, because the client may only have been slow.
+func errNoHello(cause error) error {
+	return fault.New(fault.Unavailable, "reading the hello frame: %v", cause)
+}
+
+// authenticate runs off the loop. Before it refuses a token, it lets the node catch up
+// with the catalog, because the token may have just been made at another node.
+func (s *server) authenticate(token string) (*auth.Grant, error) {
+	cluster := s.loop.node.Cluster()
+	if cluster.View() == nil {
+		return nil, errNotJoined
+	}
+	grant, err := s.credentials.Load().Authenticate(token, cluster.View())
+	if err == nil || token == "" {
+		return grant, err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, catchUpTime)
+	defer cancel()
+	_ = s.loop.await(ctx, func(done func()) { cluster.Sync(func(error) { done() }) }) // failing that, the old view decides
+	return s.credentials.Load().Authenticate(token, cluster.View())
+}

@@ -1,0 +1,180 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/gateway"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/server/socket"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	headerBytes = 4
+	// A frame over largeFrame is read only once its bytes are reserved, and must then
+	// arrive within largeFrameTime. No read can both begin and end one.
+	largeFrame     = 2 * socket.ReadBytes
+	largeFrameTime = 30 * time.Second
+	// intakeEvents is how many requests a reader gathers before it hands them over.
+	intakeEvents = 256
+)
+
+// clientEvent is a request, or a function to run on the loop in order with requests.
+type clientEvent struct {
+	client   *client
+	wire     *wire.Request
+	prepared *gateway.Request
+	size     int
+	run      func()
+}
+
+// intake gathers one reader's events, so that a round of reads wakes the loop once.
+type intake struct {
+	clients *clients
+	events  []clientEvent
+	bytes   int
+}
+
+func (in *intake) add(event clientEvent) {
+	in.events, in.bytes = append(in.events, event), in.bytes+event.size
+	if len(in.events) >= intakeEvents {
+		in.flush()
+	}
+}
+
+// flush waits while the loop is behind, which leaves further requests in the kernel.
+func (in *intake) flush() {
+	if len(in.events) > 0 {
+		in.clients.inbox.put(in.bytes, in.events...)
+		clear(in.events)
+		in.events, in.bytes = in.events[:0], 0
+	}
+}
+
+// input turns one client's bytes into checked requests, off the loop.
+type input struct {
+	client *client
+	ctx    context.Context
+	intake *intake
+	broken bool // further input is dropped
+
+	partial []byte // the start of a frame, header included
+	// These are set while a large frame is being read.
+	reserved chan *time.Timer // receives the frame's time limit once its bytes are reserved
+	giveUp   context.CancelFunc
+}
+
+func checkFrameSize(size int) error {
+	if size > limits.FrameBytes {
+		return fault.New(fault.TooLarge, "a frame of %d bytes is over the limit of %d", size, limits.FrameBytes)
+	}
+	return nil
+}
+
+func bodySize(frame []byte) int { return int(binary.BigEndian.Uint32(frame)) }
+
+// Received implements socket.Handler.
+func (in *input) Received(data []byte) {
+	for len(data) > 0 && !in.broken {
+		if len(in.partial) == 0 && len(data) >= headerBytes && len(data)-headerBytes >= bodySize(data) {
+			end := headerBytes + bodySize(data)
+			in.request(slices.Clone(data[headerBytes:end]))
+			data = data[end:]
+		} else {
+			data = in.extend(data)
+		}
+	}
+}
+
+// extend adds to the partial frame, and returns the rest of data.
+func (in *input) extend(data []byte) []byte {
+	if missing := headerBytes - len(in.partial); missing > 0 {
+		n := min(missing, len(data))
+		if in.partial, data = append(in.partial, data[:n]...), data[n:]; n < missing {
+			return nil
+		}
+		if err := checkFrameSize(bodySize(in.partial)); err != nil {
+			in.fail(&wire.Request{}, err)
+			return nil
+		}
+		if size := bodySize(in.partial); size > largeFrame {
+			in.reserve(size)
+		}
+	}
+	missing := headerBytes + bodySize(in.partial) - len(in.partial)
+	n := min(missing, len(data))
+	if in.reserved == nil || len(in.reserved) > 0 {
+		in.partial = slices.Grow(in.partial, missing)
+	}
+	if in.partial = append(in.partial, data[:n]...); n == missing {
+		if in.reserved != nil {
+			(<-in.reserved).Stop()
+			in.giveUp()
+			in.reserved = nil
+		}
+		body := in.partial[headerBytes:]
+		in.partial = nil
+		in.request(body)
+	}
+	return data[n:]
+}
+
+// reserve pauses the connection until the node has room for a large frame. The room
+// is given back when the request is answered.
+func (in *input) reserve(size int) {
+	conn, room, reserved := in.client.conn, in.client.clients.largeFrames, make(chan *time.Timer, 1)
+	var ctx context.Context
+	ctx, in.giveUp = context.WithCancel(in.ctx)
+	in.reserved = reserved
+	conn.Pause()
+	go func() {
+		defer conn.Resume()
+		if room.Acquire(ctx, int64(size)) == nil {
+			reserved <- time.AfterFunc(largeFrameTime, conn.Close)
+		} else {
+			conn.Close()
+			close(reserved)
+		}
+	}()
+}
+
+func (in *input) request(body []byte) {
+	c, r := in.client, &wire.Request{}
+	event := clientEvent{client: c, wire: r, size: len(body)}
+	if err := wire.Decode(body, r); err != nil {
+		c.clients.unreserve(len(body))
+		in.fail(r, err)
+		return
+	}
+	// Without a prepared request, the loop looks into the refusal.
+	if view := c.clients.cluster.View(); c.grant == nil || c.grant.Check(r, view) == nil {
+		event.prepared = gateway.Prepare(r, view)
+	}
+	in.intake.add(event)
+}
+
+// fail ends a connection that no longer makes sense, and says why.
+func (in *input) fail(r *wire.Request, cause error) {
+	in.broken, in.partial = true, nil
+	in.intake.add(clientEvent{run: func() {
+		in.client.refuse(r, cause)
+		in.client.hangUp()
+	}})
+}
+
+// Closed implements socket.Handler.
+func (in *input) Closed() {
+	if in.reserved != nil {
+		in.giveUp()
+		if limit, ok := <-in.reserved; ok {
+			limit.Stop()
+			in.client.clients.unreserve(bodySize(in.partial))
+		}
+	}
+	in.client.conn.leave()
+	in.intake.add(clientEvent{run: in.client.detach})
+}

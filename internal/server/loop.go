@@ -1,0 +1,191 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	mathrand "math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/env"
+	"github.com/shardline/shardline/internal/metrics"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/server/peer"
+)
+
+// The inboxes are separate so that peers never wait behind clients, and the clients'
+// is short so that no turn is long.
+const (
+	peerInboxItems   = 1 << 16
+	peerInboxBytes   = 64 << 20
+	clientInboxItems = 2048
+	clientInboxBytes = 8 << 20
+)
+
+var errLoopStopped = errors.New("the node is stopping")
+
+// nodeEvent is a peer's message, or a function to run on the loop.
+type nodeEvent struct {
+	from string
+	msg  []byte
+	run  func()
+}
+
+// loop is the one goroutine that runs a node's core, and is that core's env.Env.
+//
+// A turn hands the core everything that is ready and calls Flush. What the core sent
+// and replied meanwhile is only staged, and is released if Err is still nil, so no
+// result computed from a damaged disk ever leaves the process.
+type loop struct {
+	config  *Config
+	memory  vfs.FS
+	node    *node.Node
+	peers   *peer.Mesh
+	clients *clients
+
+	wake    chan struct{}
+	events  *inbox[nodeEvent]
+	tickDue atomic.Bool
+	work    sync.WaitGroup
+	stopped chan struct{}
+
+	// ready is the cluster's readiness, for other goroutines.
+	ready    atomic.Bool
+	started  time.Time
+	now      time.Duration
+	random   *mathrand.ChaCha8
+	turns    metrics.Durations
+	onTick   func()
+	stopping bool
+}
+
+func newLoop(config *Config, memory vfs.FS) *loop {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // never fails
+	l := &loop{config: config, memory: memory, wake: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(), random: mathrand.NewChaCha8(seed)}
+	l.events = newInbox[nodeEvent](peerInboxItems, peerInboxBytes, l.wake)
+	return l
+}
+
+// run takes turns until stop is called or the node fails.
+func (l *loop) run() error {
+	defer close(l.stopped)
+	go l.tickUntilStopped()
+	for more := true; !l.stopping; {
+		if !more {
+			<-l.wake
+		}
+		l.now = time.Since(l.started)
+		more = l.turn()
+		if err := l.node.Err(); err != nil {
+			return err
+		}
+		l.peers.Release()
+		more = l.clients.release() || more
+		l.turns.Observe(time.Since(l.started) - l.now)
+	}
+	return nil
+}
+
+func (l *loop) turn() (more bool) {
+	for _, event := range l.events.take() {
+		if event.run != nil {
+			event.run()
+		} else {
+			l.node.Receive(event.from, event.msg)
+		}
+	}
+	l.clients.handleEvents()
+	if l.tickDue.Swap(false) {
+		l.tick()
+	}
+	return l.node.Flush()
+}
+
+func (l *loop) tick() {
+	l.node.Tick()
+	l.peers.Tick()
+	l.clients.tick()
+	l.ready.Store(l.node.Cluster().Ready())
+	if l.onTick != nil {
+		l.onTick()
+	}
+}
+
+// tickUntilStopped merges the ticks that a slow turn misses, so that a node which
+// was frozen does not time out all its peers at once.
+func (l *loop) tickUntilStopped() {
+	ticker := time.NewTicker(env.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			l.tickDue.Store(true)
+			signal(l.wake)
+		case <-l.stopped:
+			return
+		}
+	}
+}
+
+// await runs start on the loop, and waits until that or a later turn calls done.
+// done may be called more than once.
+func (l *loop) await(ctx context.Context, start func(done func())) error {
+	finished := make(chan struct{}, 1)
+	l.Post(func() { start(func() { signal(finished) }) })
+	select {
+	case <-finished:
+		return nil
+	case <-l.stopped:
+		return errLoopStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// resign returns once the node leads nothing, or ctx ends.
+func (l *loop) resign(ctx context.Context) error {
+	return l.await(ctx, func(done func()) {
+		l.onTick = func() {
+			if l.node.Cluster().Resign() {
+				done()
+			}
+		}
+	})
+}
+
+func (l *loop) stop() { l.Post(func() { l.stopping = true }) }
+
+// Post implements peer.Host. It must not be called on the loop.
+func (l *loop) Post(f func()) { l.events.put(0, nodeEvent{run: f}) }
+
+// Deliver implements peer.Host.
+func (l *loop) Deliver(from string, msg []byte) {
+	l.events.put(len(msg), nodeEvent{from: from, msg: msg})
+}
+
+// PeerClosed implements peer.Host.
+func (l *loop) PeerClosed(addr string) { l.node.PeerClosed(addr) }
+
+// The rest implements env.Env.
+
+func (l *loop) Now() time.Duration { return l.now }
+func (l *loop) Wall() time.Time    { return l.config.Wall() }
+func (l *loop) Random() uint64     { return l.random.Uint64() }
+func (l *loop) Disk() vfs.FS       { return l.config.Disk }
+func (l *loop) Memory() vfs.FS     { return l.memory }
+
+func (l *loop) Send(addr string, lane env.Lane, msg []byte) { l.peers.Send(addr, lane, msg) }
+
+func (l *loop) Go(work, done func()) {
+	l.work.Go(func() {
+		work()
+		if done != nil {
+			l.Post(done)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/metrics"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+var opNames = [...]string{
+	wire.OpSpace: "space", wire.OpOut: "out", wire.OpIn: "in", wire.OpInp: "inp", wire.OpRd: "rd", wire.OpRdp: "rdp",
+	wire.OpUpdate: "update", wire.OpClaim: "claim", wire.OpFinish: "finish", wire.OpRelease: "release", wire.OpFail: "fail",
+	wire.OpRenew: "renew", wire.OpCount: "count", wire.OpScan: "scan", wire.OpWait: "wait", wire.OpRequeue: "requeue", wire.OpAdmin: "admin",
+}
+
+type clientStats struct {
+	requests           [len(opNames)]metrics.Durations
+	refusals           map[string]uint64
+	holds, slowReaders uint64
+}
+
+func (s *clientStats) observe(op wire.Op, code string, took time.Duration) {
+	if int(op) < len(s.requests) {
+		s.requests[op].Observe(took)
+	}
+	if code != "" {
+		s.refusals[code]++
+	}
+}
+
+func (s *server) scrape(out *metrics.Scrape) error {
+	ctx, cancel := context.WithTimeout(s.ctx, healthTime)
+	defer cancel()
+	return s.loop.await(ctx, func(done func()) {
+		s.scrapeClients(out)
+		s.scrapeNode(out)
+		done()
+	})
+}
+
+func (s *server) scrapeClients(out *metrics.Scrape) {
+	cs := s.loop.clients
+	for op, name := range opNames {
+		if name != "" {
+			out.Durations("request_duration", "Time from a request to its answer, waiting for a match included.", &cs.stats.requests[op], "op", name)
+		}
+	}
+	for code, count := range cs.stats.refusals {
+		out.Counter("request_errors", "Requests answered with an error.", count, "code", code)
+	}
+	out.Gauge("clients", "Connected clients.", float64(len(cs.all)))
+	out.Gauge("connections", "Incoming connections of all kinds.", float64(s.door.open.Load()))
+	out.Gauge("max_connections", "Connections past which clients are refused.", float64(s.door.maxClients))
+	out.Counter("connections_refused", "Connections refused for lack of room, TLS or a certificate.", s.door.turnedAway.Load())
+	out.Gauge("backlog_bytes", "Requests sent to shards and not yet answered.", float64(cs.gateway.Backlog()))
+	out.Gauge("unsent_bytes", "Replies that clients have yet to read.", float64(cs.unsent.Used()))
+	out.Counter("client_holds", "Times that a client's requests were left unread to limit memory.", cs.stats.holds)
+	out.Counter("slow_readers", "Clients hung up on for leaving too many replies unread.", cs.stats.slowReaders)
+}
+
+func (s *server) scrapeNode(out *metrics.Scrape) {
+	out.Flag("ready", "Whether the node knows a leader for every shard.", s.loop.ready.Load())
+	out.Durations("turn_duration", "Time that the node's loop took for one turn.", &s.loop.turns)
+	out.Gauge("memory_limit_bytes", "The node's --memory.", float64(s.config.MemoryBytes))
+	if credentials := s.credentials.Load(); credentials != nil {
+		out.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(credentials.Expires.Unix()))
+	}
+
+	peers := s.loop.peers.Stats()
+	out.Counter("peer_sent_bytes", "Bytes sent to other nodes.", peers.SentBytes)
+	out.Counter("peer_dropped_messages", "Messages dropped because a node was unreachable or behind.", peers.Dropped)
+	out.Counter("peer_breaks", "Connections to other nodes that broke.", peers.Breaks)
+
+	stats := s.loop.node.Stats()
+	out.Counter("commands", "Commands that shard leaders here have logged.", stats.Shards.Commands)
+	out.Counter("entries", "Raft entries that those commands shared.", stats.Shards.Entries)
+	out.Counter("inserts", "Tuples stored in shards led here.", stats.Shards.Inserts)
+	out.Counter("wake_ups", "Blocked takers woken.", stats.Shards.WakeUps)
+	out.Counter("expired_claims", "Claims whose lease ran out.", stats.Shards.Expired)
+
+	cluster := stats.Cluster
+	out.Gauge("leaderless_replicas", "Replicas on this node that know no leader.", float64(cluster.Consensus.Leaderless))
+	out.Gauge("unvouched_replicas", "Replicas on this node that wait to be vouched for.", float64(cluster.Consensus.Unvouched))
+	out.Counter("checkpoints", "Times that the shards' state was saved.", cluster.Consensus.Checkpoints)
+	out.Gauge("members", "Nodes in the cluster.", float64(cluster.Members))
+	out.Gauge("peers", "Nodes that this one exchanges heartbeats with.", float64(cluster.Peers))
+	out.Gauge("peers_down", "Peers that are silent.", float64(cluster.PeersDown))
+	out.Gauge("replicas", "Shards with a replica on this node.", float64(cluster.Replicas))
+	out.Gauge("leaders", "Shards that this node leads.", float64(cluster.Leaders))
+	out.Gauge("catalog_version", "The node's version of members, spaces and tokens.", float64(cluster.CatalogVersion))
+	out.Flag("disk_full", "Whether the node's disk is nearly full.", cluster.DiskFull)
+	out.Counter("elections", "Leaderships that this node has won.", cluster.Elections)
+	out.Counter("leader_moves", "Leaderships that this node has offered to others.", cluster.LeaderMoves)
+	out.Counter("log_bytes", "Bytes written to the Raft log.", cluster.LogBytes)
+	out.Counter("log_syncs", "Syncs of the Raft log.", cluster.Syncs)
+	out.Counter("snapshots_sent", "Whole replicas copied to other nodes.", cluster.SnapshotsSent)
+	out.Counter("snapshots_received", "Whole replicas copied from other nodes.", cluster.SnapshotsReceived)
+}

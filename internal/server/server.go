@@ -1,0 +1,173 @@
+// Package server runs a node in the real world: it gives the single-threaded core its
+// loop, sockets, disk and clock, and guards the door with TLS and tokens.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/server/peer"
+	"github.com/shardline/shardline/internal/server/socket"
+)
+
+const (
+	resignTime    = 5 * time.Second
+	httpGraceTime = time.Second
+	diskGraceTime = 30 * time.Second
+	restartPause  = 100 * time.Millisecond
+)
+
+// ErrClusterStopping, as the cause of Run's context, stops the node without handing
+// its leaderships to others.
+var ErrClusterStopping = errors.New("the whole cluster is stopping")
+
+// Run serves until ctx ends, and then stops gracefully. A node that asks to be
+// restarted is closed and opened again inside the call. Run sets the garbage
+// collector for the whole process.
+func Run(ctx context.Context, config Config) error {
+	if err := config.complete(); err != nil {
+		return err
+	}
+	defer tuneRuntime(config.MemoryBytes)()
+	credentials, err := watchCredentials(ctx, config.Credentials, config.Node.Log)
+	if err != nil {
+		return err
+	}
+	memory, err := config.openMemory()
+	if err != nil {
+		return err
+	}
+	listener, err := (&net.ListenConfig{KeepAliveConfig: socket.KeepAlive}).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	for {
+		s := &server{config: &config, credentials: credentials, listener: listener.(*net.TCPListener)}
+		err := s.run(ctx, memory)
+		if !errors.Is(err, cluster.ErrRestart) {
+			return err
+		}
+		config.Node.Found = false // it has been in a cluster, and must never found a second
+		config.Node.Log.Warn("restarting the node", "cause", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(restartPause):
+		}
+	}
+}
+
+// server is one life of a node, from node.Open to Close. Every connection ends with it.
+type server struct {
+	config      *Config
+	credentials *credentials
+	listener    *net.TCPListener
+
+	loop *loop
+	door *door
+	web  *web
+	// ctx ends when the connections must.
+	ctx      context.Context
+	draining atomic.Bool
+}
+
+func (s *server) run(ctx context.Context, memory vfs.FS) (err error) {
+	log := s.config.Node.Log
+	var closeConns context.CancelFunc
+	s.ctx, closeConns = context.WithCancel(context.WithoutCancel(ctx))
+	defer closeConns()
+	l := newLoop(s.config, memory)
+	s.loop, l.peers = l, peer.NewMesh(s.peerConfig(), l)
+	closePeers := sync.OnceFunc(l.peers.Close)
+	defer closePeers()
+	if l.node, err = node.Open(l, s.config.Node); err != nil {
+		l.events.close()
+		return err
+	}
+	defer func() { err = s.closeNode(err) }()
+	if s.config.Opened != nil {
+		if err := s.config.Opened(); err != nil {
+			return err
+		}
+	}
+	l.clients = newClients(l, s.credentials)
+	if s.door, err = openDoor(s); err != nil {
+		return err
+	}
+	s.web = startWeb(s)
+	s.door.startAccepting()
+	log.Info("listening", "listen", s.config.Listen, "advertise", s.config.Node.Addr, "data", s.config.Node.Dir, "tls", s.credentials.required(), "max_connections", s.door.maxClients)
+
+	keepRunning := context.AfterFunc(ctx, func() { s.drain(context.Cause(ctx)) })
+	defer keepRunning()
+	err = l.run()
+
+	l.events.close()
+	l.clients.close()
+	closePeers()
+	closeConns()
+	s.door.close()
+	s.web.close()
+	return err
+}
+
+func (s *server) peerConfig() peer.Config {
+	config := peer.Config{Addr: s.config.Node.Addr, Log: s.config.Node.Log}
+	if ip := s.listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
+		config.LocalIP = ip
+	}
+	if s.credentials.required() {
+		config.TLS = func() *tls.Config { return s.credentials.Load().ToPeers }
+	}
+	return config
+}
+
+// drain hands the node's work to others, and then stops the loop.
+func (s *server) drain(cause error) {
+	s.config.Node.Log.Info("stopping", "cause", cause)
+	s.draining.Store(true)
+	if !errors.Is(cause, ErrClusterStopping) {
+		ctx, cancel := context.WithTimeout(s.ctx, resignTime)
+		defer cancel()
+		if err := s.loop.resign(ctx); err != nil {
+			s.config.Node.Log.Warn("stopping while still leading some shards", "cause", err)
+		}
+		s.web.finishRequests(httpGraceTime)
+	}
+	s.loop.stop()
+}
+
+// closeNode returns the error that ends this life. A node that did not close cleanly
+// is not restarted, so that error does not wrap cause.
+func (s *server) closeNode(cause error) error {
+	s.loop.events.close()
+	idle := make(chan struct{})
+	go func() {
+		s.loop.work.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+	case <-time.After(diskGraceTime):
+		s.config.Node.Log.Error("the disk is stuck", "stopping_because", cause)
+		return errors.New("gave up waiting for the disk")
+	}
+	err := s.loop.node.Close()
+	if cause == nil {
+		return err
+	}
+	if err != nil {
+		s.config.Node.Log.Warn("closing the node", "error", err)
+	}
+	return cause
+}

@@ -1,0 +1,167 @@
+package server
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/metrics"
+)
+
+const (
+	httpIdleTime    = 2 * time.Minute
+	httpHeaderBytes = 32 << 10
+	// healthTime is how long a healthy loop may take to answer.
+	healthTime = 2 * time.Second
+)
+
+// web serves the connections that are neither clients nor peers.
+type web struct {
+	*server
+	api   *httpapi.Handler
+	http  *http.Server
+	conns *connQueue
+}
+
+type refusalKey struct{}
+
+func startWeb(s *server) *web {
+	w := &web{server: s, api: httpapi.New(s.door.dialInProcess)}
+	w.conns = &connQueue{addr: s.listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
+
+	profiles := http.NewServeMux()
+	profiles.HandleFunc("/debug/pprof/", pprof.Index)
+	profiles.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	profiles.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	routes := http.NewServeMux()
+	routes.Handle("/", w.api)
+	routes.HandleFunc("GET /healthz", w.health)
+	routes.HandleFunc("GET /readyz", w.readiness)
+	routes.Handle("GET /metrics", w.needsToken(nil, metrics.Handler(s.scrape)))
+	routes.Handle("/debug/pprof/", w.needsToken((*auth.Grant).Operator, profiles))
+
+	w.http = &http.Server{
+		Handler:           w.guard(routes),
+		ReadHeaderTimeout: handshakeTime, IdleTimeout: httpIdleTime, MaxHeaderBytes: httpHeaderBytes,
+		ErrorLog: slog.NewLogLogger(s.config.Node.Log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, refusalKey{}, conn.(*webConn).refusal)
+		},
+	}
+	go func() { _ = w.http.Serve(w.conns) }() // returns when the server is closed
+	return w
+}
+
+// serve takes a connection whose first bytes have been read. With a refusal, that is
+// the answer to its request.
+func (w *web) serve(v *visitor, first string, refusal *fault.Error) {
+	v.known()
+	stream := v.Stream()
+	_ = stream.SetDeadline(time.Time{}) // net/http sets its own
+	select {
+	case w.conns.conns <- &webConn{stream, io.MultiReader(strings.NewReader(first), stream), v, refusal}:
+	case <-w.conns.closed:
+		v.leave()
+	}
+}
+
+func (w *web) finishRequests(patience time.Duration) {
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	_ = w.http.Shutdown(ctx) // blocked requests are cut off, and their clients retry
+}
+
+func (w *web) close() {
+	_ = w.http.Close()
+	_ = w.api.Close()
+}
+
+func (w *web) health(out http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), healthTime)
+	defer cancel()
+	if err := w.loop.await(ctx, func(done func()) { done() }); err != nil {
+		httpapi.WriteError(out, fault.New(fault.Unavailable, "the node does not respond: %v", err))
+		return
+	}
+	_, _ = io.WriteString(out, "ok\n")
+}
+
+func (w *web) readiness(out http.ResponseWriter, r *http.Request) {
+	switch {
+	case w.draining.Load():
+		httpapi.WriteError(out, fault.New(fault.Unavailable, "this node is stopping"))
+	case w.loop.node.Cluster().View() == nil:
+		httpapi.WriteError(out, errNotJoined)
+	case !w.loop.ready.Load():
+		httpapi.WriteError(out, fault.New(fault.Unavailable, "some shard has no leader that this node knows of"))
+	default:
+		w.health(out, r)
+	}
+}
+
+// needsToken lets every valid token through if allowed is nil.
+func (w *web) needsToken(allowed func(*auth.Grant) bool, next http.Handler) http.Handler {
+	if !w.credentials.required() {
+		return next
+	}
+	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		grant, err := w.authenticate(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		switch {
+		case err != nil:
+			httpapi.WriteError(out, err)
+		case allowed != nil && !allowed(grant):
+			httpapi.WriteError(out, fault.New(fault.Forbidden, "this needs an admin token that is not limited to spaces"))
+		default:
+			next.ServeHTTP(out, r)
+		}
+	})
+}
+
+// webConn puts back the bytes that the door read.
+type webConn struct {
+	net.Conn
+	input   io.Reader
+	visitor *visitor
+	refusal *fault.Error
+}
+
+func (c *webConn) Read(p []byte) (int, error) { return c.input.Read(p) }
+
+func (c *webConn) Close() error {
+	defer c.visitor.leave()
+	return c.Conn.Close()
+}
+
+// connQueue is a net.Listener that the door feeds.
+type connQueue struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed chan struct{}
+	once   sync.Once
+}
+
+func (q *connQueue) Addr() net.Addr { return q.addr }
+
+func (q *connQueue) Accept() (net.Conn, error) {
+	select {
+	case conn := <-q.conns:
+		return conn, nil
+	case <-q.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (q *connQueue) Close() error {
+	q.once.Do(func() { close(q.closed) })
+	return nil
+}
