@@ -15,8 +15,8 @@ import (
 const (
 	// requestCost is about what a request holds in memory, beyond its frame.
 	requestCost = 512
-	// A client with unreadToHold bytes of replies unread is not read from. With a
-	// quarter of the node's share, or unreadWhenCrowded once that share is full, it is
+	// A client with unreadToHold bytes of replies unread is not read from. With
+	// half of the node's share, or unreadWhenCrowded once that share is full, it is
 	// sent what it has and hung up on. It then reconnects and asks again for the rest.
 	unreadToHold      = 1 << 20
 	unreadWhenCrowded = 16 << 10
@@ -188,7 +188,7 @@ func (c *client) Reply(r *wire.Reply) {
 		r = &shown
 	}
 	unread := c.conn.Unsent() + int64(len(r.Tuples))
-	if unread > unreadWhenCrowded && (unread > cs.unsent.Limit/4 || cs.crowded()) {
+	if unread > unreadWhenCrowded && (unread > cs.unsent.Limit/2 || cs.crowded()) {
 		cs.stats.slowReaders++
 		c.hangUp()
 		return

@@ -99,4 +99,4 @@ func (c *Config) checkAddr(flag, addr string) error {
 // the Raft log's tail and the garbage collector.
 func (c *Config) pressureBytes() int64   { return c.MemoryBytes / 128 }
 func (c *Config) largeFrameBytes() int64 { return c.MemoryBytes / 16 }
-func (c *Config) unsentBytes() int64     { return c.MemoryBytes / 16 }
+func (c *Config) unsentBytes() int64     { return c.MemoryBytes / 8 }

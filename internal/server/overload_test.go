@@ -1,0 +1,187 @@
+package server_test
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/localcluster"
+	"github.com/shardline/shardline/internal/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+const (
+	mebibyte    = 1 << 20
+	smallMemory = 256 * mebibyte
+)
+
+var smallNode = []string{"--memory", "256MiB"}
+
+// liveMemory collects garbage first.
+func (f *fixture) liveMemory(node int) float64 {
+	f.request(f.Addrs()[node], "/debug/pprof/heap?gc=1", "", "Authorization", "Bearer "+f.token)
+	return f.metric(node, "go_memstats_heap_inuse_bytes") + f.metric(node, "go_memstats_stack_inuse_bytes")
+}
+
+func TestAClientThatStopsReadingHurtsNobodyElse(t *testing.T) {
+	f := start(t, 1, smallNode...)
+	client, big := f.connect(), shardline.Pattern{"big", shardline.Bytes}
+	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"big", make([]byte, mebibyte/2)}))
+	const deaf = 8
+	for range deaf { // each asks for 500 MiB
+		c := f.open(0)
+		read := wire.Request{Op: wire.OpRd, Space: c.defaultSpace(), Pattern: encoded(t, `("big", ?bytes)`)}
+		var frames []byte
+		for read.Slot = 1; read.Slot <= 1000; read.Slot++ {
+			frames = append(frames, c.frame(read)...)
+		}
+		c.write(frames)
+	}
+	f.eventually(func() bool {
+		f.roundTrip(client)
+		require.Less(t, f.liveMemory(0), float64(smallMemory))
+		return f.metric(0, "shardline_clients") == 1 && f.metric(0, "shardline_unsent_bytes") == 0
+	})
+	require.GreaterOrEqual(t, f.metric(0, "shardline_slow_readers_total"), float64(deaf))
+
+	// A client that does read gets every answer, though they could not all be held at once.
+	var readers errgroup.Group
+	for range 100 {
+		readers.Go(func() error {
+			_, err := client.Rd(f.ctx, big)
+			return err
+		})
+	}
+	require.NoError(t, readers.Wait())
+}
+
+func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
+	for name, size := range map[string]int{"small": 4 << 10, "large": mebibyte / 2} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, 3, smallNode...)
+			data, err := tuple.Append(nil, "flood", make([]byte, size))
+			require.NoError(t, err)
+			var conns []*rawConn
+			for range 16 {
+				conns = append(conns, f.open(0))
+			}
+			space, light, before := conns[0].defaultSpace(), f.open(0), f.liveMemory(0)
+			for node := 1; node < 3; node++ {
+				require.NoError(t, f.Signal(node, syscall.SIGSTOP))
+			}
+
+			var stop atomic.Bool
+			var writers sync.WaitGroup
+			sent := make([]int, len(conns))
+			for i, c := range conns { // with no push-back, a gigabyte or more
+				writers.Go(func() {
+					for ; sent[i] < limits.Slots-1 && !stop.Load(); sent[i]++ {
+						if _, err := c.Write(c.frame(wire.Request{Op: wire.OpOut, Slot: uint32(sent[i] + 1), Space: space, Tuples: data})); err != nil {
+							return
+						}
+					}
+				})
+			}
+			steady, last := 0, 0.0
+			f.eventually(func() bool {
+				backlog := f.metric(0, "shardline_backlog_bytes")
+				if steady++; backlog != last || backlog == 0 {
+					steady, last = 0, backlog
+				}
+				return steady == 20
+			})
+			require.Less(t, f.liveMemory(0)-before, float64(smallMemory/2))
+			require.Empty(t, light.call(wire.Request{Op: wire.OpPing}).Code)
+
+			stop.Store(true)
+			for node := 1; node < 3; node++ {
+				require.NoError(t, f.Signal(node, syscall.SIGCONT))
+			}
+			writers.Wait()
+			stored := 0
+			for i, c := range conns {
+				for range sent[i] {
+					require.Empty(t, c.reply().Message)
+					stored++
+				}
+			}
+			counts, err := f.connect().Count(f.ctx, shardline.Pattern{"flood", shardline.Bytes})
+			require.NoError(t, err)
+			require.EqualValues(t, stored, counts.Waiting)
+		})
+	}
+}
+
+func TestAbandonedLargeFramesGiveTheirRoomBack(t *testing.T) {
+	f := start(t, 1, smallNode...)
+	var conns []*rawConn
+	for range 20 { // several times the room for large frames
+		c := f.open(0)
+		c.write(binary.BigEndian.AppendUint32(nil, limits.RequestBytes))
+		conns = append(conns, c)
+	}
+	client := f.connect()
+	f.roundTrip(client)
+	for _, c := range conns {
+		require.NoError(t, c.Close())
+	}
+	for range 40 {
+		require.NoError(t, client.Out(f.ctx, shardline.Tuple{"big", make([]byte, mebibyte-100)}))
+	}
+	f.eventually(func() bool { return f.metric(0, "shardline_clients") == 1 })
+}
+
+func TestACrowdConnectsAtOnceCheaplyAndWithNoElection(t *testing.T) {
+	withAndWithoutTLS(t, 3, func(t *testing.T, f *fixture) {
+		// A leader that moves by choice wins a term too.
+		forcedElections := func() (total float64) {
+			for node := range 3 {
+				total += f.metric(node, "shardline_elections_total") - f.metric(node, "shardline_leader_moves_total")
+			}
+			return total
+		}
+		const crowd = 2000
+		for range 100 { // these never say a word, and must keep nobody waiting
+			f.dial(0, nil)
+		}
+		elections, memory := forcedElections(), f.liveMemory(0)
+		var connecting errgroup.Group
+		for range crowd {
+			connecting.Go(func() error {
+				client, err := f.tryConnect(f.token, f.Addrs()[0])
+				if err == nil {
+					_, _, err = client.Rdp(f.ctx, shardline.Pattern{"nothing"})
+				}
+				return err
+			})
+		}
+		require.NoError(t, connecting.Wait())
+		require.LessOrEqual(t, forcedElections(), elections)
+		each := (f.liveMemory(0) - memory) / crowd
+		t.Logf("%.0f bytes for each connection", each)
+		require.Less(t, each, float64(32<<10))
+	})
+}
+
+func TestClientsCannotUseUpTheNodesFiles(t *testing.T) {
+	f := newFixture(t)
+	f.Cluster = clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 8, Wrap: []string{"sh", "-c", `ulimit -n 256 && exec "$@"`, "sh"}})
+	client := f.connect()
+	for id := uint64(1); ; id++ {
+		if welcome := f.dial(0, nil).greet(hello("", id)).welcome; welcome.Code != "" {
+			require.EqualValues(t, fault.Overloaded, welcome.Code)
+			require.Contains(t, welcome.Message, "open files")
+			break
+		}
+	}
+	f.roundTrip(client)
+}
