@@ -23,7 +23,7 @@ const (
 	lastChance     = 20 * time.Millisecond
 	maxLastChances = 4
 
-	maxSlack    = 10 * time.Second
+	maxSlack = 10 * time.Second
 	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
 	slackMemory = 2 * blockedPingEvery
 
