@@ -55,11 +55,15 @@ func nearlyFull(r *Rig, nodes []*Node) {
 	r.holdOutage()
 }
 
-// fullDisk fails writes with no warning. The node may stop, but must start once there
+// FillDisk fails n's writes with no warning. It may stop, but must start once there
 // is room.
+func (n *Node) FillDisk() {
+	n.mayExit.Store(true)
+	n.Set(Conditions{Disk: disk.Condition{Full: true}})
+}
+
 func fullDisk(r *Rig, nodes []*Node) {
-	nodes[0].mayExit.Store(true)
-	nodes[0].Set(Conditions{Disk: disk.Condition{Full: true}})
+	nodes[0].FillDisk()
 	r.holdOutage()
 	nodes[0].Kill()
 }

@@ -245,6 +245,15 @@ func (n *Node) Status() (status shardline.Status, err error) {
 	return status, err
 }
 
+// Bags is what the shards' leaders tell n.
+func (n *Node) Bags() (bags shardline.Bags, err error) {
+	err = n.ask(func(ctx context.Context, c *shardline.Client) (err error) {
+		bags, err = c.Bags(ctx)
+		return err
+	})
+	return bags, err
+}
+
 // Admin sends n a command.
 func (n *Node) Admin(command string, body any) error {
 	return n.ask(func(ctx context.Context, c *shardline.Client) error { return c.Admin(ctx, command, body, nil) })
