@@ -147,4 +147,4 @@ const NodeProgram = "internal/faultcheck/faultnode"
 
 // SmallNode are flags that make tuples go to disk, logs be trimmed and dead nodes be
 // given up within a short run.
-var SmallNode = []string{"--memory=128MiB", "--checkpoint-bytes=1MiB", "--rebuild-after=8s"}
+var SmallNode = []string{"--memory=128MiB", "--log-size=1MiB", "--rebuild-after=8s"}

@@ -1,0 +1,4 @@
+package planted
+
+// Bugs are all the planted bugs.
+var Bugs = []Bug{}
