@@ -30,8 +30,8 @@ func (t *task) read() {
 // waitPollEvery is how often a wait looks again while there is work.
 const waitPollEvery = 100 * time.Millisecond
 
-// wait ends when no load of the pattern's tuples is unfinished, and after that no match
-// is waiting or in progress.
+// wait ends when no match is waiting or in progress, and no load of the pattern's
+// tuples is unfinished just before or just after that.
 func (t *task) wait() {
 	var tag any = tuple.String
 	if first := &t.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
@@ -45,7 +45,9 @@ func (t *task) wait() {
 	loads := queryKey{space: t.Space, area: wire.Loading, pattern: string(marker)}
 	shards, _ := t.placement.Candidates(tuple.MustParsePattern(marker))
 	t.whenNone(loads, shards, func() {
-		t.whenNone(t.query(), t.shards, func() { t.reply(&wire.Reply{}) })
+		t.whenNone(t.query(), t.shards, func() {
+			t.whenNone(loads, shards, func() { t.reply(&wire.Reply{}) })
+		})
 	})
 }
 
