@@ -19,7 +19,7 @@ test-python: build
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run
-	cd bench/peerbench && go vet ./... && ../../$(GOLANGCI_LINT) run
+	cd bench/peers && go vet ./... && ../../$(GOLANGCI_LINT) run
 	$(MAKE) -C clients/python lint
 
 $(GOLANGCI_LINT):
