@@ -118,7 +118,7 @@ func (c *campaign) load(count int) {
 	}
 	loader := pick(c.clients)
 	// A refused out over several shards may have stored some, so it is not repeated.
-	if _, err := loader.once("out", jobs, func(ctx context.Context) (any, error) { return nil, loader.OutMany(ctx, jobs) }); err == nil {
+	if _, err := loader.once("out many", jobs, func(ctx context.Context) (any, error) { return nil, loader.OutMany(ctx, jobs) }); err == nil {
 		c.acknowledged(first, count)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +57,9 @@ func changedNothing(err error) bool {
 	return errors.Is(err, shardline.ErrTimeout) || errors.Is(err, shardline.ErrUnavailable) || shed(err)
 }
 
+// partlyStored reports an out over several shards of which some had no room.
+func partlyStored(err error) bool { return unknown(err) && strings.Contains(err.Error(), "nearly full") }
+
 // shed reports a refusal to take on more, which a later try may not get.
 func shed(err error) bool {
 	return errors.Is(err, shardline.ErrOverloaded) || errors.Is(err, shardline.ErrDiskFull)
@@ -83,7 +87,7 @@ func (c *client) try(patience time.Duration, op string, argument any, do request
 	r.Add("requests", 1)
 	switch {
 	case err == nil, errors.Is(err, shardline.ErrClaimLost):
-	case shed(err):
+	case shed(err), op == "out many" && partlyStored(err):
 		r.Add("requests refused as overloaded or disk full", 1)
 		pause(r.ctx, 100*time.Millisecond)
 	case patience > 0 && changedNothing(err):
