@@ -51,7 +51,7 @@ func (h *Host) applyCommitted() (more bool) {
 
 // applyNext applies what the budget allows of the replica's first batch.
 func (r *replica) applyNext(budget *int) {
-	if r.removed {
+	if r.removed || r.leaving {
 		r.toApply = nil
 	}
 	if len(r.toApply) == 0 {
@@ -65,6 +65,10 @@ func (r *replica) applyNext(budget *int) {
 		}
 		if onDisk(e) {
 			r.loadBatch()
+			return
+		}
+		if e.GetType() != pb.EntryNormal && r.removedIn(r.membersAfter(e)) {
+			r.leave()
 			return
 		}
 		*budget -= len(e.Data) + applyEntryCost

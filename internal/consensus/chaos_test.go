@@ -71,11 +71,9 @@ func runChaos(t *testing.T, seed uint64) *world {
 		c.write(uint32(group), 1, 10)
 	}
 	c.until("all to agree", 35*time.Second, c.settled)
-	c.run(time.Second)
-	for _, n := range c.nodes {
-		require.Empty(t, n.host.ticking, "node %d is not quiet\n%s", n.id, c.world)
-		require.Zero(t, n.host.Unvouched())
-	}
+	c.until("quiet", time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return len(n.host.ticking)+n.host.Unvouched() > 0 })
+	})
 	return c.world
 }
 

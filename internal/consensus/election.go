@@ -128,12 +128,13 @@ func (r *replica) campaign() {
 		r.touch()
 	} else if r.election.tries > 1 {
 		r.speakUp()
+		r.recheckFloor()
 	}
 }
 
 func (r *replica) mayCampaign() bool {
 	self, _ := r.members.byID(r.id)
-	return !self.Learner && r.log.last().compare(r.floor) >= 0 && r.majorityReachable() &&
+	return !self.Learner && !r.leaving && r.log.last().compare(r.floor) >= 0 && r.majorityReachable() &&
 		r.host.log.WaitedTicks() < stuckTicks
 }
 

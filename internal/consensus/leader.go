@@ -91,7 +91,7 @@ func (l *leadership) followMembers() {
 	for _, f := range l.followers {
 		if !slices.Contains(followers, f) {
 			r.host.endSend(f.snapshot)
-			r.host.send(f.Node, message{kind: msgRemoved, group: r.group, from: r.id, to: f.ID})
+			r.tellRemoved(f.Node, f.ID)
 		}
 	}
 	l.followers = followers

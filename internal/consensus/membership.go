@@ -131,17 +131,28 @@ func (r *replica) votersChanging() bool {
 	})
 }
 
+func (r *replica) membersAfter(e *pb.Entry) Membership {
+	next, _ := r.members.with(parseChange(e.GetIndex(), e.Data))
+	return next
+}
+
+// leave is called in place of applying this replica's own removal. It goes on voting
+// until another member says that it may go.
+func (r *replica) leave() {
+	r.leaving = true
+	if r.leadership != nil {
+		r.resign()
+	}
+}
+
 func (r *replica) applyChange(c change) {
 	r.log.changes = slices.DeleteFunc(r.log.changes, func(other change) bool { return other.index <= c.index })
 	next, id := r.members.with(c)
 	if id == 0 {
 		return
 	}
-	if c.kind == pb.ConfChangeRemoveNode && id == r.id {
-		r.remove()
-		return
-	}
 	r.members, r.membersChanged = next, true
+	r.saveState() // The commit index now says who votes.
 	r.host.peers = nil
 	r.raft.ApplyConfChange(&pb.ConfChange{Type: &c.kind, NodeId: &id})
 	if r.leadership != nil {
@@ -170,16 +181,29 @@ func (r *replica) remove() {
 	r.touch()
 }
 
-// deleteReplica takes a group out of the log and then out of the store. A crash in
-// between leaves a replica that needs vouching, and so learns of its removal again.
+// wasRemoved reports whether this node has deleted a replica, or a later one.
+func (h *Host) wasRemoved(group uint32, id uint64) bool {
+	state, _ := h.log.State(group)
+	return state.Removed && id <= state.Replica
+}
+
+// tellRemoved lets a removed replica delete itself. It waits until this one can no
+// longer forget that the removal is committed, and so come to need the other's vote.
+func (r *replica) tellRemoved(node NodeID, id uint64) {
+	r.host.whenDurable(r.written, func() {
+		r.host.send(node, message{kind: msgRemoved, group: r.group, from: r.id, to: id})
+	})
+}
+
+// deleteReplica notes the removal in the log, for good, and then empties the store.
 func (h *Host) deleteReplica(r *replica) {
 	group := r.group
 	h.config.Log.Debug("deleting a removed replica", "group", group)
 	h.abortReceive(group)
 	h.retire(r)
-	h.deleted[group], h.storeBusy[group] = true, true
+	h.storeBusy[group] = true
 	h.log.Reset(group)
-	h.log.SetState(group, wal.State{})
+	h.log.SetState(group, wal.State{Replica: r.id, Removed: true})
 	h.whenDurable(h.log.Sequence(), func() { h.destroy(group) })
 	h.owner.MembersChanged(group)
 }

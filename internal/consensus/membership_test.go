@@ -66,8 +66,11 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 }
 
 func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
-	w := newWorld(t, 1, 4, 3, 1)
+	w := newWorld(t, 1, 4, 3, 0)
 	gone := w.nodes[2]
+	empty := gone.backup()
+	w.addGroup(0, w.nodes[:3])
+	w.until("a leader", time.Second, w.settled)
 	w.drop = func(_, to *node, _ *message) bool { return to == gone }
 	w.until("the move", 3*time.Second, func() bool { return w.replace(0, w.nodes[0], w.nodes[1], w.nodes[3]) })
 	w.run(time.Second)
@@ -80,6 +83,10 @@ func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
 	w.run(100 * ms)
 	gone.kill()
 	gone.start()
+	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	require.Empty(t, gone.host.Groups())
+
+	gone.restore(empty, true)
 	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
 	w.until("the remade replica to go", time.Second, w.settled)
 }

@@ -37,7 +37,7 @@ func Open(e env.Env, c Config, engine *store.Engine, owner Owner) (*Host, error)
 	}
 	h := &Host{
 		env: e, config: c, engine: engine, owner: owner, log: log,
-		replicas: map[uint32]*replica{}, unreachable: map[NodeID]bool{}, deleted: map[uint32]bool{},
+		replicas: map[uint32]*replica{}, unreachable: map[NodeID]bool{},
 		storeBusy: map[uint32]bool{}, outboxes: map[NodeID]*outbox{},
 	}
 	if err := h.recover(found); err != nil {
@@ -68,15 +68,23 @@ func (h *Host) recover(found foundLogs) error {
 	slices.Sort(groups)
 	// A group enters the store before the log, and leaves the log first.
 	for _, group := range h.log.Groups() {
-		if _, ok := slices.BinarySearch(groups, group); !ok {
+		state, _ := h.log.State(group)
+		if _, ok := slices.BinarySearch(groups, group); !ok && !state.Removed {
 			return fmt.Errorf("%w: group %d is in the log but not in the store", ErrDamaged, group)
 		}
 	}
-	h.newborn = h.config.Create && len(groups) == 0 && h.log.Trust() != wal.Older
-	replicas := make([]*replica, len(groups))
-	for i, group := range groups {
-		if replicas[i], err = h.recoverGroup(group, found[group]); err != nil {
+	h.newborn = h.config.Create && len(groups)+len(h.log.Groups()) == 0 && h.log.Trust() != wal.Older
+	var replicas []*replica
+	for _, group := range groups {
+		r, err := h.recoverGroup(group, found[group])
+		switch {
+		case err != nil:
 			return fmt.Errorf("group %d: %w", group, err)
+		case r != nil:
+			replicas = append(replicas, r)
+		default:
+			h.storeBusy[group] = true
+			h.retention.undestroyed = append(h.retention.undestroyed, group)
 		}
 	}
 	if h.log.Trust() == wal.Older {
@@ -93,6 +101,7 @@ func (h *Host) recover(found foundLogs) error {
 	return nil
 }
 
+// recoverGroup returns nil for a replica that was being deleted.
 func (h *Host) recoverGroup(group uint32, found *entryLog) (*replica, error) {
 	shard, err := h.engine.Shard(group)
 	if err != nil {
@@ -104,6 +113,9 @@ func (h *Host) recoverGroup(group uint32, found *entryLog) (*replica, error) {
 	}
 	self, ok := saved.On(h.config.Self)
 	state, _ := h.log.State(group)
+	if ok && h.wasRemoved(group, self.ID) {
+		return nil, nil
+	}
 	if !ok || state.Replica > self.ID {
 		return nil, fmt.Errorf("%w: the store holds another replica than the log", ErrDamaged)
 	}
@@ -138,8 +150,8 @@ func (h *Host) recoverGroup(group uint32, found *entryLog) (*replica, error) {
 // Bootstrap makes the local replica of a new group whose first voters are nodes,
 // which include Self. Each of them calls it with the same list in the same order,
 // at any time, and nodes[0] is the likely first leader. It may be repeated, also
-// after restarts: it does nothing if the replica exists, and a replica that it
-// makes after the group has moved on is deleted again. A listed node that never calls
+// after restarts: it does nothing if the replica exists or was removed, and a replica
+// that it makes after the group has moved on is deleted again. A listed node that never calls
 // it gets a snapshot. A group number is never bootstrapped with a different list.
 func (h *Host) Bootstrap(group uint32, nodes []NodeID) error {
 	first := header{Version: headerVersion, Applied: firstIndex, Term: 1, Membership: Membership{Index: firstIndex}}
@@ -153,7 +165,7 @@ func (h *Host) Bootstrap(group uint32, nodes []NodeID) error {
 	if !ok {
 		return fmt.Errorf("bootstrap group %d: %w", group, ErrNotMember)
 	}
-	if h.replicas[group] != nil || h.storeBusy[group] || h.deleted[group] {
+	if h.replicas[group] != nil || h.storeBusy[group] || h.wasRemoved(group, self.ID) {
 		return nil
 	}
 	h.abortReceive(group)
@@ -162,7 +174,7 @@ func (h *Host) Bootstrap(group uint32, nodes []NodeID) error {
 		return fmt.Errorf("bootstrap group %d: %w", group, classify(err))
 	}
 	// It begins once its first checkpoint, which holds the members, is durable.
-	r := h.newReplica(group, shard, first, h.firstState(group, self.ID))
+	r := h.newReplica(group, shard, first, h.firstState(self.ID))
 	r.saved = header{}
 	h.adopt(r)
 	h.checkpoints.wanted = true
@@ -171,8 +183,8 @@ func (h *Host) Bootstrap(group uint32, nodes []NodeID) error {
 
 // firstState is for a replica of which this node has no record. It may have had
 // one that a restore from backup took away.
-func (h *Host) firstState(group uint32, id uint64) wal.State {
-	if h.newborn && !h.deleted[group] {
+func (h *Host) firstState(id uint64) wal.State {
+	if h.newborn {
 		return wal.State{Replica: id}
 	}
 	return wal.State{Replica: id, Doubt: doubtUnknown}

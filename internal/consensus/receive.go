@@ -45,6 +45,8 @@ func (h *Host) receive(from NodeID, m *message) {
 	case r == nil && m.kind == msgOffer:
 		h.receiveOffer(from, m)
 	case h.storeBusy[m.group]:
+	case m.kind == msgAsk && r == nil && !h.wasRemoved(m.group, m.to):
+		h.send(from, m.reply(msgAnswer))
 	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello:
 		missing := m.reply(msgMissing)
 		missing.term = m.term
@@ -63,7 +65,7 @@ func (r *replica) receive(from NodeID, m *message) {
 	if _, ok := r.members.byID(m.from); !ok {
 		if m.from <= r.applied.index {
 			// The entry that added it has been applied here, and so has its removal.
-			r.host.send(from, m.reply(msgRemoved))
+			r.tellRemoved(from, m.from)
 			return
 		}
 		r.meet(Member{ID: m.from, Node: from}, m)
@@ -77,6 +79,8 @@ func (r *replica) receive(from NodeID, m *message) {
 		r.answer(from, m)
 	case m.kind == msgAnswer && r.vouching != nil:
 		r.vouching.receive(m)
+	case m.kind == msgAnswer && r.recheck != nil:
+		r.recheck.receive(m)
 	case r.raft != nil:
 		r.receiveRaft(from, m)
 	}

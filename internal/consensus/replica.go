@@ -57,7 +57,8 @@ type replica struct {
 
 	leadership *leadership
 	election   election
-	vouching   *vouching
+	// vouching runs in place of Raft, and recheck beside it.
+	vouching, recheck *vouching
 	// floor is how up to date a candidate must be; see vouch.go.
 	floor entryID
 
@@ -71,7 +72,10 @@ type replica struct {
 
 	isDirty, isTicking, isApplying bool
 	loading, relocating            bool
-	installing, removed, retired   bool
+	installing                     bool
+	// A replica is leaving once it has seen its removal committed, removed once that is
+	// confirmed, and retired once it is deleted or replaced.
+	leaving, removed, retired bool
 }
 
 // newReplica returns a replica as of a checkpoint, with no entries after it.
@@ -110,7 +114,7 @@ func (r *replica) begin() {
 
 func (r *replica) stopRaft() {
 	r.endLeadership()
-	r.raft, r.vouching, r.toApply = nil, nil, nil
+	r.raft, r.vouching, r.recheck, r.toApply = nil, nil, nil, nil
 	r.role, r.leader = raft.StateFollower, 0
 	r.touch()
 }

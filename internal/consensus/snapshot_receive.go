@@ -72,7 +72,7 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	r := h.replicas[offer.group]
 	if h.storeBusy[offer.group] || r == nil {
-		return !h.storeBusy[offer.group]
+		return !h.storeBusy[offer.group] && !h.wasRemoved(offer.group, offer.to)
 	}
 	if r.advance(); r.id != offer.to || r.raft == nil || r.removed {
 		return false
@@ -176,7 +176,7 @@ func (h *Host) install(s *snapshotReceive) {
 }
 
 func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
-	state := h.firstState(s.group, s.offer.to)
+	state := h.firstState(s.offer.to)
 	if old != nil {
 		state = old.state
 		h.retire(old)

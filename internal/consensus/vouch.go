@@ -27,7 +27,9 @@ import (
 // disk of the group has gone back in time meanwhile.
 //
 // An old disk may also hold an old membership, so answers carry theirs. The rule must be
-// met for the newest one applied anywhere, and for any later one in somebody's log.
+// met for the newest one known to be committed, and for any later one in somebody's log.
+// A node that has never had its replica, or has forgotten it, gives an empty answer. That
+// counts only when all have answered, since it cannot be fenced.
 // A sole voter has nobody to ask. It trusts its disk unless the mirror says it is older.
 
 // A replica's doubt is kept in the log until it has reached its floor, so that a
@@ -51,7 +53,7 @@ type vouching struct {
 	// token tells this round's answers from earlier ones. fence is zero in the first round.
 	token, fence uint64
 	answers      map[uint64]answer
-	// memberships are the newest one applied, and then those in some log after it.
+	// memberships are the newest one committed, and then those in some log after it.
 	memberships        []Membership
 	ticks, wait, tries int
 }
@@ -60,6 +62,8 @@ type answer struct {
 	term uint64
 	last entryID
 }
+
+func (a answer) empty() bool { return a.term == 0 }
 
 // Unvouched counts the replicas that hold back because the disk may be older. It
 // is briefly above zero after a reboot and for new replicas. If it stays so, another
@@ -90,11 +94,27 @@ func (r *replica) seekVouchers() {
 	v.decide()
 }
 
-// knownMemberships returns the one applied, and one for each change after it in the log.
+// recheckFloor asks everyone again while there is no leader, because the log that set
+// the floor may be gone, and then no candidate would ever reach it.
+func (r *replica) recheckFloor() {
+	if r.floor == (entryID{}) {
+		return
+	}
+	if r.recheck == nil {
+		r.recheck = &vouching{r: r, memberships: r.knownMemberships()}
+		r.recheck.startRound(0)
+	} else {
+		r.recheck.ask()
+	}
+}
+
+// knownMemberships returns the last one committed, and one for each change after it in the log.
 func (r *replica) knownMemberships() []Membership {
 	known := []Membership{r.members}
 	for _, c := range r.log.changes {
-		if next, id := known[len(known)-1].with(c); id != 0 {
+		if next, id := known[len(known)-1].with(c); c.index <= r.state.Commit {
+			known[0] = next
+		} else if id != 0 {
 			known = append(known, next)
 		}
 	}
@@ -106,18 +126,21 @@ func (v *vouching) startRound(fence uint64) {
 	v.ask()
 }
 
-// ask repeats the question to the voters that have not answered.
+// ask repeats the question, also to those that have answered: they may since have
+// learnt of a newer membership. So may a leader that is in none of the known ones.
 func (v *vouching) ask() {
 	r := v.r
 	v.wait = askTicks << min(v.tries, maxBackoff)
 	v.tries++
-	asked := []uint64{r.id}
+	members := []Member{r.stranger}
 	for _, membership := range v.memberships {
-		for _, m := range membership.Members {
-			if !m.Learner && !v.answered(m) && !slices.Contains(asked, m.ID) {
-				asked = append(asked, m.ID)
-				r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
-			}
+		members = append(members, membership.Members...)
+	}
+	asked := []uint64{0, r.id}
+	for _, m := range members {
+		if !m.Learner && !slices.Contains(asked, m.ID) {
+			asked = append(asked, m.ID)
+			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
 		}
 	}
 }
@@ -126,6 +149,8 @@ func (v *vouching) answered(m Member) bool {
 	_, ok := v.answers[m.ID]
 	return ok
 }
+
+func (v *vouching) answeredInFull(m Member) bool { return !v.answers[m.ID].empty() }
 
 func (v *vouching) tick() {
 	v.ticks++
@@ -152,11 +177,14 @@ func (r *replica) answer(to NodeID, ask *message) {
 }
 
 func (v *vouching) receive(m *message) {
-	var theirs []Membership
-	if m.token != v.token || json.Unmarshal(m.body, &theirs) != nil || len(theirs) == 0 {
+	if m.token != v.token {
 		return
 	}
-	v.answers[m.from] = answer{m.term, entryID{m.logTerm, m.index}}
+	a, theirs := answer{m.term, entryID{m.logTerm, m.index}}, []Membership{{}}
+	if !a.empty() && (json.Unmarshal(m.body, &theirs) != nil || len(theirs) == 0) {
+		return
+	}
+	v.answers[m.from] = a
 	newest := v.memberships[0]
 	if theirs[0].Index > newest.Index {
 		newest = theirs[0]
@@ -185,15 +213,16 @@ func (v *vouching) decide() {
 	for _, membership := range v.memberships {
 		self, isMember := membership.byID(r.id)
 		votes := isMember && !self.Learner
-		voters, answers := membership.voters(), membership.countVoters(v.answered)
+		voters := membership.voters()
 		switch {
 		case votes && voters == 1:
 			if r.state.Doubt == doubtOlder {
 				return
 			}
-		case answers < (voters+1)/2:
+		case votes && membership.countVoters(v.answered) == voters-1:
+		case membership.countVoters(v.answeredInFull) < (voters+1)/2:
 			return
-		case votes && answers < voters-1:
+		case votes:
 			needsFence = true
 			mayAnswer = mayAnswer || 0 < membership.countVoters(func(m Member) bool {
 				return m.ID != r.id && !v.answered(m) && !r.host.unreachable[m.Node]
@@ -205,6 +234,13 @@ func (v *vouching) decide() {
 		if term = max(term, a.term); a.last.compare(floor) > 0 {
 			floor = a.last
 		}
+	}
+	if v == r.recheck {
+		if !needsFence && floor.compare(r.floor) < 0 {
+			r.floor = floor
+			r.saveState()
+		}
+		return
 	}
 	if needsFence && v.fence == 0 {
 		if !mayAnswer || v.ticks >= fenceTicks {
@@ -223,7 +259,7 @@ func (v *vouching) decide() {
 // clearDoubtAtFloor ends the doubt in the same write as the entries that justify it.
 func (r *replica) clearDoubtAtFloor() {
 	if r.floor != (entryID{}) && r.log.last().compare(r.floor) >= 0 {
-		r.floor, r.state.Doubt = entryID{}, trusted
+		r.floor, r.recheck, r.state.Doubt = entryID{}, nil, trusted
 		r.host.unvouched--
 	}
 }

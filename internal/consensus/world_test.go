@@ -89,17 +89,21 @@ func newWorld(t testing.TB, seed uint64, nodes, voters, groups int, tune ...func
 		}
 	})
 	for group := range uint32(groups) {
-		w.ledgers[group] = newLedger()
-		var ids []NodeID
-		for i := range voters {
-			ids = append(ids, w.nodes[(int(group)+i)%voters].id)
-		}
-		for _, n := range w.nodes[:voters] {
-			require.NoError(t, n.host.Bootstrap(group, ids))
-		}
+		w.addGroup(group, w.nodes[:voters])
 	}
 	w.until("the first leaders", time.Second, w.settled)
 	return w
+}
+
+func (w *world) addGroup(group uint32, voters []*node) {
+	w.ledgers[group] = newLedger()
+	var ids []NodeID
+	for i := range voters {
+		ids = append(ids, voters[(int(group)+i)%len(voters)].id)
+	}
+	for _, n := range voters {
+		require.NoError(w.t, n.host.Bootstrap(group, ids))
+	}
 }
 
 func (w *world) after(delay time.Duration, do func()) {
@@ -143,6 +147,9 @@ func (w *world) String() (s string) {
 			if r := n.host.replicas[group]; r != nil {
 				status, _ := n.host.Status(group)
 				s += fmt.Sprintf("group %d node %d: %v log %v-%v floor %v %+v\n", group, n.id, r.role, r.log.base, r.log.last(), r.floor, status)
+				if v := r.vouching; v != nil {
+					s += fmt.Sprintf("\tfence %d, answers %v, of %v\n", v.fence, v.answers, v.memberships)
+				}
 			}
 		}
 	}

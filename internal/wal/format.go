@@ -24,7 +24,7 @@ const (
 	batchHeaderBytes  = 20
 	recordHeaderBytes = 13
 	entryHeaderBytes  = recordHeaderBytes + 17
-	stateRecordBytes  = recordHeaderBytes + 41
+	stateRecordBytes  = recordHeaderBytes + 42
 )
 
 // The kinds of record.
@@ -98,13 +98,14 @@ type Entry struct {
 	Data        []byte
 }
 
-// State is what a group must remember besides its entries. The latest one counts,
-// and one with no Replica says that the group is gone.
+// State is what a group must remember besides its entries. The latest one counts.
 type State struct {
 	Replica, Term, Vote, Commit uint64
 	// Last is the index of the group's last entry, so that lost entries are noticed.
 	Last  uint64
 	Doubt uint8
+	// Removed says that the replica is gone for good.
+	Removed bool
 }
 
 // Position is where an entry's record lies.
@@ -146,7 +147,9 @@ func (r *record) append(b []byte, salt uint64) []byte {
 		for _, v := range [...]uint64{s.Replica, s.Term, s.Vote, s.Commit, s.Last} {
 			b = le.AppendUint64(b, v)
 		}
-		b = append(b, s.Doubt)
+		if b = append(b, s.Doubt, 0); s.Removed {
+			b[len(b)-1] = 1
+		}
 	}
 	seal(salt, b[start:])
 	return b
@@ -166,10 +169,10 @@ func parseRecord(b []byte, salt uint64) (r record, ok bool) {
 	switch {
 	case r.kind == kindEntry && size >= entryHeaderBytes:
 		r.entry = Entry{Index: le.Uint64(body), Term: le.Uint64(body[8:]), Type: body[16], Data: body[17:]}
-	case r.kind == kindState && size == stateRecordBytes:
+	case r.kind == kindState && size == stateRecordBytes && body[41] <= 1:
 		r.state = State{
 			Replica: le.Uint64(body), Term: le.Uint64(body[8:]), Vote: le.Uint64(body[16:]),
-			Commit: le.Uint64(body[24:]), Last: le.Uint64(body[32:]), Doubt: body[40],
+			Commit: le.Uint64(body[24:]), Last: le.Uint64(body[32:]), Doubt: body[40], Removed: body[41] == 1,
 		}
 	case r.kind == kindReset && size == recordHeaderBytes:
 	default:

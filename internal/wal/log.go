@@ -99,19 +99,11 @@ func (l *Log) Append(group uint32, e Entry) Position {
 // SetState replaces a group's State.
 func (l *Log) SetState(group uint32, s State) {
 	l.add(record{kind: kindState, group: group, state: s})
-	l.noteState(group, s)
+	l.states[group] = s
 }
 
 // Reset discards all of a group's entries.
 func (l *Log) Reset(group uint32) { l.add(record{kind: kindReset, group: group}) }
-
-func (l *Log) noteState(group uint32, s State) {
-	if s.Replica == 0 {
-		delete(l.states, group)
-	} else {
-		l.states[group] = s
-	}
-}
 
 func (l *Log) add(r record) Position {
 	if l.pending == nil {

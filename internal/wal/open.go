@@ -229,7 +229,7 @@ func (r *replay) batch(s *segment) bool {
 		case kindEntry:
 			r.visitor.Entry(next.group, next.entry, at)
 		case kindState:
-			r.log.noteState(next.group, next.state)
+			r.log.states[next.group] = next.state
 		case kindReset:
 			r.visitor.Reset(next.group)
 		}
