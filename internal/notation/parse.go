@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -167,31 +166,35 @@ func literal(word []byte, json bool) (tuple.Field, error) {
 // NumberKind reports whether word is a number as JSON writes it, and whether it
 // is an Int or a Float. 007 and +7 are not.
 func NumberKind(word []byte) (tuple.Kind, bool) {
-	at := 0
-	accept := func(a, b byte) bool {
-		found := at < len(word) && (word[at] == a || word[at] == b)
-		if found {
-			at++
+	if len(word) > 0 && word[0] == '-' {
+		word = word[1:]
+	}
+	kind, digits := tuple.Int, CountDigits(word)
+	if digits == 0 || digits > 1 && word[0] == '0' {
+		return kind, false
+	}
+	if word = word[digits:]; len(word) > 0 && word[0] == '.' {
+		kind, digits = tuple.Float, CountDigits(word[1:])
+		word = word[1+digits:]
+	}
+	if digits > 0 && len(word) > 1 && word[0]|0x20 == 'e' {
+		if word = word[1:]; word[0] == '+' || word[0] == '-' {
+			word = word[1:]
 		}
-		return found
+		kind, digits = tuple.Float, CountDigits(word)
+		word = word[digits:]
 	}
-	digits := func() bool {
-		start := at
-		for at < len(word) && word[at]-'0' <= 9 {
-			at++
+	return kind, digits > 0 && len(word) == 0
+}
+
+// CountDigits returns how many digits text starts with.
+func CountDigits(text []byte) int {
+	for i, c := range text {
+		if c-'0' > 9 {
+			return i
 		}
-		return at > start
 	}
-	accept('-', '-')
-	kind, ok := tuple.Int, accept('0', '0') || digits()
-	if ok && accept('.', '.') {
-		kind, ok = tuple.Float, digits()
-	}
-	if ok && accept('e', 'E') {
-		accept('+', '-')
-		kind, ok = tuple.Float, digits()
-	}
-	return kind, ok && at == len(word)
+	return len(text)
 }
 
 // ParsePlain reads what AppendPlain writes for a value of a known kind. A string
@@ -207,7 +210,7 @@ func ParsePlain(text []byte, kind tuple.Kind) (tuple.Field, error) {
 	case tuple.Float:
 		var x float64
 		x, err = strconv.ParseFloat(string(text), 64)
-		if field.Bits = math.Float64bits(x); slices.ContainsFunc(text, func(c byte) bool { return c == '_' || c|0x20 == 'x' }) {
+		if field.Bits = math.Float64bits(x); bytes.IndexByte(text, '_') >= 0 || isHex(text) {
 			err = strconv.ErrSyntax
 		}
 	case tuple.Bool:
@@ -232,6 +235,9 @@ func ParsePlain(text []byte, kind tuple.Kind) (tuple.Field, error) {
 		return field, fmt.Errorf("%.40q is not of type %s", string(text), kind)
 	}
 }
+
+// isHex finds floats such as -0x1p3, which strconv accepts.
+func isHex(text []byte) bool { return len(text) > 2 && (text[1]|0x20 == 'x' || text[2]|0x20 == 'x') }
 
 // tagged reads the rest of {"any":…}, {"bytes":…}, {"float":…} or {"int":…}.
 func (p *parser) tagged() (tuple.Field, error) {

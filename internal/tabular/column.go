@@ -27,17 +27,21 @@ func (c *Column) String() string {
 
 // field converts a cell. The result may point into text.
 func (c *Column) field(text []byte) (tuple.Field, error) {
-	switch {
-	case c.Kind == tuple.String:
+	if c.Kind == tuple.String {
 		return tuple.Field{Kind: c.Kind, Data: text}, nil
-	case c.Kind == tuple.Float && isMissing(bytes.TrimSpace(text)):
-		return tuple.Field{Kind: c.Kind, Bits: math.Float64bits(math.NaN())}, nil
-	case c.Kind == tuple.Int || c.Kind == tuple.Float:
-		if plain := respell(text, c.decimal); plain != nil {
-			return notation.ParsePlain(plain, c.Kind)
-		}
 	}
-	return notation.ParsePlain(bytes.TrimSpace(text), c.Kind)
+	text, kind := bytes.TrimSpace(text), c.Kind
+	if kind == tuple.Int || kind == tuple.Float {
+		text, kind = respell(text, c.decimal)
+	}
+	switch {
+	case kind != tuple.String:
+	case c.Kind == tuple.Float && isMissing(text):
+		return tuple.Field{Kind: c.Kind, Bits: math.Float64bits(math.NaN())}, nil
+	case c.decimal == ',' && bytes.IndexByte(text, '.') >= 0:
+		return tuple.Field{}, fmt.Errorf("%.40q is not written with a decimal comma", string(text))
+	}
+	return notation.ParsePlain(text, c.Kind)
 }
 
 // witness is the first cell that showed something about a column.
@@ -99,9 +103,15 @@ func (t *tally) see(c cell, line int) {
 		return // its type is settled, and it had its chance to show values
 	}
 	text := bytes.TrimSpace(c.text)
-	hasComma, hasPoint := bytes.IndexByte(text, ',') >= 0, bytes.IndexByte(text, '.') >= 0
-	if t.withPoint = t.withPoint || hasPoint; hasComma {
-		t.withComma.see(line, text)
+	marked := false // the cell may read differently with a decimal comma
+	if t.comma.kind != tuple.String {
+		if bytes.IndexByte(text, '.') >= 0 {
+			marked, t.withPoint = true, true
+		}
+		if bytes.IndexByte(text, ',') >= 0 {
+			marked = true
+			t.withComma.see(line, text)
+		}
 	}
 	switch {
 	case t.given:
@@ -113,32 +123,31 @@ func (t *tally) see(c cell, line int) {
 	case isMissing(text):
 		t.missing.see(line, text)
 	default:
-		kind := classify(text, '.')
-		t.point.widen(kind, line, text)
-		if t.comma.kind != tuple.String {
-			if hasComma || hasPoint {
-				kind = classify(text, ',')
-			}
-			t.comma.widen(kind, line, text)
-		}
+		t.infer(text, line, marked)
 	}
-	if !t.inexact && len(text) > 15 && classify(text, '.') == tuple.Int {
-		n, _ := notation.ParsePlain(respell(text, '.'), tuple.Int)
-		t.inexact = int64(n.Bits) > 1<<53 || int64(n.Bits) < -1<<53
+}
+
+func (t *tally) infer(text []byte, line int, marked bool) {
+	kind := classify(text, '.')
+	t.point.widen(kind, line, text)
+	if kind == tuple.Int && len(text) > 15 {
+		plain, _ := respell(text, '.')
+		n, _ := notation.ParsePlain(plain, tuple.Int)
+		t.inexact = t.inexact || int64(n.Bits) > 1<<53 || int64(n.Bits) < -1<<53
+	}
+	if marked {
+		kind = classify(text, ',')
+	}
+	if t.comma.kind != tuple.String {
+		t.comma.widen(kind, line, text)
 	}
 }
 
 func (t *tally) check(r *reading, decimal byte, text []byte, line int) {
-	if r.refused != nil {
-		return
-	}
-	t.decimal = decimal
-	_, err := t.field(text)
-	if err == nil && decimal == ',' && bytes.IndexByte(text, '.') >= 0 && respell(text, decimal) == nil {
-		err = fmt.Errorf("%.40q is not written with a decimal comma", text)
-	}
-	if err != nil {
-		r.refused = lineError(line, "%s: %w", &t.Column, err)
+	if t.decimal = decimal; r.refused == nil {
+		if _, err := t.field(text); err != nil {
+			r.refused = lineError(line, "%s: %w", &t.Column, err)
+		}
 	}
 }
 

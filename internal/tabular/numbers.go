@@ -2,7 +2,6 @@ package tabular
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -23,28 +22,23 @@ func isMissing(text []byte) bool {
 // classify returns the narrowest kind that holds text, given the decimal mark.
 // Ids such as 007 or +4420, and numbers too large for their type, are strings.
 func classify(text []byte, decimal byte) tuple.Kind {
-	text = respell(text, decimal)
-	kind, ok := notation.NumberKind(text)
-	switch {
-	case ok && len(text) < 19 && (kind == tuple.Int || !slices.ContainsFunc(text, func(c byte) bool { return c > '9' })):
-		return kind
-	case ok:
-	case len(text) == 0 || len(text) > len("-infinity"):
-		return tuple.String
-	case text[len(text)-1]|0x20 == 'e':
-		if !bytes.EqualFold(text, []byte("true")) && !bytes.EqualFold(text, []byte("false")) {
-			return tuple.String
+	switch text, kind := respell(text, decimal); {
+	case kind == tuple.Int && len(text) < 19, kind == tuple.Float && len(text) < 200 && !hasLongExponent(text):
+		return kind // sure to be in range
+	case kind != tuple.String:
+		if _, err := notation.ParsePlain(text, kind); err == nil {
+			return kind
 		}
+	case bytes.EqualFold(text, []byte("true")), bytes.EqualFold(text, []byte("false")):
 		return tuple.Bool
-	case isNonFinite(text):
-		return tuple.Float
-	default:
-		return tuple.String
 	}
-	if _, err := notation.ParsePlain(text, kind); err != nil {
-		return tuple.String
-	}
-	return kind
+	return tuple.String
+}
+
+// hasLongExponent reports whether a float's exponent takes more than two characters.
+func hasLongExponent(text []byte) bool {
+	head := text[:max(0, len(text)-3)]
+	return bytes.IndexByte(head, 'e') >= 0 || bytes.IndexByte(head, 'E') >= 0
 }
 
 func isNonFinite(text []byte) bool {
@@ -55,16 +49,28 @@ func isNonFinite(text []byte) bool {
 	return bytes.EqualFold(text, []byte("nan")) || bytes.EqualFold(word, []byte("inf")) || bytes.EqualFold(word, []byte("infinity"))
 }
 
-// respell rewrites a number, as spreadsheets write them, the way JSON would. For
-// other text, the result is not such a number.
-func respell(text []byte, decimal byte) []byte {
+// respell rewrites a number, as spreadsheets write them, the way JSON would, and
+// returns Int or Float. Other text it only trims, and returns String.
+func respell(text []byte, decimal byte) ([]byte, tuple.Kind) {
 	text = bytes.TrimSpace(text)
-	if len(text) == 0 || text[0] > '9' && text[0] != minus[0] {
-		return text
+	if kind, ok := notation.NumberKind(text); ok && (decimal == '.' || bytes.IndexByte(text, '.') < 0) {
+		return text, kind
 	}
-	if _, ok := notation.NumberKind(text); ok && (decimal == '.' || bytes.IndexByte(text, '.') < 0) || isNonFinite(text) {
-		return text
+	switch {
+	case len(text) == 0:
+	case isNonFinite(text):
+		return text, tuple.Float
+	case text[0] <= '9' || text[0] == minus[0]:
+		plain := dropMarks(text, decimal)
+		if kind, ok := notation.NumberKind(plain); ok {
+			return plain, kind
+		}
 	}
+	return text, tuple.String
+}
+
+// dropMarks replaces a number's signs, thousands marks and decimal mark with JSON's.
+func dropMarks(text []byte, decimal byte) []byte {
 	plain := make([]byte, 0, len(text)+2)
 	rest, plus := bytes.CutPrefix(text, []byte("+"))
 	for _, sign := range []string{"-", minus} {
@@ -95,10 +101,7 @@ func respell(text []byte, decimal byte) []byte {
 const minus = "\u2212"
 
 func cutDigits(text []byte) (digits, rest []byte) {
-	end := 0
-	for end < len(text) && text[end]-'0' <= 9 {
-		end++
-	}
+	end := notation.CountDigits(text)
 	return text[:end], text[end:]
 }
 

@@ -99,6 +99,7 @@ func TestTypesAndLayouts(t *testing.T) {
 		{file: "id,n\nx7,1\n8,2\n", rows: `("x7", 1)("8", 2)`, note: `line 2 holds "x7"`},
 		{file: "1,TRUE,+4420\n2.5,false,+4421\n", rows: `(1.0, true, "+4420")(2.5, false, "+4421")`},
 		{file: "a,b\n1,1e3\n,−2.5\nNA,-inf\n", rows: `(1.0, 1000.0)(nan, -2.5)(nan, -inf)`, note: "nan for missing"},
+		{file: "1e99,1e309,1e,1.e1\n", rows: `(1e+99, "1e309", "1e", 10.0)`},
 		{file: "9007199254740993\n0.5\n", rows: `("9007199254740993")("0.5")`, note: "would round"},
 		{file: "9223372036854775807,9223372036854775808\n", rows: `(9223372036854775807, "9223372036854775808")`},
 		{file: "1;2,125\n2;3,250\n", rows: `(1, 2.125)(2, 3.25)`},
@@ -190,7 +191,7 @@ func FuzzSurveyThenEncode(f *testing.F) {
 }
 
 func BenchmarkSurveyAndEncode(b *testing.B) {
-	file := "id,smiles,weight\n" + strings.Repeat("12345678,CC(C)Cc1ccc(cc1)C(C)C(=O)O,206.285\n", 100_000)
+	file := "id,smiles,weight\n" + strings.Repeat("12345678,CC(C)Cc1ccc(cc1)C(C)C(=O)O,-6.2851234567890123\n", 100_000)
 	b.SetBytes(int64(len(file)))
 	for b.Loop() {
 		table, _ := Open(strings.NewReader(file), Options{})
