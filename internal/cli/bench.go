@@ -65,6 +65,7 @@ environment says. Every worker has its own connection.`,
 	set.StringVar(&f.cpuProfile, "cpu-profile", "", "write the load generator's CPU profile to this file")
 	cmd.MarkFlagsMutuallyExclusive("kill-leader", "freeze-leader")
 	addWorkloadCommands(cmd, f)
+	addDeepCommand(cmd, f)
 	return cmd
 }
 
