@@ -47,6 +47,7 @@ type capture struct {
 	shard   *Shard
 	number  uint64
 	edits   []edit
+	gone    []edit // deletions of whole spaces and bags
 	dropped []uint64
 	records []capturedRecords
 	bags    []capturedBag
@@ -73,9 +74,10 @@ func (s *Shard) capture(header []byte) *capture {
 	c := &capture{shard: s, number: s.captures, dropped: s.dropped}
 	for _, id := range s.dropped {
 		for _, k := range spaceKinds {
-			c.edits = append(c.edits, deletePrefix(s.home.key(k, id)))
+			c.gone = append(c.gone, deletePrefix(s.home.key(k, id)))
 		}
 	}
+	c.edits = append(c.edits, c.gone...)
 	if s.succeeds && s.savedCapture == 0 {
 		for _, k := range spaceKinds {
 			c.edits = append(c.edits, edit{key: groupKey(k, s.home.group), end: s.home.key(k)})
@@ -100,6 +102,9 @@ func (c *capture) addBag(b *bag) {
 	c.bags = append(c.bags, capturedBag{b, b.trim})
 	if b.trim {
 		c.deleteBlocks(b, 0, b.head)
+		if b.live == 0 {
+			c.gone = append(c.gone, deletePrefix(b.diskKey(kindBlock)))
+		}
 	}
 	for _, blk := range b.blocks {
 		if blk.dirty {
@@ -170,6 +175,7 @@ func (c *capture) end(saved bool) {
 	s := c.shard
 	if saved {
 		s.savedCapture = c.number
+		s.engine.sweepLater(c.gone)
 	} else {
 		s.dropped = append(s.dropped, c.dropped...)
 	}

@@ -33,6 +33,7 @@ type Engine struct {
 	view       *view
 	writes     []write // the first is running
 	destroying map[uint32]int
+	sweeps     sweeps
 	generation uint64 // the last one given out
 
 	residents    list.List // of *bag, in the order of eviction
@@ -117,12 +118,13 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 	if s := e.shards[group]; s != nil {
 		s.kill()
 	}
-	edits := []edit{{key: groupKey(kindShard, group)}}
+	var edits []edit
 	for _, k := range spaceKinds {
 		edits = append(edits, deletePrefix(groupKey(k, group)))
 	}
 	e.destroying[group]++
-	e.enqueueEdits(edits, func(err error) {
+	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
+		e.sweepLater(edits)
 		if e.destroying[group]--; e.destroying[group] == 0 {
 			delete(e.destroying, group)
 		}
@@ -139,6 +141,7 @@ func (e *Engine) Tick() {
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
 		e.expireIndexes()
 		e.retryDeletions()
+		e.sweep()
 		if len(e.writes) == 0 {
 			e.refreshView()
 		}

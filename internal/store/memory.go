@@ -30,7 +30,7 @@ type tuning struct {
 	storedLife     time.Duration // of an unused index that has reached the disk
 }
 
-// newTuning shares out the budget. Over a third is left for the garbage
+// newTuning shares out the budget. Nearly half is left for the garbage
 // collector, compactions and snapshots.
 func newTuning(memoryBytes int64) tuning {
 	const blockBytes = 16 << 10
@@ -38,8 +38,8 @@ func newTuning(memoryBytes int64) tuning {
 		blockBytes:       blockBytes,
 		blockTuples:      1024,
 		inlineBytes:      2 << 10,
-		cacheBytes:       memoryBytes / 8,
-		pebbleCacheBytes: memoryBytes / 4,
+		cacheBytes:       memoryBytes / 12,
+		pebbleCacheBytes: memoryBytes / 5,
 		backlogBytes:     memoryBytes / 4,
 		readAheadBlocks:  int(min(max(memoryBytes/128/blockBytes, 1), 256)),
 		ownTableBytes:    2 << 20,

@@ -222,7 +222,9 @@ func BenchmarkScaleCampaign(b *testing.B) {
 					}
 				}
 			}
-			each(1<<20, func(job int) { r.shard.Append(jobKey, 1, encode("job", scatter(job), fmt.Sprintf("%x", rand.Uint64()))) })
+			each(1<<20, func(job int) {
+				r.shard.Append(jobKey, 1, encode("job", scatter(job), fmt.Sprintf("%x", rand.Uint64())))
+			})
 			var buffer []byte
 			watch := r.stopwatch()
 			each(c.jobsPerCheckpoint, func(job int) {

@@ -87,11 +87,23 @@ func TestFreedDataFreesTheDisk(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := memoryRig(t, 64<<20)
+			r.engine.tuning.ownTableBytes = 4 << 20
 			r.fillResults(20_000, resultsPerJob)
-			r.fillResults(100, resultsPerJob)
+			// These share a table with a shard that stays.
+			r.shard.Append(resultKey, 150_000, appendResults(nil, 1, 150_000))
+			shards := []*Shard{nil, r.shard, nil}
+			for _, group := range []uint32{0, 2} {
+				shards[group], _ = r.engine.Shard(group)
+				shards[group].Append(resultKey, 1000, appendResults(nil, 1, 1000))
+			}
+			r.engine.Checkpoint(shards, make([][]byte, len(shards)), func(err error) { require.NoError(t, err) })
+			r.settle()
 			tableBytes := func() uint64 { return r.engine.disk.db.Metrics().Table.Local.LiveSize }
 			require.Greater(t, tableBytes(), uint64(5<<20))
 			free(r)
+			for range 3 * upkeepTicks {
+				r.tick()
+			}
 			require.Eventually(t, func() bool { return tableBytes() < 100<<10 }, time.Minute, time.Millisecond)
 		})
 	}
