@@ -18,7 +18,7 @@ const (
 	// A client with unreadToHold bytes of replies unread is not read from. With
 	// half of the node's share, or unreadWhenCrowded once that share is full, it is
 	// sent what it has and hung up on. It then reconnects and asks again for the rest.
-	unreadToHold      = 1 << 20
+	unreadToHold      = 4 << 20
 	unreadWhenCrowded = 16 << 10
 )
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,6 +73,7 @@ func listening(addr string) bool {
 }
 
 func TestDevKeepsItsDataAndTakesItsNodesWithIt(t *testing.T) {
+	t.Parallel()
 	f, dir := newFixture(t), t.TempDir()
 	flags := []string{"--data", dir, "--", "--memory-dir", t.TempDir()}
 	dev, addrs := f.startDev(flags...)
@@ -135,19 +137,34 @@ func TestRestartingEveryNodeInTurnFailsNoRequest(t *testing.T) {
 	check()
 }
 
-func TestANodeWithAnEmptiedFolderRejoins(t *testing.T) {
+func TestAnEmptiedFolderRejoinsAndSoDoesTheOneItReplaced(t *testing.T) {
 	f := start(t, 3)
 	check, client := f.keepBusy(), f.connect()
 	f.mustRun("out", `("kept", 1)`)
+	rejoined := func() {
+		f.eventually(func() bool {
+			status, _ := f.request(f.Addrs()[0], "/readyz", "")
+			return status == http.StatusOK && f.holds(client, f.Addrs()[0]) && len(f.status(client).Nodes) == 3 && f.metric(0, "shardline_replicas") == 8
+		})
+	}
+	first := filepath.Join(t.TempDir(), "first")
+	f.Kill(0)
+	require.NoError(t, os.Rename(f.DataDir(0), first))
+	require.NoError(t, f.Restart(f.ctx, 0))
+	rejoined()
+
 	f.Kill(0)
 	require.NoError(t, os.RemoveAll(f.DataDir(0)))
+	require.NoError(t, os.Rename(first, f.DataDir(0)))
 	require.NoError(t, f.Restart(f.ctx, 0))
-	f.eventually(func() bool { return f.metric(0, "shardline_replicas") == 8 && f.holds(client, f.Addrs()[0]) })
+	f.eventually(func() bool { return strings.Count(f.log(0), "joined the cluster") == 3 })
+	require.Contains(t, f.log(0), "restarting the node", "it finds out only once it runs")
+	rejoined()
 	check()
 	require.Equal(t, `("kept", 1)`, f.mustRun("rd", `("kept", ?)`, "--addr", f.Addrs()[0]))
 }
 
-func TestANodeWithAnOlderFolderRepairsItselfInOneProcess(t *testing.T) {
+func TestANodeWithAnOlderFolderCatchesUp(t *testing.T) {
 	f := start(t, 3)
 	client, old := f.connect(), filepath.Join(t.TempDir(), "old")
 	f.Kill(2)
@@ -183,6 +200,7 @@ func TestANodeIsReplacedUnderLoad(t *testing.T) {
 }
 
 func TestAnOperatorVouchesForARebootedNode(t *testing.T) {
+	t.Parallel()
 	f := startSecure(t, 3)
 	f.mustRun("out", `("kept", 1)`)
 	for node := range 3 {

@@ -33,6 +33,7 @@ func (f *fixture) liveMemory(node int) float64 {
 }
 
 func TestAClientThatStopsReadingHurtsNobodyElse(t *testing.T) {
+	t.Parallel()
 	f := start(t, 1, smallNode...)
 	client, big := f.connect(), shardline.Pattern{"big", shardline.Bytes}
 	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"big", make([]byte, mebibyte/2)}))

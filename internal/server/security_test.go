@@ -172,6 +172,7 @@ func TestRevokingEndsLiveConnectionsAndSurvivesARestart(t *testing.T) {
 }
 
 func TestCertificatesRenewWithoutClosingAnything(t *testing.T) {
+	t.Parallel()
 	f := startSecure(t, 3)
 	const expiry = "shardline_certificate_expiry_timestamp_seconds"
 	c, before := f.open(0), f.metric(0, expiry)

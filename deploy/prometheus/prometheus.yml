@@ -1,0 +1,14 @@
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: shardline
+    scrape_interval: 15s
+    scheme: https
+    tls_config:
+      ca_file: /etc/prometheus/shardline-ca.pem
+      server_name: shardline
+    authorization:
+      # The "token" from: shardline token create prometheus --role read-only --space none
+      credentials_file: /etc/prometheus/shardline-token
+    static_configs:
+      - targets: ["a:7400", "b:7400", "c:7400"]

@@ -1,0 +1,15 @@
+#!/bin/bash
+# Runs a program on every job, on as many machines as the array has:
+#   sbatch --array=1-100 workers.sbatch DIR '("job", ?int, ?string)' ./dock.sh
+#
+# DIR is the one given to cluster.sbatch. Start the load first: with no job waiting,
+# claimed or being loaded, the workers exit. SIGTERM makes them hand their jobs back.
+#SBATCH --job-name=shardline-workers
+#SBATCH --cpus-per-task=8
+#SBATCH --time=12:00:00
+#SBATCH --signal=B:TERM@30
+set -euo pipefail
+
+usage="usage: sbatch workers.sbatch DIR PATTERN PROGRAM [ARGUMENT...]"
+export SHARDLINE_CREDENTIALS=${1:?$usage}/credentials/worker.json
+exec shardline work "${2:?$usage}" --jobs "$SLURM_CPUS_PER_TASK" --until-done -- "${3:?$usage}" "${@:4}"
