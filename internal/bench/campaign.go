@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +94,7 @@ func (c Campaign) run(ctx context.Context, b *bench) error {
 
 func (r *campaignRun) prepare(ctx context.Context) error {
 	if r.Part > 0 {
+		r.logf("waiting for part 0 to load the jobs")
 		seed, err := r.control.Rd(ctx, seedPattern)
 		if err == nil {
 			r.audit.Seed = uint32(seed.Int(1))
@@ -171,7 +171,6 @@ func (r *campaignRun) measure(ctx context.Context) error {
 	if r.Part == 0 {
 		group.Go(func() error { return r.keepStocked(ctx, workDone) })
 	}
-	var collectors sync.WaitGroup
 	group.Go(func() error {
 		defer close(workDone)
 		if err := r.drive(ctx, p, all[:r.Workers], r.work); err != nil {
@@ -180,26 +179,22 @@ func (r *campaignRun) measure(ctx context.Context) error {
 		return r.barrier(ctx, "done")
 	})
 	for _, client := range all[r.Workers:] {
-		collectors.Add(1)
 		group.Go(func() error {
-			defer collectors.Done()
 			if r.Collectors == 0 {
 				<-workDone
 			}
 			return r.audit.Collect(ctx, client, workDone)
 		})
 	}
-	collectors.Wait()
-	collected := time.Now()
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	if r.elapsed = p.elapsed; r.Collectors > 0 {
-		r.elapsed = collected.Sub(p.start)
+		r.elapsed = max(p.elapsed, r.audit.CollectedAfter(p.start))
 		r.tupleOps.Add(r.audit.Results.Load())
 		r.requests.Add(r.audit.Requests.Load())
 	} else {
-		r.report.setRate("drained_results", r.audit.Results.Load(), collected.Sub(p.start)-p.elapsed)
+		r.report.setRate("drained_results", r.audit.Results.Load(), time.Since(p.start)-p.elapsed)
 	}
 	return nil
 }

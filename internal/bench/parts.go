@@ -70,9 +70,11 @@ func (r *campaignRun) handIn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, r.Duration+2*r.Patience)
+	defer cancel()
 	verdict, err := r.control.In(ctx, shardline.Pattern{verdictPattern[0], r.audit.Seed, shardline.Bytes})
 	if err != nil {
-		return err
+		return fmt.Errorf("waiting for part 0's verdict: %w", err)
 	}
 	var whole Report
 	decoder := json.NewDecoder(bytes.NewReader(verdict.Bytes(2)))

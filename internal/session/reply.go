@@ -37,7 +37,9 @@ func (s *Session) receive(reply *wire.Reply) {
 		s.stamps.hear(reply.Stamp, now())
 	}
 	if reply.Seq == pingSeq {
-		s.slack.observe(s.conn.pingedAt, now())
+		if reply.Code == "" { // otherwise it is the node's reason for hanging up
+			s.slack.observe(s.conn.pingedAt, now())
+		}
 		return
 	}
 	if int(reply.Slot) >= len(s.slots) {

@@ -31,7 +31,8 @@ type Audit struct {
 	// Results and Requests count what the collectors have taken and asked.
 	Results, Requests atomic.Int64
 
-	jobs ledger.Ledger
+	jobs       ledger.Ledger
+	lastResult atomic.Pointer[time.Time]
 }
 
 func (a *Audit) mark(id int64, marks uint32) error {
@@ -101,7 +102,16 @@ func (a *Audit) checkResults(batch *shardline.Batch) error {
 	if poses == 0 {
 		return batch.Err()
 	}
+	a.lastResult.Store(new(time.Now()))
 	return errors.Join(a.mark(id, poses), batch.Err())
+}
+
+// CollectedAfter returns how long after start the last result arrived.
+func (a *Audit) CollectedAfter(start time.Time) time.Duration {
+	if last := a.lastResult.Load(); last != nil {
+		return last.Sub(start)
+	}
+	return 0
 }
 
 // TakeUnfinished empties the bag of jobs and records them.
