@@ -60,7 +60,7 @@ def load() -> None:
 def work() -> None:
     with shardline.connect() as space:
         _, query, radius = space.read("parameters", str, int)
-        for job in space.jobs(*MOLECULE, until_done=True, keep_going=True):
+        for job in space.jobs(*MOLECULE, until_done=True, keep_going=True, lease=2):
             with job:
                 _, number, smiles = job.tuple
                 score = similarity(smiles, query, radius)

@@ -476,7 +476,6 @@ components:
         claim: {$ref: "#/components/schemas/ClaimID"}
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
-        last_error: {type: string}
     Claims:
       type: object
       description: The reply to a claim with max.
@@ -513,7 +512,7 @@ components:
       properties:
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
-        last_error: {type: string}
+        error: {type: string}
     ParkedPage:
       type: object
       additionalProperties: false

@@ -89,7 +89,7 @@ func exerciseClaims(a *api) {
 	a.refused("POST", inDefault+"finish", lapsed+`}`, 409, "claim_lost", "")
 	a.expect("renew", held+`}`, `{}`)
 	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
-	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"last_error":"broken"}]}`)
+	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
 	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
 
 	batch := decode[struct{ Claims []job }](a.t, a.ok("claim", `{`+anyJob+`,"max":9}`))

@@ -64,10 +64,10 @@ func replyParked(_ *wire.Request, reply *wire.Reply) any {
 func replyRequeued(_ *wire.Request, reply *wire.Reply) any { return object{"requeued": reply.Count} }
 
 type job struct {
-	Claim     string          `json:"claim,omitempty"`
-	Tuple     json.RawMessage `json:"tuple"`
-	Failures  uint32          `json:"failures"`
-	LastError string          `json:"last_error,omitempty"`
+	Claim    string          `json:"claim,omitempty"`
+	Tuple    json.RawMessage `json:"tuple"`
+	Failures uint32          `json:"failures"`
+	Error    string          `json:"error,omitempty"`
 }
 
 func jobsOf(reply *wire.Reply) []job {
@@ -76,7 +76,7 @@ func jobsOf(reply *wire.Reply) []job {
 		jobs = append(jobs, job{Tuple: tupleJSON(batch)})
 	}
 	for _, note := range reply.Notes {
-		jobs[note.Index].Failures, jobs[note.Index].LastError = note.Failures, note.Error
+		jobs[note.Index].Failures, jobs[note.Index].Error = note.Failures, note.Error
 	}
 	return jobs
 }

@@ -151,7 +151,7 @@ def test_failures_park_a_job_and_releases_do_not(space):
     with pytest.raises(ZeroDivisionError), space.claim("job", int, tries=2) as job:
         job.out("result", 1 / job.failures)
     job = space.claim("job", int, tries=2)
-    assert (job.failures, job.last_error) == (1, "ZeroDivisionError: division by zero")
+    assert job.failures == 1
     assert job.fail("é" * 5000)
     assert list(space.parked("job", int)) == [(("job", 1), 2, "é" * 2048)]
     assert space.requeue("job", int) == 1

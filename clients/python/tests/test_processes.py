@@ -55,6 +55,19 @@ def test_a_signal_hands_held_jobs_back_at_once(space, spawn, number):
     assert space.try_read("result", int) is None
 
 
+def test_sigterm_during_close_does_not_hang(spawn):
+    worker = spawn("""
+        import signal, sys
+        def once_a_lock_is_held(frame, event, argument):
+            if event == "c_return" and frame.f_code.co_name in ("join", "_wait_for_tstate_lock"):
+                if argument.__name__ == "acquire":
+                    signal.raise_signal(signal.SIGTERM)
+        sys.setprofile(once_a_lock_is_held)
+        space.close()
+    """)
+    assert worker.wait(30) == -signal.SIGTERM
+
+
 def test_a_programs_own_sigterm_handler_is_kept(spawn):
     worker = spawn("""
         import signal

@@ -7,7 +7,7 @@ import os
 import struct
 import time
 from collections.abc import Iterable
-from typing import Any
+from typing import Any, NamedTuple
 
 from . import _operations, _wire
 from ._call import Call, ignore
@@ -33,16 +33,13 @@ _HAND_BACK_SECONDS = 2.0
 _CLAIM_ID_LAYOUT = ">QIQ"
 
 
-class Claimed:
+class Claimed(NamedTuple):
     """A claim as the node granted it."""
 
-    __slots__ = ("claim", "error", "failures", "fields", "space")
-
-    def __init__(
-        self, space: int, claim: ClaimID, fields: Tuple = (), failures: int = 0, error: str = ""
-    ) -> None:
-        self.space, self.claim = space, claim
-        self.fields, self.failures, self.error = fields, failures, error
+    space: int
+    claim: ClaimID
+    fields: Tuple = ()
+    failures: int = 0
 
 
 def claim(
@@ -56,7 +53,7 @@ def claim(
 
 def _granted(reply: Message) -> list[Claimed]:
     jobs = zip(reply.get("claims", ()), _operations.with_history(reply), strict=True)
-    return [Claimed(reply["space"], claim_id, *job) for claim_id, job in jobs]
+    return [Claimed(reply["space"], claim_id, job.tuple, job.failures) for claim_id, job in jobs]
 
 
 def format_claim_id(claimed: Claimed) -> str:
@@ -85,13 +82,10 @@ class BaseJob:
     """The job's fields. Empty for a job that came from `resume`."""
     failures: int
     """How many earlier tries failed."""
-    last_error: str
-    """Why the last of those failed."""
 
     def __init__(self, claimed: Claimed, loop: JobLoop | None = None) -> None:
         self.tuple = claimed.fields
         self.failures = claimed.failures
-        self.last_error = claimed.error
         self._claimed = claimed
         self._loop = loop
         self._pid = os.getpid()

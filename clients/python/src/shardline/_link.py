@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import os
 import select
+import signal
 import socket
 import threading
 import time
@@ -56,8 +57,8 @@ class Link:
         self._backoff = 0.0
         self._refusals_left = 0
         self.ended = False
-        self._thread = threading.Thread(target=self._run, name="shardline", daemon=True)
-        self._thread.start()
+        self._joiners: list[threading.Lock] = []
+        threading.Thread(target=self._run, name="shardline", daemon=True).start()
 
     # For any thread, and for signal handlers.
 
@@ -72,7 +73,12 @@ class Link:
             self._post(self._engine.close)
 
     def join(self) -> None:
-        self._thread.join()
+        """Wait for the end. Unlike Thread.join, a signal handler may do so inside another wait."""
+        woken = threading.Lock()
+        woken.acquire()
+        self._joiners.append(woken)
+        if not self.ended:
+            woken.acquire()
 
     def disown(self) -> None:
         """In a forked child: close its copies of the sockets, and say nothing on them."""
@@ -98,6 +104,8 @@ class Link:
     # The link's own thread.
 
     def _run(self) -> None:
+        # A signal delivered here would not wake the main thread, which runs its handler.
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         engine = self._engine
         ending: errors.ShardlineError = errors.Closed("the client was closed")
         try:
@@ -116,6 +124,8 @@ class Link:
         self.ended = True
         self._drain()
         self.disown()
+        for joiner in self._joiners:
+            joiner.release()
 
     def _turn(self, sleep: float) -> None:
         self._flush()
