@@ -58,7 +58,9 @@ func changedNothing(err error) bool {
 }
 
 // partlyStored reports an out over several shards of which some had no room.
-func partlyStored(err error) bool { return unknown(err) && strings.Contains(err.Error(), "nearly full") }
+func partlyStored(err error) bool {
+	return unknown(err) && strings.Contains(err.Error(), "nearly full")
+}
 
 // shed reports a refusal to take on more, which a later try may not get.
 func shed(err error) bool {

@@ -1,4 +1,85 @@
 package planted
 
+import "github.com/shardline/shardline/internal/faultcheck/verdict"
+
+var (
+	lost      = []verdict.Promise{verdict.Durable, verdict.TrueNone, verdict.Linearizable}
+	repeated  = []verdict.Promise{verdict.Once, verdict.OneAnswer, verdict.OneResult, verdict.Linearizable}
+	falseNone = []verdict.Promise{verdict.TrueNone, verdict.Linearizable}
+)
+
 // Bugs are all the planted bugs.
-var Bugs = []Bug{}
+var Bugs = []Bug{
+	{
+		Name:   "acknowledge-before-sync",
+		edits:  []edit{{"internal/wal/writer.go", "if err := w.file.SyncData(); err != nil {", "go w.file.SyncData()\nif err := error(nil); err != nil {"}},
+		faults: "power-all", breaks: lost,
+	},
+	{
+		Name:   "library-ids-left-out-of-snapshots",
+		edits:  []edit{{"internal/machine/persist.go", "m.store.Put(noSpace, record.key(), encode(record))", ""}},
+		faults: "late-retries", breaks: repeated,
+	},
+	{
+		Name: "named-ids-left-out-of-snapshots",
+		edits: []edit{
+			{"internal/machine/machine.go", "type Machine struct {", "type Machine struct {\nnames map[string][]byte"},
+			{"internal/machine/machine.go", "m.load()", "m.load()\nm.names = map[string][]byte{}"},
+			{"internal/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
+			{"internal/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = encode(&namedRecord{c.Digest, *outcome})"},
+		},
+		faults: "rolling-restart", breaks: repeated,
+	},
+	{
+		Name:   "one-pass-probe",
+		edits:  []edit{{"internal/gateway/probe.go", "if len(p.shards) == 1 {", "if true {"}},
+		faults: "delay,late-requests", breaks: falseNone,
+	},
+	{
+		Name: "new-attempt-after-time-out",
+		edits: []edit{{"internal/gateway/opentake.go", "\tt.call(attempt.Shard, take, ", `
+			t.after(300*time.Millisecond, func() {
+				if t.attempt == attempt.Number && t.hunt == nil && t.offered == nil && t.Name == "" {
+					t.withdrawCalls()
+					t.awaitOffer()
+				}
+			})
+			t.call(attempt.Shard, take, `}},
+		faults: "failovers,late-requests,slow-disk", breaks: lost,
+	},
+	{
+		Name:   "unlogged-cancel",
+		edits:  []edit{{"internal/gateway/task.go", "t.call(shard, cancel, conclude)", "t.timeOut()"}},
+		faults: "delay,late-requests", breaks: lost,
+	},
+	{
+		Name:   "stale-leader-reads",
+		edits:  []edit{{"internal/leader/log.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.Read {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
+		faults: "thaw-alone,isolate", breaks: falseNone,
+	},
+	{
+		Name:   "lost-wake-up",
+		edits:  []edit{{"internal/leader/waiters.go", "if g.takers.Len() > 0 {\n\t\t\tl.wake(g)", "if g.takers.Len() > 1 {\n\t\t\tl.wake(g)"}},
+		faults: "", breaks: []verdict.Promise{verdict.Live},
+	},
+	{
+		Name:   "stranded-reservation",
+		edits:  []edit{{"internal/leader/reservations.go", "l.release(r.redeem(r.byAge[0].token))", ""}},
+		faults: "cut-gateway,drop-replies", breaks: []verdict.Promise{verdict.Live, verdict.NoLeftovers},
+	},
+	{
+		Name:   "late-finish-accepted",
+		edits:  []edit{{"internal/machine/claims.go", "claim := m.claims[c.Claim]\n", "claim := m.claims[c.Claim]\nif claim == nil && c.Kind == command.Finish {\nclaim = &Claim{Bag: store.NewBagKey(c.Space, 0, nil)}\n}\n"}},
+		faults: "", breaks: repeated,
+	},
+	{
+		Name:   "outbox-delivers-twice",
+		edits:  []edit{{"internal/machine/outbox.go", "if c.Position+uint64(i) != received+1 {", "if received = min(received, c.Position+uint64(i)-1); c.Position+uint64(i) != received+1 {"}},
+		faults: "failovers", breaks: repeated,
+	},
+	{
+		Name:   "older-disk-trusted",
+		edits:  []edit{{"internal/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, uint8(h.log.Trust()))", ""}},
+		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+	},
+}

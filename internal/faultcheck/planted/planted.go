@@ -22,8 +22,8 @@ import (
 type Bug struct {
 	Name  string
 	edits []edit
-	// flags narrow the run to the faults and workloads that matter, to save time.
-	flags string
+	// faults are those that matter to the bug. Leaving out the rest only saves time.
+	faults string
 	// breaks are the promises of which one must be reported. Any other failure, such as
 	// a node that does not start, would prove nothing.
 	breaks []verdict.Promise
@@ -47,7 +47,7 @@ func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error
 	if err != nil {
 		return "", err
 	}
-	args := append([]string{"--node-binary", node, "--dir", filepath.Join(dir, "run"), "--duration=3m"}, strings.Fields(b.flags)...)
+	args := []string{"--node-binary", node, "--dir", filepath.Join(dir, "run"), "--faults", b.faults, "--duration=2m", "--jobs=300"}
 	output, err := exec.CommandContext(ctx, check, args...).CombinedOutput()
 	for line := range strings.Lines(string(output)) {
 		if slices.ContainsFunc(b.breaks, func(p verdict.Promise) bool { return strings.Contains(line, "BROKEN "+string(p)+":") }) {

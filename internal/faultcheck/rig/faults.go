@@ -31,6 +31,7 @@ var faults = map[string]fault{
 	"cut-gateway":     cutGateway,
 	"cut-clients":     cutClients,
 	"drop-replies":    dropReplies,
+	"late-retries":    lateRetries,
 	"late-requests":   lateRequests,
 	"power-one":       powerOne,
 	"power-all":       powerAll,

@@ -105,3 +105,17 @@ func lateRequests(r *Rig, nodes []*Node) {
 		r.stalls.Disturb()
 	}
 }
+
+// lateRetries drops one client host's replies, and keeps it from retrying until the
+// others' load has caused checkpoints and every node has restarted from one.
+func lateRetries(r *Rig, nodes []*Node) {
+	r.slowSyncs(nodes...) // so that many requests are under way
+	r.stalls.Outage()
+	r.Network.Set(Hosts(nodes...), r.clients[:1], cut)
+	for _, n := range nodes {
+		n.Set(Conditions{})
+	}
+	r.sleep(2*time.Second + r.upTo(r.Hold))
+	killAll(r, nodes)
+	r.Network.Reset(Hosts(nodes...), r.clients[:1])
+}
