@@ -155,3 +155,20 @@ func TestBlockedTakesOutliveBrokenConnections(t *testing.T) {
 		c.served(take)
 	}
 }
+
+func TestFinishCrossesAPartialPartition(t *testing.T) {
+	c := start(t, 3)
+	var results []shardline.Tuple
+	for shard := range uint32(shards) {
+		c.out(c.tupleOn(shard, "job")...)
+		results = append(results, c.tupleOn(shard, "result"))
+	}
+	c.client = c.connect(c.Members[1]) // which reaches both of the others
+	c.Network.Cut(rig.Hosts(c.Members[0]), rig.Hosts(c.Members[2]))
+	for range shards {
+		claim, err := c.client.Claim(c.inTime(), open("job"))
+		require.NoError(t, err)
+		require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{Outs: results}))
+	}
+	require.EqualValues(t, shards*shards, c.count(open("result")...).Waiting)
+}
