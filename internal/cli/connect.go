@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/bulk"
 	"github.com/shardline/shardline/internal/session"
 )
@@ -40,6 +41,18 @@ const defaultPatience = 2 * time.Minute
 
 // withSpace connects for a command that moves batches. There, --timeout bounds each request.
 func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	return f.withSession(cmd, func(ctx context.Context, space bulk.Space) (err error) {
+		looking, cancel := f.bounded(ctx)
+		defer cancel()
+		if space.ID, err = space.Session.SpaceID(looking, cmp.Or(f.space, admin.DefaultSpace)); err != nil {
+			return err
+		}
+		return do(ctx, space)
+	})
+}
+
+// withSession is withSpace with no space looked up.
+func (f *clientFlags) withSession(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
 	config, err := session.Config{Addrs: f.addrs, Token: f.token}.Resolve(f.credentials)
 	if err != nil {
 		return err
@@ -51,10 +64,5 @@ func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bul
 		return err
 	}
 	defer func() { _ = space.Session.Close() }() // each call has reported its own outcome
-	looking, cancel := f.bounded(dialing)
-	defer cancel()
-	if space.ID, err = space.Session.SpaceID(looking, f.space); err != nil {
-		return err
-	}
 	return do(cmd.Context(), space)
 }

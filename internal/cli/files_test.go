@@ -129,7 +129,10 @@ func killedPipe(s *shell) {
 	s.prints("3", "cancel", jobs)
 	s.ok("wait", jobs)
 
-	s.startPipedLoad().kill()
+	require.NoError(s, syscall.Mkfifo(filepath.Join(s.dir, "fifo"), 0o600))
+	unopened := s.start("load", "fifo", "--as", "job")
+	s.untilPrints(`fifo" as "job" is unfinished`, "status")
+	unopened.kill()
 	s.ok("load", "--abandon", "--as", "job")
 	s.ok("wait", jobs)
 }

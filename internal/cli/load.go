@@ -211,8 +211,3 @@ func abandonLoads(cmd *cobra.Command, flags *clientFlags, name string, paths []s
 		return err
 	})
 }
-
-func pendingAdvice(load loader.Pending) string {
-	return fmt.Sprintf("The load of %q as %q is unfinished. If it was interrupted, run it again, or give it up with load --abandon.",
-		load.File, load.As)
-}

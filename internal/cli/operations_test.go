@@ -159,8 +159,12 @@ func status(s *shell) {
 
 	s.ok("out", `("typed", 1.5)`)
 	waiter := s.start("in", `("typed", ?int)`)
-	s.untilPrints(`Workers wait for ("typed", ?int) in `+s.space+`, but the tuples there are ("typed", ?float)`, "status")
+	s.untilPrints(`Nothing matches ("typed", ?int) in `+s.space+`, because the tuples there are ("typed", ?float)`, "status")
 	waiter.kill()
+	worker := s.start("work", `("typed", ?int)`, "--until-done", "--", "true")
+	worker.exits(0)
+	require.Contains(s, worker.stderr.String(), `the tuples there are ("typed", ?float)`)
+	require.Contains(s, s.ok("status", "--space", "absent"), "3 of 3 nodes are up")
 
 	watcher := s.command("sh", "-c", "exec shardline status --watch --interval 100ms > watch.txt").start()
 	s.until(func() bool { return strings.Count(s.read("watch.txt"), "TIME LEFT") >= 2 })

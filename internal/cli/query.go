@@ -2,13 +2,11 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bulk"
-	"github.com/shardline/shardline/internal/loader"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -60,31 +58,13 @@ func newWaitCommand() *cobra.Command {
 	}
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
-			defer flags.explainWait(cmd, pattern)()
+			defer flags.explainLater(cmd, pattern)()
 			if err := client.Wait(ctx, valuesOf(pattern.Encoded)); err != nil {
 				return err
 			}
 			return flags.report(cmd, struct{}{}, "")
 		})
 	})
-}
-
-// explainAfter is how long a wait lasts before it names the loads that hold it back.
-const explainAfter = 5 * time.Second
-
-// explainWait names unfinished loads once, because an interrupted one holds back a wait for ever.
-func (f *clientFlags) explainWait(cmd *cobra.Command, pattern *tuple.Pattern) (stop func() bool) {
-	return time.AfterFunc(explainAfter, func() {
-		_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error { // the wait reports what matters
-			pending, err := loader.ListPending(ctx, space)
-			for _, load := range pending {
-				if pattern.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(load.As)}) {
-					cmd.PrintErrln("shardline:", pendingAdvice(load))
-				}
-			}
-			return err
-		})
-	}).Stop
 }
 
 func newCancelCommand() *cobra.Command {

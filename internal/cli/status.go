@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/bulk"
 	"github.com/shardline/shardline/internal/loader"
-	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -51,7 +50,7 @@ func newStatusCommand() *cobra.Command {
 		if *interval < 100*time.Millisecond {
 			return errors.New("--interval must be at least 100ms")
 		}
-		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
 			if *watch {
 				return watchStatus(ctx, cmd, flags, space, *interval)
 			}
@@ -119,7 +118,12 @@ func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*sta
 	)
 	calls.Go(func() { bagsErr = callAdmin(brief, space, admin.ListBags, &bags) })
 	calls.Go(func() { spacesErr = callAdmin(brief, space, admin.ListSpaces, &spaces) })
-	calls.Go(func() { report.Loads, _ = loader.ListPending(brief, space) }) // a silent shard is reported below
+	calls.Go(func() {
+		// A status does without this if the space is gone, forbidden or silent.
+		own := space
+		own.ID, _ = space.Session.SpaceID(brief, flags.space)
+		report.Loads, _ = loader.ListPending(brief, own)
+	})
 	err := callAdmin(ctx, space, admin.GetStatus, &report.Status)
 	if calls.Wait(); err != nil {
 		return nil, err
@@ -150,9 +154,8 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 			continue
 		}
 		r.Blocked = append(r.Blocked, blockedReport{name, blocked.Pattern, blocked.Waiters})
-		if bag, ok := nearMiss(bags.Bags, blocked); ok {
-			r.Advice = append(r.Advice, fmt.Sprintf("Workers wait for %s in %s, but the tuples there are %s, which differs only by type.",
-				notation.Text(blocked.Pattern), name, notation.Text(bag.Pattern)))
+		if advice, ok := mismatchAdvice(bags.Bags, admin.Space{ID: blocked.Space, Name: name}, tuple.MustParsePattern(blocked.Pattern)); ok {
+			r.Advice = append(r.Advice, advice)
 		}
 	}
 }

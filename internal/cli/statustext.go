@@ -9,9 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/notation"
-	"github.com/shardline/shardline/internal/tuple"
 )
 
 // tableRows is how much of each list fits a terminal. --json has all of it.
@@ -20,8 +18,9 @@ const tableRows = 20
 // text lays the report out. Rates count from since, if that is given.
 func (r *statusReport) text(since *statusReport) string {
 	sections := []string{r.nodesText()}
-	if len(r.Bags) > 0 {
-		sections = append(sections, r.bagsText(since))
+	unused := func(bag bagReport) bool { return bag.Waiting+bag.Claimed+bag.Done+bag.Parked == 0 }
+	if bags := slices.DeleteFunc(slices.Clone(r.Bags), unused); len(bags) > 0 {
+		sections = append(sections, r.bagsText(bags, since))
 	}
 	var blocked []string
 	for _, b := range r.Blocked {
@@ -65,8 +64,7 @@ func (r *statusReport) nodesText() string {
 		table("NODE\tSTATE\tZONE\tLEADS\tREPLICAS\tCOMMANDS/S", append(down, up...)))
 }
 
-func (r *statusReport) bagsText(since *statusReport) string {
-	bags := slices.Clone(r.Bags)
+func (r *statusReport) bagsText(bags []bagReport, since *statusReport) string {
 	slices.SortStableFunc(bags, func(a, b bagReport) int { // bags of jobs first
 		return cmp.Or(cmp.Compare(min(1, b.Claimed+b.Done), min(1, a.Claimed+a.Done)), cmp.Compare(b.Waiting, a.Waiting))
 	})
@@ -105,17 +103,4 @@ func table(header string, rows []string) string {
 		fmt.Fprintf(&text, "\nand %d more", len(rows)-tableRows)
 	}
 	return text.String()
-}
-
-// nearMiss finds a bag that a blocked pattern would match but for the types of its fields.
-func nearMiss(bags []admin.Bag, blocked admin.Blocked) (admin.Bag, bool) {
-	wanted := tuple.MustParsePattern(blocked.Pattern)
-	for _, bag := range bags {
-		fields := tuple.Fields(bag.Pattern, nil)
-		if bag.Space == blocked.Space && bag.Waiting > 0 && len(fields) == len(wanted.Fields) && !wanted.Fields[0].Wild &&
-			wanted.Fields[0].Accepts(&fields[0]) && !wanted.Admits(tuple.AppendSignature(nil, fields)) {
-			return bag, true
-		}
-	}
-	return admin.Bag{}, false
 }

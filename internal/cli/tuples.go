@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/bulk"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/notation"
@@ -84,12 +85,9 @@ func eachTupleText(cmd *cobra.Command, args []string, visit func(text []byte) er
 			}
 			continue
 		}
-		input, err := io.ReadAll(io.LimitReader(cmd.InOrStdin(), limits.OutputBytes+1))
+		input, err := readInput(cmd)
 		if err != nil {
 			return err
-		}
-		if len(input) > limits.OutputBytes {
-			return fault.New(fault.TooLarge, "the input is over the limit of %d bytes; use load for large files", limits.OutputBytes)
 		}
 		number := 0
 		for line := range bytes.Lines(input) {
@@ -102,6 +100,15 @@ func eachTupleText(cmd *cobra.Command, args []string, visit func(text []byte) er
 		}
 	}
 	return nil
+}
+
+// readInput reads standard input to its end, or until Ctrl-C.
+func readInput(cmd *cobra.Command) ([]byte, error) {
+	input, err := io.ReadAll(io.LimitReader(bulk.Interruptible(cmd.Context(), cmd.InOrStdin()), limits.OutputBytes+1))
+	if len(input) > limits.OutputBytes {
+		return nil, fault.New(fault.TooLarge, "the input is over the limit of %d bytes; use load for large files", limits.OutputBytes)
+	}
+	return input, err
 }
 
 // appendTuple appends the first tuple of a checked batch as text, or as JSON with --json.

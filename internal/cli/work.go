@@ -55,11 +55,12 @@ are stopped and their jobs handed back. With --timeout, the worker exits after t
 			c.Claim = append(c.Claim, shardline.WithMaxAge(c.TimeLimit+limits.LostGatewayLeases**lease))
 		}
 		c.Env, c.Log = flags.environment(), cmd.ErrOrStderr()
-		if c.UntilDone {
-			defer flags.explainWait(cmd, pattern)()
-		}
+		stopExplaining := flags.explainLater(cmd, pattern)
 		return flags.withClient(cmd, untilHangUp, func(ctx context.Context, client *shardline.Client) error {
 			totals, err := worker.Run(ctx, client, c)
+			if stopExplaining() && err == nil && totals == (worker.Totals{}) {
+				flags.explain(cmd, pattern)
+			}
 			return reportWork(cmd, flags, totals, err)
 		})
 	}

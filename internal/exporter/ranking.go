@@ -64,7 +64,8 @@ func (r *Ranking) rank(f *tuple.Field) uint64 {
 }
 
 func (r *Ranking) offer(batch []byte) (err error) {
-	for rest := []byte(nil); len(batch) > 0; batch = rest {
+	var rest []byte
+	for ; len(batch) > 0; batch = rest {
 		if r.fields, rest, err = tuple.Read(batch, r.fields); err != nil {
 			return err
 		}

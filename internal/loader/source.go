@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/shardline/shardline/internal/bulk"
 )
 
 // Source is a file or pipe that can be read twice. A pipe is copied to a nameless
@@ -14,54 +16,66 @@ import (
 type Source struct {
 	// Name is the file's absolute path, or "stdin" for any pipe with no name of its own.
 	Name        string
-	input, file *os.File // file is input, or the copy of it
+	file        *os.File // the input, or the copy of a pipe
 	start, size int64
 	pipe        io.Reader // nil once it has been read
 }
 
 // OpenSource opens a file, or standard input if path is "-".
 func OpenSource(path string) (s *Source, err error) {
-	s = &Source{Name: "stdin", input: os.Stdin}
+	s, input := &Source{Name: "stdin"}, os.Stdin
 	if dir := filepath.Dir(path); path != "-" && dir != "/dev" && dir != "/dev/fd" {
 		if s.Name, err = filepath.Abs(path); err != nil {
 			return nil, err
 		}
 		s.Name = strings.ToValidUTF8(s.Name, "?")
 	}
+	info, err := input.Stat()
 	if path != "-" {
-		if s.input, err = os.Open(path); err != nil {
-			return nil, err
-		}
+		input = nil
+		info, err = os.Stat(path)
 	}
-	if err := s.prepare(); err != nil {
-		s.Close()
-		return nil, err
-	}
-	return s, nil
-}
-
-func (s *Source) prepare() error {
-	info, err := s.input.Stat()
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case info.IsDir():
-		return fmt.Errorf("%s is a folder", s.input.Name())
-	case info.Mode().IsRegular():
-		// What is appended from now on belongs to a later load.
-		s.start, err = s.input.Seek(0, io.SeekCurrent)
-		s.file, s.size = s.input, info.Size()-s.start
-		return err
+		return nil, fmt.Errorf("%s is a folder", path)
+	case !info.Mode().IsRegular():
+		if s.file, err = os.CreateTemp("", "shardline-load-"); err != nil {
+			return nil, err
+		}
+		s.pipe = &pipe{path, input}
+		return s, os.Remove(s.file.Name())
+	case path == "-":
+		s.file = input
+		s.start, err = s.file.Seek(0, io.SeekCurrent)
+	default:
+		s.file, err = os.Open(path)
 	}
-	if s.file, err = os.CreateTemp("", "shardline-load-"); err != nil {
-		return err
-	}
-	s.pipe = s.input
-	return os.Remove(s.file.Name())
+	s.size = info.Size() - s.start // what is appended from now on belongs to a later load
+	return s, err
 }
 
-// Close closes the input and frees the copy of a pipe.
-func (s *Source) Close() { _, _ = s.input.Close(), s.file.Close() } // both were only read
+// Close closes the file, or frees the copy of the pipe.
+func (s *Source) Close() { _ = s.file.Close() }
+
+// pipe opens a named pipe when it is first read, because that waits for a writer.
+type pipe struct {
+	path string
+	file *os.File
+}
+
+func (p *pipe) Read(b []byte) (n int, err error) {
+	if p.file == nil {
+		if p.file, err = os.Open(p.path); err != nil {
+			return 0, err
+		}
+	}
+	if n, err = p.file.Read(b); err != nil {
+		_ = p.file.Close()
+	}
+	return n, err
+}
 
 // pass is one reading of a source.
 type pass struct {
@@ -71,23 +85,18 @@ type pass struct {
 
 // open starts a pass, whose reads fail once ctx ends, even if a pipe is silent.
 func (s *Source) open(ctx context.Context, stage string, progress func(string, int64) io.WriteCloser) pass {
-	pipe, size := s.pipe, s.size
+	size := s.size
 	var input io.Reader = io.NewSectionReader(s.file, s.start, size)
-	if pipe != nil {
-		s.pipe, size, input = nil, -1, io.TeeReader(pipe, spool{s})
+	if s.pipe != nil {
+		s.pipe, size, input = nil, -1, io.TeeReader(s.pipe, spool{s})
 	}
-	reader, writer := io.Pipe()
-	go func() {
-		_, err := io.CopyBuffer(writer, struct{ io.Reader }{input}, make([]byte, 256<<10))
-		writer.CloseWithError(err)
-	}()
-	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-	p := pass{reader, func() { stop(); _ = reader.Close() }}
+	ctx, cancel := context.WithCancel(ctx)
+	p := pass{bulk.Interruptible(ctx, input), cancel}
 	if progress == nil {
 		return p
 	}
 	bar := progress(stage, size)
-	return pass{io.TeeReader(reader, bar), func() { p.close(); _ = bar.Close() }}
+	return pass{io.TeeReader(p.Reader, bar), func() { p.close(); _ = bar.Close() }}
 }
 
 type spool struct{ *Source }
