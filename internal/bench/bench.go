@@ -87,7 +87,9 @@ func Run(ctx context.Context, config Config, workload Workload) (Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	err = workload.run(ctx, b)
+	if err = workload.run(ctx, b); err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
 	// An interrupted run must not leave its tuples behind.
 	cleanup, cancel := context.WithTimeout(context.WithoutCancel(ctx), b.Patience)
 	defer cancel()
@@ -155,6 +157,9 @@ func (b *bench) openSpace(ctx context.Context, patterns []shardline.Pattern) (cl
 		_, err = b.control.CreateSpace(ctx, b.Space, map[string]int{"job": 1, "result": 1, "param": 1, "item": 1})
 	} else if _, err = b.control.Count(ctx, screen.JobPattern); errors.Is(err, shardline.ErrNoSpace) {
 		_, err = b.control.CreateSpace(ctx, b.Space, nil)
+	}
+	if scratch && errors.Is(err, shardline.ErrForbidden) {
+		err = fmt.Errorf("%w; name an existing space with --space", err)
 	}
 	for i := 0; i < len(patterns) && err == nil; i++ {
 		var counts shardline.Counts

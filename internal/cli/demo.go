@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -20,7 +22,7 @@ func newDemoCommand() *cobra.Command {
 				return err
 			}
 			if err := demo.Run(cmd.Context(), binary, cmd.OutOrStdout(), term.IsTerminal(int(os.Stdout.Fd()))); err != nil {
-				return exitError{exitFailed, err}
+				return exitError{exitFailed, cmp.Or(context.Cause(cmd.Context()), err)}
 			}
 			return nil
 		},

@@ -155,6 +155,21 @@ func TestNeverMovesToAnotherCluster(t *testing.T) {
 	})
 }
 
+func TestRevokedTokenEndsTheSession(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		done := begin(t.Context(), s, wire.Request{Op: wire.OpRd})
+		n.expect(wire.OpRd)
+		all.answer(func(addr string) *wire.Welcome {
+			if addr == n.addr {
+				return nil // a node that is down must not keep the client hoping
+			}
+			return &wire.Welcome{Code: string(fault.Unauthorized)}
+		})
+		n.crash()
+		requireCode(t, fault.Unauthorized, (<-done).err)
+	})
+}
+
 func TestBacksOffWhileTheClusterIsDown(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		all.goDown()
