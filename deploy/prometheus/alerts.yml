@@ -54,7 +54,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} will soon refuse clients. Raise its limit of open files, or add nodes."
+          summary: "{{ $labels.instance }} will soon refuse clients. Raise its limit of open files or its memory, or add nodes."
       - alert: ShardlineCertificateExpiring
         expr: shardline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

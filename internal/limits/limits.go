@@ -97,3 +97,13 @@ const (
 	OutputBytes = 4 * RequestBytes // what one job may print on standard output
 	WorkerJobs  = 4096             // jobs that one worker runs at once
 )
+
+// Connections to a node.
+const (
+	// ClientMemoryBytes is how much of a node's --memory allows one connection.
+	ClientMemoryBytes = 24 << 10
+	// HandshakeTime is how long a new connection may take to say what it is.
+	HandshakeTime = 10 * time.Second
+	// LargeFrameTime is how long a frame over 64 KiB may take to arrive.
+	LargeFrameTime = 30 * time.Second
+)

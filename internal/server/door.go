@@ -18,13 +18,13 @@ import (
 
 	"github.com/shardline/shardline/internal/auth"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/server/peer"
 	"github.com/shardline/shardline/internal/server/socket"
 	"github.com/shardline/shardline/internal/wire"
 )
 
 const (
-	handshakeTime = 10 * time.Second
 	// maxStrangers bounds the connections that have not yet said what they are.
 	maxStrangers = 8192
 	// maxSpareFiles descriptors, or a quarter of all, are kept from clients: half for
@@ -62,9 +62,10 @@ func openDoor(s *server) (*door, error) {
 	}
 	all := int64(min(files.Cur, 1<<30))
 	spare := min(all/4, maxSpareFiles)
+	clients := min(all-spare, s.config.MemoryBytes/limits.ClientMemoryBytes)
 	n := int64(parallelism())
 	d := &door{
-		server: s, maxClients: all - spare, maxConns: all - spare/2,
+		server: s, maxClients: clients, maxConns: clients + spare/2,
 		clientHandshakes: semaphore.NewWeighted(n), peerHandshakes: semaphore.NewWeighted(n), largeHellos: semaphore.NewWeighted(n),
 	}
 	for range n {
@@ -125,7 +126,7 @@ type visitor struct {
 func (d *door) admit(raw net.Conn) *visitor {
 	d.open.Add(1)
 	d.strangers.Add(1)
-	_ = raw.SetDeadline(time.Now().Add(handshakeTime)) // fails only if closed, which the first read finds
+	_ = raw.SetDeadline(time.Now().Add(limits.HandshakeTime)) // fails only if closed, which the first read finds
 	v := &visitor{Conn: socket.New(raw), known: sync.OnceFunc(func() { d.strangers.Add(-1) })}
 	forget := context.AfterFunc(d.ctx, v.Close)
 	v.leave = sync.OnceFunc(func() {
@@ -163,7 +164,7 @@ func (d *door) serve(v *visitor) {
 			refusal = fault.New(fault.Unauthorized, "a peer needs a node's certificate")
 		}
 	case d.open.Load() > d.maxClients:
-		refusal = fault.New(fault.Overloaded, "this node has its limit of %d connections; raise its limit of open files, or add nodes", d.maxClients)
+		refusal = fault.New(fault.Overloaded, "this node has its limit of %d connections; raise its limit of open files or its --memory, or add nodes", d.maxClients)
 	}
 	if refusal != nil {
 		d.turnedAway.Add(1)
@@ -197,6 +198,8 @@ func (d *door) identify(v *visitor) (preamble string, state *tls.ConnectionState
 	}
 	if first[0] == tlsRecord {
 		if !d.credentials.required() {
+			// TLS libraries report this as an answer that is not TLS, which names the cause.
+			_, _ = io.WriteString(v.Stream(), "HTTP/1.1 400 This node has no credentials, so it does not speak TLS\r\n\r\n")
 			return "", nil, errors.New("this node has no certificate")
 		}
 		if state, err = d.handshake(v); err != nil {

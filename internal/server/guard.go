@@ -3,11 +3,15 @@ package server
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/httpapi"
 )
+
+// monitoringPaths are answered even by a node that is full of clients.
+var monitoringPaths = []string{"/healthz", "/readyz", "/metrics"}
 
 // guard keeps other sites' pages from using the node through a visitor's browser.
 func (w *web) guard(next http.Handler) http.Handler {
@@ -15,6 +19,10 @@ func (w *web) guard(next http.Handler) http.Handler {
 		out.Header().Set("X-Content-Type-Options", "nosniff")
 		out.Header().Set("X-Frame-Options", "DENY")
 		refusal, _ := r.Context().Value(refusalKey{}).(*fault.Error)
+		if refusal != nil && refusal.Code == fault.Overloaded && slices.Contains(monitoringPaths, r.URL.Path) {
+			out.Header().Set("Connection", "close")
+			refusal = nil
+		}
 		if refusal == nil {
 			refusal = crossSite(r, w.credentials.required())
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/auth"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -75,7 +76,7 @@ func (d *door) readHello(v *visitor) (*wire.Hello, error) {
 		return nil, err
 	}
 	if size > largeFrame { // strangers cannot make the node hold many of these
-		ctx, cancel := context.WithTimeout(d.ctx, handshakeTime)
+		ctx, cancel := context.WithTimeout(d.ctx, limits.HandshakeTime)
 		defer cancel()
 		if err := d.largeHellos.Acquire(ctx, 1); err != nil {
 			return nil, errNoHello(err)

@@ -16,9 +16,8 @@ import (
 const (
 	headerBytes = 4
 	// A frame over largeFrame is read only once its bytes are reserved, and must then
-	// arrive within largeFrameTime. No read can both begin and end one.
-	largeFrame     = 2 * socket.ReadBytes
-	largeFrameTime = 30 * time.Second
+	// arrive within limits.LargeFrameTime. No read can both begin and end one.
+	largeFrame = 2 * socket.ReadBytes
 	// intakeEvents is how many requests a reader gathers before it hands them over.
 	intakeEvents = 256
 )
@@ -134,7 +133,7 @@ func (in *input) reserve(size int) {
 	go func() {
 		defer conn.Resume()
 		if room.Acquire(ctx, int64(size)) == nil {
-			reserved <- time.AfterFunc(largeFrameTime, conn.Close)
+			reserved <- time.AfterFunc(limits.LargeFrameTime, conn.Close)
 		} else {
 			conn.Close()
 			close(reserved)

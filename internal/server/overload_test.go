@@ -184,5 +184,6 @@ func TestClientsCannotUseUpTheNodesFiles(t *testing.T) {
 			break
 		}
 	}
+	require.Positive(t, f.metric(0, "shardline_connections_refused_total"), "it can still be watched")
 	f.roundTrip(client)
 }

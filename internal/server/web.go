@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/auth"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/metrics"
 )
 
@@ -52,7 +53,7 @@ func startWeb(s *server) *web {
 
 	w.http = &http.Server{
 		Handler:           w.guard(routes),
-		ReadHeaderTimeout: handshakeTime, IdleTimeout: httpIdleTime, MaxHeaderBytes: httpHeaderBytes,
+		ReadHeaderTimeout: limits.HandshakeTime, IdleTimeout: httpIdleTime, MaxHeaderBytes: httpHeaderBytes,
 		ErrorLog: slog.NewLogLogger(s.config.Node.Log.Handler(), slog.LevelWarn),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, refusalKey{}, conn.(*webConn).refusal)

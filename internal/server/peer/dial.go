@@ -41,7 +41,7 @@ func (m *Mesh) dial(to route) (*socket.Conn, error) {
 	deadline := time.Now().Add(dialTime)
 	dialer := net.Dialer{Deadline: deadline, KeepAliveConfig: socket.KeepAlive}
 	if m.config.LocalIP != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: m.config.LocalIP}
+		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: m.config.LocalIP}, socket.SharePorts
 	}
 	raw, err := dialer.DialContext(m.ctx, "tcp", to.addr)
 	if err != nil {

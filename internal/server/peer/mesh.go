@@ -159,8 +159,8 @@ func (m *Mesh) connected(l *link, conn *socket.Conn) {
 
 func (m *Mesh) failed(l *link, cause error) {
 	// A node that is merely down is the cluster's to report. Other causes need a person.
-	const repeatEvery = 300
-	if l.failures%repeatEvery == 1 && !errors.Is(cause, syscall.ECONNREFUSED) {
+	const first, repeatEvery = 3, 300
+	if l.failures%repeatEvery == first && !errors.Is(cause, syscall.ECONNREFUSED) {
 		m.config.Log.Warn("cannot reach a peer", "peer", l.addr, "cause", cause)
 	}
 	if l.conn != nil {

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,3 +11,6 @@ const (
 	retransmitOption = unix.TCP_RXT_CONNDROPTIME
 	retransmitUnit   = time.Second
 )
+
+// SharePorts does nothing on macOS.
+func SharePorts(string, string, syscall.RawConn) error { return nil }
