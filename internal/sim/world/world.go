@@ -25,6 +25,7 @@ type World struct {
 	trace   uint64
 	log     io.Writer
 	failure error
+	stops   []func()
 }
 
 type event struct {
@@ -98,8 +99,11 @@ func (w *World) Failf(format string, args ...any) {
 // Err is the first failure.
 func (w *World) Err() error { return w.failure }
 
-// Close stops every process.
+// Close stops every task and process.
 func (w *World) Close() {
+	for _, stop := range w.stops {
+		stop()
+	}
 	for _, m := range w.Machines {
 		m.end()
 	}
@@ -144,3 +148,6 @@ func (w *World) Between(least, most time.Duration) time.Duration {
 
 // Pick returns one of choices.
 func Pick[T any](w *World, choices ...T) T { return choices[w.Rand.IntN(len(choices))] }
+
+// Logging reports whether anyone reads the story.
+func (w *World) Logging() bool { return w.log != nil }

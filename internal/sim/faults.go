@@ -1,0 +1,284 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/sim/world"
+)
+
+// nemesis is the state of one round of faults.
+type nemesis struct {
+	// active counts the faults that have not been undone.
+	active int
+	// lost is the server whose disk was harmed. The promises allow one between two
+	// times that the cluster is whole.
+	lost *server
+}
+
+// A mishap strikes victim, or others of its own choice, and undoes itself before it returns.
+type mishap struct {
+	name   string
+	strike func(s *simulation, t *world.Task, victim *server)
+}
+
+// passingFaults lose nothing that was synced, so any number may overlap.
+var passingFaults = []mishap{
+	{"kill", func(_ *simulation, t *world.Task, v *server) { v.outage(t, v.Kill) }},
+	{"power loss", func(_ *simulation, t *world.Task, v *server) { v.outage(t, v.powerOff) }},
+	{"crash in a write", (*simulation).crashInAWrite},
+	{"power loss on all", (*simulation).blackout},
+	{"rolling restart", (*simulation).restartGently},
+	{"freeze", func(s *simulation, t *world.Task, v *server) {
+		if life := v.Life(); life != nil {
+			s.endure(t, life.Freeze())
+		}
+	}},
+	{"isolation", func(s *simulation, t *world.Task, v *server) { s.endure(t, s.Net.Isolate(v.Machine)) }},
+	{"partition", func(s *simulation, t *world.Task, _ *server) { s.endure(t, s.Net.Isolate(s.someMachines()...)) }},
+	{"partial partition", func(s *simulation, t *world.Task, v *server) {
+		s.endure(t, s.Net.Split([]*world.Machine{v.Machine}, s.someMachines()))
+	}},
+	{"one-way partition", func(s *simulation, t *world.Task, _ *server) {
+		s.endure(t, s.Net.Cut(s.someMachines(), s.someMachines()))
+	}},
+	{"bad weather", (*simulation).badWeather},
+	{"broken connection", func(s *simulation, _ *world.Task, v *server) {
+		for _, other := range s.someMachines() {
+			if other != v.Machine {
+				s.Net.Reset(v.Machine, other)
+				s.Net.Reset(other, v.Machine)
+			}
+		}
+	}},
+	{"slow disk", func(s *simulation, t *world.Task, v *server) {
+		extra := s.Between(time.Millisecond, 200*time.Millisecond)
+		v.Disk.Latency += extra
+		s.endure(t, func() { v.Disk.Latency -= extra })
+	}},
+	{"stuck disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.Stuck) }},
+	{"nearly full disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.NearlyFull) }},
+	{"full disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.Full) }},
+	{"clock jump", func(s *simulation, _ *world.Task, v *server) { v.Skew = s.Between(0, 4*time.Hour) - 2*time.Hour }},
+	{"client trouble", (*simulation).troubleClients},
+}
+
+// lastingFaults change the cluster for good.
+var lastingFaults = []mishap{
+	{"wiped disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.Disk.Wipe) }},
+	{"older disk", func(s *simulation, t *world.Task, v *server) {
+		if v.backup == nil {
+			v.outage(t, v.powerOff)
+			t.Sleep(0, 2*time.Second)
+		}
+		s.harm(t, v, func() {
+			v.Disk.Restore(v.backup)
+			v.backup = nil
+		})
+	}},
+	{"damaged disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.damage) }},
+	{"machine lost", func(s *simulation, t *world.Task, v *server) {
+		s.harm(t, v, func() {
+			v.PowerOff()
+			v.gone = true
+			s.addServer(v.gatewayOnly).start()
+			s.Spawn(func(t *world.Task) {
+				t.Sleep(0, 5*time.Second)
+				s.command(t, admin.RemoveNode, v)
+			})
+		})
+	}},
+	{"new node", func(s *simulation, _ *world.Task, _ *server) {
+		if len(s.members()) < s.shape.nodes+3 {
+			s.addServer(s.Chance(0.2)).start()
+		}
+	}},
+	{"node retired", (*simulation).retire},
+	{"new address", func(s *simulation, t *world.Task, v *server) {
+		// An operator lists a wiped node under its old address until it has rejoined.
+		if !v.leaving && v != s.nemesis.lost {
+			v.outage(t, func() {
+				v.Kill()
+				v.Move(s.newAddr())
+			})
+		}
+	}},
+}
+
+// wreak is one round of faults. Each round draws from its own few kinds, so that
+// some rounds repeat one fault many times.
+func (s *simulation) wreak(t *world.Task) {
+	all := slices.Concat(passingFaults, lastingFaults)
+	var kinds []mishap
+	for range 1 + s.Rand.IntN(8) {
+		kinds = append(kinds, world.Pick(s.World, all...))
+	}
+	s.strike(t, s.Between(2*time.Second, 6*time.Second), kinds)
+}
+
+// strike starts faults for a while, and returns when all have been undone.
+func (s *simulation) strike(t *world.Task, duration time.Duration, kinds []mishap) {
+	gap := world.Pick(s.World, 300*time.Millisecond, time.Second, 2*time.Second)
+	for end := s.Now() + duration; s.Now() < end; t.Sleep(0, gap) {
+		kind, victim := world.Pick(s.World, kinds...), world.Pick(s.World, s.servers...)
+		if victim.gone {
+			continue
+		}
+		s.Logf("fault: %s, %s", kind.name, victim.Addr())
+		s.counts["fault: "+kind.name]++
+		s.nemesis.active++
+		s.Spawn(func(t *world.Task) {
+			kind.strike(s, t, victim)
+			s.nemesis.active--
+		})
+	}
+	t.Await(forever, func() bool { return s.nemesis.active == 0 })
+}
+
+// endure waits for as long as a fault lasts, and undoes it.
+func (s *simulation) endure(t *world.Task, undo func()) {
+	t.Sleep(0, world.Pick(s.World, 50*time.Millisecond, time.Second, time.Second, 4*time.Second))
+	undo()
+}
+
+func (s *simulation) raise(t *world.Task, level *int) {
+	*level++
+	s.endure(t, func() { *level-- })
+}
+
+func (s *simulation) someMachines() []*world.Machine {
+	return slices.DeleteFunc(slices.Clone(s.Machines), func(*world.Machine) bool { return s.Chance(0.5) })
+}
+
+// outage stops the server and starts it again later.
+func (v *server) outage(t *world.Task, stop func()) {
+	v.outages++
+	stop()
+	v.s.endure(t, func() {
+		v.outages--
+		v.start()
+	})
+}
+
+func (v *server) powerOff() {
+	if v.PowerOff(); v.backup == nil || v.s.Chance(0.5) {
+		v.backup = v.Disk.Backup()
+	}
+}
+
+func (s *simulation) crashInAWrite(t *world.Task, v *server) {
+	tripped, stop := false, world.Pick(s.World, v.Kill, v.powerOff, v.powerOff)
+	v.Disk.Trip(s.Rand.IntN(12), func() {
+		tripped = true
+		v.outages++
+		stop()
+	})
+	if !t.Await(time.Second, func() bool { return tripped }) {
+		v.Disk.Trip(0, nil)
+		return
+	}
+	v.outages--
+	v.outage(t, func() {})
+}
+
+func (s *simulation) blackout(t *world.Task, _ *server) {
+	pending := len(s.servers)
+	for _, v := range s.servers {
+		s.Spawn(func(t *world.Task) {
+			t.Sleep(0, time.Millisecond)
+			v.outage(t, v.powerOff)
+			pending--
+		})
+	}
+	t.Await(forever, func() bool { return pending == 0 })
+}
+
+func (*simulation) restartGently(t *world.Task, v *server) {
+	life, n, resigned := v.Life(), v.node, false
+	if life == nil {
+		return
+	}
+	t.Await(time.Second, func() bool {
+		life.Post(func() { resigned = n.Cluster().Resign() })
+		return resigned
+	})
+	v.outage(t, v.Kill)
+}
+
+func (s *simulation) badWeather(t *world.Task, _ *server) {
+	chance := func() float64 { return world.Pick(s.World, 0, 0.01, 0.05, 0.3) }
+	s.Net.Weather = world.Weather{
+		Latency: s.Between(0, 2*time.Millisecond), Jitter: world.Pick(s.World, time.Millisecond, 30*time.Millisecond),
+		Loss: chance(), Duplication: chance(), Straggling: chance(),
+		MaxStraggle: world.Pick(s.World, 5*time.Millisecond, 300*time.Millisecond, 3*time.Second),
+	}
+	t.Sleep(500*time.Millisecond, 3*time.Second)
+	s.Net.Weather = world.Fair
+}
+
+func (s *simulation) troubleClients(t *world.Task, _ *server) {
+	const longest = 2 * time.Second
+	for _, c := range s.clients {
+		if s.Chance(0.5) {
+			c.trouble(s.Between(0, longest))
+		}
+	}
+	t.Sleep(longest, longest)
+}
+
+// harm tampers with the disk of a stopped server, if the promises allow it now.
+func (s *simulation) harm(t *world.Task, v *server, tamper func()) {
+	if s.nemesis.lost != nil || s.shape.replicas < 3 || v.leaving || v.gone {
+		return
+	}
+	s.nemesis.lost, v.harmed = v, true
+	s.counts["disks harmed"]++
+	v.outage(t, func() {
+		world.Pick(s.World, v.Kill, v.PowerOff)()
+		s.Logf("harming the disk of %s", v.Addr())
+		tamper()
+	})
+}
+
+// damage flips a bit in one file, or deletes one. Of Pebble's files it takes all or
+// none, since which of them exist is not the seed's to decide.
+func (v *server) damage() {
+	const store = dataDir + "/data/store"
+	files := slices.DeleteFunc(v.Disk.Files(dataDir), func(path string) bool {
+		return strings.HasPrefix(path, store) || strings.Contains(path, "set-aside")
+	})
+	target := world.Pick(v.s.World, append(files, store)...)
+	v.s.Logf("damaging %s", target)
+	if target == store || v.s.Chance(0.3) {
+		v.Disk.Delete(target)
+	} else {
+		v.Disk.Corrupt(target)
+	}
+}
+
+// retire drains and removes a server, and adds another if the rest would be too few.
+func (s *simulation) retire(_ *world.Task, v *server) {
+	if v.leaving || v == s.nemesis.lost || v.node == nil || v.node.Cluster().View() == nil {
+		return
+	}
+	v.leaving = true
+	if stores := slices.DeleteFunc(s.members(), func(v *server) bool { return v.gatewayOnly }); len(stores) < s.shape.replicas {
+		s.addServer(false).start()
+	}
+	s.Spawn(func(t *world.Task) {
+		if s.Chance(0.5) {
+			s.command(t, admin.DrainNode, v)
+			t.Sleep(0, time.Second)
+		}
+		s.command(t, admin.RemoveNode, v)
+	})
+}
+
+// command repeats a command about a server until it succeeds.
+func (s *simulation) command(t *world.Task, command string, about *server) {
+	t.Await(forever, func() bool {
+		return world.Pick(s.World, s.servers...).ask(t, command, admin.NodeRef{Addr: about.Addr()}, nil)
+	})
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/sim/world"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+// encode makes a tuple or pattern of values that are known to be valid.
+func encode(values ...any) []byte {
+	encoded, err := tuple.Append(nil, values...)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func decodeAll(batch []byte) (tuples [][]any) {
+	for len(batch) > 0 {
+		values, rest, err := tuple.Decode(batch)
+		if err != nil {
+			panic(err)
+		}
+		tuples, batch = append(tuples, values), rest
+	}
+	return tuples
+}
+
+var opNames = []string{
+	wire.OpPing: "ping", "space", "out", "in", "inp", "rd", "rdp", "update", "claim", "finish", "release", "fail", "renew",
+	"count", "scan", "wait", "requeue", "admin",
+}
+
+func describe(r *wire.Request) string {
+	return fmt.Sprintf("%s %.12v%.12v space=%d slot=%d seq=%d name=%q max=%d claim=%v attempt=%v cancel=%v", opNames[r.Op],
+		decodeAll(r.Pattern), decodeAll(r.Tuples), r.Space, r.Slot, r.Seq, r.Name, r.Max, r.Claim, r.Attempt, r.Cancel)
+}
+
+// scan returns every match in the run's space, page by page.
+func (c *client) scan(t *world.Task, pattern ...any) (tuples [][]any) {
+	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Pattern: encode(pattern...), Max: 50}
+	for {
+		reply := c.do(t, request)
+		if reply.Code != "" {
+			c.s.unexpected("a scan", reply)
+		}
+		if tuples, request.Cursor = append(tuples, decodeAll(reply.Tuples)...), reply.Cursor; len(reply.Cursor) == 0 {
+			return tuples
+		}
+	}
+}
+
+// newName returns a request ID that has not been used.
+func (s *simulation) newName() string {
+	s.counts["named requests"]++
+	return fmt.Sprint("name-", s.counts["named requests"])
+}
