@@ -49,7 +49,7 @@ type peer struct {
 	closed bool
 
 	watched, down       bool
-	boot, formerBoot    uint64
+	boot                uint64
 	serial, echo        uint64
 	echoed, gap         time.Duration
 	resigning, diskFull bool
@@ -212,21 +212,18 @@ func (c *Cluster) sendHeartbeat(p *peer, reply bool) {
 }
 
 func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
-	if m.Boot == p.formerBoot {
-		return
-	}
 	newBoot := m.Boot != p.boot
-	if newBoot {
-		if p.formerBoot, p.boot = p.boot, m.Boot; p.formerBoot != 0 {
-			c.host.Restarted(p.id)
-		}
-	}
 	p.serial, p.gap, p.resigning = m.Serial, time.Duration(m.Millis)*time.Millisecond, m.Resigning
 	if p.diskFull != m.DiskFull {
 		p.diskFull = m.DiskFull
 		c.countFullDisks()
 	}
 	if m.Echo > p.echo && m.Echo <= c.peers.serial {
+		// Only now is the boot ID known to be current, and not a straggler's from an earlier life.
+		if newBoot && p.boot != 0 {
+			c.host.Restarted(p.id)
+		}
+		p.boot = m.Boot
 		if p.echo, p.echoed = m.Echo, c.awake; p.down {
 			c.setDown(p, false)
 		}

@@ -101,6 +101,7 @@ var lastingFaults = []mishap{
 		if !v.leaving && v != s.nemesis.lost {
 			v.outage(t, func() {
 				v.Kill()
+				v.formerAddrs = append(v.formerAddrs, v.Addr())
 				v.Move(s.newAddr())
 			})
 		}

@@ -43,6 +43,8 @@ type server struct {
 	// harmed is set once its disk has been tampered with. No other node may change its identity.
 	harmed bool
 	backup *vfs.MemFS
+	// formerAddrs are where it was before it moved.
+	formerAddrs []string
 }
 
 // found starts the cluster, in some runs under faults.
@@ -174,28 +176,40 @@ func (s *simulation) whole(t *world.Task, status *admin.Status) bool {
 		!slices.ContainsFunc(status.Nodes, unsound) && !slices.ContainsFunc(status.Shards, partial)
 }
 
-// mend waits until the cluster has been whole for a moment. It plays the operator,
-// who vouches for sound disks when the status asks and a disk really was lost.
+// mend waits until the cluster has been whole for a moment.
 func (s *simulation) mend(t *world.Task) {
 	s.Logf("healed")
 	const operatorsDelay, steadyTime = 4 * time.Second, 500 * time.Millisecond
 	var status admin.Status
-	nextVouch, troubledAt := s.Now()+operatorsDelay, s.Now()
+	nextVisit, troubledAt := s.Now()+operatorsDelay, s.Now()
 	mended := t.Await(mendTime, func() bool {
 		if !s.whole(t, &status) {
 			troubledAt = s.Now()
 		}
-		if lost := s.nemesis.lost; lost != nil && s.Now() >= nextVouch && strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
-			nextVouch = s.Now() + operatorsDelay
-			s.counts["vouches"]++
-			for _, v := range s.servers {
-				if v != lost {
-					v.ask(t, admin.VouchNode, nil, nil)
-				}
-			}
+		if s.nemesis.lost != nil && s.Now() >= nextVisit {
+			nextVisit = s.Now() + operatorsDelay
+			s.followAdvice(t, &status, s.nemesis.lost)
 		}
 		return s.Now()-troubledAt >= steadyTime
 	})
 	s.require(mended, "the cluster did not mend", func() string { return fmt.Sprintf("%+v", status) })
 	s.nemesis = nemesis{}
+}
+
+// followAdvice is the operator, who is needed only after a disk was lost: to vouch for
+// the sound ones, and to remove the lost node if it is listed under an old address.
+func (s *simulation) followAdvice(t *world.Task, status *admin.Status, lost *server) {
+	if strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
+		s.counts["vouches"]++
+		for _, v := range s.servers {
+			if v != lost {
+				v.ask(t, admin.VouchNode, nil, nil)
+			}
+		}
+	}
+	for _, listed := range status.Nodes {
+		if slices.Contains(lost.formerAddrs, listed.Addr) {
+			world.Pick(s.World, s.members()...).ask(t, admin.RemoveNode, admin.NodeRef{Addr: listed.Addr}, nil)
+		}
+	}
 }
