@@ -155,10 +155,20 @@ func (c *chaos) recover() {
 	c.cure()
 	c.until("the groups to recover", 10*time.Second, func() bool {
 		c.prune()
-		return c.move() && !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.Unvouched() > 0 })
+		return c.move() && c.whole()
 	})
-	// Every replica, the victim's included, must be whole before another disk may go wrong.
-	c.run(500 * ms)
+}
+
+// whole reports whether every replica is repaired, so that another disk may go wrong.
+func (c *chaos) whole() bool {
+	for group, target := range c.targets {
+		for _, n := range target {
+			if n.machines[uint32(group)] == nil || n.host.Unvouched() > 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (c *chaos) prune() {

@@ -225,3 +225,16 @@ func TestProposalsAreBoundedWhileNothingCommits(t *testing.T) {
 	}
 	require.Positive(t, accepted)
 }
+
+func TestThousandsOfGroupsFailOverTogether(t *testing.T) {
+	const groups = 4096
+	w := newWorld(t, 1, 3, 3, groups, func(c *Config) { c.SegmentBytes, c.CheckpointBytes = 1<<20, 8<<20 })
+	w.nodes[0].kill()
+	w.run(50 * ms)
+	led := map[*node]int{}
+	for group := range uint32(groups) {
+		led[w.leader(group)]++
+	}
+	require.Zero(t, led[nil])
+	require.InDelta(t, groups/2, led[w.nodes[1]], groups/5)
+}

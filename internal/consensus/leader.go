@@ -42,7 +42,9 @@ type follower struct {
 	// silent counts ticks without an answer, while the group is not quiet.
 	silent int
 	// owed is set until the last heartbeat is answered.
-	owed, stuck bool
+	owed bool
+	// stuckUntil is the tick until which its disk counts as stuck.
+	stuckUntil int
 	// held is an append without entries. The next append makes it needless, so it
 	// waits for a tick, which halves the messages of a lone proposal.
 	held *message
@@ -166,7 +168,9 @@ func (l *leadership) heard(m *message) {
 		}
 		return
 	}
-	f.applied, f.stuck, f.owed = m.index, m.flag, false
+	if f.applied, f.owed, f.stuckUntil = m.index, false, 0; m.flag {
+		f.stuckUntil = r.host.ticks + recoveryTicks
+	}
 	if f.applied > f.match && f.applied <= r.log.lastIndex() {
 		// What a replica has applied is committed and on its disk. This is how the
 		// leader learns of an installed snapshot.
@@ -260,7 +264,7 @@ func (l *leadership) answers(f *follower) bool {
 }
 
 func (l *leadership) caughtUp(f *follower) bool {
-	return l.answers(f) && !f.stuck && f.match > 0 && f.applied >= l.commits[0]
+	return l.answers(f) && l.r.host.ticks >= f.stuckUntil && f.match > 0 && f.applied >= l.commits[0]
 }
 
 func (l *leadership) busy() bool { return l.transfer.to != 0 || len(l.r.log.changes) > 0 }

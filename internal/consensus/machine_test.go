@@ -164,7 +164,7 @@ func (w *world) startLoad(group uint32, every time.Duration, size int) *load {
 // write commits commands to a group, one after another.
 func (w *world) write(group uint32, commands, size int) {
 	w.t.Helper()
-	for range commands {
+	for commands > 0 {
 		var m *machine
 		w.until("a leader to accept", 5*time.Second, func() bool {
 			leader := w.leader(group)
@@ -175,7 +175,10 @@ func (w *world) write(group uint32, commands, size int) {
 			return m.propose(size)
 		})
 		m.node.flush()
-		w.until("a commit", 5*time.Second, func() bool { return len(m.proposed) == 0 })
+		w.until("a commit", 5*time.Second, func() bool { return len(m.proposed) == 0 || m.term == 0 })
+		if len(m.proposed) == 0 {
+			commands--
+		}
 	}
 }
 

@@ -198,7 +198,7 @@ func (r *replica) tellRemoved(node NodeID, id uint64) {
 // deleteReplica notes the removal in the log, for good, and then empties the store.
 func (h *Host) deleteReplica(r *replica) {
 	group := r.group
-	h.config.Log.Debug("deleting a removed replica", "group", group)
+	h.config.Log.Debug("deleting a removed replica", "group", group, "replica", r.id)
 	h.abortReceive(group)
 	h.retire(r)
 	h.storeBusy[group] = true

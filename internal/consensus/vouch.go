@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/wal"
@@ -59,8 +60,9 @@ type vouching struct {
 }
 
 type answer struct {
-	term uint64
-	last entryID
+	term        uint64
+	last        entryID
+	memberships []Membership
 }
 
 func (a answer) empty() bool { return a.term == 0 }
@@ -180,31 +182,44 @@ func (v *vouching) receive(m *message) {
 	if m.token != v.token {
 		return
 	}
-	a, theirs := answer{m.term, entryID{m.logTerm, m.index}}, []Membership{{}}
-	if !a.empty() && (json.Unmarshal(m.body, &theirs) != nil || len(theirs) == 0) {
+	a := answer{term: m.term, last: entryID{m.logTerm, m.index}}
+	if !a.empty() && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}
 	v.answers[m.from] = a
-	newest := v.memberships[0]
-	if theirs[0].Index > newest.Index {
-		newest = theirs[0]
+	before := v.memberships[0].Index
+	v.gatherMemberships()
+	if v.memberships[0].Index > before {
 		v.wait = 0
 	}
-	later := slices.Concat(v.memberships[1:], theirs[1:])
-	v.memberships = []Membership{newest}
-	for _, membership := range later {
-		same := func(other Membership) bool {
-			return other.Index == membership.Index && slices.Equal(other.Members, membership.Members)
-		}
-		if membership.Index > newest.Index && !slices.ContainsFunc(v.memberships, same) {
-			v.memberships = append(v.memberships, membership)
-		}
-	}
-	if v.r.removedIn(newest) {
+	if v.r.removedIn(v.memberships[0]) {
 		v.r.remove()
 		return
 	}
 	v.decide()
+}
+
+// gatherMemberships finds the newest committed membership, and those that may yet
+// follow it. Changes in a log that lacks the newest one can never be committed.
+func (v *vouching) gatherMemberships() {
+	logs := [][]Membership{v.r.knownMemberships()}
+	for _, id := range slices.Sorted(maps.Keys(v.answers)) {
+		logs = append(logs, v.answers[id].memberships)
+	}
+	newest := v.memberships[0]
+	for _, known := range logs {
+		if len(known) > 0 && known[0].Index > newest.Index {
+			newest = known[0]
+		}
+	}
+	v.memberships = []Membership{newest}
+	for _, known := range logs {
+		if i := slices.IndexFunc(known, func(m Membership) bool {
+			return m.Index == newest.Index && slices.Equal(m.Members, newest.Members)
+		}); i >= 0 {
+			v.memberships = append(v.memberships, known[i+1:]...)
+		}
+	}
 }
 
 func (v *vouching) decide() {
