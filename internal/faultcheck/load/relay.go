@@ -1,6 +1,7 @@
 package load
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -8,16 +9,31 @@ import (
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
 )
 
-// startRelay passes a baton from shard to shard, writing the next before it takes the
-// last. So one always exists and no open probe may find none, although a probe that
+// startRelay passes batons from shard to shard, writing the next before it takes the
+// last. So each always exists and no open probe may find none, although a probe that
 // asks each shard just once can miss them all.
 func startRelay(r *Run) (audit func()) {
-	baton := func(lap int64) shardline.Tuple { return shardline.Tuple{rand.Int64N(1000), "baton", lap} }
-	anyBaton := shardline.Pattern{shardline.Int, "baton", shardline.Int}
+	audits := make([]func(), relays)
+	for i := range audits {
+		audits[i] = runRelay(r, fmt.Sprint("baton-", i))
+	}
+	return func() {
+		for _, audit := range audits {
+			audit()
+		}
+	}
+}
+
+const relays = 4
+
+func runRelay(r *Run, name string) (audit func()) {
+	baton := func(lap int64) shardline.Tuple { return shardline.Tuple{rand.Int64N(1000), name, lap} }
+	anyBaton := shardline.Pattern{shardline.Int, name, shardline.Int}
+	rate := r.OpsPerSecond / 10 / relays
 	var lap atomic.Int64 // earlier batons have been taken
 	held := baton(0)
 	r.plain[0].out(held)
-	r.repeat(r.OpsPerSecond/10, func() {
+	r.repeat(rate, func() {
 		next := baton(lap.Load() + 1)
 		pick(r.plain).out(next)
 		if t, s := pick(r.plain).inp(shardline.Pattern(held)); t == nil {
@@ -28,7 +44,7 @@ func startRelay(r *Run) (audit func()) {
 	})
 	const probers = 8
 	for range probers {
-		r.repeat(r.OpsPerSecond/10/probers, func() {
+		r.repeat(rate/probers, func() {
 			oldest := lap.Load()
 			switch t, s := pick(r.plain).rdp(anyBaton); {
 			case t == nil:

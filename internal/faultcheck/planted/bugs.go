@@ -12,7 +12,7 @@ var (
 var Bugs = []Bug{
 	{
 		Name:   "acknowledge-before-sync",
-		edits:  []edit{{"internal/wal/writer.go", "if err := w.file.SyncData(); err != nil {", "go w.file.SyncData()\nif err := error(nil); err != nil {"}},
+		edits:  []edit{{"internal/wal/log.go", "l.writing, l.pending = b, nil", "l.writing, l.pending, l.durable = b, nil, b.sequence"}},
 		faults: "power-all", breaks: lost,
 	},
 	{
@@ -31,9 +31,19 @@ var Bugs = []Bug{
 		faults: "rolling-restart", breaks: repeated,
 	},
 	{
-		Name:   "one-pass-probe",
+		Name: "one-pass-probe",
+		edits: []edit{
+			{"internal/gateway/probe.go", "if len(p.shards) == 1 {", "if true {"},
+			{"internal/gateway/probe.go", "if a.Outcome.Status != command.Dry {", "if a.Outcome.Status != command.Dry && (p.tokens[i] == 0 || p.key.mode != probeOnce) {"},
+			{"internal/gateway/probe.go", "p.tokens[i] = a.Token; first", "p.tokens[i] = a.Token | 1; first"},
+		},
+		faults: "delay,slow-links", breaks: falseNone,
+	},
+	{
+		// The watches stay, so a match is missed only while word of it is on its way.
+		Name:   "probe-without-round-two",
 		edits:  []edit{{"internal/gateway/probe.go", "if len(p.shards) == 1 {", "if true {"}},
-		faults: "delay,late-requests", breaks: falseNone,
+		faults: "slow-links", breaks: falseNone,
 	},
 	{
 		Name: "new-attempt-after-time-out",

@@ -28,6 +28,7 @@ var faults = map[string]fault{
 	"one-way":         oneWay,
 	"partial":         partial,
 	"delay":           delay,
+	"slow-links":      slowLinks,
 	"cut-gateway":     cutGateway,
 	"cut-clients":     cutClients,
 	"drop-replies":    dropReplies,

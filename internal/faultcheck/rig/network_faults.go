@@ -55,6 +55,15 @@ func delay(r *Rig, nodes []*Node) {
 	r.hold()
 }
 
+// slowLinks delays what one node sends to a second and hears from a third, by far more
+// than a request takes elsewhere. Its view of the shards is then of very different ages.
+func slowLinks(r *Rig, nodes []*Node) {
+	slow := 50*time.Millisecond + r.upTo(150*time.Millisecond)
+	r.Network.Set(Hosts(nodes[0]), Hosts(nodes[1]), network.State{Delay: slow})
+	r.Network.Set(Hosts(nodes[2]), Hosts(nodes[0]), network.State{Delay: 2 * slow})
+	r.hold()
+}
+
 // cutGateway leaves a node with its peers, but deaf, mute or both to clients.
 func cutGateway(r *Rig, nodes []*Node) {
 	way := r.random.IntN(3)
