@@ -235,7 +235,7 @@ func (h *history) claim(c *client, p model.Tuple) {
 		claim, err = c.Claim(ctx, h.fields(p), shardline.WithLease(limits.MinLease), shardline.Detached())
 		return describeClaim(claim), err
 	})
-	if unknown(err) || p.Key == model.Any { // an open claim may abandon an attempt
+	if unknown(err) {
 		h.claimed(c, s, model.Op{Kind: model.Claim, Pattern: p, Unknown: true}, 0)
 	}
 	if err != nil {

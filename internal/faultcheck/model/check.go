@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ func (e Event) String() string {
 	return fmt.Sprintf("client %d [%.6f, %.6f] %+v", e.Client, e.Call.Seconds(), e.Return.Seconds(), e.Op)
 }
 
+var seed = maphash.MakeSeed()
+
 var space = (&porcupine.NondeterministicModel{
 	Init: func() []any { return []any{[]entry(nil)} },
 	Step: func(state, op, _ any) (next []any) {
@@ -28,6 +31,12 @@ var space = (&porcupine.NondeterministicModel{
 			next = append(next, s)
 		}
 		return next
+	},
+	Hash: func(state any) (sum uint64) {
+		for _, e := range state.([]entry) {
+			sum += maphash.Comparable(seed, e)
+		}
+		return sum
 	},
 	Equal: func(a, b any) bool { return slices.Equal(a.([]entry), b.([]entry)) },
 }).ToModel()

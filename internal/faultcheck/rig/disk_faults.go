@@ -121,11 +121,9 @@ func (r *Rig) loseDisk(nodes []*Node, spoil func(*Node)) {
 		r.Network.Cut(Hosts(nodes[:2]...), Hosts(nodes[2:]...))
 		victim.Start()
 		r.sleep(2*time.Second + r.upTo(r.Hold))
-	} else if r.oneIn(3) {
-		r.Network.Heal()
-		victim.Start()
-		r.sleep(r.upTo(time.Second))
-		r.Logf("%v crashes while it recovers", victim)
-		victim.Kill()
+	} else if r.oneIn(2) {
+		r.undo()
+		r.Logf("a storm breaks while %v recovers", victim)
+		storm(r, nil)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/internal/faultcheck/disk"
+	"github.com/shardline/shardline/internal/faultcheck/network"
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
 )
 
@@ -22,6 +24,7 @@ var faults = map[string]fault{
 	"freeze":          freeze,
 	"thaw-alone":      thawAlone,
 	"failovers":       failovers,
+	"storm":           storm,
 	"clock":           jumpClocks,
 	"isolate":         isolate,
 	"split":           split,
@@ -79,6 +82,11 @@ func (r *Rig) Inject(names []string, done func(rounds int) bool) error {
 
 // Mend undoes every fault and waits until the cluster is whole.
 func (r *Rig) Mend() {
+	r.undo()
+	r.AwaitWhole()
+}
+
+func (r *Rig) undo() {
 	r.Network.Heal()
 	for _, n := range r.Members {
 		n.Set(Conditions{})
@@ -86,10 +94,6 @@ func (r *Rig) Mend() {
 		n.Start()
 	}
 	r.stalls.Disturb()
-	r.AwaitWhole()
-	for _, n := range r.Members {
-		n.mayExit.Store(false)
-	}
 }
 
 func (r *Rig) oneIn(n int) bool { return r.random.IntN(n) == 0 }
@@ -162,6 +166,41 @@ func failovers(r *Rig, nodes []*Node) {
 			n.Start()
 		}
 		r.sleep(r.upTo(r.Hold / 2))
+	}
+}
+
+// storm piles faults on each other, of every kind that leaves synced data alone.
+func storm(r *Rig, _ []*Node) {
+	r.stalls.Outage()
+	for end := r.Now() + r.Hold + r.upTo(3*r.Hold); r.Now() < end && r.ctx.Err() == nil; r.sleep(r.upTo(250 * time.Millisecond)) {
+		nodes := r.shuffled()
+		n, others := nodes[0], slices.Concat(Hosts(nodes[1:]...), r.clients)
+		some := others[r.random.IntN(len(others)):]
+		switch r.random.IntN(14) {
+		case 0:
+			n.Kill()
+		case 1:
+			r.CutPower(n)
+		case 2:
+			n.Signal(syscall.SIGSTOP)
+		case 3:
+			r.Network.Set(Hosts(n), some, cut)
+		case 4:
+			r.Network.Set(some, Hosts(n), cut)
+		case 5:
+			r.Network.Set(Hosts(n), some, network.State{Delay: r.upTo(300 * time.Millisecond)})
+		case 6:
+			r.Network.Reset(Hosts(n), some)
+		case 7:
+			n.Set(Conditions{Disk: disk.Condition{SyncDelay: r.upTo(300 * time.Millisecond)}})
+		case 8:
+			r.Network.Heal()
+		default:
+			for _, n := range nodes[:2] {
+				n.Signal(syscall.SIGCONT)
+				n.Start()
+			}
+		}
 	}
 }
 

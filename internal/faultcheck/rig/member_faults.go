@@ -40,17 +40,14 @@ func (r *Rig) remove(asked, n *Node) {
 	r.check(os.RemoveAll(n.path("")))
 }
 
-// addAndDrain may also crash a node while replicas are on the move.
+// addAndDrain may also raise a storm while replicas are on the move.
 func addAndDrain(r *Rig, nodes []*Node) {
 	r.awaitReplicas(nodes[1], r.add(), true)
 	r.command(nodes[1], admin.DrainNode, nodes[0])
 	if r.oneIn(2) {
-		r.sleep(r.upTo(r.Hold / 2))
-		crashed := r.Members[r.random.IntN(len(r.Members))]
-		r.Logf("%v crashes", crashed)
-		r.stalls.Disturb()
-		crashed.Kill()
-		crashed.Start()
+		r.Logf("a storm breaks")
+		storm(r, nil)
+		r.undo()
 	}
 	r.awaitReplicas(nodes[1], nodes[0], false)
 	r.remove(nodes[1], nodes[0])
