@@ -87,7 +87,8 @@ func (c *Cluster) learnLeaders(list []leadership) {
 			continue
 		}
 		guess := c.leaders.groups[l.Group]
-		if l.Term > guess.term || guess.node == 0 && !c.isDown(NodeID(l.Node)) {
+		// A leader that is out of this node's reach may still be reached through a relay.
+		if l.Term > guess.term || guess.node == 0 && (guess.seekUntil != 0 || !c.isDown(NodeID(l.Node))) {
 			c.setLeader(l.Group, NodeID(l.Node), l.Term)
 		}
 	}

@@ -61,10 +61,11 @@ func (r *rig) Confirm(ticket uint64)         { r.ticket = ticket }
 
 type selfRouter struct{}
 
-func (selfRouter) Self() cluster.NodeID                 { return 1 }
-func (selfRouter) Send(cluster.NodeID, []byte)          {}
-func (selfRouter) Leader(uint32) (cluster.NodeID, bool) { return 1, true }
-func (selfRouter) Refresh(uint32)                       {}
+func (selfRouter) Self() cluster.NodeID                        { return 1 }
+func (selfRouter) Send(cluster.NodeID, []byte)                 {}
+func (selfRouter) Leader(uint32) (cluster.NodeID, bool)        { return 1, true }
+func (selfRouter) Relay(uint32, cluster.NodeID) cluster.NodeID { return 0 }
+func (selfRouter) Refresh(uint32)                              {}
 
 // open starts the node from its last checkpoint and replays the log as a follower.
 func (r *rig) open() {

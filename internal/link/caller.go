@@ -60,7 +60,7 @@ type callers struct {
 
 type stream struct {
 	shard  uint32
-	leader cluster.NodeID
+	leader route
 	calls  list.List
 	bytes  int
 	out    buffer
@@ -74,6 +74,8 @@ type stream struct {
 	silentSince time.Duration
 	waiting     bool
 	ping        bool
+	// routedAt is when the route last changed or carried something.
+	routedAt, echoAt time.Duration
 
 	isBusy, isDirty, isStuck bool
 }
@@ -149,7 +151,7 @@ func (l *Links) LeaderChanged(shard uint32) {
 		return
 	}
 	s := l.streams[shard]
-	if leader, ok := l.router.Leader(shard); ok && (leader != s.leader || s.session == 0) {
+	if leader, ok := l.router.Leader(shard); ok && (leader != s.leader.node || s.session == 0) {
 		l.restart(s)
 	}
 }
@@ -211,7 +213,10 @@ func (l *Links) greet(s *stream) {
 		l.router.Refresh(s.shard)
 		return
 	}
-	s.leader, s.epoch, s.sent, s.heard = leader, l.env.Random()|1, 0, 0
+	if leader != s.leader.node {
+		s.leader, s.routedAt = route{node: leader}, l.env.Now()
+	}
+	s.epoch, s.sent, s.heard = l.env.Random()|1, 0, 0
 	s.ping, s.pingEvery = true, firstPing
 	l.markDirty(s)
 }
@@ -279,6 +284,9 @@ func (l *Links) Tick() {
 		if silence >= suspectAfter {
 			l.router.Refresh(s.shard)
 		}
+		if s.epoch != 0 {
+			l.tickRoute(s)
+		}
 		switch {
 		case s.epoch == 0:
 			l.greet(s)
@@ -297,9 +305,11 @@ func (l *Links) Tick() {
 
 func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
 	s := l.stream(h.Shard)
-	switch {
-	case h.Epoch != s.epoch || from != s.leader:
+	if h.Epoch != s.epoch || from != s.leader.node {
 		return
+	}
+	s.routedAt = l.env.Now()
+	switch {
 	case h.Flags&isReset != 0 && s.session == 0:
 		s.epoch = 0 // greeted again at the next tick
 		l.router.Refresh(s.shard)

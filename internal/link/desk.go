@@ -36,7 +36,7 @@ type Desk struct {
 
 type session struct {
 	desk        *Desk
-	node        cluster.NodeID
+	caller      route
 	epoch, id   uint64
 	sent, heard uint64
 	heardAt     time.Duration
@@ -69,7 +69,7 @@ func (d *Desk) Close() {
 			s.flush()
 		}
 		s.closed = true
-		d.links.reset(node, d.shard, s.epoch)
+		d.links.reset(s.caller, d.shard, s.epoch)
 	}
 }
 
@@ -87,29 +87,29 @@ func (d *Desk) DropSilent() {
 	}
 }
 
-func (l *Links) reset(node cluster.NodeID, shard uint32, epoch uint64) {
-	l.send(node, header{Flags: isAnswer | isReset, Shard: shard, Epoch: epoch}, nil)
+func (l *Links) reset(to route, shard uint32, epoch uint64) {
+	l.send(to, header{Flags: isAnswer | isReset, Shard: shard, Epoch: epoch}, nil)
 }
 
-func (l *Links) receiveCalls(from cluster.NodeID, h *header, items []byte) {
+func (l *Links) receiveCalls(from route, h *header, items []byte) {
 	d := l.desks[h.Shard]
 	if d == nil {
 		l.reset(from, h.Shard, h.Epoch)
 		return
 	}
-	s := d.sessions[from]
+	s := d.sessions[from.node]
 	if h.Seq == 1 && (s == nil || s.epoch != h.Epoch) {
 		if s != nil {
 			s.close()
 		}
-		s = &session{desk: d, node: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
-		d.sessions[from] = s
+		s = &session{desk: d, caller: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
+		d.sessions[from.node] = s
 	}
 	switch {
 	case s == nil || s.epoch != h.Epoch || h.Seq > s.heard+1:
 		l.reset(from, h.Shard, h.Epoch)
 	case h.Seq == s.heard+1:
-		s.heard, s.heardAt = h.Seq, l.env.Now()
+		s.heard, s.heardAt, s.caller = h.Seq, l.env.Now(), from
 		if h.Flags&isPing != 0 {
 			s.markDirty()
 		}
@@ -143,7 +143,7 @@ func (s *session) serve(items []byte) error {
 
 func (s *session) close() {
 	s.closed = true
-	delete(s.desk.sessions, s.node)
+	delete(s.desk.sessions, s.caller.node)
 	for _, call := range slices.Sorted(maps.Keys(s.waiters)) {
 		if waiter := s.waiters[call]; waiter != nil {
 			waiter.Withdraw()
@@ -161,7 +161,7 @@ func (s *session) markDirty() {
 func (s *session) flush() {
 	s.sent++
 	h := header{Flags: isAnswer, Shard: s.desk.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
-	s.out = s.desk.links.send(s.node, h, s.out)
+	s.out = s.desk.links.send(s.caller, h, s.out)
 }
 
 func (l *Links) flushAnswers() {

@@ -21,6 +21,7 @@ type Router interface {
 	Send(to cluster.NodeID, payload []byte)
 	Leader(shard uint32) (cluster.NodeID, bool)
 	Refresh(shard uint32)
+	Relay(shard uint32, target cluster.NodeID) cluster.NodeID
 }
 
 // Links is both ends of one node's streams.
@@ -52,10 +53,19 @@ func (l *Links) Receive(from cluster.NodeID, batch []byte) {
 	}
 	h := readHeader(batch)
 	l.Clock.Observe(h.Stamp)
-	if h.Flags&isAnswer != 0 {
-		l.receiveAnswers(from, &h, batch[headerBytes:])
-	} else {
-		l.receiveCalls(from, &h, batch[headerBytes:])
+	sender := route{node: from}
+	if h.Far != 0 {
+		sender = route{node: h.Far, via: from}
+	}
+	switch {
+	case h.Flags&isForRelay != 0:
+		l.forward(from, h, batch)
+	case h.Flags&isEcho != 0:
+		l.receiveEcho(from, &h)
+	case h.Flags&isAnswer != 0:
+		l.receiveAnswers(sender.node, &h, batch[headerBytes:])
+	default:
+		l.receiveCalls(sender, &h, batch[headerBytes:])
 	}
 }
 
@@ -83,6 +93,9 @@ const (
 	isPing
 	// isReset says that the sender does not lead the shard, or has missed a batch.
 	isReset
+	// isForRelay and isEcho are explained in relay.go.
+	isForRelay
+	isEcho
 )
 
 // header starts a batch. Pairs of a call's number and its command or answer follow.
@@ -95,9 +108,11 @@ type header struct {
 	Session uint64
 	Seq     uint64
 	Stamp   uint64
+	// Far is the other end of a relayed batch: its target, or once relayed its sender.
+	Far cluster.NodeID
 }
 
-const headerBytes = 37
+const headerBytes = 45
 
 // buffer is a batch being filled, with room for its header.
 type buffer []byte
@@ -110,14 +125,18 @@ func (b buffer) open() buffer {
 }
 
 // send sends b and returns the buffer for the next batch.
-func (l *Links) send(to cluster.NodeID, h header, b buffer) buffer {
+func (l *Links) send(to route, h header, b buffer) buffer {
 	b = b.open()
 	h.Stamp = l.Clock.Now()
+	next := to.node
+	if to.via != 0 {
+		h.Flags, h.Far, next = h.Flags|isForRelay, to.node, to.via
+	}
 	h.put(b)
-	if to == l.router.Self() {
+	if next == l.router.Self() {
 		l.local = append(l.local, append([]byte(nil), b...))
 	} else {
-		l.router.Send(to, b)
+		l.router.Send(next, b)
 	}
 	if cap(b) > 2*batchBytes {
 		return nil
@@ -127,12 +146,12 @@ func (l *Links) send(to cluster.NodeID, h header, b buffer) buffer {
 
 func (h *header) put(b []byte) {
 	b = binary.BigEndian.AppendUint32(append(b[:0], byte(h.Flags)), h.Shard)
-	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp} {
+	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp, uint64(h.Far)} {
 		b = binary.BigEndian.AppendUint64(b, word)
 	}
 }
 
 func readHeader(b []byte) header {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[5+8*i:]) }
-	return header{flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3)}
+	return header{flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3), cluster.NodeID(word(4))}
 }
