@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -89,4 +90,38 @@ func TestAClosedHandlerIsUnavailable(t *testing.T) {
 	require.NoError(t, h.Close())
 	h.ServeHTTP(reply, post(t.Context(), "count", `{`+anyJob+`}`))
 	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+}
+
+func TestClosingTheSocketWithdrawsABlockedTake(t *testing.T) {
+	a := startNode(t)
+	awaitBlocked := func(want int) {
+		for {
+			_, bags := a.do("GET", "/v1/bags", "")
+			if len(decode[struct{ Blocked []any }](t, bags).Blocked) == want {
+				return
+			}
+		}
+	}
+	conn, err := net.Dial("tcp", a.addr)
+	require.NoError(t, err)
+	request, err := http.NewRequest("POST", "http://"+a.addr+inDefault+"in", strings.NewReader(`{`+anyJob+`}`))
+	require.NoError(t, err)
+	require.NoError(t, request.Write(conn))
+	awaitBlocked(1)
+	require.NoError(t, conn.Close())
+	awaitBlocked(0)
+	a.ok("out", `{"tuple":["job",1]}`)
+	a.expect("inp", `{`+anyJob+`}`, `{"tuple":["job",1]}`)
+}
+
+func TestABodyOverTheLimitIsRefusedWithOrWithoutALength(t *testing.T) {
+	h := startNode(t).handler()
+	body := `{"tuple":["job",1]}` + strings.Repeat(" ", limits.HTTPBodyBytes)
+	for _, length := range []int64{int64(len(body)), -1} {
+		request, reply := post(t.Context(), "out", body), httptest.NewRecorder()
+		request.ContentLength = length
+		h.ServeHTTP(reply, request)
+		require.Equal(t, http.StatusRequestEntityTooLarge, reply.Code)
+	}
+	require.Empty(t, h.uploads)
 }

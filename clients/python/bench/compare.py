@@ -16,7 +16,9 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import redis
@@ -26,6 +28,7 @@ from redis.retry import Retry
 import shardline
 import shardline.testing
 
+THREADS = (1, 16)
 POSES = 22
 PARAMETERS = 1000
 SMILES = "C" * 50
@@ -56,46 +59,54 @@ def check(jobs: list[Job], results: list[Result], best: float) -> None:
         sys.exit("wrong results")
 
 
-def shardline_campaign(space: shardline.Space, jobs: list[Job]) -> float:
+def timed(work: Callable[[int], None], threads: int) -> float:
+    began = time.perf_counter()
+    with ThreadPoolExecutor(threads) as pool:
+        list(pool.map(work, range(threads)))
+    return time.perf_counter() - began
+
+
+def shardline_campaign(space: shardline.Space, jobs: list[Job], threads: int) -> float:
+    def work(thread: int) -> None:
+        for job in space.jobs("job", int, str, int, limit=len(jobs[thread::threads])):
+            with job:
+                _, number, _, key = job.tuple
+                scores = dock(number, space.read("parameter", key, float)[2])
+                job.out_many(("result", number, *pose) for pose in enumerate(scores))
+                best = ("best", max(scores))
+                job.update(shardline.keep_max(("best", float), 1, best, initial=best))
+
     space.empty_space(space.name)
     space.out_many(("parameter", key, parameter(key)) for key in range(PARAMETERS))
     space.out_many(("job", number, SMILES, key) for number, key in jobs)
-    began = time.perf_counter()
-    for job in space.jobs("job", int, str, int, limit=len(jobs)):
-        with job:
-            _, number, _, key = job.tuple
-            scores = dock(number, space.read("parameter", key, float)[2])
-            job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
-            best = ("best", max(scores))
-            job.update(shardline.keep_max(("best", float), 1, best, initial=best))
-    elapsed = time.perf_counter() - began
+    elapsed = timed(work, threads)
     results = [row[1:] for row in space.scan("result", int, int, float)]
     check(jobs, results, space.read("best", float)[1])
     return len(jobs) / elapsed
 
 
-def valkey_campaign(client: redis.Redis, jobs: list[Job]) -> float:
+def valkey_campaign(client: redis.Redis, jobs: list[Job], threads: int) -> float:
+    def work(thread: int) -> None:
+        held = f"held:{thread}"
+        pipe = client.pipeline(transaction=False)  # WAITAOF must follow EXEC, in one round trip
+        pipe.response_callbacks = {}  # which would choke on QUEUED
+        while True:
+            *_, job, synced = pipe.lmove("jobs", held).waitaof(1, 1, 0).execute()
+            assert min(synced) >= 1
+            if job is None:
+                return
+            number, _, key = job.decode().split()
+            scores = dock(int(number), float(client.hget("parameters", key)))
+            pipe.execute_command("MULTI")
+            pipe.rpush("results", *(f"{number} {pose} {x}" for pose, x in enumerate(scores)))
+            pipe.delete(held)
+            pipe.execute_command("ZADD", "best", "GT", max(scores), "best")
+            pipe.execute_command("EXEC")
+
     client.flushall()
     client.hset("parameters", mapping={key: parameter(key) for key in range(PARAMETERS)})
     client.rpush("jobs", *(f"{number} {SMILES} {key}" for number, key in jobs))
-    pipe = client.pipeline(transaction=False)  # WAITAOF must follow EXEC, in one round trip
-    pipe.response_callbacks = {}  # which would choke on QUEUED
-
-    def take_next() -> bytes | None:
-        *_, job, synced = pipe.lmove("jobs", "held").waitaof(1, 1, 0).execute()
-        assert min(synced) >= 1
-        return job
-
-    began = time.perf_counter()
-    while job := take_next():
-        number, _, key = job.decode().split()
-        scores = dock(int(number), float(client.hget("parameters", key)))
-        pipe.execute_command("MULTI")
-        pipe.rpush("results", *(f"{number} {pose} {score}" for pose, score in enumerate(scores)))
-        pipe.delete("held")
-        pipe.execute_command("ZADD", "best", "GT", max(scores), "best")
-        pipe.execute_command("EXEC")
-    elapsed = time.perf_counter() - began
+    elapsed = timed(work, threads)
     rows = map(bytes.split, client.lrange("results", 0, -1))
     check(jobs, [(int(n), int(p), float(s)) for n, p, s in rows], client.zscore("best", "best"))
     return len(jobs) / elapsed
@@ -148,21 +159,23 @@ def main() -> None:
     options = parser.parse_args()
     zipf = [rank**-1.1 for rank in range(1, PARAMETERS + 1)]
     jobs = list(enumerate(random.Random(1).choices(range(PARAMETERS), zipf, k=options.jobs)))
-    rates: dict[str, list[float]] = {}
+    rates: dict[str, list[float]] = defaultdict(list)
     for round_number in range(options.rounds):
         with valkey() as client:
-            measured = {"redis-py, jobs/s": valkey_campaign(client, jobs)}
+            for threads in THREADS:
+                rate = valkey_campaign(client, jobs, threads)
+                rates[f"redis-py, jobs/s with {threads} threads"].append(rate)
         # Taking the nodes in turn covers those that lead the busy shards and those that do not.
         with (
             shardline.testing.cluster(nodes=3, shards=64) as cluster,
             shardline.connect(cluster.nodes[round_number % 3]) as space,
         ):
-            measured["shardline, jobs/s"] = shardline_campaign(space, jobs)
+            for threads in THREADS:
+                rate = shardline_campaign(space, jobs, threads)
+                rates[f"shardline, jobs/s with {threads} threads"].append(rate)
             for batch in 1000, 100_000:
                 rate = batched_writes(space, 1_000_000, batch)
-                measured[f"shardline, tuples/s in batches of {batch}"] = rate
-        for name, rate in measured.items():
-            rates.setdefault(name, []).append(rate)
+                rates[f"shardline, tuples/s in batches of {batch}"].append(rate)
     for name, runs in rates.items():
         print(f"{name}: median {statistics.median(runs):,.0f} of", *(f"{r:,.0f}" for r in runs))
 
