@@ -98,6 +98,7 @@ func TestFreedDataFreesTheDisk(t *testing.T) {
 			}
 			r.engine.Checkpoint(shards, make([][]byte, len(shards)), func(err error) { require.NoError(t, err) })
 			r.settle()
+			require.NoError(t, r.engine.disk.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
 			tableBytes := func() uint64 { return r.engine.disk.db.Metrics().Table.Local.LiveSize }
 			require.Greater(t, tableBytes(), uint64(5<<20))
 			free(r)
