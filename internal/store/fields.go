@@ -111,3 +111,29 @@ func (h *hasher) ofTuple(t []byte, bound uint64) uint64 {
 	}
 	return h.lastHash
 }
+
+// sieve rejects most tuples that a pattern does not match by one byte: however a
+// whole number or a string is encoded, its last byte is the same.
+type sieve struct {
+	fields int // up to and including the one to look at; 0 if none will do
+	last   byte
+}
+
+func newSieve(p *tuple.Pattern) sieve {
+	for i := 1; i < len(p.Fields); i++ {
+		switch f := &p.Fields[i]; {
+		case f.Wild:
+		case f.Kind == tuple.Int:
+			return sieve{i + 1, byte(f.Bits)}
+		case len(f.Data) > 0:
+			return sieve{i + 1, f.Data[len(f.Data)-1]}
+		}
+	}
+	return sieve{}
+}
+
+// rejects takes a tuple whose signature the pattern admits.
+func (s sieve) rejects(t []byte) bool {
+	_, at := tupleHeader(t)
+	return s.fields > 0 && t[skipFields(t, at, s.fields)-1] != s.last
+}

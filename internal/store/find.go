@@ -78,12 +78,12 @@ func (f *search) scan(end uint64, visit visitor) {
 // budget only after a match, so a block that cost a disk read is not left unread.
 func (f *search) scanBlock(blk *block, end uint64, visit visitor) {
 	selective, limit := f.pattern.Selective(), blk.slot(end)
-	missed, matched := uint64(0), false
+	sieve, missed, matched := newSieve(f.pattern), uint64(0), false
 	f.budget--
 	for i, stop := blk.removed.liveRun(blk.slot(f.next), limit); i < stop; i, stop = blk.removed.liveRun(stop, limit) {
 		for ; i < stop; i++ {
 			f.budget--
-			if t := blk.tuples(i, i+1); selective && !f.pattern.Matches(t) {
+			if t := blk.tuples(i, i+1); selective && (sieve.rejects(t) || !f.pattern.Matches(t)) {
 				missed++
 			} else {
 				matched, f.declined = true, !visit(blk.seq(i), t)

@@ -59,6 +59,8 @@ type rig struct {
 	tuning tuning
 	engine *Engine
 	shard  *Shard
+
+	longestCapture time.Duration
 }
 
 func newRig(tb testing.TB, fs vfs.FS, dir string, t tuning) *rig {
@@ -87,7 +89,9 @@ func (r *rig) reopen() {
 }
 
 func (r *rig) tryCheckpoint() (err error) {
+	start := time.Now()
 	r.engine.Checkpoint([]*Shard{r.shard}, [][]byte{[]byte("header")}, func(e error) { err = e })
+	r.longestCapture = max(r.longestCapture, time.Since(start))
 	r.settle()
 	return err
 }

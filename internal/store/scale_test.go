@@ -48,6 +48,7 @@ func (r *rig) reportSize(b *testing.B, name string, count int) {
 	b.ReportMetric(float64(r.diskBytes())/float64(count), name+"-disk-B")
 	total := r.engine.disk.db.Metrics().Total()
 	b.ReportMetric(float64(total.TableBytesIngested+total.TableBytesCompacted)/float64(count), name+"-written-B")
+	b.ReportMetric(r.longestCapture.Seconds()*1000, name+"-capture-ms")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
@@ -100,6 +101,14 @@ func BenchmarkScaleResults(b *testing.B) {
 	r.reopen()
 	require.EqualValues(b, count, r.shard.Bag(resultKey).Live)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "2-open-ms")
+
+	watch = r.stopwatch()
+	for from, done := uint64(0), false; !done; r.engine.evict() {
+		budget := 1 << 14
+		from, done = r.shard.Find(resultKey, moleculePattern(-1), from, &budget, nil)
+		r.settle()
+	}
+	watch.report(b, "2-scan", count)
 
 	watch = r.stopwatch()
 	r.buildIndex()

@@ -39,6 +39,7 @@ func TestTupleSizeKnowsEveryEncoding(t *testing.T) {
 			encoded := slices.Concat(header, field, field)
 			require.Equal(t, len(encoded), tupleSize(append(encoded, 0x91, 1)))
 			require.Equal(t, -1, tupleSize(encoded[:len(encoded)-1]))
+			require.False(t, newSieve(tuple.MustParsePattern(encoded)).rejects(encoded))
 			var h hasher
 			require.Equal(t, h.ofFields(tuple.Fields(encoded, nil), 2), h.ofTuple(encoded, 2))
 		}

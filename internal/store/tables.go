@@ -25,7 +25,12 @@ func deletePrefix(prefix []byte) edit { return edit{key: prefix, end: prefixEnd(
 
 // apply makes edits durable, all or none. No two may set or delete one key.
 func (d *disk) apply(edits []edit, t *tuning) error {
-	slices.SortFunc(edits, func(a, b edit) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(edits, func(a, b edit) int {
+		if order := bytes.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return len(b.end) - len(a.end) // a range first, so that no table ends between them
+	})
 	w := d.newTables(t)
 	for len(edits) > 0 {
 		// New blocks of one bag overlap nothing, so in a table of their own they go
@@ -82,7 +87,7 @@ func (w *tables) add(ed edit) {
 		w.cut(ed.key)
 	}
 	if w.writer == nil && w.err == nil {
-		w.begin()
+		w.begin(kind(ed.key[0]))
 	}
 	if w.err != nil {
 		return
@@ -112,7 +117,7 @@ func (w *tables) add(ed edit) {
 	}
 }
 
-func (w *tables) begin() {
+func (w *tables) begin(first kind) {
 	d := w.disk
 	path := d.fs.PathJoin(d.staging, fmt.Sprintf("%d.sst", d.tables.Add(1)))
 	var file vfs.File
@@ -122,6 +127,9 @@ func (w *tables) begin() {
 	// Syncing as it goes keeps a large table from delaying the Raft log's syncs.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: d.options.BytesPerSync})
 	options := d.options.MakeWriterOptions(0, d.options.FormatMajorVersion.MaxTableFormat())
+	if first == kindBlock {
+		options.Compression = sstable.NoCompression // only blocks follow
+	}
 	w.paths, w.size = append(w.paths, path), 0
 	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }
