@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,8 @@ type liveNode struct {
 	memory  vfs.FS
 	events  chan func()
 	work    sync.WaitGroup
+	// ticking is set once the first node leads everything. Until then no other runs for leader.
+	ticking atomic.Bool
 
 	led     []Group
 	leads   chan struct{}
@@ -100,6 +103,9 @@ func startLiveNodes(b *testing.B, groups int) []*liveNode {
 	for range groups {
 		<-nodes[0].leads
 	}
+	for _, n := range nodes {
+		n.ticking.Store(true)
+	}
 	return nodes
 }
 
@@ -111,7 +117,9 @@ func (n *liveNode) loop(stop chan struct{}) {
 		case <-stop:
 			return
 		case <-ticker.C:
-			n.host.Tick()
+			if n.id == 1 || n.ticking.Load() {
+				n.host.Tick()
+			}
 		case do := <-n.events:
 			do()
 		}
