@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"fmt"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -110,9 +108,12 @@ func (r *replica) loadBatch() {
 	r.loading = true
 	r.host.log.Read(positions, func(data [][]byte, err error) {
 		r.loading = false
-		if r.raft == node && err != nil {
-			r.host.fail(fmt.Errorf("read entries of group %d: %w", r.group, err))
-		} else if r.raft == node {
+		if err != nil {
+			r.host.readFailed(err)
+			r.keepTicking() // The tick tries again.
+			return
+		}
+		if r.raft == node {
 			r.toApply[0].entries, _ = fill(entries, data)
 		}
 		r.wantApply()

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/wal"
@@ -80,9 +78,8 @@ func (h *Host) readCatchup(c *catchup) {
 	}
 	c.reading = true
 	h.log.Read(positions, func(data [][]byte, err error) {
-		if err != nil && !errors.Is(err, wal.ErrReleased) {
-			h.fail(fmt.Errorf("read entries for node %x: %w", c.node, err))
-			return
+		if err != nil {
+			h.readFailed(err)
 		}
 		for _, a := range appends {
 			if a.to.queued--; err == nil {

@@ -121,3 +121,20 @@ func TestAFullDiskLosesNothing(t *testing.T) {
 	l.stopped = true
 	w.until("all to agree", time.Second, w.settled)
 }
+
+func TestRunningOutOfFilesOnlyDelaysReadsOfTheLog(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.CacheBytes = 1 })
+	leader, lagging := w.leader(0), w.follower(0)
+	w.write(0, 5, 100)
+	lagging.kill()
+	w.write(0, 5, 100)
+	w.run(100 * ms)
+	leader.noFiles.Store(true)
+	lagging.start()
+	lagging.noFiles.Store(true)
+	w.run(time.Second)
+	require.Zero(t, lagging.machines[0].count)
+	leader.noFiles.Store(false)
+	lagging.noFiles.Store(false)
+	w.until("the follower to catch up", time.Second, w.settled)
+}

@@ -29,7 +29,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 // chaos strikes at random. Each machine checks safety as it goes.
 type chaos struct {
 	*world
-	voters int
 	// targets says where each group's voters should be.
 	targets [][]*node
 	// backup is of victim's disk. Disks go wrong on one node at a time.
@@ -39,8 +38,8 @@ type chaos struct {
 
 func runChaos(t *testing.T, seed uint64) *world {
 	const groups = 3
-	voters := 3 + int(seed%2)*2
-	c := &chaos{voters: voters, world: newWorld(t, seed, voters+1, voters, groups, func(config *Config) {
+	voters := []int{3, 5, 3, 5, 3, 1, 2}[seed%7]
+	c := &chaos{world: newWorld(t, seed, voters+1, voters, groups, func(config *Config) {
 		config.RetainBytes >>= seed % 5
 	})}
 	var loads []*load
@@ -59,7 +58,7 @@ func runChaos(t *testing.T, seed uint64) *world {
 			}
 		}
 		c.recover()
-		if c.random.IntN(3) == 0 {
+		if voters >= 3 && c.random.IntN(3) == 0 {
 			c.victim.kill()
 			c.victim.wipe()
 			c.victim.start()
@@ -122,6 +121,9 @@ func (c *chaos) strike() {
 
 func (c *chaos) rollBack() {
 	n := c.victim
+	if len(c.targets[0]) < 3 {
+		return // A group this small, or one on its way to another node, has no replica to spare.
+	}
 	if c.backup == nil {
 		c.backup = n.backup()
 		return

@@ -155,8 +155,11 @@ func (r *replica) applyChange(c change) {
 	r.saveState() // The commit index now says who votes.
 	r.host.peers = nil
 	r.raft.ApplyConfChange(&pb.ConfChange{Type: &c.kind, NodeId: &id})
-	if r.leadership != nil {
-		r.leadership.followMembers()
+	if l := r.leadership; l != nil {
+		if l.followMembers(); l.reads.rounds > 0 && next.voters() == 1 {
+			// Raft ends a read only on a heartbeat's response, and none may ever come.
+			r.resign()
+		}
 	} else if r.leader != 0 && r.leaderNode() == 0 {
 		r.loseLeader()
 	}

@@ -132,3 +132,18 @@ func FuzzPacket(f *testing.F) {
 		}
 	})
 }
+
+func TestReadsDoNotHangWhenTheLeaderBecomesTheSoleVoter(t *testing.T) {
+	w := newWorld(t, 1, 2, 2, 1)
+	leader, other := w.leader(0), w.follower(0)
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == pb.MsgHeartbeat }
+	m := leader.machines[0]
+	for range maxReadRounds {
+		m.read()
+		leader.flush()
+	}
+	require.NoError(t, leader.host.Remove(0, other.id))
+	w.until("the removal", time.Second, func() bool { return len(other.machines) == 0 && w.settled() })
+	m.read()
+	w.until("a read", time.Second, func() bool { return m.confirmed == m.ticket })
+}

@@ -137,6 +137,7 @@ func (r *replica) keepTicking() {
 // tick reports whether the replica needs more ticks.
 func (r *replica) tick() bool {
 	r.advance()
+	r.wantApply()
 	switch {
 	case r.vouching != nil:
 		r.vouching.tick()

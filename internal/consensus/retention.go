@@ -1,14 +1,9 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
 	"math"
-	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/shardline/shardline/internal/wal"
 )
 
 const (
@@ -146,12 +141,12 @@ func (r *replica) relocate() {
 		switch {
 		case !idle() || r.log.last() != last || r.saved.Applied+1 != tail[0].GetIndex():
 		case err == nil:
-			tail, _ = fill(slices.Clip(tail), data)
+			tail, _ = fill(tail, data)
 			r.writeEntries(tail)
 			r.saveState()
 			r.afterSync(func() { r.synced(last, nil) })
-		case !errors.Is(err, wal.ErrReleased):
-			r.host.fail(fmt.Errorf("read entries of group %d: %w", r.group, err))
+		default:
+			r.host.readFailed(err)
 		}
 	})
 }

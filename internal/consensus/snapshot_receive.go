@@ -35,6 +35,11 @@ func (h *Host) refuse(to NodeID, m *message) {
 	h.send(to, refusal)
 }
 
+func (h *Host) cannotStore(group uint32, err error) {
+	h.config.Log.Error("cannot store a snapshot; trying again soon", "group", group, "error", err)
+	h.refuseUntil = h.ticks + refuseTicks
+}
+
 func (h *Host) acknowledge(s *snapshotReceive) {
 	ack := s.offer.reply(msgChunkAck)
 	ack.index = s.next
@@ -51,13 +56,13 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 	offered, err := parseHeader(m.body)
 	self, _ := offered.On(h.config.Self)
 	if err != nil || self.ID != m.to || h.receiveOf(m.group) != nil || len(h.receiving) >= maxReceiving ||
-		!h.needsSnapshot(m, offered) {
+		h.ticks < h.refuseUntil || !h.needsSnapshot(m, offered) {
 		h.refuse(from, m)
 		return
 	}
 	importer, err := h.engine.Import(m.group)
 	if err != nil {
-		h.config.Log.Error("cannot receive a snapshot", "group", m.group, "error", err)
+		h.cannotStore(m.group, err)
 		h.refuse(from, m)
 		return
 	}
@@ -112,7 +117,7 @@ func (h *Host) writeChunk(s *snapshotReceive) {
 	h.env.Go(func() { err = s.importer.Write(chunk.body) }, func() {
 		s.writing = false
 		if err != nil {
-			h.config.Log.Error("cannot store a snapshot", "group", s.group, "error", err)
+			h.cannotStore(s.group, err)
 		}
 		if err != nil || s.aborted {
 			h.abortReceive(s.group)
@@ -166,7 +171,7 @@ func (h *Host) install(s *snapshotReceive) {
 			h.installed(s, shard, old)
 			return
 		}
-		h.config.Log.Error("cannot install a snapshot", "group", group, "error", err)
+		h.cannotStore(group, err)
 		if old != nil {
 			old.installing = false
 			h.checkpoints.noteApplied(h.ticks)

@@ -22,6 +22,8 @@ const (
 	maxSending   = 4
 	maxReceiving = 16
 	resendTicks  = 25
+	// refuseTicks is the receiver's pause after its disk has failed it.
+	refuseTicks = 100
 	// abandonTicks is how long either side waits for the other.
 	abandonTicks = 1500
 	// voterMissingBeats gives a new group's first members time to bootstrap.

@@ -235,7 +235,7 @@ type node struct {
 	peers    map[NodeID]*peer
 
 	frozen, stuck bool
-	full          atomic.Bool
+	full, noFiles atomic.Bool
 	// held are the events that wait for a thaw, or for the disk.
 	held []func()
 }
@@ -382,6 +382,9 @@ func (n *node) Disk() vfs.FS {
 		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 		if writes && n.full.Load() && n.disk.PathDir(op.Path) == "log" {
 			return syscall.ENOSPC
+		}
+		if op.Kind == errorfs.OpOpen && n.noFiles.Load() && n.disk.PathDir(op.Path) == "log" {
+			return syscall.EMFILE
 		}
 		return nil
 	}))
