@@ -84,6 +84,7 @@ func (b *bag) release(blk *block) { b.shard().recharge(&blk.charge, 0, false) }
 func (b *bag) markDirty() {
 	if !b.dirty {
 		b.dirty = true
+		b.shard().engine.dirtyBags++
 		b.shard().dirty = append(b.shard().dirty, b)
 		b.account()
 	}

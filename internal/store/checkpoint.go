@@ -1,5 +1,7 @@
 package store
 
+import "slices"
+
 // Checkpoint captures the shards as they are now, each with its header, writes
 // their changes off the loop in one atomic step, and calls done once that is
 // durable. Shards may change meanwhile. There is one checkpoint at a time. After
@@ -83,6 +85,7 @@ func (s *Shard) capture(header []byte) *capture {
 			c.edits = append(c.edits, edit{key: groupKey(k, s.home.group), end: s.home.key(k)})
 		}
 	}
+	c.edits, c.bags = slices.Grow(c.edits, len(s.dirty)+1), make([]capturedBag, 0, len(s.dirty))
 	for _, b := range s.dirty {
 		c.addBag(b)
 	}
@@ -93,6 +96,7 @@ func (s *Shard) capture(header []byte) *capture {
 			s.recharge(&sp.recordCharge, 0, false)
 		}
 	}
+	s.engine.dirtyBags -= int64(len(s.dirty))
 	s.dirty, s.dropped = nil, nil
 	c.edits = append(c.edits, edit{key: groupKey(kindShard, s.home.group), value: s.encode(header)})
 	return c

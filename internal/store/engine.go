@@ -41,6 +41,8 @@ type Engine struct {
 	cachedBytes  int64
 	unsavedBytes int64
 	savingBytes  int64
+	dirtyBags    int64
+	admitted     int // bags that came into memory since the last eviction
 
 	indexes       []*index
 	coarseIndexes []*coarseIndex

@@ -73,21 +73,32 @@ func (e *Engine) count(c charge, sign int64) {
 	}
 }
 
-// Unsaved returns the bytes of changes that exist only in memory.
-func (e *Engine) Unsaved() int64 { return e.unsavedBytes + e.savingBytes }
+// captureWeight is added to Unsaved for each changed bag. A capture holds the
+// loop for each, so many small bags must bring on a checkpoint early.
+const captureWeight = 3 << 10
+
+// Unsaved tells when a checkpoint is due. It is the bytes of changes that exist
+// only in memory, and a little more for each bag that has any.
+func (e *Engine) Unsaved() int64 { return e.unsavedBytes + e.savingBytes + captureWeight*e.dirtyBags }
 
 // Backlogged reports that too much is unsaved: the caller should change nothing
 // more until a checkpoint has ended.
-func (e *Engine) Backlogged() bool { return e.Unsaved() > e.tuning.backlogBytes }
+func (e *Engine) Backlogged() bool { return e.unsavedBytes+e.savingBytes > e.tuning.backlogBytes }
 
-// evictionVisits bounds the time that one round of eviction takes from the loop.
-const evictionVisits = 1 << 12
+// A round of eviction visits this many bags, and a few more for each that came
+// into memory since the last, so that it is short and yet keeps up.
+const (
+	evictionVisits     = 2048
+	visitsPerAdmission = 3
+)
 
 // evict goes round the bags in memory, giving whatever was used since the last
 // round one more, until the cache is within its budget. It runs only between
 // calls on a shard, so those may keep pointers to blocks.
 func (e *Engine) evict() {
-	for range min(len(e.emptied), evictionVisits) {
+	allowed := evictionVisits + visitsPerAdmission*e.admitted
+	e.admitted = 0
+	for range min(len(e.emptied), allowed) {
 		if b := e.emptied[0]; b.place != nil && b.live == 0 && b.canLeave() {
 			b.leave()
 		}
@@ -99,7 +110,7 @@ func (e *Engine) evict() {
 		return
 	}
 	limit -= e.tuning.cacheBytes / 8
-	for visits := min(e.residents.Len(), evictionVisits); visits > 0 && e.cachedBytes > limit; visits-- {
+	for visits := min(e.residents.Len(), allowed); visits > 0 && e.cachedBytes > limit; visits-- {
 		b := e.residents.Front().Value.(*bag)
 		e.residents.MoveToBack(b.place)
 		if !b.used && b.canLeave() {

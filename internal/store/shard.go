@@ -193,6 +193,7 @@ func (s *Shard) admit(k BagKey, b *bag) {
 	// The caller's key may share a larger buffer, or one that it will reuse.
 	b.key, b.space, b.used = BagKey(strings.Clone(string(k))), s.space(k.Space()), true
 	b.place = s.engine.residents.PushBack(b)
+	s.engine.admitted++
 	s.bags[b.key] = b
 	b.account()
 	for _, blk := range b.blocks {
@@ -207,6 +208,9 @@ func (s *Shard) forget(b *bag) {
 	}
 	for _, x := range b.indexes {
 		x.release()
+	}
+	if b.dirty {
+		s.engine.dirtyBags--
 	}
 	s.recharge(&b.charge, 0, false)
 	s.engine.residents.Remove(b.place)

@@ -124,7 +124,7 @@ func TestMemoryStaysWithinTheBudget(t *testing.T) {
 		}
 		if i%500 == 0 {
 			r.tick()
-			require.Less(t, r.engine.cachedBytes+r.engine.Unsaved()+r.tuning.pebbleCacheBytes, int64(budget))
+			require.Less(t, r.engine.cachedBytes+r.engine.unsavedBytes+r.tuning.pebbleCacheBytes, int64(budget))
 		}
 	}
 	require.EqualValues(t, 600_000, r.shard.Bag(resultKey).Live)
