@@ -39,6 +39,8 @@ type seeker struct {
 	// guide is where hellos also go: a founder, or the catalog's leader.
 	guide  string
 	ticket uint64
+	// referredBy is the last member that answered.
+	referredBy string
 	// mayFound ends for good at any sign of a cluster.
 	mayFound bool
 	// answered holds when each address of Join last said that it is in no cluster.
@@ -76,6 +78,9 @@ func (s *seeker) tick() {
 		s.sayHellos()
 	}
 	obstacle := "no member has answered; give --join the address of one, or --found to one node of a new cluster"
+	if s.referredBy != "" {
+		obstacle = fmt.Sprintf("%s answers, but its cluster's catalog has no leader that this node can reach; see `shardline status`", s.referredBy)
+	}
 	if s.mayFound {
 		if obstacle = s.obstacle(); obstacle == "" {
 			s.found()
@@ -157,7 +162,7 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 }
 
 func (s *seeker) onReferral(fromAddr string, m *referral) {
-	s.mayFound = false
+	s.mayFound, s.referredBy = false, fromAddr
 	if m.Refusal != "" {
 		s.c.err = fmt.Errorf("the cluster at %s refused this node: %s", fromAddr, m.Refusal)
 		return

@@ -85,6 +85,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	s := v.s
 	config := node.Config{
 		Dir: dataDir, MemoryDir: "/memory", Addr: v.Addr(), GatewayOnly: v.gatewayOnly,
+		Join:  []string{world.Anyone}, // the others may all have moved by the time they are needed
 		Found: v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
 		MemoryBytes: 16 << 20, LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),
 	}
@@ -144,6 +145,12 @@ func (s *simulation) members() []*server {
 	return slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return v.leaving || v.gone })
 }
 
+func (s *simulation) shuffledServers() []*server {
+	servers := slices.Clone(s.servers)
+	s.Rand.Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
+	return servers
+}
+
 // ask runs an administrative command on the node itself, and reports whether it succeeded.
 func (v *server) ask(t *world.Task, command string, request, reply any) bool {
 	life, n := v.Life(), v.node
@@ -164,7 +171,7 @@ func (v *server) ask(t *world.Task, command string, request, reply any) bool {
 // whole reports whether every member is ready and the status has nothing to remark on.
 func (s *simulation) whole(t *world.Task, status *admin.Status) bool {
 	members := s.members()
-	if *status = (admin.Status{}); !world.Pick(s.World, members...).ask(t, admin.GetStatus, nil, status) {
+	if *status = (admin.Status{}); !slices.ContainsFunc(s.shuffledServers(), func(v *server) bool { return v.ask(t, admin.GetStatus, nil, status) }) {
 		return false
 	}
 	unready := func(v *server) bool { return !v.gone && (v.leaving || v.node == nil || !v.node.Cluster().Ready()) }

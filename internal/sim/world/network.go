@@ -19,6 +19,9 @@ type Weather struct {
 // Fair is a sound local network.
 var Fair = Weather{Latency: 100 * time.Microsecond, Jitter: 300 * time.Microsecond}
 
+// Anyone is an address that leads to some machine, as a name for a whole service does.
+const Anyone = "anyone:7400"
+
 // Network joins the machines.
 type Network struct {
 	Weather
@@ -85,6 +88,9 @@ func (n *Network) Delay() time.Duration { return n.world.Between(n.Latency, n.La
 
 func (n *Network) send(from *Machine, addr string, lane env.Lane, msg []byte) {
 	w, to := n.world, n.at[addr]
+	if addr == Anyone {
+		to = Pick(w, w.Machines...)
+	}
 	n.Messages, n.Bytes = n.Messages+1, n.Bytes+uint64(len(msg))
 	from.Sent++
 	w.Note(uint64(len(msg)))
