@@ -47,6 +47,19 @@ func TestFounderWaitsForEveryAddressInJoin(t *testing.T) {
 	r.whole(2 * time.Second)
 }
 
+func TestFoundersThatMissTheFirstVersionStillStartTheirGroups(t *testing.T) {
+	r := newRig(t, cluster.Config{Shards: 6, RebuildAfter: time.Second})
+	for range 5 {
+		r.add(nil)
+	}
+	r.Run(100 * time.Millisecond)
+	heal := r.Net.Isolate(r.nodes[1].Machine, r.nodes[2].Machine) // the catalog is on the other three
+	r.Run(10 * time.Second)
+	require.Greater(t, r.nodes[0].View().Version, uint64(1))
+	heal()
+	r.whole(10 * time.Second)
+}
+
 func TestNodesThatAreAllToldToFoundMakeOneCluster(t *testing.T) {
 	r := newRig(t, cluster.Config{Shards: 4, Replicas: 1})
 	for range 3 {

@@ -57,6 +57,12 @@ func (c *Config) complete() error {
 	return nil
 }
 
+// checkpointBytes starts a checkpoint well before a small store would stop for one.
+func (c *Config) checkpointBytes() int64 {
+	const largestDefault = 64 << 20
+	return cmp.Or(c.LogBytes, min(c.MemoryBytes/16, largestDefault))
+}
+
 // open makes one attempt. damage is what the attempt before it found.
 func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster, error) {
 	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
@@ -79,7 +85,7 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	c.host, err = consensus.Open(e, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, MemoryDir: config.MemoryDir,
 		Headroom: envelopeBytes, Log: c.log,
-		CheckpointBytes: config.LogBytes, SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
+		CheckpointBytes: config.checkpointBytes(), SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
 	}, c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {

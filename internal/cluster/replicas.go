@@ -109,13 +109,13 @@ func (c *Cluster) applyCatalog() {
 		}
 	}
 	for number := range c.state.Groups {
-		group := &c.state.Groups[number]
-		if group.Epoch != 0 || !group.Holds(self) {
+		first := c.state.Groups[number].Settled
+		if first.Index != 0 || !slices.Contains(first.Replicas, catalog.Replica{Node: self}) {
 			continue
 		}
-		founders := make([]NodeID, len(group.Voters))
-		for i, id := range group.Voters {
-			founders[i] = NodeID(id)
+		founders := make([]NodeID, len(first.Replicas))
+		for i, founder := range first.Replicas {
+			founders[i] = NodeID(founder.Node)
 		}
 		if err := c.host.Bootstrap(uint32(number), founders); err != nil {
 			c.err = err

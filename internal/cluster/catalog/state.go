@@ -51,10 +51,11 @@ type Group struct {
 	Voters []uint64
 	// Leaving may still be in the group's configuration.
 	Leaving []uint64
-	// Epoch counts the changes of Voters. At zero they are the group's founders.
+	// Epoch counts the changes of Voters.
 	Epoch uint32
 	// Settled is the configuration that the last move ended with. It proves to a node
-	// that was away that its replica was removed.
+	// that was away that its replica was removed. At Index zero it lists the group's
+	// founders, who must start it even if they are to leave.
 	Settled Configuration
 }
 
@@ -121,6 +122,9 @@ func New(cluster uint64, members []Member, voters [][]uint64) *State {
 	}
 	for i := range voters {
 		s.Groups[i].Voters = voters[i]
+		for _, node := range voters[i] {
+			s.Groups[i].Settled.Replicas = append(s.Groups[i].Settled.Replicas, Replica{Node: node})
+		}
 	}
 	return s
 }
