@@ -124,6 +124,6 @@ func (r *Rig) loseDisk(nodes []*Node, spoil func(*Node)) {
 	} else if r.oneIn(2) {
 		r.undo()
 		r.Logf("a storm breaks while %v recovers", victim)
-		storm(r, nil)
+		r.stormWithPower()
 	}
 }

@@ -170,7 +170,13 @@ func failovers(r *Rig, nodes []*Node) {
 }
 
 // storm piles faults on each other, of every kind that leaves synced data alone.
-func storm(r *Rig, _ []*Node) {
+func storm(r *Rig, _ []*Node) { r.storm(func(n *Node) { r.CutPower(n) }) }
+
+// stormWithPower spares the power. A replica that reboots while another has lost its
+// disk for good has to wait for the operator.
+func (r *Rig) stormWithPower() { r.storm((*Node).Kill) }
+
+func (r *Rig) storm(crash func(*Node)) {
 	r.stalls.Outage()
 	for end := r.Now() + r.Hold + r.upTo(3*r.Hold); r.Now() < end && r.ctx.Err() == nil; r.sleep(r.upTo(250 * time.Millisecond)) {
 		nodes := r.shuffled()
@@ -180,7 +186,7 @@ func storm(r *Rig, _ []*Node) {
 		case 0:
 			n.Kill()
 		case 1:
-			r.CutPower(n)
+			crash(n)
 		case 2:
 			n.Signal(syscall.SIGSTOP)
 		case 3:
