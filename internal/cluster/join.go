@@ -17,8 +17,10 @@ import (
 const (
 	// Hellos start at minHelloGap apart, and slow down as the wait grows.
 	minHelloGap, maxHelloGap = 2 * env.TickInterval, 500 * time.Millisecond
-	// hellosPerRound bounds what a node with a long Join list sends, unless it founds.
-	hellosPerRound = 4
+	// firstSeeds addresses are asked every time, and the rest in turn.
+	firstSeeds = 4
+	// guideLife is how long a silent guide is the only one asked.
+	guideLife = 2 * maxHelloGap
 	// candidateLife is how long a founder counts on a node that said hello.
 	candidateLife = 10 * maxHelloGap
 	// A founder waits until no node has arrived for foundingPause and for
@@ -37,8 +39,9 @@ type seeker struct {
 	c     *Cluster
 	seeds []string
 	// guide is where hellos also go: a founder, or the catalog's leader.
-	guide  string
-	ticket uint64
+	guide    string
+	guidedAt time.Duration
+	ticket   uint64
 	// referredBy is the last member that answered.
 	referredBy string
 	// mayFound ends for good at any sign of a cluster.
@@ -49,7 +52,6 @@ type seeker struct {
 	lastNew    time.Duration
 	saving     bool
 
-	nextSeed            int
 	nextHello, nextNote time.Duration
 }
 
@@ -60,9 +62,13 @@ type candidate struct {
 }
 
 func newSeeker(c *Cluster) *seeker {
-	seeds := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.me.Join, c.me.Known))))
+	listed := map[string]bool{c.me.Addr: true}
+	seeds := slices.DeleteFunc(slices.Concat(c.me.Known, c.me.Join), func(addr string) (repeated bool) {
+		repeated, listed[addr] = listed[addr], true
+		return repeated
+	})
 	return &seeker{
-		c: c, seeds: slices.DeleteFunc(seeds, func(addr string) bool { return addr == c.me.Addr }),
+		c: c, seeds: seeds,
 		mayFound: c.config.Found && !c.me.Repaired, nextNote: waitingNoteGap,
 		answered: map[string]time.Duration{}, candidates: map[NodeID]candidate{},
 	}
@@ -93,13 +99,12 @@ func (s *seeker) tick() {
 }
 
 func (s *seeker) sayHellos() {
-	count := len(s.seeds)
-	if !s.mayFound {
-		count = min(count, hellosPerRound)
-	}
-	for range count {
-		s.nextSeed++
-		if addr := s.seeds[s.nextSeed%len(s.seeds)]; addr != s.guide {
+	guided := s.guide != "" && s.c.awake-s.guidedAt < guideLife
+	for i, addr := range s.seeds {
+		// Each address costs a connection, so only a founder goes through a long list at once.
+		turn := i < firstSeeds || i == int(s.c.awake/maxHelloGap)%len(s.seeds)
+		at, answered := s.answered[addr]
+		if (s.mayFound || turn && !guided) && addr != s.guide && (!answered || s.c.awake-at >= maxHelloGap) {
 			s.hello(addr, addr, false)
 		}
 	}
@@ -157,7 +162,7 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 		}
 		s.candidates[id] = candidate{m.Member, m.Founder, s.c.awake}
 	case m.Founder:
-		s.guide = fromAddr
+		s.guide, s.guidedAt = fromAddr, s.c.awake
 	}
 }
 
@@ -176,9 +181,9 @@ func (s *seeker) onReferral(fromAddr string, m *referral) {
 	}
 	s.guide = m.Leader
 	if m.Ticket != 0 {
-		s.ticket = m.Ticket
+		s.ticket, s.guidedAt = m.Ticket, s.c.awake
 	}
-	if fresh && s.guide != fromAddr || fresh && m.Ticket != 0 {
+	if fresh && (s.guide != fromAddr || m.Ticket != 0) {
 		s.hello(s.guide, s.guide, false)
 	}
 }

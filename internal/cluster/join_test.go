@@ -156,6 +156,21 @@ func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {
 	assert.Contains(t, status.Advice[len(status.Advice)-1], "not of this cluster")
 }
 
+func TestCopyOfARunningNodeIsIgnored(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 4})
+	r.count(0)
+	original := r.nodes[1]
+	clone := r.add(nil)
+	clone.PowerOff()
+	clone.Disk.Restore(original.Disk.Backup())
+	clone.Start()
+	r.Run(10 * time.Second)
+	require.Equal(t, original.Self(), clone.Self())
+	assert.Positive(t, clone.Stats().Consensus.Unvouched)
+	assert.Equal(t, addr(1), r.status(r.nodes[0]).Nodes[1].Addr)
+	assert.EqualValues(t, 2, r.count(0))
+}
+
 func TestEveryNodeMovesToANewAddress(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 4})
 	r.count(1)
