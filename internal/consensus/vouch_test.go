@@ -226,3 +226,26 @@ func TestOpenRefusesDataThatDoesNotFit(t *testing.T) {
 		})
 	}
 }
+
+// The leader holds an acknowledgement that its sender has forgotten, and is silent
+// while the three others, who lack the entry, vouch for the sender.
+func TestASilentLeaderCannotCommitOnAForgottenAcknowledgement(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	leader, older, second := w.nodes[0], w.nodes[1], w.nodes[2]
+	backup := older.backup()
+	w.drop = func(from, to *node, m *message) bool { return from == leader && to != older && m.kind == pb.MsgApp }
+	w.offerLoad(0, 100)
+	w.run(10 * ms)
+
+	w.drop = func(from, to *node, _ *message) bool { return from == leader || to == leader }
+	older.restore(backup, true)
+	w.until("the answers", 1800*ms, func() bool { return older.host.replicas[0].raft != nil })
+	w.drop = func(from, to *node, _ *message) bool { return from == leader && to != second }
+	w.run(200 * ms)
+	require.Zero(t, w.ledgers[0].commands())
+
+	leader.kill()
+	second.kill()
+	w.drop = nil
+	w.write(0, 1, 100)
+}
