@@ -55,5 +55,6 @@ func tuneRuntime(memoryBytes int64) (done func()) {
 	// A small heap under a high rate of requests would be collected dozens of times a
 	// second. These pages make it look larger, and are never touched.
 	ballast := make([]byte, memoryBytes/16)
+	preferHugePages(memoryBytes / 2)
 	return func() { runtime.KeepAlive(ballast) }
 }

@@ -1,0 +1,3 @@
+package server
+
+func preferHugePages(int64) {}
