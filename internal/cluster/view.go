@@ -79,3 +79,11 @@ func (v *View) Addrs() []string {
 	}
 	return addrs
 }
+
+// Replicas returns, in a new slice, the nodes that hold a shard.
+func (v *View) Replicas(shard uint32) (nodes []NodeID) {
+	for _, id := range v.state.Groups[shard].Holders() {
+		nodes = append(nodes, NodeID(id))
+	}
+	return nodes
+}

@@ -9,7 +9,7 @@ import "github.com/shardline/shardline/internal/wire"
 
 //go:generate go tool msgp -io=false -tests=false
 
-//msgp:tuple Run Pick Span Receipt
+//msgp:tuple Parcel Letter Run Pick Span Receipt
 
 // Kind says what a command does. The values are stored.
 type Kind uint8
@@ -23,8 +23,8 @@ const (
 	Take
 	// Update applies the one update in Parcels.
 	Update
-	// Finish ends Claim and sends each of Parcels to its shard. With a Pattern it
-	// goes on as a Take.
+	// Finish ends Claim, stores Parcels and posts Letters. With a Pattern it goes on
+	// as a Take.
 	Finish
 	Release
 	Fail
@@ -35,9 +35,9 @@ const (
 	// Advance is the compare-and-set on a named open take's home shard. If the
 	// attempt in force is Attempt, the next goes to Shard, or with Ending set, none does.
 	Advance
-	// Deliver stores Parcels from the outbox of Shard. The first is number Position.
+	// Deliver stores Letters from the outbox of Shard. The first is number Position.
 	Deliver
-	// Delivered drops parcels up to number Position from the outbox for Shard.
+	// Delivered drops letters up to number Position from the outbox for Shard.
 	Delivered
 	// Expire counts a failed try for each of Claims.
 	Expire
@@ -108,6 +108,7 @@ type Command struct {
 
 	Pattern    []byte      `msg:"p,omitempty,zerocopy"`
 	Parcels    []Parcel    `msg:"o,omitempty"`
+	Letters    []Letter    `msg:"x,omitempty"`
 	Lease      *wire.Lease `msg:"L,omitempty"`
 	Max        uint32      `msg:"m,omitempty"`
 	Shard      uint32      `msg:"h,omitempty"`
@@ -128,10 +129,16 @@ type Command struct {
 
 // Parcel is the tuples and updates of one request that belong on one shard.
 type Parcel struct {
-	Shard   uint32        `msg:"h,omitempty"`
-	Space   uint64        `msg:"s,omitempty"`
-	Runs    []Run         `msg:"r,omitempty"`
-	Updates []wire.Update `msg:"u,omitempty"`
+	Shard   uint32
+	Runs    []Run
+	Updates []wire.Update
+}
+
+// Letter is an encoded Parcel for another shard. Only that shard opens it.
+type Letter struct {
+	Shard  uint32
+	Space  uint64
+	Parcel []byte `msg:",zerocopy"`
 }
 
 // Run is checked tuples of one signature, laid end to end.
@@ -146,6 +153,8 @@ type Pick struct {
 	Signature []byte `msg:",zerocopy"`
 	Spans     []Span
 	From      uint64
+	// Bytes is the size of the tuples.
+	Bytes uint32
 	// Secret is that of the first claim. The others count up from it.
 	Secret uint64
 }
@@ -182,14 +191,14 @@ type Outcome struct {
 	Notes   []wire.Note `msg:"o,omitempty"`
 	Code    string      `msg:"e,omitempty"`
 	Message string      `msg:"m,omitempty"`
-	// Receipts are the parcels that must arrive before a Finish is answered.
+	// Receipts are the letters that must arrive before a Finish is answered.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.
 	Attempt uint32 `msg:"a,omitempty"`
 	Shard   uint32 `msg:"h,omitempty"`
 }
 
-// Receipt names a parcel in an outbox.
+// Receipt names a letter in an outbox.
 type Receipt struct {
 	Shard    uint32
 	Position uint64

@@ -197,8 +197,8 @@ func (z *Answer) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(28)
-	var zb0001Mask uint32 /* 28 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Patience == 0 {
 		zb0001Len--
@@ -248,61 +248,65 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Lease == nil {
+	if z.Letters == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Max == 0 {
+	if z.Lease == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Shard == 0 {
+	if z.Max == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Requeue == false {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.InProgress == false {
+	if z.Requeue == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Claim == 0 {
+	if z.InProgress == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Error == "" {
+	if z.Claim == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Position == 0 {
+	if z.Error == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Token == 0 {
+	if z.Position == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Claims == nil {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Orphans == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Cursor == nil {
+	if z.Orphans == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Pick == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.DiskFull == false {
+	if z.Pick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
+	}
+	if z.DiskFull == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -387,6 +391,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "x"
+			o = append(o, 0xa1, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Letters)))
+			for za0002 := range z.Letters {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint32(o, z.Letters[za0002].Shard)
+				o = msgp.AppendUint64(o, z.Letters[za0002].Space)
+				o = msgp.AppendBytes(o, z.Letters[za0002].Parcel)
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "L"
 			o = append(o, 0xa1, 0x4c)
 			if z.Lease == nil {
@@ -399,68 +415,68 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendUint32(o, z.Max)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendBool(o, z.Requeue)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "i"
 			o = append(o, 0xa1, 0x69)
 			o = msgp.AppendBool(o, z.InProgress)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "C"
 			o = append(o, 0xa1, 0x43)
 			o = msgp.AppendUint64(o, z.Claim)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "E"
 			o = append(o, 0xa1, 0x45)
 			o = msgp.AppendString(o, z.Error)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "P"
 			o = append(o, 0xa1, 0x50)
 			o = msgp.AppendUint64(o, z.Position)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "T"
 			o = append(o, 0xa1, 0x54)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "S"
 			o = append(o, 0xa1, 0x53)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0002 := range z.Claims {
-				o = msgp.AppendUint64(o, z.Claims[za0002])
-			}
-		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
-			// string "O"
-			o = append(o, 0xa1, 0x4f)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Orphans)))
-			for za0003 := range z.Orphans {
-				o = msgp.AppendUint64(o, z.Orphans[za0003])
+			for za0003 := range z.Claims {
+				o = msgp.AppendUint64(o, z.Claims[za0003])
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "O"
+			o = append(o, 0xa1, 0x4f)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Orphans)))
+			for za0004 := range z.Orphans {
+				o = msgp.AppendUint64(o, z.Orphans[za0004])
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "K"
 			o = append(o, 0xa1, 0x4b)
 			if z.Pick == nil {
@@ -473,7 +489,7 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.DiskFull)
@@ -609,6 +625,45 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "x":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Letters")
+				return
+			}
+			if cap(z.Letters) >= int(zb0006) {
+				z.Letters = (z.Letters)[:zb0006]
+			} else {
+				z.Letters = make([]Letter, zb0006)
+			}
+			for za0002 := range z.Letters {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Letters", za0002)
+					return
+				}
+				if zb0007 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+					return
+				}
+				z.Letters[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Letters", za0002, "Shard")
+					return
+				}
+				z.Letters[za0002].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Letters", za0002, "Space")
+					return
+				}
+				z.Letters[za0002].Parcel, bts, err = msgp.ReadBytesZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Letters", za0002, "Parcel")
+					return
+				}
+			}
 		case "L":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -675,40 +730,40 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "S":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0006) {
-				z.Claims = (z.Claims)[:zb0006]
+			if cap(z.Claims) >= int(zb0008) {
+				z.Claims = (z.Claims)[:zb0008]
 			} else {
-				z.Claims = make([]uint64, zb0006)
+				z.Claims = make([]uint64, zb0008)
 			}
-			for za0002 := range z.Claims {
-				z.Claims[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0003 := range z.Claims {
+				z.Claims[za0003], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0002)
+					err = msgp.WrapError(err, "Claims", za0003)
 					return
 				}
 			}
 		case "O":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Orphans")
 				return
 			}
-			if cap(z.Orphans) >= int(zb0007) {
-				z.Orphans = (z.Orphans)[:zb0007]
+			if cap(z.Orphans) >= int(zb0009) {
+				z.Orphans = (z.Orphans)[:zb0009]
 			} else {
-				z.Orphans = make([]uint64, zb0007)
+				z.Orphans = make([]uint64, zb0009)
 			}
-			for za0003 := range z.Orphans {
-				z.Orphans[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0004 := range z.Orphans {
+				z.Orphans[za0004], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Orphans", za0003)
+					err = msgp.WrapError(err, "Orphans", za0004)
 					return
 				}
 			}
@@ -759,6 +814,10 @@ func (z *Command) Msgsize() (s int) {
 	for za0001 := range z.Parcels {
 		s += z.Parcels[za0001].Msgsize()
 	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0002 := range z.Letters {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Letters[za0002].Parcel)
+	}
 	s += 2
 	if z.Lease == nil {
 		s += msgp.NilSize
@@ -800,6 +859,54 @@ func (z *Kind) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Kind) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Letter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Parcel)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Letter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Parcel, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parcel")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Letter) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Parcel)
 	return
 }
 
@@ -1085,63 +1192,22 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Parcel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
-	_ = zb0001Mask
-	if z.Shard == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x1
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
+	for za0001 := range z.Runs {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Runs[za0001].Count)
+		o = msgp.AppendBytes(o, z.Runs[za0001].Tuples)
 	}
-	if z.Space == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x2
-	}
-	if z.Runs == nil {
-		zb0001Len--
-		zb0001Mask |= 0x4
-	}
-	if z.Updates == nil {
-		zb0001Len--
-		zb0001Mask |= 0x8
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		if (zb0001Mask & 0x1) == 0 { // if not omitted
-			// string "h"
-			o = append(o, 0xa1, 0x68)
-			o = msgp.AppendUint32(o, z.Shard)
-		}
-		if (zb0001Mask & 0x2) == 0 { // if not omitted
-			// string "s"
-			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendUint64(o, z.Space)
-		}
-		if (zb0001Mask & 0x4) == 0 { // if not omitted
-			// string "r"
-			o = append(o, 0xa1, 0x72)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
-			for za0001 := range z.Runs {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, z.Runs[za0001].Count)
-				o = msgp.AppendBytes(o, z.Runs[za0001].Tuples)
-			}
-		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
-			// string "u"
-			o = append(o, 0xa1, 0x75)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
-			for za0002 := range z.Updates {
-				o, err = z.Updates[za0002].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0002)
-					return
-				}
-			}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
+	for za0002 := range z.Updates {
+		o, err = z.Updates[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0002)
+			return
 		}
 	}
 	return
@@ -1149,93 +1215,70 @@ func (z *Parcel) MarshalMsg(b []byte) (o []byte, err error) {
 
 // UnmarshalMsg implements msgp.Unmarshaler
 func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var field []byte
-	_ = field
 	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	for zb0001 > 0 {
-		zb0001--
-		field, bts, err = msgp.ReadMapKeyZC(bts)
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
+		return
+	}
+	if cap(z.Runs) >= int(zb0002) {
+		z.Runs = (z.Runs)[:zb0002]
+	} else {
+		z.Runs = make([]Run, zb0002)
+	}
+	for za0001 := range z.Runs {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err)
+			err = msgp.WrapError(err, "Runs", za0001)
 			return
 		}
-		switch msgp.UnsafeString(field) {
-		case "h":
-			z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Shard")
-				return
-			}
-		case "s":
-			z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Space")
-				return
-			}
-		case "r":
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Runs")
-				return
-			}
-			if cap(z.Runs) >= int(zb0002) {
-				z.Runs = (z.Runs)[:zb0002]
-			} else {
-				z.Runs = make([]Run, zb0002)
-			}
-			for za0001 := range z.Runs {
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Runs", za0001)
-					return
-				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-					return
-				}
-				z.Runs[za0001].Count, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Runs", za0001, "Count")
-					return
-				}
-				z.Runs[za0001].Tuples, bts, err = msgp.ReadBytesZC(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Runs", za0001, "Tuples")
-					return
-				}
-			}
-		case "u":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Updates")
-				return
-			}
-			if cap(z.Updates) >= int(zb0004) {
-				z.Updates = (z.Updates)[:zb0004]
-			} else {
-				z.Updates = make([]wire.Update, zb0004)
-			}
-			for za0002 := range z.Updates {
-				bts, err = z.Updates[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Updates", za0002)
-					return
-				}
-			}
-		default:
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Runs[za0001].Count, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Count")
+			return
+		}
+		z.Runs[za0001].Tuples, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001, "Tuples")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Updates")
+		return
+	}
+	if cap(z.Updates) >= int(zb0004) {
+		z.Updates = (z.Updates)[:zb0004]
+	} else {
+		z.Updates = make([]wire.Update, zb0004)
+	}
+	for za0002 := range z.Updates {
+		bts, err = z.Updates[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updates", za0002)
+			return
 		}
 	}
 	o = bts
@@ -1244,11 +1287,11 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Parcel) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint32Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Runs {
 		s += 1 + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Runs[za0001].Tuples)
 	}
-	s += 2 + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Updates {
 		s += z.Updates[za0002].Msgsize()
 	}
@@ -1286,8 +1329,8 @@ func (z Patience) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBytes(o, z.Signature)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -1297,6 +1340,7 @@ func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Spans[za0001].End)
 	}
 	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint32(o, z.Bytes)
 	o = msgp.AppendUint64(o, z.Secret)
 	return
 }
@@ -1309,8 +1353,8 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Signature, bts, err = msgp.ReadBytesZC(bts)
@@ -1356,6 +1400,11 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "From")
 		return
 	}
+	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
 	z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Secret")
@@ -1367,7 +1416,7 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pick) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 

@@ -14,14 +14,15 @@ func SpaceDropped() Outcome {
 	return Refuse(fault.New(fault.NoSpace, "the space was dropped or emptied"))
 }
 
-// Bytes is roughly the encoded size of p.
-func (p *Parcel) Bytes() int {
-	size := 16
-	for i := range p.Runs {
-		size += 8 + len(p.Runs[i].Tuples)
+// ParcelBytes is about the size of the tuples that c carries.
+func (c *Command) ParcelBytes() (size int) {
+	for i := range c.Parcels {
+		for _, run := range c.Parcels[i].Runs {
+			size += len(run.Tuples)
+		}
 	}
-	for i := range p.Updates {
-		size += p.Updates[i].Msgsize()
+	for i := range c.Letters {
+		size += len(c.Letters[i].Parcel)
 	}
 	return size
 }

@@ -56,7 +56,7 @@ type Machine interface {
 // Group is what a Machine may ask of its Raft group. These may be called from
 // inside Machine's methods, and never call back.
 type Group interface {
-	// Propose keeps data, which is at most MaxEntryBytes long. Between Lead and Follow,
+	// Propose copies data, which is at most MaxEntryBytes long. Between Lead and Follow,
 	// accepted proposals are applied in order with no gaps. False means not now, and
 	// that nothing was proposed: leadership or a vote is moving, or too much is
 	// waiting to be applied. Try again on a later turn.

@@ -179,6 +179,9 @@ func errorReply(err error) *wire.Reply {
 // any goroutine.
 func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
 
+// Sync calls done once the view is as new as the catalog was at this call.
+func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
+
 // HeardFromPeer notes that this node is not cut off from all others.
 func (g *Gateway) HeardFromPeer() { g.heardAt = g.env.Now() }
 

@@ -27,7 +27,9 @@ type Request struct {
 	shards   []uint32
 	directed bool
 	parcels  []command.Parcel
-	digest   uint64
+	// letters are a finish's parcels for shards other than its claim's.
+	letters []command.Letter
+	digest  uint64
 }
 
 // Prepare checks and routes r. It is pure, and does the work that grows with the
@@ -162,8 +164,11 @@ func (p *Request) checkFinish() error {
 	if err := p.routeTuples(); err != nil {
 		return err
 	}
-	if err := p.routeUpdates(); err != nil || len(p.Pattern) == 0 {
+	if err := p.routeUpdates(); err != nil {
 		return err
+	}
+	if p.sealLetters(); len(p.Pattern) == 0 {
+		return nil
 	}
 	return p.routePattern()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 // routeTuples checks the batch and splits it into runs of one signature and shard.
@@ -119,4 +120,15 @@ func (p *Request) routeUpdates() error {
 		}
 	}
 	return nil
+}
+
+func (p *Request) sealLetters() {
+	p.letters = make([]command.Letter, 0, len(p.parcels))
+	p.parcels = slices.DeleteFunc(p.parcels, func(parcel command.Parcel) bool {
+		if parcel.Shard == p.Claim.Shard {
+			return false
+		}
+		p.letters = append(p.letters, command.Letter{Shard: parcel.Shard, Space: p.Space, Parcel: wire.Append(nil, &parcel)})
+		return true
+	})
 }

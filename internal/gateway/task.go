@@ -231,12 +231,12 @@ var claimCommands = map[wire.Op]command.Kind{
 }
 
 func (t *task) settleClaim() {
-	if len(t.parcels) > 0 && t.refuseIfStuck() {
+	if len(t.parcels)+len(t.letters) > 0 && t.refuseIfStuck() {
 		return
 	}
 	claim := *t.Claim
 	c := t.identify(claimCommands[t.Op])
-	c.Claim, c.Error, c.Parcels = claim.Secret, t.Error, t.parcels
+	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
 	if t.pattern != nil && (!t.directed || t.shards[0] == claim.Shard) {
 		c.Pattern, c.Lease = t.Pattern, t.lease()
 	}

@@ -15,24 +15,24 @@ const (
 // courier delivers the outbox for one other shard.
 type courier struct {
 	shard uint32
-	// Parcels up to `sent` are on their way, those up to `arrived` are stored there, and
+	// Letters up to `sent` are on their way, those up to `arrived` are stored there, and
 	// those up to `logged` have been proposed for dropping here.
 	sent, arrived, logged uint64
 	inFlight              []*link.Call
-	// finishes wait for their parcels on this shard.
-	finishes []pendingFinish
+	// finishes wait for their letters on this shard.
+	finishes []*pendingFinish
 	// paused holds a courier that was turned away until the next tick.
 	paused, isDue, isActive bool
 }
 
 type pendingFinish struct {
 	ticket  link.Ticket
-	outcome *command.Outcome
+	outcome command.Outcome
 }
 
 type couriers struct {
 	byShard map[uint32]*courier
-	// due may have parcels to send, and active have some that are not dropped yet.
+	// due may have letters to send, and active have some that are not dropped yet.
 	due, active []*courier
 }
 
@@ -78,20 +78,20 @@ func (l *leader) awaitDelivery(c *call, outcome command.Outcome) {
 	for _, receipt := range outcome.Receipts {
 		l.markDue(l.courier(receipt.Shard))
 	}
-	l.followReceipts(pendingFinish{c.ticket, &outcome})
+	l.followReceipts(&pendingFinish{c.ticket, outcome})
 }
 
-func (l *leader) followReceipts(finish pendingFinish) {
-	for outcome := finish.outcome; len(outcome.Receipts) > 0; outcome.Receipts = outcome.Receipts[1:] {
+func (l *leader) followReceipts(finish *pendingFinish) {
+	for outcome := &finish.outcome; len(outcome.Receipts) > 0; outcome.Receipts = outcome.Receipts[1:] {
 		if c := l.courier(outcome.Receipts[0].Shard); c.arrived < outcome.Receipts[0].Position {
 			c.finishes = append(c.finishes, finish)
 			return
 		}
 	}
-	finish.ticket.Answer(&command.Answer{Outcome: *finish.outcome})
+	finish.ticket.Answer(&command.Answer{Outcome: finish.outcome})
 }
 
-// dispatch sends the parcels that have been posted since the last turn.
+// dispatch sends the letters that have been posted since the last turn.
 func (l *leader) dispatch() {
 	for _, c := range l.couriers.due {
 		c.isDue = false
@@ -104,9 +104,9 @@ func (l *leader) dispatch() {
 }
 
 func (l *leader) deliver(c *courier) {
-	parcels := l.machine.Parcels(c.shard, c.sent, deliveryBytes)
-	delivery := &command.Command{Kind: command.Deliver, Shard: l.shard, Position: c.sent + 1, Parcels: parcels}
-	c.sent += uint64(len(parcels))
+	letters := l.machine.Letters(c.shard, c.sent, deliveryBytes)
+	delivery := &command.Command{Kind: command.Deliver, Shard: l.shard, Position: c.sent + 1, Letters: letters}
+	c.sent += uint64(len(letters))
 	last := c.sent
 	var call *link.Call
 	call = l.host.links.Call(c.shard, delivery, func(a *command.Answer) {
@@ -125,14 +125,11 @@ func (l *leader) noteArrival(c *courier, arrived uint64) {
 	_, posted := l.machine.Outbox(c.shard)
 	c.arrived = max(c.arrived, min(arrived, posted))
 	c.sent = max(c.sent, c.arrived)
-	finishes := c.finishes
-	c.finishes = make([]pendingFinish, 0, len(finishes))
-	for _, finish := range finishes {
-		if finish.outcome.Receipts[0].Position > c.arrived {
-			c.finishes = append(c.finishes, finish)
-		} else {
-			l.followReceipts(finish)
-		}
+	// A finish that is out of order waits for the one before it, whose letter is on its way here too.
+	for len(c.finishes) > 0 && c.finishes[0].outcome.Receipts[0].Position <= c.arrived {
+		finish := c.finishes[0]
+		c.finishes[0], c.finishes = nil, c.finishes[1:]
+		l.followReceipts(finish)
 	}
 }
 
@@ -152,7 +149,7 @@ func (l *leader) tickCouriers() {
 	})
 }
 
-// serveDeliver turns parcels away near a full disk. Their finishes wait meanwhile.
+// serveDeliver turns letters away near a full disk. Their finishes wait meanwhile.
 func (l *leader) serveDeliver(c *call) {
 	if l.host.diskFull(l.shard) {
 		c.answer(command.Outcome{Status: command.Missed})

@@ -70,9 +70,16 @@ func (l *leader) leaveOffice() {
 }
 
 // Serve is where every call enters.
-func (l *leader) Serve(ticket link.Ticket, received *command.Command) {
+func (l *leader) Serve(ticket link.Ticket, encoded []byte) (rest []byte, err error) {
 	l.served++
-	c := &call{Command: *received, leader: l, ticket: ticket, arrival: l.served}
+	c := &call{leader: l, ticket: ticket, arrival: l.served}
+	if rest, err = c.UnmarshalMsg(encoded); err == nil {
+		l.route(c)
+	}
+	return rest, err
+}
+
+func (l *leader) route(c *call) {
 	switch c.Kind {
 	case command.Out:
 		c.DiskFull = l.host.diskFull(l.shard)
@@ -81,7 +88,7 @@ func (l *leader) Serve(ticket link.Ticket, received *command.Command) {
 	case command.Take:
 		l.serveTake(c)
 	case command.Reserve:
-		ticket.Await(c)
+		c.ticket.Await(c)
 		l.enqueue(c)
 	case command.Decline:
 		l.release(l.reservations.redeem(c.Token))
@@ -99,7 +106,7 @@ func (l *leader) Serve(ticket link.Ticket, received *command.Command) {
 		l.propose(c)
 	case command.Read, command.Watch:
 		if c.Patience == command.Wait {
-			ticket.Await(c)
+			c.ticket.Await(c)
 		}
 		l.afterBarrier(c)
 	case command.Hold:

@@ -20,8 +20,6 @@ const (
 type log struct {
 	inFlight []entry
 	unsent   []entry
-	// lastBytes sizes the next entry's buffer.
-	lastBytes int
 }
 
 type entry struct {
@@ -35,8 +33,7 @@ func (g *log) waiting() bool { return len(g.unsent) > 0 }
 func (l *leader) propose(c *call) {
 	g := &l.log
 	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
-		data := make([]byte, 0, min(g.lastBytes, entryBytes)*5/4+c.Msgsize())
-		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(data, l.host.links.Clock.Now())})
+		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
 	last.data, last.calls = wire.Append(last.data, &c.Command), append(last.calls, c)
@@ -56,12 +53,28 @@ func (l *leader) flushLog() (proposed bool) {
 		if len(g.inFlight) >= limit || !l.raft.Propose(g.unsent[0].data) {
 			break
 		}
-		g.lastBytes = len(g.unsent[0].data)
+		l.host.returnBuffer(g.unsent[0].data)
 		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
 		g.unsent[0] = entry{}
 		g.unsent, proposed = g.unsent[1:], true
 	}
 	return proposed
+}
+
+// spareBuffers is how many entries' buffers a node keeps for reuse.
+const spareBuffers = 8
+
+func (h *Host) takeBuffer() (buffer []byte) {
+	if last := len(h.buffers) - 1; last >= 0 {
+		buffer, h.buffers = h.buffers[last], h.buffers[:last]
+	}
+	return buffer
+}
+
+func (h *Host) returnBuffer(buffer []byte) {
+	if len(h.buffers) < spareBuffers && cap(buffer) <= 4*entryBytes {
+		h.buffers = append(h.buffers, buffer[:0])
+	}
 }
 
 func (l *leader) apply(data []byte) {
@@ -71,10 +84,11 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying = true
-	l.machine.Apply(data, func(outcome *command.Outcome) {
-		l.applied(calls[0], outcome)
-		calls = calls[1:]
-	})
+	l.machine.Enter(data)
+	for _, c := range calls {
+		outcome := l.machine.Execute(&c.Command)
+		l.applied(c, &outcome)
+	}
 	l.waiters.applying = false
 	l.recheckProbes()
 	l.serveAwake()

@@ -22,6 +22,7 @@ type Host struct {
 
 	leaders []*leader // in the order in which they took office
 	dirty   []*leader
+	buffers [][]byte
 	// Stats counts what all of this node's leaders have done.
 	Stats Stats
 }
@@ -89,7 +90,7 @@ func (r *replica) Apply(_ uint64, entry []byte) {
 	if r.leader != nil {
 		r.leader.apply(entry)
 	} else {
-		r.machine.Apply(entry, nil)
+		r.machine.Apply(entry)
 	}
 }
 

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -56,16 +57,16 @@ func (r *rig) Go(work, done func())          { r.work = append(r.work, work, don
 func (r *rig) Disk() vfs.FS                  { return r.fs }
 func (r *rig) Memory() vfs.FS                { return nil }
 func (r *rig) Send(string, env.Lane, []byte) {}
-func (r *rig) Propose(data []byte) bool      { r.log = append(r.log, data); return true }
+func (r *rig) Propose(data []byte) bool      { r.log = append(r.log, bytes.Clone(data)); return true }
 func (r *rig) Confirm(ticket uint64)         { r.ticket = ticket }
 
 type selfRouter struct{}
 
-func (selfRouter) Self() cluster.NodeID                        { return 1 }
-func (selfRouter) Send(cluster.NodeID, []byte)                 {}
-func (selfRouter) Leader(uint32) (cluster.NodeID, bool)        { return 1, true }
-func (selfRouter) Relay(uint32, cluster.NodeID) cluster.NodeID { return 0 }
-func (selfRouter) Refresh(uint32)                              {}
+func (selfRouter) Self() cluster.NodeID                 { return 1 }
+func (selfRouter) Send(cluster.NodeID, []byte)          {}
+func (selfRouter) Leader(uint32) (cluster.NodeID, bool) { return 1, true }
+func (selfRouter) View() *cluster.View                  { return nil }
+func (selfRouter) Refresh(uint32)                       {}
 
 // open starts the node from its last checkpoint and replays the log as a follower.
 func (r *rig) open() {
@@ -74,8 +75,7 @@ func (r *rig) open() {
 	require.NoError(r.t, err)
 	r.shard, err = r.engine.Shard(0)
 	require.NoError(r.t, err)
-	r.links = link.New(r)
-	r.links.Attach(selfRouter{})
+	r.links = link.New(r, selfRouter{})
 	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull })
 	r.replica = r.host.Open(0, r.shard, r)
 	for _, entry := range r.log {

@@ -135,7 +135,7 @@ func (l *leader) countWakeUp(c *call) {
 
 func (l *leader) pick(c *call, held *reservation) {
 	c.held = held
-	c.Pick = &command.Pick{Signature: held.bag.Signature(), Spans: held.spans, From: held.tail, Secret: l.secretFor(c)}
+	c.Pick = &command.Pick{Signature: held.bag.Signature(), Spans: held.spans, From: held.tail, Bytes: uint32(held.bytes), Secret: l.secretFor(c)}
 }
 
 func (l *leader) secretFor(c *call) uint64 {
@@ -174,7 +174,7 @@ func (l *leader) handOff(space uint64, area wire.Area, parcel *command.Parcel) {
 
 // serveFinish logs a finish, and with it the claim of the next job if one is free.
 func (l *leader) serveFinish(c *call) {
-	c.DiskFull = len(c.Parcels) > 0 && l.host.diskFull(l.shard)
+	c.DiskFull = len(c.Parcels)+len(c.Letters) > 0 && l.host.diskFull(l.shard)
 	if len(c.Pattern) > 0 {
 		budget := searchBudget
 		if g := l.groupOf(c.Space, c.Area, c.Pattern); l.nobodyWaits(g) {

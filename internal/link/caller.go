@@ -1,7 +1,7 @@
 package link
 
 import (
-	"container/list"
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,11 +31,13 @@ type Handler func(*command.Answer)
 
 // Call is a command that has not been answered yet.
 type Call struct {
-	command   *command.Command
-	handler   Handler
-	stream    *stream
-	place     *list.Element // nil once answered
-	id        uint64
+	command *command.Command
+	handler Handler
+	stream  *stream
+	// id is a serial number above the index in callers.open. It is 0 once answered.
+	id uint64
+	// index is the place in the stream's calls.
+	index     int
 	bytes     int
 	withdrawn bool
 }
@@ -44,15 +46,17 @@ type Call struct {
 func (c *Call) Shard() uint32 { return c.stream.shard }
 
 // Waiting reports whether the call is still unanswered.
-func (c *Call) Waiting() bool { return c.place != nil }
+func (c *Call) Waiting() bool { return c.id != 0 }
 
 type callers struct {
 	streams []*stream // by shard
 	busy    []*stream // those that had calls at the last tick or since
 	dirty   []*stream
-	calls   map[uint64]*Call
-	lastID  uint64
-	answer  command.Answer
+	// open holds the unanswered calls, and vacant its free places.
+	open   []*Call
+	vacant []uint32
+	serial uint64
+	answer command.Answer
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int
@@ -61,7 +65,7 @@ type callers struct {
 type stream struct {
 	shard  uint32
 	leader route
-	calls  list.List
+	calls  []*Call // in no order
 	bytes  int
 	out    buffer
 
@@ -84,17 +88,13 @@ type stream struct {
 // answered. c must not change meanwhile. A nil handler ignores the answer.
 func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
 	s := l.stream(shard)
-	l.lastID++
-	call := &Call{command: c, handler: handler, stream: s, id: l.lastID}
-	for i := range c.Parcels {
-		call.bytes += c.Parcels[i].Bytes()
-	}
-	if c.Kind == command.Update || c.Kind == command.Deliver {
-		call.bytes = 0 // the first may block, and the second is bounded by its sender
+	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls)}
+	if c.Kind == command.Out || c.Kind == command.Finish {
+		call.bytes = c.ParcelBytes()
 	}
 	l.account(s, call.bytes)
-	call.place = s.calls.PushBack(call)
-	l.calls[call.id] = call
+	l.number(call)
+	s.calls = append(s.calls, call)
 	if !s.isBusy {
 		s.isBusy = true
 		l.busy = append(l.busy, s)
@@ -110,7 +110,7 @@ func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
 // Withdraw gives up a call, which may have run or may still run. If it is answered
 // all the same, late gets the answer in place of the call's handler.
 func (l *Links) Withdraw(call *Call, late Handler) {
-	if call.place == nil || call.withdrawn {
+	if !call.Waiting() || call.withdrawn {
 		return
 	}
 	call.handler, call.withdrawn = late, true
@@ -185,21 +185,53 @@ func (l *Links) setStuck(s *stream, stuck bool) {
 
 func (l *Links) forget(call *Call) {
 	l.account(call.stream, -call.bytes)
-	call.stream.calls.Remove(call.place)
-	call.place = nil
-	delete(l.calls, call.id)
+	s := call.stream
+	last := len(s.calls) - 1
+	s.calls[last].index = call.index
+	s.calls[call.index] = s.calls[last]
+	s.calls[last], s.calls = nil, s.calls[:last]
+	l.open[call.id&placeMask] = nil
+	l.vacant = append(l.vacant, uint32(call.id&placeMask))
+	call.id = 0
+}
+
+// The low bits of a call's ID are its place in callers.open.
+const (
+	placeBits = 26
+	placeMask = 1<<placeBits - 1
+)
+
+func (l *Links) number(call *Call) {
+	if len(l.vacant) == 0 {
+		l.vacant, l.open = append(l.vacant, uint32(len(l.open))), append(l.open, nil)
+	}
+	place := l.vacant[len(l.vacant)-1]
+	l.vacant = l.vacant[:len(l.vacant)-1]
+	l.serial = l.serial%(1<<(64-placeBits)-1) + 1
+	l.open[place], call.id = call, l.serial<<placeBits|uint64(place)
+}
+
+// find returns an unanswered call, or nil.
+func (l *Links) find(id uint64) *Call {
+	if place := id & placeMask; place < uint64(len(l.open)) && l.open[place] != nil && l.open[place].id == id {
+		return l.open[place]
+	}
+	return nil
+}
+
+func (s *stream) oldestFirst() []*Call {
+	return slices.SortedFunc(slices.Values(s.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
 }
 
 // restart abandons the stream's epoch.
 func (l *Links) restart(s *stream) {
 	s.epoch, s.session, s.out = 0, 0, s.out[:0]
-	for place := s.calls.Front(); place != nil; {
-		call := place.Value.(*Call)
-		if place = place.Next(); call.withdrawn {
+	for _, call := range slices.Clone(s.calls) {
+		if call.withdrawn {
 			l.forget(call)
 		}
 	}
-	if s.calls.Len() > 0 {
+	if len(s.calls) > 0 {
 		l.greet(s)
 	}
 }
@@ -214,7 +246,7 @@ func (l *Links) greet(s *stream) {
 		return
 	}
 	if leader != s.leader.node {
-		s.leader, s.routedAt = route{node: leader}, l.env.Now()
+		s.leader, s.routedAt = route{party: party{node: leader}}, l.env.Now()
 	}
 	s.epoch, s.sent, s.heard = l.env.Random()|1, 0, 0
 	s.ping, s.pingEvery = true, firstPing
@@ -234,7 +266,7 @@ func (l *Links) write(s *stream, call *Call) {
 	} else {
 		s.out = wire.Append(s.out, call.command)
 	}
-	if s.pingEvery != firstPing || s.calls.Len() == 1 {
+	if s.pingEvery != firstPing || len(s.calls) == 1 {
 		s.pingEvery, s.pingAt = firstPing, l.env.Now()+firstPing
 	}
 	if len(s.out) >= batchBytes {
@@ -272,7 +304,7 @@ func (l *Links) sendCalls(s *stream) {
 // Tick pings the streams that have calls, and looks for the leaders of silent ones.
 func (l *Links) Tick() {
 	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
-		if s.isBusy = s.calls.Len() > 0; !s.isBusy {
+		if s.isBusy = len(s.calls) > 0; !s.isBusy {
 			s.waiting = false
 			l.setStuck(s, false)
 		}
@@ -323,8 +355,8 @@ func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
 	s.heard, s.waiting = h.Seq, false
 	if s.session == 0 {
 		s.session = h.Session
-		for place := s.calls.Front(); place != nil; place = place.Next() {
-			l.write(s, place.Value.(*Call))
+		for _, call := range s.oldestFirst() {
+			l.write(s, call)
 		}
 	}
 	for len(items) > 0 {
@@ -336,7 +368,7 @@ func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
 			l.restart(s)
 			return
 		}
-		if call := l.calls[id]; call != nil {
+		if call := l.find(id); call != nil {
 			if l.answer.Outcome.Status != command.Dry {
 				l.forget(call)
 			}

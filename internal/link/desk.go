@@ -1,13 +1,13 @@
 package link
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -17,9 +17,9 @@ const sessionTimeout = 5 * lastPing / 2
 
 // Server is a shard's leader, as a Desk sees it.
 type Server interface {
-	// Serve takes a call, and must answer it unless the desk closes first. It may
-	// keep the command's slices, but not the command.
-	Serve(Ticket, *command.Command)
+	// Serve takes the call whose command starts encoded, and returns what follows that.
+	// It may keep the bytes, and must answer unless the desk closes first.
+	Serve(ticket Ticket, encoded []byte) (rest []byte, err error)
 }
 
 // Waiter is a call that can be withdrawn.
@@ -30,8 +30,7 @@ type Desk struct {
 	links    *Links
 	shard    uint32
 	server   Server
-	sessions map[cluster.NodeID]*session
-	decoded  command.Command
+	sessions map[party]*session
 }
 
 type session struct {
@@ -54,7 +53,7 @@ type Ticket struct {
 
 // OpenDesk passes a shard's calls to server until the desk is closed.
 func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
-	d := &Desk{links: l, shard: shard, server: server, sessions: map[cluster.NodeID]*session{}}
+	d := &Desk{links: l, shard: shard, server: server, sessions: map[party]*session{}}
 	l.desks[shard] = d
 	return d
 }
@@ -63,8 +62,7 @@ func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
 // waiter is withdrawn: the server is expected to go too.
 func (d *Desk) Close() {
 	delete(d.links.desks, d.shard)
-	for _, node := range slices.Sorted(maps.Keys(d.sessions)) {
-		s := d.sessions[node]
+	for _, s := range inOrder(slices.Collect(maps.Values(d.sessions))) {
 		if len(s.out) > 0 {
 			s.flush()
 		}
@@ -75,16 +73,20 @@ func (d *Desk) Close() {
 
 // DropSilent withdraws the waiters of nodes that have stopped pinging.
 func (d *Desk) DropSilent() {
-	var silent []cluster.NodeID
-	for node, s := range d.sessions {
+	var silent []*session
+	for _, s := range d.sessions {
 		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout {
-			silent = append(silent, node)
+			silent = append(silent, s)
 		}
 	}
-	slices.Sort(silent)
-	for _, node := range silent {
-		d.sessions[node].close()
+	for _, s := range inOrder(silent) {
+		s.close()
 	}
+}
+
+func inOrder(sessions []*session) []*session {
+	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+	return sessions
 }
 
 func (l *Links) reset(to route, shard uint32, epoch uint64) {
@@ -97,13 +99,13 @@ func (l *Links) receiveCalls(from route, h *header, items []byte) {
 		l.reset(from, h.Shard, h.Epoch)
 		return
 	}
-	s := d.sessions[from.node]
+	s := d.sessions[from.party]
 	if h.Seq == 1 && (s == nil || s.epoch != h.Epoch) {
 		if s != nil {
 			s.close()
 		}
 		s = &session{desk: d, caller: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
-		d.sessions[from.node] = s
+		d.sessions[from.party] = s
 	}
 	switch {
 	case s == nil || s.epoch != h.Epoch || h.Seq > s.heard+1:
@@ -132,18 +134,16 @@ func (s *session) serve(items []byte) error {
 			}
 			continue
 		}
-		s.desk.decoded = command.Command{}
-		if items, err = s.desk.decoded.UnmarshalMsg(rest); err != nil {
+		if items, err = s.desk.server.Serve(Ticket{s, call}, rest); err != nil {
 			return err
 		}
-		s.desk.server.Serve(Ticket{s, call}, &s.desk.decoded)
 	}
 	return nil
 }
 
 func (s *session) close() {
 	s.closed = true
-	delete(s.desk.sessions, s.caller.node)
+	delete(s.desk.sessions, s.caller.party)
 	for _, call := range slices.Sorted(maps.Keys(s.waiters)) {
 		if waiter := s.waiters[call]; waiter != nil {
 			waiter.Withdraw()

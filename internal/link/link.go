@@ -21,13 +21,14 @@ type Router interface {
 	Send(to cluster.NodeID, payload []byte)
 	Leader(shard uint32) (cluster.NodeID, bool)
 	Refresh(shard uint32)
-	Relay(shard uint32, target cluster.NodeID) cluster.NodeID
+	View() *cluster.View
 }
 
-// Links is both ends of one node's streams.
+// Links is one node's end of its streams.
 type Links struct {
-	env    env.Env
-	router Router
+	env        env.Env
+	router     Router
+	forGateway bool
 	// Clock is the cluster's clock. Every batch carries it.
 	Clock *Clock
 
@@ -38,13 +39,23 @@ type Links struct {
 	local [][]byte
 }
 
-// New returns links that use the router given to Attach.
-func New(e env.Env) *Links {
-	return &Links{env: e, Clock: newClock(e), callers: callers{calls: map[uint64]*Call{}}, desks: map[uint32]*Desk{}}
+// New returns the links of a node's shard leaders.
+func New(e env.Env, router Router) *Links {
+	return &Links{env: e, router: router, Clock: newClock(e), desks: map[uint32]*Desk{}}
 }
 
-// Attach must come before any call or batch.
-func (l *Links) Attach(router Router) { l.router = router }
+// NewForGateway returns the links of a node's gateway, which only makes calls. What
+// passes between the two kinds on one node goes through their routers.
+func NewForGateway(e env.Env, router Router) *Links {
+	l := New(e, router)
+	l.forGateway = true
+	return l
+}
+
+// IsForGateway reports which of a node's links should Receive a batch.
+func IsForGateway(batch []byte) bool {
+	return len(batch) > 0 && flags(batch[0])&(isGateways|isAnswer|isForRelay) == isGateways|isAnswer
+}
 
 // Receive takes a batch from another node, and keeps it.
 func (l *Links) Receive(from cluster.NodeID, batch []byte) {
@@ -53,15 +64,15 @@ func (l *Links) Receive(from cluster.NodeID, batch []byte) {
 	}
 	h := readHeader(batch)
 	l.Clock.Observe(h.Stamp)
-	sender := route{node: from}
+	sender := route{party: party{from, h.Flags&isGateways != 0}}
 	if h.Far != 0 {
-		sender = route{node: h.Far, via: from}
+		sender.node, sender.via = h.Far, from
 	}
 	switch {
 	case h.Flags&isForRelay != 0:
 		l.forward(from, h, batch)
 	case h.Flags&isEcho != 0:
-		l.receiveEcho(from, &h)
+		l.receiveEcho(sender, &h)
 	case h.Flags&isAnswer != 0:
 		l.receiveAnswers(sender.node, &h, batch[headerBytes:])
 	default:
@@ -96,6 +107,8 @@ const (
 	// isForRelay and isEcho are explained in relay.go.
 	isForRelay
 	isEcho
+	// isGateways marks both directions of a stream whose caller is a gateway.
+	isGateways
 )
 
 // header starts a batch. Pairs of a call's number and its command or answer follow.
@@ -128,17 +141,20 @@ func (b buffer) open() buffer {
 func (l *Links) send(to route, h header, b buffer) buffer {
 	b = b.open()
 	h.Stamp = l.Clock.Now()
+	if to.gateway || l.forGateway {
+		h.Flags |= isGateways
+	}
 	next := to.node
 	if to.via != 0 {
 		h.Flags, h.Far, next = h.Flags|isForRelay, to.node, to.via
 	}
 	h.put(b)
-	if next == l.router.Self() {
+	if next == l.router.Self() && h.Flags&isGateways == 0 {
 		l.local = append(l.local, append([]byte(nil), b...))
 	} else {
 		l.router.Send(next, b)
 	}
-	if cap(b) > 2*batchBytes {
+	if cap(b) > 3*batchBytes {
 		return nil
 	}
 	return b[:0]

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -17,8 +18,28 @@ const (
 	echoEvery = time.Second
 )
 
-// route is a node, and the node through which it is reached, if any.
-type route struct{ node, via cluster.NodeID }
+// party is a node's gateway, or its shard leaders.
+type party struct {
+	node    cluster.NodeID
+	gateway bool
+}
+
+// route is a party, and the node through which it is reached, if any.
+type route struct {
+	party
+	via cluster.NodeID
+}
+
+// relayFor returns a random other replica of the stream's shard, or zero.
+func (l *Links) relayFor(s *stream) cluster.NodeID {
+	relays := slices.DeleteFunc(l.router.View().Replicas(s.shard), func(node cluster.NodeID) bool {
+		return node == s.leader.node || node == l.router.Self()
+	})
+	if len(relays) == 0 {
+		return 0
+	}
+	return relays[l.env.Random()%uint64(len(relays))]
+}
 
 func (l *Links) tickRoute(s *stream) {
 	now := l.env.Now()
@@ -27,12 +48,12 @@ func (l *Links) tickRoute(s *stream) {
 		if s.routedAt = now; s.leader.via != 0 || s.leader.node == l.router.Self() {
 			s.leader.via = 0
 		} else {
-			s.leader.via = l.router.Relay(s.shard, s.leader.node)
+			s.leader.via = l.relayFor(s)
 		}
 		s.pingAt = now
 	case s.leader.via != 0 && now >= s.echoAt:
 		s.echoAt = now + echoEvery
-		l.send(route{node: s.leader.node}, header{Flags: isEcho, Shard: s.shard}, nil)
+		l.send(route{party: s.leader.party}, header{Flags: isEcho, Shard: s.shard}, nil)
 	}
 }
 
@@ -44,10 +65,10 @@ func (l *Links) forward(from cluster.NodeID, h header, batch []byte) {
 	l.router.Send(to, batch)
 }
 
-func (l *Links) receiveEcho(from cluster.NodeID, h *header) {
+func (l *Links) receiveEcho(from route, h *header) {
 	if h.Flags&isAnswer == 0 {
-		l.send(route{node: from}, header{Flags: isEcho | isAnswer, Shard: h.Shard}, nil)
-	} else if s := l.stream(h.Shard); s.leader.node == from {
+		l.send(from, header{Flags: isEcho | isAnswer, Shard: h.Shard}, nil)
+	} else if s := l.stream(h.Shard); s.leader.node == from.node {
 		s.leader.via = 0
 	}
 }

@@ -55,8 +55,8 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 		}
 	}
 	for _, box := range m.outboxes {
-		for i := range box.parcels {
-			if posted := &box.parcels[i]; posted.Parcel.Space == space && pattern.Matches(posted.Job) {
+		for i := range box.letters {
+			if posted := &box.letters[i]; posted.Letter.Space == space && pattern.Matches(posted.Job) {
 				return true
 			}
 		}
@@ -108,16 +108,12 @@ func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
 	if finished := m.ledger.finished; len(finished) < talliedBags || finished[claim.Bag] > 0 {
 		finished[claim.Bag]++
 	}
-	var receipts []command.Receipt
 	for i := range c.Parcels {
-		if parcel := &c.Parcels[i]; parcel.Shard == m.shard {
-			m.storeParcel(c.Space, wire.Waiting, parcel)
-		} else {
-			if receipts == nil {
-				receipts = make([]command.Receipt, 0, len(c.Parcels))
-			}
-			receipts = append(receipts, m.post(c.Space, parcel, claim.Tuple))
-		}
+		m.storeParcel(c.Space, wire.Waiting, &c.Parcels[i])
+	}
+	receipts := make([]command.Receipt, len(c.Letters))
+	for i, letter := range c.Letters {
+		receipts[i] = m.post(letter, claim.Tuple)
 	}
 	outcome := command.Outcome{Status: command.Done}
 	if c.Pick != nil {

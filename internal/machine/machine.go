@@ -31,6 +31,8 @@ type Machine struct {
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp   uint64
 	decoded command.Command
+	opened  command.Parcel
+	encoded []byte
 	targets map[string]*target
 	fields  []tuple.Field
 }
@@ -52,25 +54,29 @@ func Open(shard uint32, s *store.Shard) *Machine {
 // BeginEntry starts a log entry. Encoded commands follow.
 func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst, stamp) }
 
-// Apply runs the commands of one log entry in order. If report is not nil, it is
-// called after each. An outcome is never changed later.
-func (m *Machine) Apply(entry []byte, report func(*command.Outcome)) {
-	var err error
-	m.stamp, entry, err = msgp.ReadUint64Bytes(entry)
-	mustDecode(err)
-	var outcome command.Outcome
-	for len(entry) > 0 {
-		m.decoded = command.Command{}
-		entry, err = m.decoded.UnmarshalMsg(entry)
+// Apply runs the commands of one log entry in order.
+func (m *Machine) Apply(entry []byte) {
+	for rest := m.Enter(entry); len(rest) > 0; {
+		// The machine keeps no command's letters, only the bytes that they point to.
+		m.decoded = command.Command{Letters: m.decoded.Letters[:0]}
+		var err error
+		rest, err = m.decoded.UnmarshalMsg(rest)
 		mustDecode(err)
-		outcome = m.execute(&m.decoded)
-		if report != nil {
-			report(&outcome)
-		}
+		m.Execute(&m.decoded)
 	}
 }
 
-func (m *Machine) execute(c *command.Command) command.Outcome {
+// Enter begins to apply an entry, and returns its commands. The leader, which has
+// them decoded already, calls this and Execute in place of Apply.
+func (m *Machine) Enter(entry []byte) (commands []byte) {
+	var err error
+	m.stamp, commands, err = msgp.ReadUint64Bytes(entry)
+	mustDecode(err)
+	return commands
+}
+
+// Execute runs one command. What its outcome points to is never changed later.
+func (m *Machine) Execute(c *command.Command) command.Outcome {
 	done := command.Outcome{Status: command.Done}
 	switch c.Kind {
 	case command.Deliver:

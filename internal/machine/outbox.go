@@ -10,14 +10,14 @@ import (
 
 // A finish's effects on other shards happen exactly once because they enter an
 // outbox in the finish's own entry, numbered per pair of shards. The receiver stores
-// only the next number, and the sender drops a parcel only after it has arrived.
+// only the next number, and the sender drops a letter only after it has arrived.
 
 type outbox struct {
-	// delivered is the number of the last parcel dropped. parcels follow it.
+	// delivered is the number of the last letter dropped. letters follow it.
 	delivered uint64
-	// saved is the number of the last parcel in the store.
+	// saved is the number of the last letter in the store.
 	saved   uint64
-	parcels []postedParcel
+	letters []postedLetter
 }
 
 func (m *Machine) outbox(shard uint32) *outbox {
@@ -29,25 +29,24 @@ func (m *Machine) outbox(shard uint32) *outbox {
 	return box
 }
 
-func (m *Machine) post(space uint64, parcel *command.Parcel, job []byte) command.Receipt {
-	box := m.outbox(parcel.Shard)
-	box.parcels = append(box.parcels, postedParcel{
-		Parcel: command.Parcel{Space: space, Runs: parcel.Runs, Updates: parcel.Updates},
-		Job:    job,
-	})
-	return command.Receipt{Shard: parcel.Shard, Position: box.delivered + uint64(len(box.parcels))}
+func (m *Machine) post(letter command.Letter, job []byte) command.Receipt {
+	box := m.outbox(letter.Shard)
+	box.letters = append(box.letters, postedLetter{letter, job})
+	return command.Receipt{Shard: letter.Shard, Position: box.delivered + uint64(len(box.letters))}
 }
 
-// deliver returns the number of the last parcel stored from c's sender.
+// deliver returns the number of the last letter stored from c's sender.
 func (m *Machine) deliver(c *command.Command) uint64 {
 	received := m.ledger.received[c.Shard]
-	for i := range c.Parcels {
+	for i := range c.Letters {
 		if c.Position+uint64(i) != received+1 {
 			continue
 		}
 		received++
-		if parcel := &c.Parcels[i]; !m.Dropped(parcel.Space) {
-			m.storeParcel(parcel.Space, wire.Waiting, parcel)
+		if letter := &c.Letters[i]; !m.Dropped(letter.Space) {
+			clear(m.opened.Updates[:cap(m.opened.Updates)]) // decoding leaves absent fields alone
+			decode(letter.Parcel, &m.opened)
+			m.storeParcel(letter.Space, wire.Waiting, &m.opened)
 		}
 	}
 	m.ledger.received[c.Shard] = received
@@ -60,40 +59,38 @@ func (m *Machine) trimOutbox(shard uint32, through uint64) {
 		return
 	}
 	for position := box.delivered + 1; position <= min(through, box.saved); position++ {
-		m.store.Delete(noSpace, parcelKey(shard, position))
+		m.store.Delete(noSpace, letterKey(shard, position))
 	}
-	count := through - box.delivered
-	clear(box.parcels[:count])
-	box.parcels, box.delivered = box.parcels[count:], through
+	box.letters, box.delivered = slices.Delete(box.letters, 0, int(through-box.delivered)), through
 }
 
-// Destinations returns, in order, the shards that parcels were ever posted to.
+// Destinations returns, in order, the shards that letters were ever posted to.
 func (m *Machine) Destinations() []uint32 { return slices.Sorted(maps.Keys(m.outboxes)) }
 
-// Outbox returns the numbers of the last parcel dropped and the last one posted
+// Outbox returns the numbers of the last letter dropped and the last one posted
 // for a shard.
 func (m *Machine) Outbox(shard uint32) (delivered, posted uint64) {
 	box := m.outboxes[shard]
 	if box == nil {
 		return 0, 0
 	}
-	return box.delivered, box.delivered + uint64(len(box.parcels))
+	return box.delivered, box.delivered + uint64(len(box.letters))
 }
 
-// Parcels returns the parcels for a shard after number `after`, up to about maxBytes.
-func (m *Machine) Parcels(shard uint32, after uint64, maxBytes int) []command.Parcel {
+// Letters returns the letters for a shard after number `after`, up to about maxBytes.
+func (m *Machine) Letters(shard uint32, after uint64, maxBytes int) []command.Letter {
 	box := m.outboxes[shard]
-	unsent := box.parcels[after-box.delivered:]
+	unsent := box.letters[after-box.delivered:]
 	count := 0
 	for count < len(unsent) {
-		if maxBytes -= unsent[count].Parcel.Bytes(); maxBytes < 0 && count > 0 {
+		if maxBytes -= len(unsent[count].Letter.Parcel); maxBytes < 0 && count > 0 {
 			break
 		}
 		count++
 	}
-	parcels := make([]command.Parcel, count)
-	for i := range parcels {
-		parcels[i] = unsent[i].Parcel
+	letters := make([]command.Letter, count)
+	for i := range letters {
+		letters[i] = unsent[i].Letter
 	}
-	return parcels
+	return letters
 }

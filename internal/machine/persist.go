@@ -21,7 +21,7 @@ const (
 	ledgerKey    = "L"
 	slotPrefix   = "s"
 	claimPrefix  = "c"
-	parcelPrefix = "p"
+	letterPrefix = "p"
 	namePrefix   = "n"
 	homePrefix   = "h"
 	notePrefix   = "f"
@@ -41,7 +41,7 @@ func (m *Machine) Save() {
 	for _, record := range m.unsaved {
 		if record.unsaved {
 			record.unsaved = false
-			m.store.Put(noSpace, record.key(), encode(record))
+			m.store.Put(noSpace, record.key(), m.encode(record))
 		}
 	}
 	m.unsaved = nil
@@ -49,7 +49,7 @@ func (m *Machine) Save() {
 		if !claim.saved {
 			claim.saved = true
 			record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
-			m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), encode(&record))
+			m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
 		}
 	}
 	record := ledgerRecord{
@@ -64,14 +64,14 @@ func (m *Machine) Save() {
 	for _, shard := range m.Destinations() {
 		box := m.outboxes[shard]
 		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
-		for i := range box.parcels {
+		for i := range box.letters {
 			if position := box.delivered + 1 + uint64(i); position > box.saved {
-				m.store.Put(noSpace, parcelKey(shard, position), encode(&box.parcels[i]))
+				m.store.Put(noSpace, letterKey(shard, position), m.encode(&box.letters[i]))
 				box.saved = position
 			}
 		}
 	}
-	m.store.Put(noSpace, ledgerKey, encode(&record))
+	m.store.Put(noSpace, ledgerKey, m.encode(&record))
 }
 
 func (m *Machine) load() {
@@ -89,12 +89,12 @@ func (m *Machine) load() {
 			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, saved: true,
 		}
 	})
-	m.store.Records(noSpace, parcelPrefix, func(key string, value []byte) {
-		var posted postedParcel
+	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
+		var posted postedLetter
 		decode(value, &posted)
-		box := m.outbox(binary.BigEndian.Uint32([]byte(key[len(parcelPrefix):])))
-		box.parcels = append(box.parcels, posted)
-		box.saved = box.delivered + uint64(len(box.parcels))
+		box := m.outbox(binary.BigEndian.Uint32([]byte(key[len(letterPrefix):])))
+		box.letters = append(box.letters, posted)
+		box.saved = box.delivered + uint64(len(box.letters))
 	})
 }
 
@@ -140,8 +140,8 @@ func (r *slotRecord) key() string {
 	return numberedKey(slotPrefix, r.Client) + string(binary.BigEndian.AppendUint32(nil, r.Slot))
 }
 
-func parcelKey(shard uint32, position uint64) string {
-	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(parcelPrefix), shard)), position)
+func letterKey(shard uint32, position uint64) string {
+	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(letterPrefix), shard)), position)
 }
 
 func numberedKey(prefix string, number uint64) string {
@@ -149,7 +149,10 @@ func numberedKey(prefix string, number uint64) string {
 }
 
 // encode returns a record in a slice of just its size, since the store keeps it.
-func encode(record msgp.Marshaler) []byte { return bytes.Clone(wire.Append(nil, record)) }
+func (m *Machine) encode(record msgp.Marshaler) []byte {
+	m.encoded = wire.Append(m.encoded[:0], record)
+	return bytes.Clone(m.encoded)
+}
 
 func decode(value []byte, record msgp.Unmarshaler) {
 	_, err := record.UnmarshalMsg(value)

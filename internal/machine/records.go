@@ -38,9 +38,9 @@ type claimRecord struct {
 	Note   wire.Note  `msg:"n"`
 }
 
-// postedParcel is a parcel in an outbox, with the job whose finish posted it.
-type postedParcel struct {
-	Parcel command.Parcel `msg:"p"`
+// postedLetter is a letter in an outbox, with the job whose finish posted it.
+type postedLetter struct {
+	Letter command.Letter `msg:"l"`
 	Job    []byte         `msg:"j"`
 }
 

@@ -489,14 +489,14 @@ func (z *namedRecord) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *postedParcel) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
-	// string "p"
-	o = append(o, 0x82, 0xa1, 0x70)
-	o, err = z.Parcel.MarshalMsg(o)
+	// string "l"
+	o = append(o, 0x82, 0xa1, 0x6c)
+	o, err = z.Letter.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Parcel")
+		err = msgp.WrapError(err, "Letter")
 		return
 	}
 	// string "j"
@@ -506,7 +506,7 @@ func (z *postedParcel) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *postedParcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -523,10 +523,10 @@ func (z *postedParcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 		switch msgp.UnsafeString(field) {
-		case "p":
-			bts, err = z.Parcel.UnmarshalMsg(bts)
+		case "l":
+			bts, err = z.Letter.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Parcel")
+				err = msgp.WrapError(err, "Letter")
 				return
 			}
 		case "j":
@@ -548,8 +548,8 @@ func (z *postedParcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *postedParcel) Msgsize() (s int) {
-	s = 1 + 2 + z.Parcel.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Job)
+func (z *postedLetter) Msgsize() (s int) {
+	s = 1 + 2 + z.Letter.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Job)
 	return
 }
 

@@ -166,7 +166,7 @@ func (m *Machine) named(prefix string, c *command.Command) command.Outcome {
 }
 
 func (m *Machine) putNamed(prefix string, c *command.Command, outcome *command.Outcome) {
-	m.store.Put(c.Space, prefix+c.Name, encode(&namedRecord{c.Digest, *outcome}))
+	m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))
 }
 
 func mismatch() command.Outcome {

@@ -3,6 +3,7 @@ package machine
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,7 +22,7 @@ func (m *Machine) take(c *command.Command) command.Outcome {
 		return command.Refuse(fault.New(fault.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	haul := command.Outcome{Status: command.Done}
+	haul := command.Outcome{Status: command.Done, Tuples: slices.Grow([]byte(nil), int(c.Pick.Bytes))}
 	bag := store.NewBagKey(c.Space, c.Area, c.Pick.Signature)
 	for _, span := range c.Pick.Spans {
 		m.remove(bag, span, &haul)
@@ -97,7 +98,7 @@ func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.O
 }
 
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
-	m.store.Put(bag.Space(), noteKey(bag, seq), encode(&note))
+	m.store.Put(bag.Space(), noteKey(bag, seq), m.encode(&note))
 	m.ledger.noted[bag]++
 }
 

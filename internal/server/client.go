@@ -115,7 +115,7 @@ func (c *client) recheck(r *wire.Request, mayCatchUp bool) {
 	case err == nil:
 		c.gateway.Handle(gateway.Prepare(r, view))
 	case mayCatchUp && errors.Is(err, &fault.Error{Code: fault.NoSpace}) && !view.WasSpace(r.Space):
-		c.clients.cluster.Sync(func(err error) {
+		c.clients.gateway.Sync(func(err error) {
 			if err != nil {
 				c.hangUp() // this node cannot tell; another may
 			} else if !c.ended {

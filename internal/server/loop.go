@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 	clientInboxItems = 2048
 	clientInboxBytes = 8 << 20
 )
+
+// busyTurn is the usual length of a turn from which a second core repays its wake-up.
+const busyTurn = 300 * time.Microsecond
 
 var errLoopStopped = errors.New("the node is stopping")
 
@@ -54,13 +58,14 @@ type loop struct {
 	stopped chan struct{}
 
 	// ready is the cluster's readiness, for other goroutines.
-	ready    atomic.Bool
-	started  time.Time
-	now      time.Duration
-	random   *mathrand.ChaCha8
-	turns    metrics.Durations
-	onTick   func()
-	stopping bool
+	ready     atomic.Bool
+	started   time.Time
+	now       time.Duration
+	random    *mathrand.ChaCha8
+	turns     metrics.Durations
+	usualTurn time.Duration
+	onTick    func()
+	stopping  bool
 }
 
 func newLoop(config *Config, memory vfs.FS) *loop {
@@ -86,7 +91,9 @@ func (l *loop) run() error {
 		}
 		l.peers.Release()
 		more = l.clients.release() || more
-		l.turns.Observe(time.Since(l.started) - l.now)
+		took := time.Since(l.started) - l.now
+		l.turns.Observe(took)
+		l.usualTurn += (took - l.usualTurn) / 8
 	}
 	return nil
 }
@@ -99,11 +106,20 @@ func (l *loop) turn() (more bool) {
 			l.node.Receive(event.from, event.msg)
 		}
 	}
-	l.clients.handleEvents()
 	if l.tickDue.Swap(false) {
 		l.tick()
 	}
+	if l.usualTurn >= busyTurn && runtime.GOMAXPROCS(0) > 1 {
+		return l.node.FlushOnTwoCores(beside, l.clients.handleEvents)
+	}
+	l.clients.handleEvents()
 	return l.node.Flush()
+}
+
+func beside(work func()) (wait func()) {
+	var running sync.WaitGroup
+	running.Go(work)
+	return running.Wait
 }
 
 func (l *loop) tick() {

@@ -17,7 +17,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name:   "library-ids-left-out-of-snapshots",
-		edits:  []edit{{"internal/machine/persist.go", "m.store.Put(noSpace, record.key(), encode(record))", ""}},
+		edits:  []edit{{"internal/machine/persist.go", "m.store.Put(noSpace, record.key(), m.encode(record))", ""}},
 		faults: "late-retries", breaks: repeated,
 	},
 	{
@@ -26,7 +26,7 @@ var Bugs = []Bug{
 			{"internal/machine/machine.go", "type Machine struct {", "type Machine struct {\nnames map[string][]byte"},
 			{"internal/machine/machine.go", "m.load()", "m.load()\nm.names = map[string][]byte{}"},
 			{"internal/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
-			{"internal/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = encode(&namedRecord{c.Digest, *outcome})"},
+			{"internal/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.encode(&namedRecord{c.Digest, *outcome})"},
 		},
 		faults: "rolling-restart", breaks: repeated,
 	},

@@ -9,7 +9,7 @@ const (
 	// A turn with at most inlineBytes may be written by the stager itself.
 	inlineBytes = 32 << 10
 	// Buffers that grew past keptBytes are not kept for the next turn.
-	keptBytes = 2 << 20
+	keptBytes = 8 << 20
 )
 
 // Writer holds a turn's output until Release, then writes it on its own goroutine.

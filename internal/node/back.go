@@ -1,0 +1,70 @@
+package node
+
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/leader"
+	"github.com/shardline/shardline/internal/link"
+	"github.com/shardline/shardline/internal/store"
+)
+
+// back is the half of a node that holds replicas and faces other nodes.
+type back struct {
+	*cluster.Cluster
+	links *link.Links
+	host  *leader.Host
+	front *front
+	mailbox
+}
+
+// flushRounds bounds how often one turn follows the work that it makes for itself.
+const flushRounds = 8
+
+func (b *back) flush() (more bool) {
+	b.open()
+	for range flushRounds {
+		b.links.Flush()
+		b.host.Flush()
+		more = b.Flush()
+		if b.host.Flush() {
+			more = b.Flush()
+		}
+		if !b.links.Flush() {
+			return more || b.host.Busy()
+		}
+	}
+	return true
+}
+
+// Send is the cluster's, but for what goes to this node's own gateway.
+func (b *back) Send(to cluster.NodeID, payload []byte) {
+	if to == b.Self() {
+		b.Deliver(to, bytes.Clone(payload))
+	} else {
+		b.Cluster.Send(to, payload)
+	}
+}
+
+// The rest is the node as the cluster sees it.
+
+func (b *back) OpenShard(shard uint32, s *store.Shard, group consensus.Group) consensus.Machine {
+	return b.host.Open(shard, s, group)
+}
+
+func (b *back) Deliver(from cluster.NodeID, payload []byte) {
+	if link.IsForGateway(payload) {
+		b.post(func() { b.front.links.Receive(from, payload) })
+	} else {
+		b.in = append(b.in, func() { b.links.Receive(from, payload) })
+	}
+}
+
+func (b *back) LeaderChanged(shard uint32) {
+	b.links.LeaderChanged(shard)
+	leader, _ := b.Leader(shard)
+	b.post(func() { b.front.leaderChanged(shard, leader) })
+}
+
+func (b *back) Load(shard uint32) uint64 { return b.host.Load(shard) }

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/env"
+	"github.com/shardline/shardline/internal/gateway"
+	"github.com/shardline/shardline/internal/link"
+)
+
+// front is the half of a node that faces clients. It shares nothing with the other
+// half, the back, but the catalog's immutable views and the mail that Node.exchange
+// passes between them. So the two can take their turns at the same time.
+type front struct {
+	links   *link.Links
+	gateway *gateway.Gateway
+	// cluster belongs to the back. Only View may be called from here.
+	cluster *cluster.Cluster
+	back    *back
+
+	self    cluster.NodeID
+	leaders map[uint32]cluster.NodeID
+	mailbox
+}
+
+// mailbox is one half's mail: functions that run in its turn, and those that it has
+// for the other half.
+type mailbox struct{ in, out []func() }
+
+func (m *mailbox) post(f func()) { m.out = append(m.out, f) }
+
+func (m *mailbox) open() {
+	for i := 0; i < len(m.in); i++ { // mail may bring more
+		m.in[i]()
+	}
+	clear(m.in)
+	m.in = m.in[:0]
+}
+
+func (m *mailbox) passTo(other *mailbox) {
+	other.in = append(other.in, m.out...)
+	clear(m.out)
+	m.out = m.out[:0]
+}
+
+func (f *front) flush() {
+	f.open()
+	f.links.Flush()
+}
+
+func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {
+	f.leaders[shard] = leader
+	f.links.LeaderChanged(shard)
+}
+
+// The rest stands in for the cluster, as a link.Router and a gateway.Cluster.
+
+func (f *front) View() *cluster.View  { return f.cluster.View() }
+func (f *front) Self() cluster.NodeID { return f.self }
+
+func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
+	return f.leaders[shard], f.leaders[shard] != 0
+}
+
+func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard) }) }
+
+func (f *front) Send(to cluster.NodeID, payload []byte) {
+	batch := bytes.Clone(payload)
+	if to == f.self {
+		f.post(func() { f.back.links.Receive(to, batch) })
+	} else {
+		f.post(func() { f.cluster.Send(to, batch) })
+	}
+}
+
+func (f *front) Sync(done func(error)) {
+	f.post(func() {
+		f.cluster.Sync(func(err error) { f.back.post(func() { done(err) }) })
+	})
+}
+
+func (f *front) Admin(command string, body []byte, done func([]byte, error)) {
+	f.post(func() {
+		f.cluster.Admin(command, body, func(reply []byte, err error) { f.back.post(func() { done(reply, err) }) })
+	})
+}
+
+// frontEnv gives the front a source of chance of its own.
+type frontEnv struct {
+	env.Env
+	random func() uint64
+}
+
+func (e frontEnv) Random() uint64 { return e.random() }
