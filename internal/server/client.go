@@ -41,12 +41,11 @@ type client struct {
 
 // slot is an unanswered request, if op is set.
 type slot struct {
-	seq      uint64
-	began    time.Duration
-	size     int32
-	op       wire.Op
-	reserved bool
-	command  string // the slot's last admin command, whose reply may need filtering
+	seq     uint64
+	began   time.Duration
+	size    int32
+	op      wire.Op
+	command string // the slot's last admin command, whose reply may need filtering
 }
 
 func (c *client) connect(hello *wire.Hello) {
@@ -86,7 +85,6 @@ func (c *client) join(hello *wire.Hello) (welcome wire.Welcome) {
 
 func (c *client) handle(event *clientEvent) {
 	if c.ended {
-		c.clients.unreserve(event.size)
 		return
 	}
 	c.track(event.wire, event.size)
@@ -135,7 +133,6 @@ func (c *client) refuse(r *wire.Request, err error) {
 // track accounts for a request until its final reply.
 func (c *client) track(r *wire.Request, size int) {
 	if r.Op == wire.OpPing || r.Op == 0 || r.Slot >= limits.Slots {
-		c.clients.unreserve(size)
 		return
 	}
 	if missing := int(r.Slot) + 1 - len(c.slots); missing > 0 {
@@ -146,24 +143,16 @@ func (c *client) track(r *wire.Request, size int) {
 		s.command = r.Name
 	}
 	if s.op != 0 && r.Seq <= s.seq { // a repeat
-		c.clients.unreserve(size)
 		return
 	}
 	c.untrack(s)
 	s.op, s.seq, s.began, s.size = r.Op, r.Seq, c.clients.loop.now, int32(size)
 	c.unanswered += int64(size) + requestCost
-	// Other requests may wait for ever, and must not keep large frames out meanwhile.
-	if s.reserved = r.Op == wire.OpOut || r.Op == wire.OpFinish; !s.reserved {
-		c.clients.unreserve(size)
-	}
 }
 
 func (c *client) untrack(s *slot) {
 	if s.op == 0 {
 		return
-	}
-	if s.reserved {
-		c.clients.unreserve(int(s.size))
 	}
 	c.unanswered -= int64(s.size) + requestCost
 	s.op = 0

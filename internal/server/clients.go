@@ -19,7 +19,8 @@ const inlineClients = 1
 //
 // Overload is pushed back into the clients' sockets at three points. Readers wait
 // while the inbox is full. Large frames wait for room before they are read. And while
-// the shards are behind, a connection with much unanswered is held: it is not read.
+// the shards are behind, large requests keep their room and wait their turn, and a
+// connection with much unanswered is held: it is not read.
 // Light users are never held, so a shard that is down does not stop the others.
 type clients struct {
 	loop        *loop
@@ -35,6 +36,7 @@ type clients struct {
 	all        map[*client]struct{}
 	held       []*client
 	leaving    []*client
+	large      []clientEvent // read, and waiting for the shards to catch up
 	// allowance is the unanswered cost past which a connection is held, in this turn.
 	allowance int64
 
@@ -86,14 +88,33 @@ func (cs *clients) unreserve(frameSize int) {
 
 func (cs *clients) handleEvents() {
 	cs.dropRevoked()
+	cs.admitLarge()
 	cs.updateAllowance()
 	events := cs.inbox.take()
 	for i := range events {
-		if event := &events[i]; event.run != nil {
+		switch event := &events[i]; {
+		case event.run != nil:
 			event.run()
-		} else {
+		case event.size > largeFrame:
+			cs.large = append(cs.large, *event)
+		default:
 			event.client.handle(event)
 		}
+	}
+}
+
+func (cs *clients) largeIsDue() bool {
+	return len(cs.large) > 0 && cs.gateway.Backlog() <= cs.loop.config.admittedBytes()
+}
+
+// admitLarge lets in no more than a turn's usual bytes.
+func (cs *clients) admitLarge() {
+	for bytes := 0; bytes < clientInboxBytes && cs.largeIsDue(); {
+		event := cs.large[0]
+		cs.large[0], cs.large = clientEvent{}, cs.large[1:]
+		event.client.handle(&event)
+		cs.unreserve(event.size)
+		bytes += event.size
 	}
 }
 
@@ -104,7 +125,7 @@ func (cs *clients) updateAllowance() {
 		hopeless  = 16 // times the pressure bound
 	)
 	before := cs.allowance
-	switch backlog, bound := cs.gateway.Backlog(), cs.loop.config.pressureBytes(); {
+	switch backlog, bound := cs.gateway.Backlog(), cs.loop.config.admittedBytes(); {
 	case backlog > hopeless*bound:
 		cs.allowance = 0
 	case backlog > bound:
@@ -159,7 +180,7 @@ func (cs *clients) release() (more bool) {
 	for _, w := range cs.writers {
 		w.Release(total <= inlineClients)
 	}
-	more = len(cs.leaving) > 0
+	more = len(cs.leaving) > 0 || cs.largeIsDue()
 	for len(cs.leaving) > 0 {
 		c := cs.leaving[0]
 		cs.leaving = cs.leaving[1:]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/node"
 )
 
@@ -95,8 +96,12 @@ func (c *Config) checkAddr(flag, addr string) error {
 	return nil
 }
 
-// Shares of the node's memory. The store has half, and the rest is for connections,
-// the Raft log's tail and the garbage collector.
-func (c *Config) pressureBytes() int64   { return c.MemoryBytes / 128 }
-func (c *Config) largeFrameBytes() int64 { return c.MemoryBytes / 16 }
-func (c *Config) unsentBytes() int64     { return c.MemoryBytes / 8 }
+// admittedBytes is about how much a node lets its clients have on the way to shards. It
+// does not grow with memory: it is all sent again, at once, when a leader changes.
+func (c *Config) admittedBytes() int64 { return min(c.MemoryBytes/64, 8<<20) }
+
+// largeFrameBytes is the room for large frames that are being read or wait their turn.
+func (c *Config) largeFrameBytes() int64 { return max(c.MemoryBytes/32, 2*limits.FrameBytes) }
+
+// unsentBytes is how much a node holds of replies that its clients have not read.
+func (c *Config) unsentBytes() int64 { return c.MemoryBytes / 8 }

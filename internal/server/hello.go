@@ -30,9 +30,7 @@ func (d *door) serveClient(v *visitor, refusal *fault.Error) {
 		_, err = d.authenticate(hello.Token)
 	}
 	if err != nil {
-		welcome := refused(err)
-		_, _ = v.Stream().Write(wire.AppendFrame(nil, &welcome)) // the client may be gone
-		v.leave()
+		turnAway(v, err)
 		return
 	}
 	v.known()
@@ -58,6 +56,17 @@ func (d *door) serveClient(v *visitor, refusal *fault.Error) {
 	if input.intake = &r.intake; !r.poller.Add(v.Conn, input) {
 		input.intake = own
 		v.Pump(input, own.flush)
+	}
+}
+
+// turnAway waits a moment for the client to hang up first. Closing with input unread
+// would reset the connection, and the client might never see why.
+func turnAway(v *visitor, cause error) {
+	defer v.leave()
+	welcome, stream := refused(cause), v.Stream()
+	_ = stream.SetDeadline(time.Now().Add(time.Second)) // the client may be gone
+	if _, err := stream.Write(wire.AppendFrame(nil, &welcome)); err == nil {
+		_, _ = io.Copy(io.Discard, stream)
 	}
 }
 

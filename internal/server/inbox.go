@@ -2,6 +2,9 @@ package server
 
 import "sync"
 
+// A put of up to smallPut bytes, such as a heartbeat, does not wait behind bulky ones.
+const smallPut = 1 << 10
+
 // inbox is a queue into the loop. Its producers wait while it is full.
 type inbox[T any] struct {
 	maxItems, maxBytes int
@@ -25,7 +28,7 @@ func newInbox[T any](maxItems, maxBytes int, wake chan<- struct{}) *inbox[T] {
 // put adds items that hold bytes in all. A closed inbox drops them.
 func (q *inbox[T]) put(bytes int, items ...T) {
 	q.mu.Lock()
-	for len(q.items) >= q.maxItems || q.bytes >= q.maxBytes {
+	for len(q.items) >= q.maxItems || q.bytes >= q.maxBytes && bytes > smallPut {
 		q.emptied.Wait()
 	}
 	first := len(q.items) == 0

@@ -123,7 +123,7 @@ func (in *input) extend(data []byte) []byte {
 }
 
 // reserve pauses the connection until the node has room for a large frame. The room
-// is given back when the request is answered.
+// is given back when the gateway takes the request.
 func (in *input) reserve(size int) {
 	conn, room, reserved := in.client.conn, in.client.clients.largeFrames, make(chan *time.Timer, 1)
 	var ctx context.Context

@@ -18,13 +18,13 @@ import (
 	"github.com/shardline/shardline/internal/server/peer"
 )
 
-// The inboxes are separate so that peers never wait behind clients, and the clients'
-// is short so that no turn is long.
+// The inboxes are separate so that peers never wait behind clients. They are short so
+// that no turn is long enough for the node to seem dead.
 const (
 	peerInboxItems   = 1 << 16
-	peerInboxBytes   = 64 << 20
+	peerInboxBytes   = 4 << 20
 	clientInboxItems = 2048
-	clientInboxBytes = 8 << 20
+	clientInboxBytes = 2 << 20
 )
 
 // busyTurn is the usual length of a turn from which a second core repays its wake-up.

@@ -82,21 +82,22 @@ func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
 
 			var stop atomic.Bool
 			var writers sync.WaitGroup
+			var progress atomic.Int64
 			sent := make([]int, len(conns))
-			for i, c := range conns { // with no push-back, a gigabyte or more
+			for i, c := range conns { // a gigabyte in all
 				writers.Go(func() {
-					for ; sent[i] < limits.Slots-1 && !stop.Load(); sent[i]++ {
-						if _, err := c.Write(c.frame(wire.Request{Op: wire.OpOut, Slot: uint32(sent[i] + 1), Space: space, Tuples: data})); err != nil {
+					for ; sent[i] < 64*mebibyte/size && !stop.Load(); sent[i]++ {
+						if _, err := c.Write(c.frame(wire.Request{Op: wire.OpOut, Slot: uint32(sent[i]), Space: space, Tuples: data})); err != nil {
 							return
 						}
+						progress.Add(1)
 					}
 				})
 			}
-			steady, last := 0, 0.0
+			steady, last := 0, int64(0)
 			f.eventually(func() bool {
-				backlog := f.metric(0, "shardline_backlog_bytes")
-				if steady++; backlog != last || backlog == 0 {
-					steady, last = 0, backlog
+				if steady++; progress.Load() != last {
+					steady, last = 0, progress.Load()
 				}
 				return steady == 20
 			})
@@ -108,16 +109,20 @@ func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
 				require.NoError(t, f.Signal(node, syscall.SIGCONT))
 			}
 			writers.Wait()
-			stored := 0
+			answers := map[fault.Code]int{}
 			for i, c := range conns {
 				for range sent[i] {
-					require.Empty(t, c.reply().Message)
-					stored++
+					answers[fault.Code(c.reply().Code)]++
 				}
 			}
+			// A gateway gives up on writes past its bound for a shard that stays silent.
+			stored, undecided := answers[""], answers[fault.OutcomeUnknown]
+			require.EqualValues(t, progress.Load(), stored+undecided, answers)
+			require.Positive(t, stored)
 			counts, err := f.connect().Count(f.ctx, shardline.Pattern{"flood", shardline.Bytes})
 			require.NoError(t, err)
-			require.EqualValues(t, stored, counts.Waiting)
+			require.GreaterOrEqual(t, int(counts.Waiting), stored)
+			require.LessOrEqual(t, int(counts.Waiting), stored+undecided)
 		})
 	}
 }
@@ -154,6 +159,8 @@ func TestACrowdConnectsAtOnceCheaplyAndWithNoElection(t *testing.T) {
 		for range 100 { // these never say a word, and must keep nobody waiting
 			f.dial(0, nil)
 		}
+		_, err := f.connect().Spaces(f.ctx) // the catalog's first election may come after the shards'
+		require.NoError(t, err)
 		elections, memory := forcedElections(), f.liveMemory(0)
 		var connecting errgroup.Group
 		for range crowd {

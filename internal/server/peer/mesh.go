@@ -27,7 +27,7 @@ const (
 const (
 	// A message is dropped if its connection already holds queueBytes, or
 	// waitingBytes while it is being dialled.
-	queueBytes   = 32 << 20
+	queueBytes   = 128 << 20
 	waitingBytes = 8 << 20
 	// Once all connections together hold budgetBytes, each may hold crowdedBytes.
 	budgetBytes  = 256 << 20
