@@ -181,7 +181,12 @@ func BenchmarkScaleSignatures(b *testing.B) {
 		r.shard.Append(keyOf(1, t), 1, t)
 	})
 	open := pattern(tuple.Int, tuple.Float)
-	each("2-drain", func(int) {
+	var after BagKey
+	each("2-count", func(int) {
+		after, _ = r.shard.NextBag(1, 0, open, after)
+		require.EqualValues(b, 1, r.shard.Bag(after).Live)
+	})
+	each("3-drain", func(int) {
 		k, _ := r.shard.NextBag(1, 0, open, "")
 		r.takeHead(k, 1, nil)
 	})
