@@ -32,3 +32,7 @@ channels make free. With 4,096 groups and one 64-byte proposal outstanding in ea
 
 **Not done.** Raft deep-copies each proposal, which is one copy more than needed. After a restart, a node drops the log that it was
 keeping for a lagging member, so if it then leads, that member needs a snapshot.
+
+**With real processes** (one run, load average near 50): a node that had missed 825 MB of log caught up from the others' disks within 4 s, with no
+snapshot. A wiped node was rebuilt from 760 MB of snapshots in about 3 s. That run also showed 320 MB of log files left on an idle node, so a quiet
+log now keeps one spare.

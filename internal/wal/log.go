@@ -199,9 +199,9 @@ func (l *Log) written() {
 	l.prepareSpare()
 }
 
-// Tick retries what has failed.
+// Tick retries what has failed, and gives back space that a quiet log does not need.
 func (l *Log) Tick() {
-	l.spares.tick()
+	l.tickSpares()
 	if l.writing == nil {
 		return
 	}

@@ -25,6 +25,7 @@ type rig struct {
 	disk, memory *vfs.MemFS
 	random       *rand.Rand
 	queue        []func()
+	now          time.Duration
 	// before sees each disk operation, and may fail it.
 	before func(errorfs.Op) error
 
@@ -39,7 +40,7 @@ func newRig(t testing.TB) *rig {
 	return r
 }
 
-func (r *rig) Now() time.Duration   { return 0 }
+func (r *rig) Now() time.Duration   { return r.now }
 func (r *rig) Random() uint64       { return r.random.Uint64() }
 func (r *rig) Go(work, done func()) { r.queue = append(r.queue, work, done) }
 func (r *rig) Memory() vfs.FS       { return r.memory }
@@ -206,6 +207,22 @@ func TestReleasedSegmentsAreReused(t *testing.T) {
 	require.Less(t, r.log.Bytes(), int64(80<<10))
 	_, err := r.read(r.positions[:1])
 	require.ErrorIs(t, err, ErrReleased)
+}
+
+func TestAQuietLogKeepsOneSpare(t *testing.T) {
+	r := newRig(t)
+	r.write(100)
+	_, last := r.log.Segments()
+	r.log.Release(last, last)
+	r.drain()
+	r.now += 2 * quietAfter
+	for range maxSpares {
+		r.log.Tick()
+	}
+	r.drain()
+	names, err := r.disk.List("log")
+	require.NoError(t, err)
+	require.Len(t, names, 2)
 }
 
 func TestAnyFailedWriteIsRepeated(t *testing.T) {

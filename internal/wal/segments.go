@@ -15,6 +15,8 @@ const (
 	minSegmentBytes = 64 << 10
 	growWithin      = 10 * time.Second
 	maxSpares       = 8
+	// quietAfter is how long a segment must last for all spares but one to be removed.
+	quietAfter = 30 * time.Second
 	// spareRetryTicks is the pause after a spare could not be made, as on a full disk.
 	spareRetryTicks = 50
 
@@ -47,7 +49,20 @@ type spares struct {
 	pauseTicks int
 }
 
-func (s *spares) tick() { s.pauseTicks = max(s.pauseTicks-1, 0) }
+func (l *Log) tickSpares() {
+	s := &l.spares
+	s.pauseTicks = max(s.pauseTicks-1, 0)
+	if n := len(s.ready); n > 1 && l.env.Now()-l.current().begun > quietAfter {
+		l.removeFile(s.ready[n-1].path)
+		s.ready = s.ready[:n-1]
+	}
+}
+
+// removeFile ignores failure: the next Open deals with a file that is left over.
+func (l *Log) removeFile(path string) {
+	disk := l.writer.disk
+	l.env.Go(func() { _ = disk.Remove(path) }, func() {})
+}
 
 func (l *Log) current() *segment { return l.segments[len(l.segments)-1] }
 
@@ -195,7 +210,6 @@ func (l *Log) releaseSegments() {
 			})
 			continue
 		}
-		// A file that is left over is removed by the next Open.
-		l.env.Go(func() { _ = disk.Remove(path) }, func() {})
+		l.removeFile(path)
 	}
 }
