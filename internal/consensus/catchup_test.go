@@ -138,3 +138,17 @@ func TestRunningOutOfFilesOnlyDelaysReadsOfTheLog(t *testing.T) {
 	lagging.noFiles.Store(false)
 	w.until("the follower to catch up", time.Second, w.settled)
 }
+
+func TestALeaderThatCannotCheckpointStopsApplyingAndHandsOver(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	old := w.leader(0)
+	old.storeFull.Store(true)
+	l := w.startLoad(0, 5*ms, 40000)
+	w.until("a new leader", 3*time.Second, func() bool { return w.leader(0) != nil && w.leader(0) != old })
+	w.run(200 * ms)
+	require.LessOrEqual(t, l.longestStall, 400*ms)
+	require.Less(t, old.engine.Unsaved(), int64(6<<20))
+	l.stopped = true
+	old.resume()
+	w.until("all to agree", 2*time.Second, w.settled)
+}

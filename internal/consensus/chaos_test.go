@@ -93,7 +93,8 @@ func (c *chaos) strike() {
 	case 3:
 		n.stuck = n.host != nil
 	case 4:
-		n.full.Store(n.host != nil)
+		n.storeFull.Store(n.host != nil)
+		n.full.Store(n.host != nil && c.random.IntN(2) == 0)
 	case 5:
 		c.isolate(n)
 	case 6:

@@ -235,7 +235,8 @@ type node struct {
 	peers    map[NodeID]*peer
 
 	frozen, stuck bool
-	full, noFiles atomic.Bool
+	// storeFull is a full disk on which the log still has files to reuse.
+	full, storeFull, noFiles atomic.Bool
 	// held are the events that wait for a thaw, or for the disk.
 	held []func()
 }
@@ -290,6 +291,7 @@ func (n *node) kill() {
 	_ = n.engine.Close() // It reports the reads that the kill cut short.
 	n.host, n.machines, n.held, n.frozen, n.stuck = nil, nil, nil, false, false
 	n.full.Store(false)
+	n.storeFull.Store(false)
 }
 
 // cutPower loses the mirror and all that was not synced.
@@ -305,6 +307,7 @@ func (n *node) backup() *vfs.MemFS { return n.disk.CrashClone(vfs.CrashCloneCfg{
 func (n *node) resume() {
 	n.frozen, n.stuck = false, false
 	n.full.Store(false)
+	n.storeFull.Store(false)
 	for _, do := range n.held {
 		n.schedule(0, do)
 	}
@@ -380,10 +383,11 @@ func (n *node) Memory() vfs.FS                { return n.memory }
 func (n *node) Disk() vfs.FS {
 	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-		if writes && n.full.Load() && n.disk.PathDir(op.Path) == "log" {
+		switch dir := n.disk.PathDir(op.Path); {
+		case writes && dir == "log" && n.full.Load(),
+			writes && dir == "store/staging" && (n.full.Load() || n.storeFull.Load()):
 			return syscall.ENOSPC
-		}
-		if op.Kind == errorfs.OpOpen && n.noFiles.Load() && n.disk.PathDir(op.Path) == "log" {
+		case op.Kind == errorfs.OpOpen && dir == "log" && n.noFiles.Load():
 			return syscall.EMFILE
 		}
 		return nil
