@@ -42,6 +42,8 @@ type Cluster struct {
 	// awake is the time for which the loop has been ticking. Silences are measured by
 	// it, so that this node's own pause is not blamed on others.
 	awake, lastTick time.Duration
+	// stirredAt is when shards last talked or a peer was lost.
+	stirredAt time.Duration
 	// toSelf holds messages from this node to itself until the next Flush.
 	toSelf [][]byte
 
@@ -69,6 +71,7 @@ func (c *Cluster) Self() NodeID { return c.me.ID }
 
 // Send hands a copy of payload to another node's App, best effort.
 func (c *Cluster) Send(to NodeID, payload []byte) {
+	c.stirredAt = c.awake
 	c.transmit(to, env.Fast, append(c.seal(kindApp, to, len(payload)), payload...))
 }
 
@@ -126,8 +129,10 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	from := e.from
 	switch e.kind {
 	case kindApp:
+		c.stirredAt = c.awake
 		c.app.Deliver(from, body)
 	case kindRaft:
+		c.stirredAt = c.awake
 		c.host.Receive(from, body)
 	case kindHeartbeat:
 		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
@@ -167,11 +172,22 @@ func decode[M any, P interface {
 	handle(m)
 }
 
+// QuietTicks is how many Ticks may be saved up and made together while the node is
+// Quiet. Waking is nearly all that an idle node spends.
+const QuietTicks = 5
+
+// Quiet reports whether the node has only exchanged heartbeats and reports for a while.
+func (c *Cluster) Quiet() bool {
+	const lull = time.Second
+	return c.state != nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
+}
+
 // Tick is called every env.TickInterval.
 func (c *Cluster) Tick() {
 	now := c.env.Now()
-	c.awake += min(now-c.lastTick, 2*env.TickInterval)
-	c.lastTick = now
+	c.lastTick = max(c.lastTick, now-(QuietTicks+1)*env.TickInterval)
+	step := min(now-c.lastTick, 2*env.TickInterval)
+	c.awake, c.lastTick = c.awake+step, c.lastTick+step
 	if c.err != nil {
 		return
 	}

@@ -149,7 +149,7 @@ func (c *Cluster) PeerClosed(addr string) {
 }
 
 func (c *Cluster) setDown(p *peer, down bool) {
-	p.down = down
+	p.down, c.stirredAt = down, c.awake
 	c.host.SetReachable(p.id, !down)
 	c.countFullDisks()
 	if down {
