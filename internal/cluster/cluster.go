@@ -26,6 +26,9 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
+// smallCluster is the most members with which idle traffic is too little to matter.
+const smallCluster = 32
+
 // Cluster is one node's part of a cluster. All methods but View are for the loop.
 type Cluster struct {
 	env    env.Env
@@ -42,7 +45,7 @@ type Cluster struct {
 	// awake is the time for which the loop has been ticking. Silences are measured by
 	// it, so that this node's own pause is not blamed on others.
 	awake, lastTick time.Duration
-	// stirredAt is when shards last talked or a peer was lost.
+	// stirredAt is when a shard last did something, or a peer was lost or found.
 	stirredAt time.Duration
 	// toSelf holds messages from this node to itself until the next Flush.
 	toSelf [][]byte
@@ -132,7 +135,6 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		c.stirredAt = c.awake
 		c.app.Deliver(from, body)
 	case kindRaft:
-		c.stirredAt = c.awake
 		c.host.Receive(from, body)
 	case kindHeartbeat:
 		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
@@ -176,7 +178,7 @@ func decode[M any, P interface {
 // Quiet. Waking is nearly all that an idle node spends.
 const QuietTicks = 5
 
-// Quiet reports whether the node has only exchanged heartbeats and reports for a while.
+// Quiet reports whether the node has had nothing but upkeep to do for a while.
 func (c *Cluster) Quiet() bool {
 	const lull = time.Second
 	return c.state != nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0

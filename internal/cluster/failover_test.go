@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,6 +35,7 @@ func TestLostLeaderIsReplacedQuickly(t *testing.T) {
 			gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
 			r.whole(2 * time.Second)
 			r.Run(time.Second)
+			r.count(0)
 			lost := r.leader(0)
 			c.harm(r, lost)
 			r.within(c.limit, "a gateway knows the new leader", func() bool {
@@ -118,4 +120,13 @@ func TestNearlyFullDiskIsSeenByEveryLeader(t *testing.T) {
 	assert.True(t, r.status(r.nodes[0]).Nodes[2].DiskFull)
 	r.nodes[2].Disk.NearlyFull--
 	r.within(time.Second, "all accept", allSay(false))
+}
+
+func TestIdleNodesFallQuiet(t *testing.T) {
+	r := found(t, 3, cluster.Config{})
+	r.Run(3 * time.Second)
+	busy := func() bool { return slices.ContainsFunc(r.nodes, func(n *testNode) bool { return !n.Quiet() }) }
+	assert.False(t, r.RunUntil(10*time.Second, busy))
+	r.count(0)
+	assert.False(t, r.leader(0).Quiet())
 }

@@ -147,6 +147,6 @@ func TestLargeClusterFormsAndIdlesCheaply(t *testing.T) {
 	}
 	slices.Sort(sent)
 	t.Logf("idle messages a second: median %d, most %d", sent[nodes/2], sent[nodes-1])
-	assert.Less(t, sent[nodes-2], uint64(100))
+	assert.Less(t, sent[nodes-2], uint64(60))
 	assert.Less(t, sent[nodes-1], uint64(600), "the catalog's leader")
 }

@@ -11,6 +11,8 @@ const (
 	// A node beats every heartbeatGap, or more slowly if it has so many peers that it
 	// would send more often than once in heartbeatGapPerPeer.
 	heartbeatGap, heartbeatGapPerPeer = 100 * time.Millisecond, 4 * time.Millisecond
+	// quietHeartbeatGap is for the quiet nodes of a large cluster, which often share machines.
+	quietHeartbeatGap = 300 * time.Millisecond
 	// missedHeartbeats of silence make a peer down.
 	missedHeartbeats = 5
 	// addressLoyalty is how long an address must be silent before its node is believed
@@ -48,11 +50,12 @@ type peer struct {
 	heard  time.Duration
 	closed bool
 
-	watched, down       bool
-	boot                uint64
-	serial, echo        uint64
-	echoed, gap         time.Duration
-	resigning, diskFull bool
+	watched, down bool
+	boot          uint64
+	serial, echo  uint64
+	// gap is its interval. slowest is the longest of either side since the last echo.
+	echoed, gap, slowest time.Duration
+	resigning, diskFull  bool
 }
 
 func (c *Cluster) peer(id NodeID) *peer {
@@ -181,7 +184,11 @@ func (c *Cluster) rewatch() {
 }
 
 func (c *Cluster) heartbeatGap() time.Duration {
-	return max(heartbeatGap, heartbeatGapPerPeer*time.Duration(len(c.peers.watched)))
+	least := heartbeatGap
+	if len(c.state.Members) > smallCluster && c.Quiet() {
+		least = quietHeartbeatGap
+	}
+	return max(least, heartbeatGapPerPeer*time.Duration(len(c.peers.watched)))
 }
 
 func (c *Cluster) tickPeers() {
@@ -189,12 +196,12 @@ func (c *Cluster) tickPeers() {
 		c.rewatch()
 	}
 	gap := c.heartbeatGap()
-	beat := c.awake >= c.peers.nextHeartbeat
+	beat := c.awake >= c.peers.nextHeartbeat || c.peers.nextHeartbeat-c.awake > gap
 	if beat {
-		c.peers.nextHeartbeat = max(c.peers.nextHeartbeat+gap, c.awake+gap/2)
+		c.peers.nextHeartbeat = max(min(c.peers.nextHeartbeat, c.awake)+gap, c.awake+gap/2)
 	}
 	for _, p := range c.peers.watched {
-		if !p.down && c.awake-p.echoed > missedHeartbeats*max(gap, p.gap) {
+		if p.slowest = max(p.slowest, gap, p.gap); !p.down && c.awake-p.echoed > missedHeartbeats*p.slowest {
 			c.setDown(p, true)
 		}
 		if beat {
@@ -224,7 +231,7 @@ func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
 			c.host.Restarted(p.id)
 		}
 		p.boot = m.Boot
-		if p.echo, p.echoed = m.Echo, c.awake; p.down {
+		if p.echo, p.echoed, p.slowest = m.Echo, c.awake, 0; p.down {
 			c.setDown(p, false)
 		}
 	}

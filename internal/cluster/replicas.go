@@ -41,6 +41,11 @@ type replica struct {
 	sampledAt time.Duration
 }
 
+func (r *replica) Apply(index uint64, data []byte) {
+	r.c.stirredAt = r.c.awake
+	r.Machine.Apply(index, data)
+}
+
 func (r *replica) Lead(term uint64) {
 	*r = replica{Machine: r.Machine, c: r.c, group: r.group, term: term, since: r.c.awake, unsettled: true, load: -1}
 	at, _ := r.c.ledIndex(r.group)
@@ -85,12 +90,13 @@ func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
 }
 
 func (o owner) LeaderChanged(group uint32, leader NodeID, term uint64) {
+	o.c.stirredAt = o.c.awake
 	o.c.noteLocalLeader(group, leader, term)
 }
 
 func (o owner) MembersChanged(group uint32) {
 	c := o.c
-	c.peers.stale = true
+	c.peers.stale, c.stirredAt = true, c.awake
 	if c.leaders.groups[group].node == 0 {
 		c.Refresh(group) // a deleted replica hears no more
 	}

@@ -82,6 +82,12 @@ func (r *rig) add(adjust func(*cluster.Config)) *testNode {
 		n.Cluster, err = cluster.Open(e, n.config, testApp{n})
 		return n.Cluster, err
 	}
+	n.TicksAtOnce = func() int {
+		if n.Quiet() {
+			return cluster.QuietTicks
+		}
+		return 1
+	}
 	n.Ended = func(err error) {
 		if n.err = err; errors.Is(err, cluster.ErrRestart) {
 			n.Start()

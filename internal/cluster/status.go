@@ -13,8 +13,8 @@ const (
 	surveyTime, surveyTimePerMember = 600 * time.Millisecond, 3 * time.Millisecond
 	// surveyRounds is how often a silent member is asked within that time.
 	surveyRounds = 3
-	// A cluster of more than smallCluster members answers from its last survey for a while.
-	smallCluster, statusLifePerMember = 32, time.Millisecond
+	// A large cluster answers from its last survey for a while.
+	statusLifePerMember = time.Millisecond
 )
 
 // surveyor builds a status by asking every member, so that it shows what the nodes

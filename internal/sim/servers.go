@@ -77,6 +77,12 @@ func (s *simulation) newAddr() string {
 func (s *simulation) addServer(gatewayOnly bool) *server {
 	v := &server{Machine: s.AddMachine(s.newAddr()), s: s, gatewayOnly: gatewayOnly}
 	v.Open, v.Ended = v.open, v.ended
+	v.TicksAtOnce = func() int {
+		if v.node.Cluster().Quiet() && v.node.Gateway().Stats.Clients == 0 {
+			return cluster.QuietTicks
+		}
+		return 1
+	}
 	s.servers = append(s.servers, v)
 	return v
 }

@@ -24,7 +24,9 @@ type Machine struct {
 	// Open starts the process. Ended is told why one stopped by itself, or did not start.
 	Open  func(env.Env) (Process, error)
 	Ended func(error)
-	Disk  *Disk
+	// TicksAtOnce says how many ticks the running process may be given together.
+	TicksAtOnce func() int
+	Disk        *Disk
 	// Skew is added to the calendar time.
 	Skew time.Duration
 	// Sent counts the messages that it has sent to other machines.
@@ -48,7 +50,7 @@ type Life struct {
 	// outbox holds what leaves once the turn has ended well.
 	outbox             []func()
 	scheduled, tickDue bool
-	frozen             int
+	frozen, ticksOwed  int
 	onEnd              []func(silent bool)
 }
 
@@ -166,11 +168,14 @@ func (l *Life) tick() {
 	if !l.alive() {
 		return
 	}
-	if !l.tickDue {
-		l.tickDue = true
+	l.ticksOwed++
+	if ticks := l.machine.TicksAtOnce(); !l.tickDue && l.ticksOwed >= ticks {
+		l.tickDue, l.ticksOwed = true, 0
 		l.post(func(p Process) {
 			l.tickDue = false
-			p.Tick()
+			for range ticks {
+				p.Tick()
+			}
 		})
 	}
 	l.machine.world.After(env.TickInterval, l.tick)
