@@ -59,9 +59,9 @@ func (b *bag) start(takers int, rate float64) {
 		// Takers rest now and then, so the bag is sometimes full and sometimes empty.
 		taking.Go(func() { paced(r.loading, max(0.2, 1.3*rate/float64(takers)), b.take) })
 	}
-	const producers = 4
+	producers := 4 + takers/100
 	for range producers {
-		r.repeat(rate/producers, b.produce)
+		r.repeat(rate/float64(producers), b.produce)
 	}
 	r.repeat(rate, b.probe)
 	r.repeat(rate/4, b.probeAndTake)

@@ -4,6 +4,7 @@ package scenarios
 
 import (
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,4 +172,14 @@ func TestFinishCrossesAPartialPartition(t *testing.T) {
 		require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{Outs: results}))
 	}
 	require.EqualValues(t, shards*shards, c.count(open("result")...).Waiting)
+}
+
+func TestClientLeavesOneFrozenNodeAfterAnother(t *testing.T) {
+	c := start(t, 3)
+	for i := range 7 {
+		c.out("before", i)
+		c.At(c.client.Addr()).Signal(syscall.SIGSTOP)
+		c.out("during", i)
+		c.Mend()
+	}
 }
