@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/bulk"
 	"github.com/shardline/shardline/internal/loader"
-	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/mismatch"
 	"github.com/shardline/shardline/internal/tuple"
 )
 
@@ -31,7 +31,7 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) {
 		}
 		var bags admin.Bags
 		err := callAdmin(ctx, space, admin.ListBags, &bags)
-		if advice, ok := mismatchAdvice(bags.Bags, admin.Space{ID: space.ID, Name: f.space}, pattern); ok {
+		if advice := mismatch.NewIndex(bags.Bags).Advice(admin.Space{ID: space.ID, Name: f.space}, pattern); advice != "" {
 			cmd.PrintErrln("shardline:", advice)
 		}
 		return err
@@ -46,22 +46,4 @@ func (f *clientFlags) explainLater(cmd *cobra.Command, pattern *tuple.Pattern) (
 func pendingAdvice(load loader.Pending) string {
 	return fmt.Sprintf("The load of %q as %q is unfinished. If it was interrupted, run it again, or give it up with load --abandon.",
 		load.File, load.As)
-}
-
-// mismatchAdvice points out a bag with the pattern's name and other types or more or
-// fewer fields, unless another bag does fit.
-func mismatchAdvice(bags []admin.Bag, space admin.Space, wanted *tuple.Pattern) (advice string, ok bool) {
-	for _, bag := range bags {
-		switch fields := tuple.Fields(bag.Pattern, nil); {
-		case bag.Space != space.ID || wanted.Fields[0].Wild || !wanted.Fields[0].Accepts(&fields[0]):
-		case wanted.Admits(tuple.AppendSignature(nil, fields)):
-			if bag.Waiting+bag.Claimed+bag.Done > 0 {
-				return "", false
-			}
-		case bag.Waiting > 0:
-			advice = fmt.Sprintf("Nothing matches %s in %s, because the tuples there are %s.",
-				notation.Text(wanted.Encoded), space.Name, notation.Text(bag.Pattern))
-		}
-	}
-	return advice, advice != ""
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/bulk"
 	"github.com/shardline/shardline/internal/loader"
+	"github.com/shardline/shardline/internal/mismatch"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -148,13 +149,14 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 			r.Bags = append(r.Bags, bagReport{bag, name, bag.Pattern})
 		}
 	}
+	stored := mismatch.NewIndex(bags.Bags)
 	for _, blocked := range bags.Blocked {
 		name, ok := names[blocked.Space]
 		if !ok {
 			continue
 		}
 		r.Blocked = append(r.Blocked, blockedReport{name, blocked.Pattern, blocked.Waiters})
-		if advice, ok := mismatchAdvice(bags.Bags, admin.Space{ID: blocked.Space, Name: name}, tuple.MustParsePattern(blocked.Pattern)); ok {
+		if advice := stored.Advice(admin.Space{ID: blocked.Space, Name: name}, tuple.MustParsePattern(blocked.Pattern)); advice != "" {
 			r.Advice = append(r.Advice, advice)
 		}
 	}

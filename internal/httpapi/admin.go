@@ -7,7 +7,9 @@ import (
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/mismatch"
 	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -95,6 +97,7 @@ type bag struct {
 type blocked struct {
 	located
 	Waiters uint64 `json:"waiters"`
+	Advice  string `json:"advice,omitempty"`
 }
 
 func serveBags(x *exchange) error {
@@ -124,9 +127,11 @@ func serveBags(x *exchange) error {
 			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Written})
 		}
 	}
+	stored := mismatch.NewIndex(found.Bags)
 	for _, b := range found.Blocked {
 		if at, ok := locate(b.Space, b.Pattern); ok {
-			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters})
+			advice := stored.Advice(admin.Space{ID: b.Space, Name: at.Space}, tuple.MustParsePattern(b.Pattern))
+			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, advice})
 		}
 	}
 	return x.reply(reply, nil)

@@ -605,6 +605,7 @@ components:
         pattern: {$ref: "#/components/schemas/Pattern"}
         text: {type: string}
         waiters: {type: integer}
+        advice: {type: string, description: Given when the stored tuples of this name have other types.}
     Error:
       type: object
       additionalProperties: false

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/dashboard"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/httpapi"
 	"github.com/shardline/shardline/internal/limits"
@@ -45,7 +46,7 @@ func startWeb(s *server) *web {
 	profiles.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	profiles.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	routes := http.NewServeMux()
-	routes.Handle("/", w.api)
+	routes.Handle("/", dashboard.New(w.api))
 	routes.HandleFunc("GET /healthz", w.health)
 	routes.HandleFunc("GET /readyz", w.readiness)
 	routes.Handle("GET /metrics", w.needsToken(nil, metrics.Handler(s.scrape)))

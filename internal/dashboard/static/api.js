@@ -1,0 +1,21 @@
+// Requests to the node. The token is in sessionStorage, not a cookie, so the browser
+// never sends it by itself, and forgets it with the tab.
+
+const TOKEN = "shardline-token";
+
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+// Resolves to {value} or {error, status}. It never rejects.
+export async function get(path, patienceSeconds) {
+  const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+  try {
+    const response = await fetch(path, { headers, signal: AbortSignal.timeout(patienceSeconds * 1000) });
+    if (response.status === 431) return { error: "the request is too long" };
+    const body = await response.json();
+    return response.ok ? { value: body } : { error: body.error.message, status: response.status };
+  } catch {
+    return { error: "this node does not answer" };
+  }
+}

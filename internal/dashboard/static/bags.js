@@ -1,0 +1,84 @@
+// The panels about tuples: campaigns, bags, hot tuples and blocked patterns.
+
+import { progressBar, rateChart, sparkline } from "./charts.js";
+import { badge, byId, heading, html, patternLink, quiet, show, table } from "./dom.js";
+import { NONE, count, duration, percent, rate } from "./format.js";
+import { isJobs, pace, recentRate, secondsLeft, series } from "./history.js";
+
+const CAMPAIGNS = 3;
+const BAG_ROWS = 100;
+const SHORT_ROWS = 20;
+// A bag is hot if it is this small, and written this often each second.
+const HOT_TUPLES = 16;
+const HOT_WRITES = 1;
+
+const size = (bag) => bag.waiting + bag.claimed + bag.done + bag.parked;
+const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed > 0;
+const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
+
+export function showBags(allBags, blocked) {
+  const bags = allBags.filter((bag) => size(bag) > 0 || pace(bag) > 0);
+  bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
+  const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
+  const others = bags.slice(campaigns.length);
+  show(byId("campaigns"), campaigns.map(campaign));
+  show(byId("bags"), bagTable(campaigns.length ? "Other bags" : "Bags", others));
+  byId("bags").hidden = campaigns.length > 0 && others.length === 0;
+  show(byId("hot"), hotTable(bags));
+  show(byId("blocked"), blockedTable(blocked));
+}
+
+function state(bag) {
+  if (!isRunning(bag)) return bag.parked ? badge("warn", "ended with parked jobs") : badge("good", "finished");
+  return bag.claimed > 0 || pace(bag) > 0 ? badge("good", "running") : badge("warn", "nothing is claimed");
+}
+
+function campaign(bag) {
+  const figure = (kind, label, value) => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
+  return html("section", { class: "card campaign" },
+    html("div", {},
+      html("h2", {}, patternLink(bag), state(bag)),
+      html("dl", { class: "headline" },
+        figure("share", "Complete", percent(bag.done, size(bag))),
+        figure("pace", "Done per second", rate(pace(bag))),
+        figure("left", "Time left", duration(secondsLeft(bag)))),
+      progressBar(["done", "parked", "claimed", "waiting"].map((kind) => [kind, bag[kind]])),
+      html("dl", { class: "counts" }, ["done", "parked", "claimed", "waiting"].map((kind) => figure(kind, kind, count(bag[kind]))))),
+    rateChart(series(bag, 150)));
+}
+
+function bagTable(title, bags) {
+  if (!bags.length) return [heading(title), quiet("No tuples yet. Write some with shardline load or shardline out.")];
+  const row = (bag) => [
+    patternLink(bag), count(bag.waiting), ...[bag.claimed, bag.done, bag.parked].map((n) => (isJobs(bag) ? count(n) : NONE)),
+    pace(bag) === null ? NONE : `${rate(pace(bag))} ${isJobs(bag) ? "done" : "written"}/s`,
+    sparkline(series(bag, 40)), duration(secondsLeft(bag)),
+  ];
+  return [
+    heading(title, "Tuples of one name and the same types"),
+    table(["Bag", "Waiting", "Claimed", "Done", "Parked", "Rate", "Over time", "Time left"], bags.slice(0, BAG_ROWS).map(row)),
+    limited(bags, BAG_ROWS),
+  ];
+}
+
+function hotTable(bags) {
+  const writes = (bag) => recentRate(bag, "written");
+  const hot = bags.filter((bag) => !isJobs(bag) && bag.waiting <= HOT_TUPLES && writes(bag) >= HOT_WRITES);
+  hot.sort((a, b) => writes(b) - writes(a));
+  const row = (bag) => [patternLink(bag), count(bag.waiting), rate(writes(bag))];
+  return [
+    heading("Hot tuples", "Few tuples, written often"),
+    hot.length ? table(["Bag", "Tuples", "Writes/s"], hot.slice(0, SHORT_ROWS).map(row)) : quiet("None."),
+    limited(hot, SHORT_ROWS),
+  ];
+}
+
+function blockedTable(blocked) {
+  const sorted = blocked.toSorted((a, b) => !a.advice - !b.advice || b.waiters - a.waiters);
+  const row = (b) => [patternLink(b), b.advice && badge("warn", "types differ"), count(b.waiters)];
+  return [
+    heading("Blocked patterns", "Requests that wait for a match"),
+    sorted.length ? table(["Pattern", "", "Waiters"], sorted.slice(0, SHORT_ROWS).map(row)) : quiet("None."),
+    limited(sorted, SHORT_ROWS),
+  ];
+}

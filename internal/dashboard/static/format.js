@@ -1,0 +1,26 @@
+export const NONE = "–";
+
+const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const small = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+
+export const count = (n) => whole.format(n);
+export const counted = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+
+export function rate(perSecond) {
+  if (perSecond === null) return NONE;
+  return (perSecond < 10 ? small : whole).format(perSecond < 0.001 ? 0 : perSecond);
+}
+
+const UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1]];
+
+// Gives the two largest units, such as "3 h 20 min".
+export function duration(seconds) {
+  if (seconds === null) return NONE;
+  seconds = Math.max(1, Math.round(seconds));
+  const [[name, size], next] = UNITS.filter(([, size]) => size <= seconds);
+  const rest = next && Math.floor((seconds % size) / next[1]);
+  return `${count(Math.floor(seconds / size))} ${name}${rest ? ` ${rest} ${next[0]}` : ""}`;
+}
+
+// Rounds down, so that 100% means all.
+export const percent = (part, total) => `${Math.floor((1000 * part) / total) / 10}%`;

@@ -1,0 +1,51 @@
+// The box that tries a pattern.
+
+import { get } from "./api.js";
+import { byId, html, notice, quiet, show } from "./dom.js";
+import { count, counted } from "./format.js";
+
+// Longer than the node's own limit, whose error says more.
+const PATIENCE_SECONDS = 15;
+
+let latest = 0;
+
+// Empties the box, and drops the answers that are on their way.
+export function clearPreview() {
+  latest++;
+  show(byId("matches"));
+}
+
+async function tryPattern() {
+  const turn = ++latest;
+  show(byId("matches"), quiet("Looking…"));
+  const query = new URLSearchParams({ space: byId("try-space").value, pattern: byId("pattern").value });
+  const { value, error } = await get(`dashboard/preview?${query}`, PATIENCE_SECONDS);
+  if (turn !== latest) return;
+  show(byId("matches"), value ? matches(value) : notice("bad", error));
+  byId("try").scrollIntoView({ block: "nearest" });
+}
+
+function matches(found) {
+  const item = (row) => html("li", {}, html("code", {}, row.text),
+    row.failures > 0 && html("pre", {}, `Failed ${counted(row.failures, "time")}${row.error ? `: ${row.error}` : ""}`));
+  const list = (title, rows, total) => rows && html("div", {},
+    html("h3", {}, rows.length < total ? `${title}: ${rows.length} of ${count(total)}` : title),
+    html("ul", {}, rows.map(item)));
+  return [
+    html("p", {}, `${count(found.waiting)} waiting, ${count(found.claimed)} claimed, ${count(found.parked)} parked`),
+    found.advice && notice("warn", found.advice),
+    html("div", { class: "columns" }, list("Waiting", found.tuples, found.waiting), list("Parked", found.parked_jobs, found.parked)),
+  ];
+}
+
+byId("try-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  tryPattern();
+});
+
+document.addEventListener("click", ({ target }) => {
+  if (!target.dataset.pattern) return;
+  byId("try-space").value = target.dataset.space;
+  byId("pattern").value = target.dataset.pattern;
+  tryPattern();
+});
