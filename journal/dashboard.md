@@ -1,0 +1,36 @@
+# The dashboard keeps notation on the server and rates in the page
+
+## Who parses a pattern and prints a tuple
+
+The HTTP API takes and gives JSON, but people type `("job", ?int)`. `JSON.parse` also rounds ints past 2^53 and turns `1.0`
+into `1`, which is the very difference that the page must show.
+
+| Option | Verdict |
+|---|---|
+| A parser and printer in JavaScript | Not built: a second copy of `internal/notation`, with its escapes and float rules. |
+| A text form for every HTTP operation | Not built: it widens the public API for one caller. |
+| `GET /dashboard/preview`, which parses, calls `count`, `scan` and `parked` in process with the caller's token, and returns text | Chosen. No field is ever a JavaScript number, the API still checks the rights, and the box has no way to take a tuple. |
+
+The check for a pattern of the wrong types was in the command line. It moved to `internal/mismatch`, and `/v1/bags` now carries
+its advice. It compared every blocked pattern with every bag; since pages poll it, it now looks bags up by their first field.
+
+## Rates
+
+Nodes keep no history, so the page subtracts successive counters. Three things make a plain difference wrong, and each has a case
+in `TestRatesAndTimeLeft`: a shard that does not answer lowers the sums, a new leader counts writes from 0, and an emptied space
+starts again. The cost is that a chart is empty when the page opens.
+
+## Cost of a refresh
+
+Three nodes, 256 workers on a keyed space and the browser shared four cores of a busy machine. Timed with curl:
+
+| Shards | `/v1/bags` (3 calls) | `/v1/status` (1 call) |
+|---|---|---|
+| 64 | 5 to 9 ms | 2 ms, 9 KB |
+| 1,024 | 39 to 46 ms | 6 ms, 143 KB |
+
+## What looking at it changed
+
+With 17 px squares, the default 64 shards on three nodes left one square alone on a second line, so they are 16 px. Waiting and
+parked matches in one column pushed the errors off the screen, so they stand side by side. The first warning colour was a muddy
+beige. On a phone, the state badge cut the campaign's pattern short, so it wraps below.
