@@ -8,6 +8,7 @@ package gateway
 import (
 	"container/list"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -39,13 +40,17 @@ type Gateway struct {
 	clients list.List
 	hunts   map[queryKey]*hunt
 	probes  map[queryKey]*probeQueue
-	holds   holds
+	// reads are the directed reads that have yet to be sent, in order of arrival and by pattern.
+	reads          []*sharedRead
+	readsByPattern map[string]*sharedRead
+	holds          holds
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
 	// heardAt is when another node was last heard from.
-	heardAt, movedAt time.Duration
-	reply            wire.Reply
+	heardAt atomic.Int64
+	movedAt time.Duration
+	reply   wire.Reply
 
 	// Stats counts what the gateway has done.
 	Stats Stats
@@ -64,7 +69,7 @@ func New(e env.Env, links *link.Links, c Cluster) *Gateway {
 	return &Gateway{
 		env: e, links: links, cluster: c,
 		hunts: map[queryKey]*hunt{}, probes: map[queryKey]*probeQueue{},
-		holds: newHolds(), timers: map[uint64][]func(){},
+		readsByPattern: map[string]*sharedRead{}, holds: newHolds(), timers: map[uint64][]func(){},
 	}
 }
 
@@ -182,8 +187,9 @@ func (g *Gateway) Backlog() int64 { return g.links.Backlog() }
 // Sync calls done once the view is as new as the catalog was at this call.
 func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
 
-// HeardFromPeer notes that this node is not cut off from all others.
-func (g *Gateway) HeardFromPeer() { g.heardAt = g.env.Now() }
+// HeardFromPeer notes that this node is not cut off from all others. It is safe from
+// any goroutine.
+func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
 
 // Tick runs the gateway's timers.
 func (g *Gateway) Tick() {
@@ -214,7 +220,7 @@ const (
 // moveStuckClients sends elsewhere the clients that need a shard out of this node's reach.
 func (g *Gateway) moveStuckClients() {
 	now, patience := g.env.Now(), unreachableAfter
-	if now-g.heardAt > isolatedAfter {
+	if now-time.Duration(g.heardAt.Load()) > isolatedAfter {
 		patience = isolatedAfter / 2
 	}
 	if now-g.movedAt < moveEvery || g.links.LongestSilence() < patience {
@@ -229,7 +235,7 @@ func (g *Gateway) moveStuckClients() {
 				continue
 			}
 			if slices.ContainsFunc(t.calls, func(call *link.Call) bool { return call.Waiting() && stuck(call.Shard()) }) ||
-				(t.hunt != nil || t.probe != nil) && slices.ContainsFunc(t.shards, stuck) {
+				(t.hunt != nil || t.probe != nil || t.read != nil) && slices.ContainsFunc(t.shards, stuck) {
 				t.began = now + unreachableAfter
 				c.send(t.Request, &wire.Reply{Move: true})
 				break

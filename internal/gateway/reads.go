@@ -9,22 +9,65 @@ import (
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
 
-func (t *task) read() {
-	conclude := func(outcome *command.Outcome) { t.conclude(0, outcome) }
+func (t *task) startRead() {
 	patience, mode := command.Wait, probeUntilMatch
 	if t.Op == wire.OpRdp {
 		patience, mode = command.Probe, probeOnce
 	}
+	g := t.gateway
 	if !t.directed {
-		t.gateway.probeFor(t, t.query(), t.shards, mode, conclude)
+		g.probeFor(t, t.query(), t.shards, mode, func(outcome *command.Outcome) { t.conclude(0, outcome) })
 		return
 	}
-	read := &command.Command{Kind: command.Read, Patience: patience, Space: t.Space, Area: t.Area, Pattern: t.Pattern}
-	t.call(t.shards[0], read, func(a *command.Answer) { conclude(&a.Outcome) })
+	r := g.readsByPattern[string(t.Pattern)]
+	if r == nil || r.command.Space != t.Space || r.command.Area != t.Area || r.command.Patience != patience {
+		r = &sharedRead{shard: t.shards[0]}
+		r.command = command.Command{Kind: command.Read, Patience: patience, Space: t.Space, Area: t.Area, Pattern: t.Pattern}
+		g.reads, g.readsByPattern[string(t.Pattern)] = append(g.reads, r), r
+	}
+	t.read, r.readers, r.waiting = r, append(r.readers, t), r.waiting+1
+}
+
+// sharedRead is one call for the equal directed reads of a turn. It is sent after all of
+// them came, so its answer is right for each.
+type sharedRead struct {
+	shard   uint32
+	command command.Command
+	call    *link.Call
+	readers []*task
+	waiting int
+}
+
+func (r *sharedRead) leave(g *Gateway) {
+	if r.waiting--; r.waiting == 0 && r.call != nil {
+		g.links.Withdraw(r.call, nil)
+	}
+}
+
+// Flush ends the gateway's turn.
+func (g *Gateway) Flush() {
+	if len(g.reads) == 0 {
+		return
+	}
+	for _, r := range g.reads {
+		if r.waiting > 0 {
+			r.call = g.links.Call(r.shard, &r.command, r.answered)
+		}
+	}
+	clear(g.reads)
+	clear(g.readsByPattern)
+	g.reads = g.reads[:0]
+}
+
+func (r *sharedRead) answered(a *command.Answer) {
+	for _, t := range r.readers {
+		t.conclude(r.shard, &a.Outcome)
+	}
 }
 
 // waitPollEvery is how often a wait looks again while there is work.

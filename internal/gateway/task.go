@@ -24,6 +24,7 @@ type task struct {
 	hunt  *hunt
 	place *list.Element
 	probe *probe
+	read  *sharedRead
 	// offered is the attempt that the client has yet to accept.
 	offered *wire.Attempt
 	// attempt is the number of an open take's last attempt.
@@ -79,7 +80,7 @@ func (t *task) startReading() {
 	case wire.OpWait:
 		t.wait()
 	default:
-		t.read()
+		t.startRead()
 	}
 }
 
@@ -305,6 +306,9 @@ func (t *task) end() {
 	t.client.tasks[t.Slot] = nil
 	t.withdrawCalls()
 	t.stopWaiting()
+	if t.read != nil {
+		t.read.leave(t.gateway)
+	}
 	if t.offered != nil {
 		t.gateway.decline(*t.offered)
 	}

@@ -22,8 +22,16 @@ type back struct {
 // flushRounds bounds how often one turn follows the work that it makes for itself.
 const flushRounds = 8
 
-func (b *back) flush() (more bool) {
+// flush reports whether it has more to do, and whether it has mailed the front.
+func (b *back) flush() (more, mailed bool) {
 	b.open()
+	more = b.work() || b.unopened()
+	b.front.self.Store(uint64(b.Self()))
+	// After a failure, nothing that was read from the disk can be trusted.
+	return more, b.Err() == nil && b.passTo(&b.front.mailbox)
+}
+
+func (b *back) work() (more bool) {
 	for range flushRounds {
 		b.links.Flush()
 		b.host.Flush()
@@ -57,7 +65,7 @@ func (b *back) Deliver(from cluster.NodeID, payload []byte) {
 	if link.IsForGateway(payload) {
 		b.post(func() { b.front.links.Receive(from, payload) })
 	} else {
-		b.in = append(b.in, func() { b.links.Receive(from, payload) })
+		b.receive(func() { b.links.Receive(from, payload) })
 	}
 }
 

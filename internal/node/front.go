@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/env"
@@ -10,8 +11,8 @@ import (
 )
 
 // front is the half of a node that faces clients. It shares nothing with the other
-// half, the back, but the catalog's immutable views and the mail that Node.exchange
-// passes between them. So the two can take their turns at the same time.
+// half, the back, but the catalog's immutable views and the mail that passes between
+// them. So the two can take their turns at the same time.
 type front struct {
 	links   *link.Links
 	gateway *gateway.Gateway
@@ -19,34 +20,22 @@ type front struct {
 	cluster *cluster.Cluster
 	back    *back
 
-	self    cluster.NodeID
+	self    atomic.Uint64
 	leaders map[uint32]cluster.NodeID
 	mailbox
 }
 
-// mailbox is one half's mail: functions that run in its turn, and those that it has
-// for the other half.
-type mailbox struct{ in, out []func() }
-
-func (m *mailbox) post(f func()) { m.out = append(m.out, f) }
-
-func (m *mailbox) open() {
-	for i := 0; i < len(m.in); i++ { // mail may bring more
-		m.in[i]()
-	}
-	clear(m.in)
-	m.in = m.in[:0]
-}
-
-func (m *mailbox) passTo(other *mailbox) {
-	other.in = append(other.in, m.out...)
-	clear(m.out)
-	m.out = m.out[:0]
-}
-
-func (f *front) flush() {
+// flush reports whether it has mailed the back.
+func (f *front) flush() bool {
 	f.open()
+	f.gateway.Flush()
 	f.links.Flush()
+	return f.passTo(&f.back.mailbox)
+}
+
+func (f *front) tick() {
+	f.links.Tick()
+	f.gateway.Tick()
 }
 
 func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {
@@ -57,7 +46,7 @@ func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {
 // The rest stands in for the cluster, as a link.Router and a gateway.Cluster.
 
 func (f *front) View() *cluster.View  { return f.cluster.View() }
-func (f *front) Self() cluster.NodeID { return f.self }
+func (f *front) Self() cluster.NodeID { return cluster.NodeID(f.self.Load()) }
 
 func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
@@ -67,7 +56,7 @@ func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard)
 
 func (f *front) Send(to cluster.NodeID, payload []byte) {
 	batch := bytes.Clone(payload)
-	if to == f.self {
+	if to == f.Self() {
 		f.post(func() { f.back.links.Receive(to, batch) })
 	} else {
 		f.post(func() { f.cluster.Send(to, batch) })

@@ -50,7 +50,7 @@ func Open(e env.Env, config Config) (*Node, error) {
 	own := frontEnv{e, rand.NewChaCha8([32]byte(seed)).Uint64}
 	f.cluster, f.links = b.Cluster, link.NewForGateway(own, f)
 	f.gateway = gateway.New(own, f.links, f)
-	n.exchange()
+	f.self.Store(uint64(b.Self()))
 	return n, nil
 }
 
@@ -68,43 +68,23 @@ func (n *Node) Tick() {
 	n.back.Tick()
 	n.back.links.Tick()
 	n.back.host.Tick()
-	n.front.links.Tick()
-	n.front.gateway.Tick()
+	n.back.post(n.front.tick)
 }
 
 // Flush ends a turn. If it reports more, the next turn should not wait for an event.
 func (n *Node) Flush() (more bool) {
-	n.exchange()
 	n.front.flush()
-	n.exchange()
-	more = n.back.flush()
-	n.exchange()
-	n.front.flush()
-	return n.exchange() || more
+	more, _ = n.back.flush()
+	return n.front.flush() || more
 }
 
-// FlushOnTwoCores is Flush for a busy node. serveClients, which may use the gateway
-// and nothing else of the node, runs with the front on another goroutine while the
-// back runs on this one. Each request then takes a turn or two longer.
-func (n *Node) FlushOnTwoCores(beside func(work func()) (wait func()), serveClients func()) (more bool) {
-	n.exchange()
-	wait := beside(func() {
-		serveClients()
-		n.front.flush()
-	})
-	more = n.back.flush()
-	wait()
-	return n.exchange() || more
-}
+// FlushBack and FlushFront are Flush in two halves, for a node that needs two cores.
+// The front is the Gateway, and may run on another goroutine than the rest. Each half
+// reports whether it has mailed the other, which must then take a turn.
+func (n *Node) FlushBack() (more, mailed bool) { return n.back.flush() }
 
-// exchange passes the mail between the halves, and reports whether any is unopened.
-func (n *Node) exchange() bool {
-	f, b := &n.front, &n.back
-	f.self = b.Self()
-	f.passTo(&b.mailbox)
-	b.passTo(&f.mailbox)
-	return len(f.in)+len(b.in) > 0
-}
+// FlushFront is described with FlushBack.
+func (n *Node) FlushFront() (mailed bool) { return n.front.flush() }
 
 // Err is a failure that the node cannot go on after. It must be checked after Flush,
 // before the turn's messages and replies leave.

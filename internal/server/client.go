@@ -146,7 +146,7 @@ func (c *client) track(r *wire.Request, size int) {
 		return
 	}
 	c.untrack(s)
-	s.op, s.seq, s.began, s.size = r.Op, r.Seq, c.clients.loop.now, int32(size)
+	s.op, s.seq, s.began, s.size = r.Op, r.Seq, c.clients.loop.Now(), int32(size)
 	c.unanswered += int64(size) + requestCost
 }
 
@@ -167,7 +167,7 @@ func (c *client) Reply(r *wire.Reply) {
 	if int(r.Slot) < len(c.slots) {
 		s := &c.slots[r.Slot]
 		if command = s.command; s.op != 0 && s.seq == r.Seq && r.Final() {
-			cs.stats.observe(s.op, r.Code, cs.loop.now-s.began)
+			cs.stats.observe(s.op, r.Code, cs.loop.Now()-s.began)
 			c.untrack(s)
 		}
 	}

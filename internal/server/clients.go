@@ -57,7 +57,7 @@ type tokenUse struct {
 func newClients(l *loop, credentials *credentials) *clients {
 	cs := &clients{
 		loop: l, gateway: l.node.Gateway(), cluster: l.node.Cluster(), credentials: credentials,
-		inbox:       newInbox[clientEvent](clientInboxItems, clientInboxBytes, l.wake),
+		inbox:       newInbox[clientEvent](clientInboxItems, clientInboxBytes, l.wakeFront),
 		largeFrames: semaphore.NewWeighted(l.config.largeFrameBytes()),
 		all:         map[*client]struct{}{},
 		tokens:      map[string]*tokenUse{},

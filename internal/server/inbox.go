@@ -8,7 +8,7 @@ const smallPut = 1 << 10
 // inbox is a queue into the loop. Its producers wait while it is full.
 type inbox[T any] struct {
 	maxItems, maxBytes int
-	wake               chan<- struct{}
+	wake               func()
 
 	mu      sync.Mutex
 	emptied sync.Cond
@@ -19,7 +19,7 @@ type inbox[T any] struct {
 	taken []T // the loop's
 }
 
-func newInbox[T any](maxItems, maxBytes int, wake chan<- struct{}) *inbox[T] {
+func newInbox[T any](maxItems, maxBytes int, wake func()) *inbox[T] {
 	q := &inbox[T]{maxItems: maxItems, maxBytes: maxBytes, wake: wake}
 	q.emptied.L = &q.mu
 	return q
@@ -37,7 +37,7 @@ func (q *inbox[T]) put(bytes int, items ...T) {
 	}
 	q.mu.Unlock()
 	if first {
-		signal(q.wake)
+		q.wake()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,9 +26,6 @@ const (
 	clientInboxBytes = 2 << 20
 )
 
-// busyTurn is the usual length of a turn from which a second core repays its wake-up.
-const busyTurn = 300 * time.Microsecond
-
 var errLoopStopped = errors.New("the node is stopping")
 
 // nodeEvent is a peer's message, or a function to run on the loop.
@@ -39,7 +35,8 @@ type nodeEvent struct {
 	run  func()
 }
 
-// loop is the one goroutine that runs a node's core, and is that core's env.Env.
+// loop is the goroutine that runs a node's core, and is that core's env.Env. See
+// turns.go for the part that a busy node runs beside it.
 //
 // A turn hands the core everything that is ready and calls Flush. What the core sent
 // and replied meanwhile is only staged, and is released if Err is still nil, so no
@@ -50,6 +47,7 @@ type loop struct {
 	node    *node.Node
 	peers   *peer.Mesh
 	clients *clients
+	front   frontLoop
 
 	wake    chan struct{}
 	events  *inbox[nodeEvent]
@@ -58,21 +56,21 @@ type loop struct {
 	stopped chan struct{}
 
 	// ready is the cluster's readiness, for other goroutines.
-	ready     atomic.Bool
-	started   time.Time
-	now       time.Duration
-	random    *mathrand.ChaCha8
-	turns     metrics.Durations
-	usualTurn time.Duration
-	onTick    func()
-	stopping  bool
+	ready    atomic.Bool
+	started  time.Time
+	now      atomic.Int64
+	random   *mathrand.ChaCha8
+	turns    metrics.Durations
+	onTick   func()
+	stopping bool
 }
 
 func newLoop(config *Config, memory vfs.FS) *loop {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
 	l := &loop{config: config, memory: memory, wake: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(), random: mathrand.NewChaCha8(seed)}
-	l.events = newInbox[nodeEvent](peerInboxItems, peerInboxBytes, l.wake)
+	l.events = newInbox[nodeEvent](peerInboxItems, peerInboxBytes, func() { signal(l.wake) })
+	l.front.wake = make(chan struct{}, 1)
 	return l
 }
 
@@ -80,20 +78,20 @@ func newLoop(config *Config, memory vfs.FS) *loop {
 func (l *loop) run() error {
 	defer close(l.stopped)
 	go l.tickUntilStopped()
+	go l.runFront()
+	defer l.stopFront()
 	for more := true; !l.stopping; {
 		if !more {
 			<-l.wake
 		}
-		l.now = time.Since(l.started)
+		began := l.readClock()
 		more = l.turn()
 		if err := l.node.Err(); err != nil {
 			return err
 		}
-		l.peers.Release()
-		more = l.clients.release() || more
-		took := time.Since(l.started) - l.now
+		took := time.Since(l.started) - began
 		l.turns.Observe(took)
-		l.usualTurn += (took - l.usualTurn) / 8
+		l.front.busy.Add(int64(took))
 	}
 	return nil
 }
@@ -109,23 +107,26 @@ func (l *loop) turn() (more bool) {
 	if l.tickDue.Swap(false) {
 		l.tick()
 	}
-	if l.usualTurn >= busyTurn && runtime.GOMAXPROCS(0) > 1 {
-		return l.node.FlushOnTwoCores(beside, l.clients.handleEvents)
+	if l.front.split.Load() {
+		return l.flushBack()
 	}
-	l.clients.handleEvents()
-	return l.node.Flush()
+	return l.flushBoth()
 }
 
-func beside(work func()) (wait func()) {
-	var running sync.WaitGroup
-	running.Go(work)
-	return running.Wait
+// readClock moves Now on. Both halves of the node call it at the start of a turn.
+func (l *loop) readClock() time.Duration {
+	now := time.Since(l.started)
+	for last := l.now.Load(); int64(now) > last && !l.now.CompareAndSwap(last, int64(now)); {
+		last = l.now.Load()
+	}
+	return now
 }
 
 func (l *loop) tick() {
 	l.node.Tick()
 	l.peers.Tick()
-	l.clients.tick()
+	l.front.tickDue.Store(true)
+	l.weighLoad()
 	l.ready.Store(l.node.Cluster().Ready())
 	if l.onTick != nil {
 		l.onTick()
@@ -152,7 +153,11 @@ func (l *loop) tickUntilStopped() {
 // done may be called more than once.
 func (l *loop) await(ctx context.Context, start func(done func())) error {
 	finished := make(chan struct{}, 1)
-	l.Post(func() { start(func() { signal(finished) }) })
+	l.Post(func() {
+		l.front.turn.Lock() // start may look at either half
+		defer l.front.turn.Unlock()
+		start(func() { signal(finished) })
+	})
 	select {
 	case <-finished:
 		return nil
@@ -189,7 +194,7 @@ func (l *loop) PeerClosed(addr string) { l.node.PeerClosed(addr) }
 
 // The rest implements env.Env.
 
-func (l *loop) Now() time.Duration { return l.now }
+func (l *loop) Now() time.Duration { return time.Duration(l.now.Load()) }
 func (l *loop) Wall() time.Time    { return l.config.Wall() }
 func (l *loop) Random() uint64     { return l.random.Uint64() }
 func (l *loop) Disk() vfs.FS       { return l.config.Disk }

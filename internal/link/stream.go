@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,29 +24,6 @@ const (
 	stuckAfter = time.Second
 )
 
-// Handler receives a call's Dry notices and then its one answer. It may keep the
-// answer's slices, but not the answer.
-type Handler func(*command.Answer)
-
-// Call is a command that has not been answered yet.
-type Call struct {
-	command *command.Command
-	handler Handler
-	stream  *stream
-	// id is a serial number above the index in callers.open. It is 0 once answered.
-	id uint64
-	// index is the place in the stream's calls.
-	index     int
-	bytes     int
-	withdrawn bool
-}
-
-// Shard is where the call goes.
-func (c *Call) Shard() uint32 { return c.stream.shard }
-
-// Waiting reports whether the call is still unanswered.
-func (c *Call) Waiting() bool { return c.id != 0 }
-
 type callers struct {
 	streams []*stream // by shard
 	busy    []*stream // those that had calls at the last tick or since
@@ -67,7 +43,10 @@ type stream struct {
 	leader route
 	calls  []*Call // in no order
 	bytes  int
-	out    buffer
+	// queued are calls that wait for writtenBytes to fall below the window.
+	queued       []*Call
+	writtenBytes int
+	out          buffer
 
 	// epoch is 0 until the stream has a leader to greet, and session until it answers.
 	epoch, session uint64
@@ -83,51 +62,6 @@ type stream struct {
 
 	isBusy, isDirty, isStuck bool
 }
-
-// Call sends c to a shard's leader, and again to each new one, until it is
-// answered. c must not change meanwhile. A nil handler ignores the answer.
-func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
-	s := l.stream(shard)
-	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls)}
-	if c.Kind == command.Out || c.Kind == command.Finish {
-		call.bytes = c.ParcelBytes()
-	}
-	l.account(s, call.bytes)
-	l.number(call)
-	s.calls = append(s.calls, call)
-	if !s.isBusy {
-		s.isBusy = true
-		l.busy = append(l.busy, s)
-	}
-	if s.session != 0 {
-		l.write(s, call)
-	} else if s.epoch == 0 && !s.waiting {
-		l.greet(s)
-	}
-	return call
-}
-
-// Withdraw gives up a call, which may have run or may still run. If it is answered
-// all the same, late gets the answer in place of the call's handler.
-func (l *Links) Withdraw(call *Call, late Handler) {
-	if !call.Waiting() || call.withdrawn {
-		return
-	}
-	call.handler, call.withdrawn = late, true
-	if call.stream.session != 0 {
-		l.write(call.stream, call)
-	}
-	if late == nil && call.bytes == 0 || call.stream.session == 0 {
-		l.forget(call)
-	}
-}
-
-// Backlog is the bytes of tuples on their way to shards that answer. It is safe
-// from any goroutine.
-func (l *Links) Backlog() int64 { return l.backlog.Load() }
-
-// StuckBytes is the bytes of tuples held for shards that do not answer.
-func (l *Links) StuckBytes() int { return l.stuckBytes }
 
 // Silence is how long a shard has left this node without a reply.
 func (l *Links) Silence(shard uint32) time.Duration {
@@ -166,63 +100,6 @@ func (l *Links) stream(shard uint32) *stream {
 	return l.streams[shard]
 }
 
-func (l *Links) account(s *stream, bytes int) {
-	s.bytes += bytes
-	if s.isStuck {
-		l.stuckBytes += bytes
-	} else if bytes != 0 {
-		l.backlog.Add(int64(bytes))
-	}
-}
-
-func (l *Links) setStuck(s *stream, stuck bool) {
-	if bytes := s.bytes; stuck != s.isStuck {
-		l.account(s, -bytes)
-		s.isStuck = stuck
-		l.account(s, bytes)
-	}
-}
-
-func (l *Links) forget(call *Call) {
-	l.account(call.stream, -call.bytes)
-	s := call.stream
-	last := len(s.calls) - 1
-	s.calls[last].index = call.index
-	s.calls[call.index] = s.calls[last]
-	s.calls[last], s.calls = nil, s.calls[:last]
-	l.open[call.id&placeMask] = nil
-	l.vacant = append(l.vacant, uint32(call.id&placeMask))
-	call.id = 0
-}
-
-// The low bits of a call's ID are its place in callers.open.
-const (
-	placeBits = 26
-	placeMask = 1<<placeBits - 1
-)
-
-func (l *Links) number(call *Call) {
-	if len(l.vacant) == 0 {
-		l.vacant, l.open = append(l.vacant, uint32(len(l.open))), append(l.open, nil)
-	}
-	place := l.vacant[len(l.vacant)-1]
-	l.vacant = l.vacant[:len(l.vacant)-1]
-	l.serial = l.serial%(1<<(64-placeBits)-1) + 1
-	l.open[place], call.id = call, l.serial<<placeBits|uint64(place)
-}
-
-// find returns an unanswered call, or nil.
-func (l *Links) find(id uint64) *Call {
-	if place := id & placeMask; place < uint64(len(l.open)) && l.open[place] != nil && l.open[place].id == id {
-		return l.open[place]
-	}
-	return nil
-}
-
-func (s *stream) oldestFirst() []*Call {
-	return slices.SortedFunc(slices.Values(s.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
-}
-
 // restart abandons the stream's epoch.
 func (l *Links) restart(s *stream) {
 	s.epoch, s.session, s.out = 0, 0, s.out[:0]
@@ -230,7 +107,9 @@ func (l *Links) restart(s *stream) {
 		if call.withdrawn {
 			l.forget(call)
 		}
+		call.written = false
 	}
+	s.queued, s.writtenBytes = nil, 0
 	if len(s.calls) > 0 {
 		l.greet(s)
 	}
@@ -356,9 +235,10 @@ func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
 	if s.session == 0 {
 		s.session = h.Session
 		for _, call := range s.oldestFirst() {
-			l.write(s, call)
+			l.offer(s, call)
 		}
 	}
+	defer l.openWindow(s)
 	for len(items) > 0 {
 		id, rest, err := msgp.ReadUint64Bytes(items)
 		if l.answer = (command.Answer{}); err == nil {

@@ -1,0 +1,53 @@
+package link
+
+// Backlog is the bytes of tuples on their way to shards that answer. It is safe
+// from any goroutine.
+func (l *Links) Backlog() int64 { return l.backlog.Load() }
+
+// StuckBytes is the bytes of tuples held for shards that do not answer.
+func (l *Links) StuckBytes() int { return l.stuckBytes }
+
+func (l *Links) account(s *stream, bytes int) {
+	s.bytes += bytes
+	if s.isStuck {
+		l.stuckBytes += bytes
+	} else if bytes != 0 {
+		l.backlog.Add(int64(bytes))
+	}
+}
+
+func (l *Links) setStuck(s *stream, stuck bool) {
+	if bytes := s.bytes; stuck != s.isStuck {
+		l.account(s, -bytes)
+		s.isStuck = stuck
+		l.account(s, bytes)
+	}
+}
+
+// windowBytes bounds the tuples on their way to one leader. Without it, sending a
+// backlog again could take so long that the node lost its leaderships, and had to
+// send it again.
+const windowBytes = 8 << 20
+
+// offer sends a call, unless it carries tuples and the window is full.
+func (l *Links) offer(s *stream, call *Call) {
+	if call.bytes > 0 && (len(s.queued) > 0 || s.writtenBytes >= windowBytes) {
+		s.queued = append(s.queued, call)
+	} else {
+		l.admit(s, call)
+	}
+}
+
+func (l *Links) admit(s *stream, call *Call) {
+	call.written, s.writtenBytes = true, s.writtenBytes+call.bytes
+	l.write(s, call)
+}
+
+func (l *Links) openWindow(s *stream) {
+	for len(s.queued) > 0 && s.writtenBytes < windowBytes {
+		if call := s.queued[0]; call.Waiting() {
+			l.admit(s, call)
+		}
+		s.queued[0], s.queued = nil, s.queued[1:]
+	}
+}

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A node has two halves: the front, which is its gateway and clients, and the back,
+// which is everything else. While the node is lightly loaded, the loop runs both, so a
+// request pays for no wake-up between them. Once they keep one core busy, the front
+// takes its turns on a goroutine of its own.
+
+// The percent of one core from which the halves split, and below which they join again.
+const splitAbove, joinBelow = 75, 55
+
+// frontLoop runs the front while the halves are split.
+type frontLoop struct {
+	// turn is held by whoever runs the front.
+	turn    sync.Mutex
+	wake    chan struct{}
+	split   atomic.Bool
+	tickDue atomic.Bool
+	// busy is the time that both halves have worked since weighedAt.
+	busy      atomic.Int64
+	weighedAt time.Duration
+	done      bool // guarded by turn
+}
+
+// wakeFront is called when the front has something to do.
+func (l *loop) wakeFront() {
+	if l.front.split.Load() {
+		signal(l.front.wake)
+	} else {
+		signal(l.wake)
+	}
+}
+
+// weighLoad splits or joins the halves. It is called on the loop, before a turn.
+func (l *loop) weighLoad() {
+	f, now := &l.front, l.Now()
+	percent := f.busy.Swap(0) * 100 / max(int64(now-f.weighedAt), 1)
+	f.weighedAt = now
+	if f.split.Load() {
+		f.split.Store(percent >= joinBelow)
+	} else {
+		f.split.Store(percent >= splitAbove && runtime.GOMAXPROCS(0) > 1)
+	}
+}
+
+// flushBoth ends a turn of the loop while it runs the front too.
+func (l *loop) flushBoth() (more bool) {
+	l.front.turn.Lock()
+	defer l.front.turn.Unlock()
+	l.serveClients()
+	if more = l.node.Flush(); l.node.Err() != nil {
+		return false
+	}
+	l.peers.Release()
+	return l.clients.release() || more
+}
+
+// flushBack ends a turn of the loop while the halves are split.
+func (l *loop) flushBack() (more bool) {
+	more, mailed := l.node.FlushBack()
+	if l.node.Err() != nil {
+		return false
+	}
+	if mailed {
+		signal(l.front.wake)
+	}
+	l.peers.Release()
+	return more
+}
+
+func (l *loop) serveClients() {
+	if l.front.tickDue.Swap(false) {
+		l.clients.tick()
+	}
+	l.clients.handleEvents()
+}
+
+func (l *loop) runFront() {
+	for {
+		select {
+		case <-l.front.wake:
+			l.frontTurn()
+		case <-l.stopped:
+			return
+		}
+	}
+}
+
+func (l *loop) frontTurn() {
+	l.front.turn.Lock()
+	defer l.front.turn.Unlock()
+	if l.front.done {
+		return
+	}
+	began := l.readClock()
+	l.serveClients()
+	if l.node.FlushFront() {
+		signal(l.wake)
+	}
+	if l.clients.release() {
+		l.wakeFront()
+	}
+	l.front.busy.Add(int64(time.Since(l.started) - began))
+}
+
+// stopFront returns once the front has taken its last turn.
+func (l *loop) stopFront() {
+	l.front.turn.Lock()
+	defer l.front.turn.Unlock()
+	l.front.done = true
+}
