@@ -34,6 +34,7 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 	set.IntVar(&options.Shards, "shards", limits.DefaultShards, "the number of shards in a new cluster")
 	set.IntVar(&options.Replicas, "replicas", 0, "the copies of each shard in a new cluster (default 3, or 1 with fewer than 3 nodes)")
 	set.StringVar(&credentials, "credentials", "", "the node.json from 'shardline credentials create'; turns on TLS and tokens")
+	restore := set.String("restore", "", "a backup to make the new cluster from")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		switch {
 		case len(args) > 0 && cmd.ArgsLenAtDash() != 0:
@@ -48,6 +49,11 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 			}
 			options.TLS, options.Args = node.ToPeers.Clone(), append(args, "--credentials", credentials)
 			options.TLS.NextProtos = nil
+		}
+		if *restore != "" {
+			if err := restoreDev(cmd, *restore, options); err != nil {
+				return err
+			}
 		}
 		return runDev(cmd, options)
 	}

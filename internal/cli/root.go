@@ -87,7 +87,8 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})
-	addGroup(root, "Run a cluster:", newDevCommand(), newServeCommand(), newCredentialsCommand(), newTokenCommand(), newNodeCommand())
+	addGroup(root, "Run a cluster:", newDevCommand(), newServeCommand(), newCredentialsCommand(), newTokenCommand(), newNodeCommand(),
+		newBackupCommand(), newRestoreCommand())
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newWaitCommand(), newExportCommand(),

@@ -64,6 +64,7 @@ type Cluster struct {
 	asks     asks
 	surveyor surveyor
 	disk     diskWatch
+	backups  backups
 }
 
 // View returns the catalog as this node last heard it, or nil until it has joined.
@@ -158,6 +159,10 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *survey) { c.post(from, kindCondition, c.condition(m.ID)) })
 	case kindCondition:
 		decode(c, body, func(m *condition) { c.onCondition(from, m) })
+	case kindBackupOrder:
+		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
+	case kindBackupReply:
+		decode(c, body, c.onBackupReply)
 	case kindHello, kindReferral, kindStranger:
 	}
 }
@@ -206,6 +211,7 @@ func (c *Cluster) Tick() {
 	c.tickLeaders()
 	c.tickAsks()
 	c.tickSurvey()
+	c.tickBackups()
 	if office := c.office(); office != nil {
 		office.tick()
 	}

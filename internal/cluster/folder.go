@@ -154,10 +154,7 @@ func (f *folder) writeCatalog(encoded []byte) error {
 	return f.write(f.path(dataName, catalogName), encoded)
 }
 
-func (f *folder) hasData() bool {
-	_, err := f.fs.Stat(f.path(dataName))
-	return err == nil
-}
+func (f *folder) hasData() bool { return f.has(dataName) }
 
 func (f *folder) makeData() error {
 	if err := f.fs.MkdirAll(f.path(dataName), 0o700); err != nil {

@@ -51,7 +51,9 @@ func (c *Cluster) Leader(shard uint32) (NodeID, bool) {
 }
 
 // Ready reports whether the node has joined and knows a leader for every shard.
-func (c *Cluster) Ready() bool { return c.state != nil && c.leaders.unknown == 0 }
+func (c *Cluster) Ready() bool {
+	return c.state != nil && c.leaders.unknown == 0 && c.View().Restoring == nil
+}
 
 func (c *Cluster) catalogLeader() NodeID { return c.leaders.groups[c.state.OwnGroup()].node }
 

@@ -18,22 +18,24 @@ const peerProtocol = 1
 type kind uint8
 
 const (
-	kindApp       kind = iota + 1 // the App's bytes
-	kindRaft                      // package consensus's bytes
-	kindHeartbeat                 // heartbeat
-	kindHello                     // hello
-	kindReferral                  // referral
-	kindStranger                  // nothing: the sender is in another cluster
-	kindReport                    // report
-	kindPull                      // pull
-	kindNews                      // news
-	kindAsk                       // ask
-	kindAnswer                    // answer
-	kindWhoLeads                  // whoLeads
-	kindLeaders                   // leaders
-	kindHandover                  // leaders, as they should be
-	kindSurvey                    // survey
-	kindCondition                 // condition
+	kindApp         kind = iota + 1 // the App's bytes
+	kindRaft                        // package consensus's bytes
+	kindHeartbeat                   // heartbeat
+	kindHello                       // hello
+	kindReferral                    // referral
+	kindStranger                    // nothing: the sender is in another cluster
+	kindReport                      // report
+	kindPull                        // pull
+	kindNews                        // news
+	kindAsk                         // ask
+	kindAnswer                      // answer
+	kindWhoLeads                    // whoLeads
+	kindLeaders                     // leaders
+	kindHandover                    // leaders, as they should be
+	kindSurvey                      // survey
+	kindCondition                   // condition
+	kindBackupOrder                 // backupOrder
+	kindBackupReply                 // backupReply
 )
 
 // envelope starts every message, so that none is taken for another cluster's or

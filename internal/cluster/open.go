@@ -100,6 +100,9 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 
 // loadFolder sets c.me, and returns the saved catalog if the node has joined.
 func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
+	if err := c.folder.refuseUnfinishedRestore(); err != nil {
+		return nil, err
+	}
 	state, stateErr := c.folder.readCatalog()
 	if stateErr != nil && !lost(stateErr) {
 		return nil, stateErr

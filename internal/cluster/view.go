@@ -3,6 +3,7 @@ package cluster
 import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster/catalog"
+	"github.com/shardline/shardline/internal/fault"
 )
 
 // View is one version of the catalog. It never changes, so any goroutine may use
@@ -11,6 +12,8 @@ type View struct {
 	ClusterID uint64
 	Shards    uint32
 	Version   uint64
+	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
+	Restoring *fault.Error
 
 	state  *catalog.State
 	byName map[string]admin.Space
@@ -20,7 +23,7 @@ type View struct {
 // NewView indexes a version of the catalog.
 func NewView(state *catalog.State) *View {
 	v := &View{
-		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, state: state,
+		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, Restoring: restoring(state), state: state,
 		byName: make(map[string]admin.Space, len(state.Spaces)),
 		byID:   make(map[uint64]admin.Space, len(state.Spaces)),
 	}

@@ -23,7 +23,7 @@ func (r *replica) queueApply(m *pb.Message) {
 }
 
 func (r *replica) wantApply() {
-	if !r.isApplying && !r.loading && len(r.toApply) > 0 {
+	if !r.isApplying && !r.loading && !r.frozen && len(r.toApply) > 0 {
 		r.isApplying = true
 		r.host.applying = append(r.host.applying, r)
 	}
@@ -52,7 +52,7 @@ func (r *replica) applyNext(budget *int) {
 	if r.removed || r.leaving {
 		r.toApply = nil
 	}
-	if len(r.toApply) == 0 {
+	if len(r.toApply) == 0 || r.frozen {
 		return
 	}
 	r.touch()

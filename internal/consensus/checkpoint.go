@@ -56,6 +56,8 @@ func (h *Host) checkpointDue() bool {
 	switch {
 	case c.running:
 		return false
+	case h.cut.timesCheckpoints():
+		return h.cut.stage == capturing
 	case c.failing:
 		return h.ticks-c.ended >= checkpointRetryTicks
 	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):

@@ -73,6 +73,8 @@ type replica struct {
 	isDirty, isTicking, isApplying bool
 	loading, relocating            bool
 	installing                     bool
+	// frozen keeps it from applying; see backup.go.
+	frozen bool
 	// A replica is leaving once it has seen its removal committed, removed once that is
 	// confirmed, and retired once it is deleted or replaced.
 	leaving, removed, retired bool

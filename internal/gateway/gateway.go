@@ -96,6 +96,8 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 		refusal = fault.New(fault.Invalid, "the client has no ID")
 	case view == nil:
 		refusal = fault.New(fault.Unavailable, "this node has not joined its cluster yet")
+	case view.Restoring != nil:
+		refusal = view.Restoring
 	}
 	if refusal != nil {
 		return nil, wire.Welcome{Version: wire.Version, Code: string(refusal.Code), Message: refusal.Message}

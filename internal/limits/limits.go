@@ -107,3 +107,11 @@ const (
 	// LargeFrameTime is how long a frame over 64 KiB may take to arrive.
 	LargeFrameTime = 30 * time.Second
 )
+
+// Backups.
+const (
+	// Backups is how many may be copying at once.
+	Backups = 4
+	// BackupIdle is how long nodes keep a backup's state after its program has gone silent.
+	BackupIdle = time.Minute
+)

@@ -59,7 +59,7 @@ const pollInterval = 20 * time.Millisecond
 // Start returns once every node knows a leader for every shard. ctx bounds only
 // that wait.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	if err := o.complete(); err != nil {
+	if err := o.Complete(); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
@@ -86,7 +86,8 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	return c, nil
 }
 
-func (o *Options) complete() (err error) {
+// Complete checks o and fills in its defaults.
+func (o *Options) Complete() (err error) {
 	o.Nodes = cmp.Or(o.Nodes, 3)
 	if o.Replicas == 0 {
 		o.Replicas = 3
@@ -172,7 +173,10 @@ func (c *Cluster) answers(ctx context.Context, addr, path string) bool {
 func (c *Cluster) Addrs() []string { return slices.Clone(c.addrs) }
 
 // DataDir returns node i's data folder.
-func (c *Cluster) DataDir(i int) string { return filepath.Join(c.options.Dir, nodeName(i)) }
+func (c *Cluster) DataDir(i int) string { return c.options.DataDir(i) }
+
+// DataDir returns where node i has its data folder.
+func (o *Options) DataDir(i int) string { return filepath.Join(o.Dir, nodeName(i)) }
 
 // LogPath returns the file that holds node i's output, from all its runs.
 func (c *Cluster) LogPath(i int) string { return c.DataDir(i) + ".log" }

@@ -116,12 +116,8 @@ func (im *Importer) Write(chunk []byte) error {
 }
 
 func (im *Importer) write(chunk []byte) error {
-	size := len(chunk) - checksumBytes
-	if size < 2 || im.whole || xxhash.Sum64(chunk[:size]) != binary.BigEndian.Uint64(chunk[size:]) {
-		return errBadChunk
-	}
-	d := decoder{rest: chunk[:size-1]}
-	if d.number() != im.chunks {
+	d, last, err := openChunk(chunk, im.chunks)
+	if err != nil || im.whole {
 		return errBadChunk
 	}
 	if im.chunks++; im.chunks == 1 {
@@ -141,7 +137,7 @@ func (im *Importer) write(chunk []byte) error {
 		im.key = append(im.key[:homeBytes], key...)
 		im.tables.add(edit{key: im.key, value: value})
 	}
-	if im.whole = chunk[size-1] != 0; im.whole {
+	if im.whole = last; im.whole {
 		im.advance(kindBlock)
 		im.deleteAfter()
 		im.tables.finish()

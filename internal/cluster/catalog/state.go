@@ -71,7 +71,7 @@ type Replica struct {
 }
 
 // Moving reports whether the group has yet to reach its Voters.
-func (g *Group) Moving() bool { return len(g.Leaving) > 0 }
+func (g *Group) Moving() bool { return len(g.Leaving) > 0 || len(g.Settled.Replicas) < len(g.Voters) }
 
 // Holds reports whether node should have a replica.
 func (g *Group) Holds(node uint64) bool {

@@ -124,6 +124,9 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 		order[g] = g
 		l.count(&s.Groups[g])
 	}
+	if changes, lacking := l.replicate(s); lacking {
+		return changes
+	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shards[a].Load, shards[b].Load) })
 
 	var changes []catalog.Change

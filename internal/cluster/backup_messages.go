@@ -1,0 +1,36 @@
+package cluster
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// backupStep says what a backupOrder asks for.
+type backupStep uint8
+
+const (
+	stepPrepare backupStep = iota + 1
+	stepFreeze             // → Shards, Freeze
+	stepCapture            // Freeze
+	stepRead               // Shard, Number → Chunk
+	stepKeep
+	stepEnd
+)
+
+// backupOrder goes from the node that a backup's client uses to one that has its shards.
+type backupOrder struct {
+	// ID is zero if no reply is wanted.
+	ID     uint64
+	Backup uint64
+	Step   backupStep
+	Freeze uint64
+	Shard  uint32
+	Number uint64
+}
+
+type backupReply struct {
+	ID uint64
+	// Failure is empty after a success.
+	Failure string
+	Shards  []uint32
+	// Freeze is random, so that repeated messages cannot pass off a later freeze as this one.
+	Freeze uint64
+	Chunk  []byte `msg:",zerocopy"`
+}

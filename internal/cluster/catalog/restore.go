@@ -1,0 +1,12 @@
+package catalog
+
+// Unreplicated counts the groups that have never had all their replicas. Only a cluster
+// that is being restored has any: it starts as one node that holds everything.
+func (s *State) Unreplicated() (count int) {
+	for i := range s.Groups {
+		if len(s.Groups[i].Settled.Replicas) < s.Replicas {
+			count++
+		}
+	}
+	return count
+}
