@@ -56,6 +56,7 @@ class Link:
         self._stalled_write = 0  # TLS needs a write that would block repeated exactly
         self._backoff = 0.0
         self._refusals_left = 0
+        self._asleep = False
         self.ended = False
         self._joiners: list[threading.Lock] = []
         threading.Thread(target=self._run, name="shardline", daemon=True).start()
@@ -88,8 +89,9 @@ class Link:
 
     def _post(self, action: Callable[[], object]) -> None:
         self._inbox.append(action)
-        with suppress(OSError):  # full, so the thread will wake; or closed, so it has ended
-            self._wake_writer.send(b"\0")
+        if self._asleep:
+            with suppress(OSError):  # full, so the thread will wake; or closed, so it has ended
+                self._wake_writer.send(b"\0")
         if self.ended:
             self._drain()
 
@@ -129,7 +131,10 @@ class Link:
 
     def _turn(self, sleep: float) -> None:
         self._flush()
-        events = self._poll.poll(sleep * 1000)
+        # A caller appends and then reads the flag, so it is seen here or it sends a wake-up.
+        self._asleep = True
+        events = self._poll.poll(0 if self._inbox else sleep * 1000)
+        self._asleep = False
         self._engine.clock.advance(time.monotonic())
         for fd, event in events:
             if fd == self._wake_reader.fileno():
