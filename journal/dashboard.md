@@ -22,12 +22,13 @@ starts again. The cost is that a chart is empty when the page opens.
 
 ## Cost of a refresh
 
-Three nodes, 256 workers on a keyed space and the browser shared four cores of a busy machine. Timed with curl:
+Three nodes, about 128 workers on a keyed space and the browser shared four cores of a busy machine. Timed with curl:
 
 | Shards | `/v1/bags` (3 calls) | `/v1/status` (1 call) |
 |---|---|---|
 | 64 | 5 to 9 ms | 2 ms, 9 KB |
 | 1,024 | 39 to 46 ms | 6 ms, 143 KB |
+| 64, with 256 workers | 13 to 15 ms | 5 ms, 9 KB |
 
 ## What looking at it changed
 
