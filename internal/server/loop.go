@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/env"
 	"github.com/shardline/shardline/internal/metrics"
 	"github.com/shardline/shardline/internal/node"
@@ -56,13 +57,16 @@ type loop struct {
 	stopped chan struct{}
 
 	// ready is the cluster's readiness, for other goroutines.
-	ready    atomic.Bool
-	started  time.Time
-	now      atomic.Int64
-	random   *mathrand.ChaCha8
-	turns    metrics.Durations
-	onTick   func()
-	stopping bool
+	ready       atomic.Bool
+	started     time.Time
+	now         atomic.Int64
+	random      *mathrand.ChaCha8
+	turns       metrics.Durations
+	ticker      *time.Ticker
+	ticksAtOnce int32
+	ticked      bool // in this turn
+	onTick      func()
+	stopping    bool
 }
 
 func newLoop(config *Config, memory vfs.FS) *loop {
@@ -77,6 +81,8 @@ func newLoop(config *Config, memory vfs.FS) *loop {
 // run takes turns until stop is called or the node fails.
 func (l *loop) run() error {
 	defer close(l.stopped)
+	l.ticker, l.ticksAtOnce = time.NewTicker(env.TickInterval), 1
+	defer l.ticker.Stop()
 	go l.tickUntilStopped()
 	go l.runFront()
 	defer l.stopFront()
@@ -104,7 +110,7 @@ func (l *loop) turn() (more bool) {
 			l.node.Receive(event.from, event.msg)
 		}
 	}
-	if l.tickDue.Swap(false) {
+	if l.ticked = l.tickDue.Swap(false); l.ticked {
 		l.tick()
 	}
 	if l.front.split.Load() {
@@ -123,9 +129,11 @@ func (l *loop) readClock() time.Duration {
 }
 
 func (l *loop) tick() {
-	l.node.Tick()
-	l.peers.Tick()
-	l.front.tickDue.Store(true)
+	for range l.ticksAtOnce {
+		l.node.Tick()
+		l.peers.Tick()
+	}
+	l.front.ticksDue.Store(l.ticksAtOnce)
 	l.weighLoad()
 	l.ready.Store(l.node.Cluster().Ready())
 	if l.onTick != nil {
@@ -133,14 +141,27 @@ func (l *loop) tick() {
 	}
 }
 
+// pace lets an idle node wake less often, and make several ticks each time. It slows down
+// only right after a tick, so that clients who come and go cannot put ticks off for ever.
+func (l *loop) pace(idle bool) {
+	ticks := l.ticksAtOnce
+	if !idle || l.onTick != nil {
+		ticks = 1
+	} else if l.ticked {
+		ticks = cluster.QuietTicks
+	}
+	if ticks != l.ticksAtOnce {
+		l.ticksAtOnce = ticks
+		l.ticker.Reset(time.Duration(ticks) * env.TickInterval)
+	}
+}
+
 // tickUntilStopped merges the ticks that a slow turn misses, so that a node which
 // was frozen does not time out all its peers at once.
 func (l *loop) tickUntilStopped() {
-	ticker := time.NewTicker(env.TickInterval)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-l.ticker.C:
 			l.tickDue.Store(true)
 			signal(l.wake)
 		case <-l.stopped:

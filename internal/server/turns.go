@@ -18,10 +18,10 @@ const splitAbove, joinBelow = 75, 55
 // frontLoop runs the front while the halves are split.
 type frontLoop struct {
 	// turn is held by whoever runs the front.
-	turn    sync.Mutex
-	wake    chan struct{}
-	split   atomic.Bool
-	tickDue atomic.Bool
+	turn     sync.Mutex
+	wake     chan struct{}
+	split    atomic.Bool
+	ticksDue atomic.Int32
 	// busy is the time that both halves have worked since weighedAt.
 	busy      atomic.Int64
 	weighedAt time.Duration
@@ -58,7 +58,9 @@ func (l *loop) flushBoth() (more bool) {
 		return false
 	}
 	l.peers.Release()
-	return l.clients.release() || more
+	more = l.clients.release() || more
+	l.pace(len(l.clients.all) == 0 && l.node.Cluster().Quiet())
+	return more
 }
 
 // flushBack ends a turn of the loop while the halves are split.
@@ -71,11 +73,12 @@ func (l *loop) flushBack() (more bool) {
 		signal(l.front.wake)
 	}
 	l.peers.Release()
+	l.pace(false)
 	return more
 }
 
 func (l *loop) serveClients() {
-	if l.front.tickDue.Swap(false) {
+	for range l.front.ticksDue.Swap(0) {
 		l.clients.tick()
 	}
 	l.clients.handleEvents()
