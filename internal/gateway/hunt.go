@@ -188,7 +188,10 @@ func (h *hunt) startProbes() {
 			switch outcome.Status {
 			case command.None:
 				t.foundNone()
-			case command.Done: // reserved for someone else, perhaps
+			case command.Done:
+				// The match may be reserved for someone else. The probe can say neither "none"
+				// nor wait behind thousands, so it takes the next offer.
+				h.takers.MoveToFront(t.place)
 				t.after(0, func() {
 					h.probers = append(h.probers, t)
 					h.keepTicking()

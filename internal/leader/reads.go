@@ -87,6 +87,13 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 			l.waiters.unsure = append(l.waiters.unsure, g)
 		}
 		g.undecided = slices.DeleteFunc(g.undecided, (*call).reads)
+		// They must not wait behind thousands of blocked takers, so the next free match is theirs.
+		for _, c := range slices.Backward(g.undecided) {
+			if c.place != nil {
+				c.arrival = 0
+				g.takers.MoveToFront(c.place)
+			}
+		}
 		return true
 	}
 	if !g.present.exhausted() {

@@ -12,7 +12,7 @@ const (
 	// pingAfter is how long a request may go unanswered before the node is pinged.
 	// Each answered ping doubles the wait, up to blockedPingEvery.
 	pingAfter        = 250 * time.Millisecond
-	blockedPingEvery = 5 * time.Second
+	blockedPingEvery = 3500 * time.Millisecond
 	// idlePingEvery applies when the session has no request and no claim.
 	idlePingEvery = 30 * time.Second
 	// pongWait is how long a pinged node may stay silent, before slack.
@@ -23,7 +23,10 @@ const (
 	lastChance     = 20 * time.Millisecond
 	maxLastChances = 4
 
-	maxSlack = 10 * time.Second
+	// maxSlack and blockedPingEvery keep the time to leave a frozen node near five seconds
+	// at worst. ownPause is the patience with a pause of this process, or with nothing at stake.
+	maxSlack = 1500 * time.Millisecond
+	ownPause = 10 * time.Second
 	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
 	slackMemory = 2 * blockedPingEvery
 
@@ -95,7 +98,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	}
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
 	if s.idle() && len(s.claims) == 0 {
-		deadline += maxSlack // nothing is at stake
+		deadline += ownPause // nothing is at stake
 	}
 	// A timer that fires late shows that this process was starved or paused. The pong
 	// may be waiting unread, so the silence is not yet the node's fault.
@@ -104,7 +107,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.wakeAt(deadline, at)
 	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
 		conn.lastChances++
-		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
+		conn.wakeAt(at+min(lastChance+2*late, ownPause), at)
 	default:
 		s.slack.set(2*s.slack.at(at)+pongWait, at)
 		return false
