@@ -80,10 +80,10 @@ func run(ctx context.Context, o Options, v *verdict.Verdict, stalls *verdict.Sta
 		o.Rig.Dir = o.Dir
 		v.Logf("seed %d, files in %s", o.Rig.Seed, o.Dir)
 		cluster, err = rig.Start(ctx, o.Rig, v, stalls)
-		defer cluster.Close()
 		if err != nil {
 			return err
 		}
+		defer cluster.Close()
 		o.Load.Addrs, o.Load.Dial = cluster.Addrs(), cluster.Dial
 	}
 	running, err := load.Start(ctx, o.Load, v, stalls)

@@ -160,7 +160,7 @@ func (h *history) step(c *client, withClaims bool) {
 		h.add(c, s, h.answered(model.Op{Kind: model.Read, Pattern: p}, got))
 	case choice < 18:
 		call := h.run.Now()
-		n := int64(c.count(h.fields(directed)).Waiting)
+		n := c.count(h.fields(directed)).Waiting
 		h.add(c, span{call, h.run.Now()}, model.Op{Kind: model.Count, Pattern: directed, N: n})
 	default:
 		op := model.Op{Kind: pick([]model.Kind{model.Add, model.KeepMax, model.Swap}), Pattern: directed, Operand: t, N: rand.Int64N(historyValues)}

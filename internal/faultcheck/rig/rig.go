@@ -60,7 +60,7 @@ type host struct {
 	listen, advertised string
 }
 
-// Start returns a cluster that is whole. Close it even after an error.
+// Start returns a cluster that is whole.
 func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.Stalls) (*Rig, error) {
 	r := &Rig{Config: c, Verdict: v, Network: network.New(), ctx: ctx, stalls: stalls, random: rand.New(rand.NewPCG(c.Seed, 0))}
 	// Not from the seed, so that runs with one seed can share a machine.
@@ -72,7 +72,8 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 		h := &host{ip: ip(1 + i), listen: netip.AddrPortFrom(ip(1+i), listenPort).String()}
 		var err error
 		if h.advertised, err = r.Network.Proxy(h.ip, h.listen); err != nil {
-			return r, err
+			r.Close()
+			return nil, err
 		}
 		r.hosts = append(r.hosts, h)
 	}
@@ -84,7 +85,8 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 		n.Start()
 	}
 	if !r.AwaitWhole() {
-		return r, fmt.Errorf("the cluster did not form; see the logs in %s", c.Dir)
+		r.Close()
+		return nil, fmt.Errorf("the cluster did not form; see the logs in %s", c.Dir)
 	}
 	return r, nil
 }

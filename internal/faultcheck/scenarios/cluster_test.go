@@ -48,11 +48,11 @@ func start(t *testing.T, nodes int, flags ...string) *cluster {
 	v := verdict.New(t.Output())
 	config := rig.Config{Binary: nodeBinary, Dir: t.TempDir(), Nodes: nodes, Shards: shards, Args: flags, Hold: time.Second}
 	r, err := rig.Start(t.Context(), config, v, verdict.NewStalls(v, verdict.Bound))
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		r.Close()
 		require.Empty(t, v.Broken())
 	})
-	require.NoError(t, err)
 	c := &cluster{Rig: r, t: t}
 	c.client = c.connect()
 	return c

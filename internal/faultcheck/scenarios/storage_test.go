@@ -104,6 +104,9 @@ func TestDiskFollowsLiveDataAndAFarBehindReplicaCatchesUp(t *testing.T) {
 		writes <- err
 	}()
 	c.Mend()
+	for _, n := range c.Members {
+		require.Less(t, peakKiB(t, n.PID())<<10, 2*boundedBytes, "memory of %v", n)
+	}
 	c.Members[1].Kill() // so that nothing commits without the replica that was behind
 	c.out("written meanwhile")
 	stop()
