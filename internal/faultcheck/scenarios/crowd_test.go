@@ -37,16 +37,23 @@ func TestSixThousandClientsReturnToARestartedNode(t *testing.T) {
 		return shardline.Connect(ctx, nodes.Addrs()[node:][:1], shardline.WithFixedAddrs(), shardline.WithTLS(tls), shardline.WithToken(file.Token))
 	}
 
-	var workers errgroup.Group
+	var arrivals, workers errgroup.Group
+	arrivals.SetLimit(32)
 	for range crowd {
-		worker, err := connect(0)
-		require.NoError(t, err)
-		workers.Go(func() error {
-			defer func() { _ = worker.Close() }()
-			_, err := worker.In(ctx, anyJob)
-			return err
+		arrivals.Go(func() error {
+			worker, err := connect(0)
+			if err != nil {
+				return err
+			}
+			workers.Go(func() error {
+				defer func() { _ = worker.Close() }()
+				_, err := worker.In(ctx, anyJob)
+				return err
+			})
+			return nil
 		})
 	}
+	require.NoError(t, arrivals.Wait())
 	operator, err := connect(1)
 	require.NoError(t, err)
 	defer func() { _ = operator.Close() }()
