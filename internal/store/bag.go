@@ -168,8 +168,7 @@ func (b *bag) append(batch []byte) {
 		}
 		full := last
 		full.open, last = false, b.addBlock()
-		last.data = make([]byte, 0, min(t.blockBytes, len(full.data)+len(full.data)/8))
-		last.starts = make([]uint16, 0, min(t.blockTuples, full.slots()+full.slots()/8))
+		last.data, last.starts = b.shard().engine.buffersLike(&full.packed)
 	}
 	b.markDirty()
 }
@@ -251,6 +250,7 @@ func (b *bag) noteRemoved(blk *block, count int) {
 // makeGap frees a sealed block that has just emptied, and joins it to the gaps
 // beside it.
 func (b *bag) makeGap(blk *block) {
+	b.shard().engine.recycle(blk)
 	i := b.position(blk.end - 1)
 	absorb := func(at int) {
 		other := b.blocks[at]

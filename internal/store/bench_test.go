@@ -70,6 +70,18 @@ func BenchmarkAppend22Results(b *testing.B) {
 	}
 }
 
+// BenchmarkCollect22Results appends results that a collector takes soon afterwards.
+func BenchmarkCollect22Results(b *testing.B) {
+	r, batch := diskRig(b), appendResults(nil, 1, resultsPerJob)
+	var out []byte
+	b.ReportAllocs()
+	for job := 0; b.Loop(); job++ {
+		if r.shard.Append(resultKey, resultsPerJob, batch); job%500 == 0 {
+			out, _ = r.takeHead(resultKey, math.MaxInt, out)
+		}
+	}
+}
+
 // BenchmarkQueue appends a job, reserves one 4,000 ahead of the head, and removes the head.
 func BenchmarkQueue(b *testing.B) {
 	r, job := diskRig(b), encode("job", 123456, "CC(=O)OC1=CC=CC=C1C(=O)O")

@@ -57,3 +57,25 @@ func (b *block) restart(seq uint64, t *tuning) {
 	b.packed = packed{first: seq, end: seq, data: b.data[:0], starts: b.starts[:0]}
 	b.removed = b.removed[:0]
 }
+
+// recycle keeps the buffers of a block that has emptied, unless work off the
+// loop may have been given them. A queue that is drained as it fills then
+// allocates little.
+func (e *Engine) recycle(blk *block) {
+	t := &e.tuning
+	if !blk.stored && e.indexBuilds == 0 && cap(blk.data) == t.blockBytes && len(e.spare) < t.spareBlocks {
+		e.spare = append(e.spare, packed{data: blk.data[:0], starts: blk.starts[:0]})
+	}
+}
+
+// buffersLike returns empty buffers for the block that follows full.
+func (e *Engine) buffersLike(full *packed) (data []byte, starts []uint16) {
+	t := &e.tuning
+	size := min(t.blockBytes, len(full.data)+len(full.data)/8)
+	if last := len(e.spare) - 1; last >= 0 && size == t.blockBytes {
+		spare := e.spare[last]
+		e.spare[last], e.spare = packed{}, e.spare[:last]
+		return spare.data, spare.starts
+	}
+	return make([]byte, 0, size), make([]uint16, 0, min(t.blockTuples, full.slots()+full.slots()/8))
+}

@@ -125,9 +125,9 @@ func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
 	}
 	o.Experimental.FileCacheShards = 2
 	o.Experimental.ReadSamplingMultiplier = -1
-	o.Experimental.IngestSplit = func() bool { return true }
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
+	// An excised table keeps its whole file for as long as any key of it lives.
+	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
 	o.EnsureDefaults()
 	return o
 }

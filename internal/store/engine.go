@@ -38,6 +38,7 @@ type Engine struct {
 
 	residents    list.List // of *bag, in the order of eviction
 	emptied      []*bag    // were empty when saved, and leave memory unless refilled
+	spare        []packed  // empty buffers for new blocks
 	cachedBytes  int64
 	unsavedBytes int64
 	savingBytes  int64

@@ -18,6 +18,7 @@ type tuning struct {
 	pebbleCacheBytes int64
 	backlogBytes     int64
 	readAheadBlocks  int
+	spareBlocks      int
 
 	ownTableBytes int // this much of one bag's new blocks gets tables of its own
 	tableBytes    int
@@ -42,6 +43,7 @@ func newTuning(memoryBytes int64) tuning {
 		pebbleCacheBytes: memoryBytes / 5,
 		backlogBytes:     memoryBytes / 4,
 		readAheadBlocks:  int(min(max(memoryBytes/128/blockBytes, 1), 256)),
+		spareBlocks:      int(min(memoryBytes/256/blockBytes, 256)),
 		ownTableBytes:    2 << 20,
 		tableBytes:       64 << 20,
 		smallBagTuples:   uint64(min(max(memoryBytes>>12, 64), 1<<18)),

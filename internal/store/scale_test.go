@@ -156,7 +156,7 @@ func (r *rig) drain(b *testing.B, count int) {
 	takeSingles("7-last-takes")
 	r.takeHead(resultKey, math.MaxInt, out)
 	r.checkpoint()
-	for range upkeepTicks {
+	for range 3 * upkeepTicks {
 		r.tick()
 	}
 }
