@@ -52,6 +52,16 @@ tuple that had been removed before it was indexed, and the index would hide it.
 The first builder decoded every field and took 184 ns a tuple. Decoding only the indexed fields, and only when they differ
 from the previous tuple's, brought that to 104 ns. When every ID is different, sorting dominates and it is 375 ns.
 
+Until the index is there, a probe scans. Nearly all of a scan's 53 ns a tuple on the loop was decoding fields. However a whole
+number or a string is encoded, its last byte is the same, and comparing that byte first brought it to 18 ns.
+
+| Results | Index on disk | Present, all 22, p50 / p99 | Absent, p50 / p99 |
+|---|---|---|---|
+| 1 million | none yet | 11 / 55 µs | 1 / 4 µs |
+| 10 million | none yet | 42 / 126 µs | 5 / 9 µs |
+| 100 million | 0.27 B a result | 134 / 560 µs | 23 / 82 µs |
+| 20 million, every ID different | 6.5 B a result | 138 / 428 µs | 51 / 161 µs |
+
 ## Bugs found
 
 - **A full disk leaked indexes.** The write that deletes an expired index failed, and was not tried again before a restart.

@@ -65,6 +65,44 @@ copy those bytes. I expected that to halve a snapshot's time. It did not: export
 before and 126 to 161 ns after, because reading and writing the files had been most of the cost. It stayed for the 40%
 fewer bytes on the wire and in Pebble's cache.
 
+## At size
+
+`go test ./internal/store -run - -bench ScaleResults -benchtime 1x -tuples N`. The heap is live data after a collection.
+
+| Results | Disk each | Heap after fill / with an index | Open | First / last takes | Batched drain, loop + background | Disk after the drain |
+|---|---|---|---|---|---|---|
+| 1 million | 13.9 B | 26 / 40 MiB | 12 ms | 188 / 241 ns | 6 + 0 ns | 1 KiB |
+| 10 million | 13.9 B | 77 / 218 MiB | 13 ms | 73 / 157 ns | 6 + 20 ns | 2 KiB |
+| 100 million | 13.9 B | 81 / 302 MiB | 25 ms | 144 / 144 ns | 8 + 50 ns | 5 KiB |
+
+With every ID different, a result takes 16.5 B. 100 million records with random names took 23 B each on disk and a heap of
+255 MiB. Checking that a name is new and storing it cost the loop 1.7 µs at 1 million, 5.7 µs at 30 million and 8.9 µs at
+100 million. A million signatures take 27 B each on disk, a heap of 90 to 130 MiB, and 10 µs each to create.
+
+Appending 22 results and later taking them cost 1.3 µs, much of it allocating and collecting 16 KiB buffers. Reusing the
+buffers of blocks that never reached a checkpoint made it 0.63 to 0.77 µs.
+
+## Through a cluster
+
+`shardline bench deep --rate 4000`, with every result checked. The machine's load average was 50 to 80 on 32 cores, so
+these are floors, and the campaign's latency was too noisy to compare between phases.
+
+| | 1 node | 3 replicas | 3 replicas, `--memory 256MiB` |
+|---|---|---|---|
+| Results, and jobs waiting | 405 and 90 million | 208 and 20 million | 208 and 5 million |
+| Most memory of a node | 1,391 MiB | 1,100 MiB | 225 MiB |
+| Jobs loaded, results stored, a second | 2.7 and 6.6 million | 1.4 and 4.1 million | 2.6 and 4.8 million |
+| First probe by ID; index complete | 38 s; 58 s | 22 s; 31 s | 21 s; 37 s |
+| Probe by ID after that, p99: present, absent | 2.0, 1.5 ms | 4.4, 3.8 ms | 6.3, 4.7 ms |
+| `count`, p99 | 1.2 ms | 3.7 ms | 4.2 ms |
+| Export beside the campaign, a second | 11.4 million | 4.6 million | 3.1 million |
+| Drain, a second; last tenth against first | 10.8 million; 1.12 | 4.4 million; 1.16 | 3.1 million; 0.73 |
+| Restart of every node | 0.2 s | 0.3 s | 0.3 s |
+| Rebuilding a lost node | | 118 MiB/s | 198 MiB/s |
+| Least share of the offered rate that the campaign kept | 96% | 94% | 95% |
+
+The page cache was not capped. 2 billion results were not stored, for lack of disk.
+
 ## Bugs found
 
 - **A new store could vanish in a power cut.** The property test reopened to an empty store after confirmed checkpoints.
@@ -73,12 +111,21 @@ fewer bytes on the wire and in Pebble's cache.
 - **A failed `Destroy` leaked a shard for good** if the group was made again and saved meanwhile: nothing pointed at the
   old keys any more. The test's last check, that an emptied store has no keys left, found it. The new shard's first
   checkpoint now deletes older generations.
-- **A destroyed copy kept up to 64 MiB.** An installed snapshot's first table held both the shard's record and blocks, so
-  no range deletion covered it whole. Blocks now start a table.
+- **Drained and dropped data stayed on disk,** 8 to 42 MiB of it, on an idle node. My first guess was that a snapshot's
+  first table held both the shard's record and blocks, so that no deletion covered it whole. Cutting it there was not
+  enough. Pebble leaves a table that a deletion covers in part until later writes push the deletion down, so the store now
+  compacts such ranges itself. And an option that cuts deleted keys out of a table without rewriting it had kept an 8 MiB
+  file for 10 KB of live keys, so that is off. My first test of the sweep passed without the sweep, because its tables were
+  still in the top level. It now compacts them first, and fails without.
+- **A million new signatures stalled the loop for 200 to 300 ms at each checkpoint,** and the heap grew to 380 MiB because a
+  round of eviction had a fixed size. Changed bags now weigh more in `Unsaved`, and rounds grow with arrivals. The longest
+  capture is 20 to 60 ms, and the price is 350 B written for each signature in place of 100.
 
 ## Known weak points
 
 - Pebble takes damage at the end of its manifest for a torn write, and opens an older state. That state is still exactly
   some checkpoint, and its header says which.
 - A disk that fills during Pebble's manifest write stops the engine. Nothing saved is lost.
-- Capturing a checkpoint costs the loop time for each changed bag, which shows with tens of thousands of them.
+- More than about 17,000 bags that all keep changing make checkpoints follow one another without a pause.
+- A snapshot being sent keeps the node's files of that moment on disk, those of other shards too.
+- Counting across a million signatures visits each, at 7 µs.
