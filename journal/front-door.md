@@ -78,3 +78,9 @@ reason, because the node closed with input unread. It now reads on for up to a s
 
 **A full node could not be watched.** At its connection limit it refused `/metrics` and `/healthz` too. Found by reading the
 code; they are now exempt.
+
+## Still weak
+
+One 1 MB tuple that wakes 6,000 blocked readers is 6 GB of answers at once. Every reader got it and no node passed 1.2 GB, but
+it took 37 s, about 1,400 elections and 22,000 reconnections. Answers are not paced, between nodes or to clients: past an eighth
+of its memory in unread replies, a node hangs up and the library asks again.
