@@ -73,7 +73,7 @@ func TestBlockedRequestPingsSeldom(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		early := n.pingCount()
 		time.Sleep(time.Minute)
-		require.InDelta(t, 11, n.pingCount()-early, 1)
+		require.InDelta(t, 17, n.pingCount()-early, 1)
 		require.Equal(t, 1, all.dialCount())
 	})
 }

@@ -23,10 +23,10 @@ const (
 	lastChance     = 20 * time.Millisecond
 	maxLastChances = 4
 
-	// maxSlack and blockedPingEvery keep the time to leave a frozen node near five seconds
-	// at worst. ownPause is the patience with a pause of this process, or with nothing at stake.
-	maxSlack = 1500 * time.Millisecond
-	ownPause = 10 * time.Second
+	maxSlack = 10 * time.Second
+	// While slack is over usualSlack, even a busy connection pings, so that prompt pongs
+	// bring it down before the next node freezes.
+	usualSlack = time.Second
 	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
 	slackMemory = 2 * blockedPingEvery
 
@@ -85,7 +85,7 @@ func (s *Session) watch(conn *connection) {
 func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	heardAt := time.Duration(conn.heardAt.Load())
 	if conn.pingedAt <= heardAt {
-		if due := s.nextPing(conn, heardAt); at < due {
+		if due := s.nextPing(conn, heardAt, at); at < due {
 			conn.wakeAt(due, at)
 			return true
 		}
@@ -98,7 +98,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	}
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
 	if s.idle() && len(s.claims) == 0 {
-		deadline += ownPause // nothing is at stake
+		deadline += maxSlack // nothing is at stake
 	}
 	// A timer that fires late shows that this process was starved or paused. The pong
 	// may be waiting unread, so the silence is not yet the node's fault.
@@ -107,7 +107,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.wakeAt(deadline, at)
 	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
 		conn.lastChances++
-		conn.wakeAt(at+min(lastChance+2*late, ownPause), at)
+		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
 	default:
 		s.slack.set(2*s.slack.at(at)+pongWait, at)
 		return false
@@ -115,8 +115,10 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	return true
 }
 
-func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
+func (s *Session) nextPing(conn *connection, heardAt, at time.Duration) time.Duration {
 	switch {
+	case s.slack.at(at) > usualSlack:
+		return conn.pingedAt + pingAfter
 	case conn.askedAt > heardAt:
 		return conn.askedAt + pingAfter
 	case !s.idle():
@@ -145,8 +147,10 @@ func (s *slack) set(extra, at time.Duration) {
 	s.until = at + slackMemory + s.extra
 }
 
-// observe lets slack rise at once and fall by halves.
-func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }
+// observe lets slack rise at once, and fall at once to the usual and then by halves.
+func (s *slack) observe(pingedAt, at time.Duration) {
+	s.set(max(3*(at-pingedAt), min(s.at(at)/2, usualSlack)), at)
+}
 
 // moves slows down a session that every node sends elsewhere.
 type moves struct{ pause, lastAt time.Duration }

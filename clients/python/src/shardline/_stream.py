@@ -10,7 +10,7 @@ from ._clock import Clock
 # A node is pinged when a request has gone unanswered for this long. Each answered
 # ping doubles the wait, so blocked workers cost little.
 _FIRST_PING_AFTER = 0.25
-_BUSY_PING_EVERY = 5.0
+_BUSY_PING_EVERY = 3.5
 _IDLE_PING_EVERY = 30.0
 _LEAST_PATIENCE = 0.75
 _MOST_PATIENCE = 12.0
