@@ -26,3 +26,6 @@ func (c *Command) ParcelBytes() (size int) {
 	}
 	return size
 }
+
+// Reset readies p to be decoded into again. Decoding leaves absent fields as they were.
+func (p *Parcel) Reset() { clear(p.Updates) }

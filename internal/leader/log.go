@@ -1,6 +1,8 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/machine"
 	"github.com/shardline/shardline/internal/wire"
@@ -85,9 +87,14 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying = true
 	l.machine.Enter(data)
-	for _, c := range calls {
-		outcome := l.machine.Execute(&c.Command)
-		l.applied(c, &outcome)
+	for batch := range slices.Chunk(calls, 32) {
+		for _, c := range batch {
+			l.machine.Prefetch(&c.Command)
+		}
+		for _, c := range batch {
+			outcome := l.machine.Execute(&c.Command)
+			l.applied(c, &outcome)
+		}
 	}
 	l.waiters.applying = false
 	l.recheckProbes()

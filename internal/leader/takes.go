@@ -59,10 +59,6 @@ func (l *leader) enqueue(c *call) {
 		c.answer(command.Outcome{Status: command.Cancelled})
 		return
 	}
-	if outcome := l.machine.Decided(&c.Command); outcome.Status != command.Undecided {
-		c.answer(outcome)
-		return
-	}
 	pattern := c.Pattern
 	if c.Kind == command.Update {
 		pattern = c.Parcels[0].Updates[0].Pattern
@@ -75,6 +71,11 @@ func (l *leader) enqueue(c *call) {
 			l.grant(c, held)
 			return
 		}
+	}
+	// A retry must not wait for a tuple that it does not need.
+	if outcome := l.machine.Decided(&c.Command); outcome.Status != command.Undecided {
+		c.answer(outcome)
+		return
 	}
 	c.park(&g.takers)
 	l.rememberTwin(c)

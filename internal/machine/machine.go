@@ -4,6 +4,8 @@
 package machine
 
 import (
+	"sync"
+
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/command"
@@ -29,12 +31,14 @@ type Machine struct {
 	outboxes map[uint32]*outbox
 
 	// stamp is the leader's clock when it proposed the entry being applied.
-	stamp   uint64
-	decoded command.Command
-	opened  command.Parcel
-	encoded []byte
-	targets map[string]*target
-	fields  []tuple.Field
+	stamp uint64
+	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
+	lastBag    store.BagKey
+	prefetched uint64
+	opened     command.Parcel
+	encoded    []byte
+	targets    map[string]*target
+	fields     []tuple.Field
 }
 
 // Open loads a shard's state from s.
@@ -56,14 +60,36 @@ func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst,
 
 // Apply runs the commands of one log entry in order.
 func (m *Machine) Apply(entry []byte) {
+	decoded := scratch.Get().(*decodedCommands)
+	defer scratch.Put(decoded)
 	for rest := m.Enter(entry); len(rest) > 0; {
-		// The machine keeps no command's letters, only the bytes that they point to.
-		m.decoded = command.Command{Letters: m.decoded.Letters[:0]}
-		var err error
-		rest, err = m.decoded.UnmarshalMsg(rest)
-		mustDecode(err)
-		m.Execute(&m.decoded)
+		count := 0
+		for ; count < len(decoded) && len(rest) > 0; count++ {
+			rest = decodeOver(&decoded[count], rest)
+		}
+		for i := range count {
+			m.Prefetch(&decoded[i])
+		}
+		for i := range count {
+			m.Execute(&decoded[i])
+		}
 	}
+}
+
+// decodedCommands is reused from entry to entry. The machine keeps nothing of a command
+// but the entry's bytes that it points to.
+type decodedCommands [32]command.Command
+
+var scratch = sync.Pool{New: func() any { return new(decodedCommands) }}
+
+func decodeOver(c *command.Command, encoded []byte) (rest []byte) {
+	for i := range c.Parcels {
+		c.Parcels[i].Reset()
+	}
+	*c = command.Command{Parcels: c.Parcels[:0], Letters: c.Letters[:0]}
+	rest, err := c.UnmarshalMsg(encoded)
+	mustDecode(err)
+	return rest
 }
 
 // Enter begins to apply an entry, and returns its commands. The leader, which has
@@ -144,8 +170,15 @@ func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
 // BagOf returns the bag of a batch's first tuple.
 func (m *Machine) BagOf(space uint64, area wire.Area, batch []byte) store.BagKey {
 	m.fields = tuple.Fields(batch, m.fields)
-	var scratch [96]byte
-	return store.NewBagKey(space, area, tuple.AppendSignature(scratch[:0], m.fields))
+	var signature [96]byte
+	return m.bag(space, area, tuple.AppendSignature(signature[:0], m.fields))
+}
+
+func (m *Machine) bag(space uint64, area wire.Area, signature tuple.Signature) store.BagKey {
+	if !m.lastBag.Is(space, area, signature) {
+		m.lastBag = store.NewBagKey(space, area, signature)
+	}
+	return m.lastBag
 }
 
 // Dropped reports whether the space is gone.

@@ -44,7 +44,7 @@ func (m *Machine) deliver(c *command.Command) uint64 {
 		}
 		received++
 		if letter := &c.Letters[i]; !m.Dropped(letter.Space) {
-			clear(m.opened.Updates[:cap(m.opened.Updates)]) // decoding leaves absent fields alone
+			m.opened.Reset()
 			decode(letter.Parcel, &m.opened)
 			m.storeParcel(letter.Space, wire.Waiting, &m.opened)
 		}

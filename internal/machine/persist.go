@@ -79,7 +79,7 @@ func (m *Machine) load() {
 	m.store.Records(noSpace, slotPrefix, func(_ string, value []byte) {
 		record := &slotRecord{}
 		decode(value, record)
-		m.slots[slotID{record.Client, record.Slot}] = record
+		m.slots[slotID{record.Client, uint64(record.Slot)}] = record
 	})
 	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
 		var record claimRecord

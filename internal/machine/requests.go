@@ -18,7 +18,7 @@ import (
 
 type slotID struct {
 	client uint64
-	slot   uint32
+	slot   uint64 // no padding, so that maps hash it as plain memory
 }
 
 // Decided returns the outcome that c has without being run, which is Undecided if
@@ -42,7 +42,7 @@ func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
 	if c.Client == 0 {
 		return command.Outcome{}, nil
 	}
-	record := m.slots[slotID{c.Client, c.Slot}]
+	record := m.slots[slotID{c.Client, uint64(c.Slot)}]
 	switch {
 	case record == nil && c.Name == "" && c.Stamp <= m.ledger.floor && m.ledger.floor > 0,
 		record != nil && c.Seq < record.Seq:
@@ -58,6 +58,19 @@ func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
 		return command.Outcome{}, record
 	}
 	return record.Outcome, record
+}
+
+// Prefetch reads the records that c will need. With thousands of clients each is a cache
+// miss, and the processor overlaps misses only if they come close together.
+func (m *Machine) Prefetch(c *command.Command) {
+	if record := m.slots[slotID{c.Client, uint64(c.Slot)}]; record != nil {
+		m.prefetched += record.Seq + record.Outcome.Secret + uint64(record.Outcome.Shard)
+	}
+	if c.Claim != 0 {
+		if claim := m.claims[c.Claim]; claim != nil {
+			m.prefetched += uint64(len(claim.Bag))
+		}
+	}
 }
 
 // runOnce runs a request unless it has an outcome, and records the new one.
@@ -87,7 +100,7 @@ func closesName(outcome *command.Outcome) bool {
 func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *command.Outcome) {
 	if record == nil {
 		record = &slotRecord{Client: c.Client, Slot: c.Slot}
-		m.slots[slotID{c.Client, c.Slot}] = record
+		m.slots[slotID{c.Client, uint64(c.Slot)}] = record
 	}
 	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
 	record.Stamp = max(record.Stamp, c.Stamp)

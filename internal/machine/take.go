@@ -23,7 +23,7 @@ func (m *Machine) take(c *command.Command) command.Outcome {
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
 	haul := command.Outcome{Status: command.Done, Tuples: slices.Grow([]byte(nil), int(c.Pick.Bytes))}
-	bag := store.NewBagKey(c.Space, c.Area, c.Pick.Signature)
+	bag := m.bag(c.Space, c.Area, c.Pick.Signature)
 	for _, span := range c.Pick.Spans {
 		m.remove(bag, span, &haul)
 	}

@@ -23,6 +23,11 @@ func NewBagKey(space uint64, area wire.Area, s tuple.Signature) BagKey {
 	return BagKey(append(append(binary.BigEndian.AppendUint64(scratch[:0], space), byte(area)), s...))
 }
 
+// Is reports whether k is the key that NewBagKey would return.
+func (k BagKey) Is(space uint64, area wire.Area, s tuple.Signature) bool {
+	return len(k) > signatureStart && k.Space() == space && k.Area() == area && string(k[signatureStart:]) == string(s)
+}
+
 // Space returns the ID of the bag's space.
 func (k BagKey) Space() uint64 { return binary.BigEndian.Uint64([]byte(k[:spaceBytes])) }
 

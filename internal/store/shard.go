@@ -15,6 +15,7 @@ type Shard struct {
 	appended uint64 // tuples ever appended
 	spaces   map[uint64]*space
 	bags     map[BagKey]*bag // those in memory, some of them empty
+	recent   *bag            // the last one looked up in bags
 
 	dirty   []*bag
 	dropped []uint64 // spaces dropped since the last capture
@@ -165,7 +166,10 @@ func (s *Shard) liveBag(k BagKey) *bag {
 
 // bag returns a bag from memory, where it may be empty, or from disk, or nil.
 func (s *Shard) bag(k BagKey) *bag {
-	if b := s.bags[k]; b != nil {
+	if s.recent == nil || s.recent.key != k {
+		s.recent = s.bags[k]
+	}
+	if b := s.recent; b != nil {
 		b.used = true
 		return b
 	}
@@ -215,6 +219,7 @@ func (s *Shard) forget(b *bag) {
 	s.recharge(&b.charge, 0, false)
 	s.engine.residents.Remove(b.place)
 	delete(s.bags, b.key)
+	s.recent = nil
 	b.space.unlist(b)
 	b.place, b.blocks, b.indexes = nil, nil, nil
 }
