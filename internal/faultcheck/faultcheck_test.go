@@ -40,7 +40,7 @@ func TestShortForm(t *testing.T) {
 			v, err := Run(t.Context(), Options{
 				Dir: dir, Faults: faults[i], MaxStall: verdict.Bound,
 				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers},
-				Rig:  rig.Config{Binary: node, Nodes: 4, Shards: 16, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second},
+				Rig:  rig.Config{Binary: node, Nodes: 4, Shards: 16, Replicas: 3, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second},
 			}, t.Output())
 			require.NoError(t, err)
 			require.Empty(t, v.Broken(), "the evidence is in %s", dir)

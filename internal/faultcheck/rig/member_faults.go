@@ -63,7 +63,7 @@ func replace(r *Rig, nodes []*Node) {
 // then brings the node back.
 func stayDead(r *Rig, nodes []*Node) {
 	nodes[0].Kill()
-	if len(nodes) > replicas {
+	if len(nodes) > r.Replicas {
 		r.awaitReplicas(nodes[1], nodes[0], false)
 	}
 }

@@ -18,15 +18,13 @@ import (
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
 )
 
-const replicas = 3
-
 // Config describes a cluster.
 type Config struct {
 	// Binary is a build of internal/faultcheck/faultnode.
 	Binary string
 	// Dir is absolute, and gets each node's folders and log.
-	Dir           string
-	Nodes, Shards int
+	Dir                     string
+	Nodes, Shards, Replicas int
 	// Args are further flags for every node.
 	Args []string
 	// Seed decides the faults, but not how they interleave with the load.
@@ -80,7 +78,7 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 	for _, h := range r.hosts[:c.Nodes] {
 		r.Members = append(r.Members, r.newNode(h))
 	}
-	r.Members[0].Start("--found", "--shards", strconv.Itoa(c.Shards), "--replicas", strconv.Itoa(replicas))
+	r.Members[0].Start("--found", "--shards", strconv.Itoa(c.Shards), "--replicas", strconv.Itoa(c.Replicas))
 	for _, n := range r.Members[1:] {
 		n.Start()
 	}
@@ -208,7 +206,7 @@ func (r *Rig) whole(asked *Node) error {
 	for _, shard := range status.Shards {
 		distinct := slices.Compact(slices.Sorted(slices.Values(shard.Replicas)))
 		elsewhere := slices.ContainsFunc(distinct, func(addr string) bool { return r.At(addr) == nil })
-		if shard.Leader == "" || len(shard.Replicas) != replicas || len(distinct) != replicas || elsewhere || len(shard.Learners) > 0 {
+		if shard.Leader == "" || len(shard.Replicas) != r.Replicas || len(distinct) != r.Replicas || elsewhere || len(shard.Learners) > 0 {
 			return fmt.Errorf("a shard is %+v. %s", shard, advice)
 		}
 	}

@@ -46,7 +46,7 @@ type cluster struct {
 func start(t *testing.T, nodes int, flags ...string) *cluster {
 	t.Parallel()
 	v := verdict.New(t.Output())
-	config := rig.Config{Binary: nodeBinary, Dir: t.TempDir(), Nodes: nodes, Shards: shards, Args: flags, Hold: time.Second}
+	config := rig.Config{Binary: nodeBinary, Dir: t.TempDir(), Nodes: nodes, Shards: shards, Replicas: 3, Args: flags, Hold: time.Second}
 	r, err := rig.Start(t.Context(), config, v, verdict.NewStalls(v, verdict.Bound))
 	require.NoError(t, err)
 	t.Cleanup(func() {
