@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // Free ports are picked below the range that kernels give to outgoing connections,
@@ -52,11 +53,21 @@ func chooseAddrs(o Options) ([]string, error) {
 // FreeAddr returns a loopback address that nothing listens on.
 func FreeAddr() (addr string, err error) {
 	for range freePortTries {
-		addr = loopback(firstFreePort + rand.IntN(lastFreePort-firstFreePort))
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", addr); err == nil {
-			return addr, listener.Close()
+		port := firstFreePort + rand.IntN(lastFreePort-firstFreePort)
+		if err = tryBinding(port); err == nil {
+			return loopback(port), nil
 		}
 	}
 	return "", fmt.Errorf("found no free port: %w", err)
+}
+
+// tryBinding keeps forks out, because a child would hold the port until its exec.
+func tryBinding(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(syscall.Bind(fd, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(fd))
 }
