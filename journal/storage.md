@@ -79,8 +79,8 @@ With every ID different, a result takes 16.5 B. 100 million records with random 
 255 MiB. Checking that a name is new and storing it cost the loop 1.7 µs at 1 million, 5.7 µs at 30 million and 8.9 µs at
 100 million. A million signatures take 27 B each on disk, a heap of 90 to 130 MiB, and 10 µs each to create.
 
-Appending 22 results and later taking them cost 1.3 µs, much of it allocating and collecting 16 KiB buffers. Reusing the
-buffers of blocks that never reached a checkpoint made it 0.63 to 0.77 µs.
+Appending 22 results and later taking them cost 1.05 µs, much of it allocating and collecting 16 KiB buffers. Reusing the
+buffers of blocks that never reached a checkpoint made it 0.50 µs.
 
 ## Through a cluster
 
@@ -100,6 +100,13 @@ these are floors, and the campaign's latency was too noisy to compare between ph
 | Restart of every node | 0.2 s | 0.3 s | 0.3 s |
 | Rebuilding a lost node | | 118 MiB/s | 198 MiB/s |
 | Least share of the offered rate that the campaign kept | 96% | 94% | 95% |
+
+With no `--rate`, 115 million results and 3 replicas, 512 workers did 18,500 jobs a second on the full cluster, 98% of that
+beside an export, and 84% while a node was rebuilt at 268 MiB/s. The empty cluster gave 10,800, which shows only how much
+the machine's other load varied.
+
+On 3 replicas, `shardline load` took 90 million rows of CSV in 52 s, and `shardline export` gave them back in 17 s, each in
+35 MiB or less.
 
 The page cache was not capped. 2 billion results were not stored, for lack of disk.
 
