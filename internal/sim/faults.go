@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/admin"
@@ -44,6 +43,8 @@ var passingFaults = []mishap{
 	{"one-way partition", func(s *simulation, t *world.Task, _ *server) {
 		s.endure(t, s.Net.Cut(s.someMachines(), s.someMachines()))
 	}},
+	{"leader left behind", (*simulation).leaveBehind},
+	{"slow links", (*simulation).slowLinks},
 	{"bad weather", (*simulation).badWeather},
 	{"broken connection", func(s *simulation, _ *world.Task, v *server) {
 		for _, other := range s.someMachines() {
@@ -68,16 +69,8 @@ var passingFaults = []mishap{
 // lastingFaults change the cluster for good.
 var lastingFaults = []mishap{
 	{"wiped disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.Disk.Wipe) }},
-	{"older disk", func(s *simulation, t *world.Task, v *server) {
-		if v.backup == nil {
-			v.outage(t, v.powerOff)
-			t.Sleep(0, 2*time.Second)
-		}
-		s.harm(t, v, func() {
-			v.Disk.Restore(v.backup)
-			v.backup = nil
-		})
-	}},
+	{"older disk", (*simulation).rollBack},
+	{"older disk, worst case", (*simulation).rollBackTheOnlyWitness},
 	{"damaged disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.damage) }},
 	{"machine lost", func(s *simulation, t *world.Task, v *server) {
 		s.harm(t, v, func() {
@@ -208,6 +201,28 @@ func (*simulation) restartGently(t *world.Task, v *server) {
 	v.outage(t, v.Kill)
 }
 
+// leaveBehind cuts a node off so that the others know it well before it does.
+func (s *simulation) leaveBehind(t *world.Task, v *server) {
+	for _, other := range s.Machines {
+		s.Net.Reset(v.Machine, other)
+	}
+	heal := s.Net.Isolate(v.Machine)
+	if life := v.Life(); life != nil && s.Chance(0.5) {
+		s.endure(t, life.Freeze())
+	}
+	s.endure(t, heal)
+}
+
+// slowLinks makes each way between two machines take its own time, which keeps changing.
+func (s *simulation) slowLinks(t *world.Task, _ *server) {
+	for range 20 {
+		undo := s.Net.Slow(world.Pick(s.World, s.Machines...), world.Pick(s.World, s.Machines...), s.Between(0, 300*time.Millisecond))
+		s.After(s.Between(0, 200*time.Millisecond), undo)
+		t.Sleep(0, 100*time.Millisecond)
+	}
+	t.Sleep(time.Second/2, time.Second/2)
+}
+
 func (s *simulation) badWeather(t *world.Task, _ *server) {
 	chance := func() float64 { return world.Pick(s.World, 0, 0.01, 0.05, 0.3) }
 	s.Net.Weather = world.Weather{
@@ -227,36 +242,6 @@ func (s *simulation) troubleClients(t *world.Task, _ *server) {
 		}
 	}
 	t.Sleep(longest, longest)
-}
-
-// harm tampers with the disk of a stopped server, if the promises allow it now.
-func (s *simulation) harm(t *world.Task, v *server, tamper func()) {
-	if s.nemesis.lost != nil || s.shape.replicas < 3 || v.leaving || v.gone {
-		return
-	}
-	s.nemesis.lost, v.harmed = v, true
-	s.counts["disks harmed"]++
-	v.outage(t, func() {
-		world.Pick(s.World, v.Kill, v.PowerOff)()
-		s.Logf("harming the disk of %s", v.Addr())
-		tamper()
-	})
-}
-
-// damage flips a bit in one file, or deletes one. Of Pebble's files it takes all or
-// none, since which of them exist is not the seed's to decide.
-func (v *server) damage() {
-	const store = dataDir + "/data/store"
-	files := slices.DeleteFunc(v.Disk.Files(dataDir), func(path string) bool {
-		return strings.HasPrefix(path, store) || strings.Contains(path, "set-aside")
-	})
-	target := world.Pick(v.s.World, append(files, store)...)
-	v.s.Logf("damaging %s", target)
-	if target == store || v.s.Chance(0.3) {
-		v.Disk.Delete(target)
-	} else {
-		v.Disk.Corrupt(target)
-	}
 }
 
 // retire drains and removes a server, and adds another if the rest would be too few.

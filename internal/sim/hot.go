@@ -13,11 +13,14 @@ import (
 )
 
 // hotTuples is the ledger of ("counter", n), which is updated in place, and of
-// ("baton", n), which is taken and put back.
+// ("baton", n), which is taken and put back. A relay, (name, lap, true, true, true), hops
+// between shards, and each is written before the last is taken.
 type hotTuples struct {
 	sums    map[int64]bool
 	highest int64
 	passes  int
+	// lap is the number of the relay's one sure tuple.
+	lap int
 }
 
 func (s *simulation) startHotTuples(t *world.Task, c *client) {
@@ -25,11 +28,42 @@ func (s *simulation) startHotTuples(t *world.Task, c *client) {
 	for _, name := range []string{"counter", "baton"} {
 		c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode(name, 0)})
 	}
+	c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: relay(0)})
+	s.actor(s.newClient(), s.runRelay)
 	for range s.Rand.IntN(4) {
 		c := s.newClient()
 		s.actor(c, s.add)
 		s.actor(c, s.passBaton)
+		s.actor(c, s.watchHotTuples)
 	}
+}
+
+func relay(lap int) []byte { return encode(fmt.Sprint("relay", lap%5), lap, true, true, true) }
+
+func (s *simulation) runRelay(t *world.Task, c *client) {
+	lap := s.hot.lap
+	if reply := c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: relay(lap + 1)}); reply.Code != "" {
+		s.unexpected("an out of the relay", reply)
+	}
+	if reply := c.do(t, wire.Request{Op: wire.OpInp, Space: s.space, Pattern: relay(lap)}); reply.Count != 1 {
+		s.unexpected("a take of the relay", reply)
+	}
+	s.hot.lap++
+}
+
+// watchHotTuples does not wait for its reads, so that they go on arriving at a node
+// that is frozen or cut off.
+func (s *simulation) watchHotTuples(_ *world.Task, c *client) {
+	pattern, floor := encode("counter", tuple.Int), s.hot.highest
+	if s.Chance(0.6) {
+		pattern, floor = encode(tuple.String, tuple.Int, true, true, true), int64(s.hot.lap)
+	}
+	s.Spawn(func(t *world.Task) {
+		reply := c.do(t, wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: pattern})
+		if tuples := decodeAll(reply.Tuples); len(tuples) != 1 || tuples[0][1].(int64) < floor {
+			s.unexpected(fmt.Sprint("a probe for ", decodeAll(pattern), ", which had reached ", floor, ","), reply)
+		}
+	})
 }
 
 func (s *simulation) add(t *world.Task, c *client) {

@@ -36,6 +36,7 @@ type Network struct {
 // link is one direction between two machines.
 type link struct {
 	cuts int
+	lag  time.Duration
 	// lastArrival keeps each lane in order.
 	lastArrival [env.Bulk + 1]time.Duration
 	nextRefusal time.Duration
@@ -70,6 +71,13 @@ func (n *Network) Cut(senders, receivers []*Machine) (heal func()) {
 		}
 		cut = nil
 	}
+}
+
+// Slow delays all that one machine sends to another, until undo is called.
+func (n *Network) Slow(from, to *Machine, lag time.Duration) (undo func()) {
+	l := n.link(from, to)
+	l.lag += lag
+	return func() { l.lag -= lag }
 }
 
 // Split cuts both ways between two sides.
@@ -108,7 +116,7 @@ func (n *Network) send(from *Machine, addr string, lane env.Lane, msg []byte) {
 		n.deliver(from, to, l, w.Between(0, n.MaxStraggle), msg)
 		return
 	}
-	l.lastArrival[lane] = max(l.lastArrival[lane], w.now+n.Delay())
+	l.lastArrival[lane] = max(l.lastArrival[lane], w.now+n.Delay()+l.lag)
 	n.deliver(from, to, l, l.lastArrival[lane]-w.now, msg)
 }
 
