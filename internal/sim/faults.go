@@ -215,10 +215,10 @@ func (s *simulation) leaveBehind(t *world.Task, v *server) {
 
 // slowLinks makes each way between two machines take its own time, which keeps changing.
 func (s *simulation) slowLinks(t *world.Task, _ *server) {
-	for range 20 {
-		undo := s.Net.Slow(world.Pick(s.World, s.Machines...), world.Pick(s.World, s.Machines...), s.Between(0, 300*time.Millisecond))
-		s.After(s.Between(0, 200*time.Millisecond), undo)
-		t.Sleep(0, 100*time.Millisecond)
+	for range 10 * len(s.Machines) {
+		undo := s.Net.Slow(world.Pick(s.World, s.Machines...), world.Pick(s.World, s.Machines...), s.Between(100*time.Millisecond, 400*time.Millisecond))
+		s.After(s.Between(0, 50*time.Millisecond), undo)
+		t.Sleep(0, 400*time.Millisecond/time.Duration(len(s.Machines)))
 	}
 	t.Sleep(time.Second/2, time.Second/2)
 }

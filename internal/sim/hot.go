@@ -41,6 +41,7 @@ func (s *simulation) startHotTuples(t *world.Task, c *client) {
 func relay(lap int) []byte { return encode(fmt.Sprint("relay", lap%5), lap, true, true, true) }
 
 func (s *simulation) runRelay(t *world.Task, c *client) {
+	t.Sleep(0, 400*time.Millisecond) // a second hop would show a slow probe a match after all
 	lap := s.hot.lap
 	if reply := c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: relay(lap + 1)}); reply.Code != "" {
 		s.unexpected("an out of the relay", reply)
