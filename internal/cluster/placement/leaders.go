@@ -31,9 +31,9 @@ const (
 	tolerance = 0.25
 )
 
-// MoveLeaders returns the handovers to make now. A busy leader moves if its new
-// node then still carries clearly less than the old one did. The others move
-// until the nodes lead about as many shards each.
+// MoveLeaders returns the handovers to make now. A busy leader moves if its node is
+// about the busiest of the shard's, and the new one then still carries clearly less
+// than that. The others move until the nodes lead about as many shards each.
 func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard) []Handover {
 	load, count := map[uint64]float64{}, map[uint64]float64{}
 	var movable []uint32
@@ -51,6 +51,9 @@ func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard
 		shard, from := shards[g], shards[g].Leader
 		weight, ceiling := count, count[from]-2
 		if shard.Load >= BusyLoad {
+			if slices.ContainsFunc(s.Groups[g].Voters, func(id uint64) bool { return load[id]*(1-tolerance) > load[from] }) {
+				continue
+			}
 			weight, ceiling = load, min(load[from]*(1-tolerance)-shard.Load/2, load[from]-shard.Load*(1+tolerance))
 		}
 		to := from

@@ -113,3 +113,12 @@ func TestLeadersSettleUnderWobblingLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderStaysIfItsNodeIsNotTheBottleneck(t *testing.T) {
+	all := members(3, 3)
+	s := catalog.New(1, all, Initial(all, 5, 3))
+	shards := []Shard{{Leader: 1, Load: 8000}, {Leader: 2, Load: 3800}, {Leader: 2, Load: 510}, {Leader: 3, Load: 1000}, {}}
+	assert.Empty(t, MoveLeaders(s, healthy, shards))
+	shards[0].Load = 3000
+	assert.Equal(t, []Handover{{Group: 2, From: 2, To: 3}}, MoveLeaders(s, healthy, shards))
+}

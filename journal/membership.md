@@ -1,0 +1,71 @@
+# Members, heartbeats and the catalog
+
+The problem: 1,000 nodes must know who is alive, who leads what and where replicas belong, with no cost that grows with the
+square of the cluster and no master on the path of requests, while three nodes must replace a frozen leader within a second.
+
+The alternatives below were weighed on paper unless a figure is given. Real-process figures come from a 32-core machine that
+other work kept at a load average of 40 to 140, so they are upper bounds.
+
+## Three kinds of traffic
+
+- **Heartbeats** pass only between nodes that share a group. Placement breaks ties towards the same nodes, which keeps that
+  number small.
+- **Reports** go from every node to the catalog's leader, which answers with the log entries and leaderships that the node
+  lacks. The interval grows with the cluster, so that leader hears at most 500 a second. Gossip would spread this cost, but the
+  planner needs all loads in one place anyway. Peers serve as a fallback when the leader cannot be reached.
+- **Status** asks every member directly. It costs one message per node, and is true when the catalog is down, which is when it
+  is needed most.
+
+In simulation (`go test ./internal/cluster -run Large -v -nodes 1000`), 1,000 nodes with 1,000 shards were started 10 ms
+apart after three had founded the cluster, so nearly every replica had to move. All were ready 11.4 s after the first start
+and balanced at 14.1 s. The median idle node then sent 60 messages a second and the catalog's leader 559. That was before quiet
+nodes slowed their heartbeats, which took the median from 60 to 22 (measured with 60 nodes).
+
+With real processes, three nodes and 64 shards were ready in 0.40, 0.44 and 0.40 s, and 200 nodes with 256 shards in 10.9 s.
+
+## Founding
+
+The usual way is a one-voter catalog that grows. It leaves a moment at which the cluster hangs on one disk, and takes a
+snapshot and two membership changes per voter. Here the founder collects hellos, writes the first catalog with everyone in it,
+and every group starts with all its voters.
+
+A new identity at a member's address replaces that member at once. So that a late hello or a wrong `--advertise` cannot evict a
+living member, the catalog's leader first sends a ticket to the address and waits for it to come back.
+
+The first run with 200 processes left 421 open files on every node: each had walked through its whole `--join` list while the
+founder was starting. Now a joining node asks four addresses, and one more every half second.
+
+## A peer is up while echoes advance
+
+"Heard from lately" is wrong in two ways. A leader that can send and not receive looks alive, and messages that were in flight
+when a connection closed revive a dead node for another time-out. Each heartbeat therefore echoes the serial of the last one
+that came the other way, and only a newer echo counts.
+
+Longest wait of any client at 4,000 jobs/s, one run each: 88 ms with the busiest leader killed, 696 ms with it frozen. After its
+return, 88 and 152 ms.
+
+## Idle cost is waking up
+
+An idle node used 3.3% of a core, against a target of 2%. I expected heartbeats. The profile showed almost no code of ours:
+it was 830 context switches a second, caused by 50 ticks a second and the runtime's threads that wake with each.
+
+| Idle node | A tick every 20 ms | Five ticks every 100 ms while quiet |
+|---|---|---|
+| 3 nodes, 64 shards | 3.3% | 1.8% |
+| 13 nodes, 13 shards | 3.9% | 2.3% |
+
+My first test for "quiet" counted Raft messages, and was never true on three nodes, because the Raft host has one idle replica
+after another speak up. It now counts applied entries and changes of leader.
+
+## Leaders
+
+Busy leaders are placed by load and the rest by count. The first rule moved any busy leader whose move evened two nodes by a
+quarter. In a real campaign it moved a leader 15 s in: a shard at about 500 commands a second had crossed the line to "busy", on
+a node with half the load of the busiest. That move could help nobody, so now only a shard's busiest node sheds load. A shard
+that hovers at the line on the busiest node can still move once, late.
+
+## A fence that was not needed
+
+I first fenced membership changes with a term in the catalog, so that a leader with an old view could not re-add a deleted
+replica. The Raft host names replicas by the log index that added them, which makes that merely wasteful, so the fence went. A
+new leader only waits for fresh news of the catalog before it steers.
