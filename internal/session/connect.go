@@ -172,9 +172,6 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome) error {
 	}
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
 	conn.timer = time.AfterFunc(blockedPingEvery, func() { s.watch(conn) })
-	if s.slack.at(at) > usualSlack {
-		s.checkNode(conn, at)
-	}
 	for _, c := range s.slots {
 		if c.busy {
 			s.send(c)

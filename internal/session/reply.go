@@ -42,6 +42,7 @@ func (s *Session) receive(reply *wire.Reply) {
 		}
 		return
 	}
+	s.slack.noteReply(s.conn.askedAt)
 	if int(reply.Slot) >= len(s.slots) {
 		return
 	}

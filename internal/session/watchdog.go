@@ -24,8 +24,8 @@ const (
 	maxLastChances = 4
 
 	maxSlack = 10 * time.Second
-	// While slack is over usualSlack, even a busy connection pings, so that prompt pongs
-	// bring it down before the next node freezes.
+	// A prompt reply brings slack down to usualSlack. A busy connection never pings, so
+	// it would otherwise be slower to leave each next node that freezes.
 	usualSlack = time.Second
 	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
 	slackMemory = 2 * blockedPingEvery
@@ -85,7 +85,7 @@ func (s *Session) watch(conn *connection) {
 func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	heardAt := time.Duration(conn.heardAt.Load())
 	if conn.pingedAt <= heardAt {
-		if due := s.nextPing(conn, heardAt, at); at < due {
+		if due := s.nextPing(conn, heardAt); at < due {
 			conn.wakeAt(due, at)
 			return true
 		}
@@ -115,10 +115,8 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	return true
 }
 
-func (s *Session) nextPing(conn *connection, heardAt, at time.Duration) time.Duration {
+func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
 	switch {
-	case s.slack.at(at) > usualSlack:
-		return conn.pingedAt + pingAfter
 	case conn.askedAt > heardAt:
 		return conn.askedAt + pingAfter
 	case !s.idle():
@@ -147,9 +145,13 @@ func (s *slack) set(extra, at time.Duration) {
 	s.until = at + slackMemory + s.extra
 }
 
-// observe lets slack rise at once, and fall at once to the usual and then by halves.
-func (s *slack) observe(pingedAt, at time.Duration) {
-	s.set(max(3*(at-pingedAt), min(s.at(at)/2, usualSlack)), at)
+// observe lets slack rise at once and fall by halves.
+func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }
+
+func (s *slack) noteReply(askedAt time.Duration) {
+	if s.extra > usualSlack && now()-askedAt < pingAfter {
+		s.extra = usualSlack
+	}
 }
 
 // moves slows down a session that every node sends elsewhere.
