@@ -208,11 +208,13 @@ type Receipt struct {
 type Answer struct {
 	Outcome Outcome `msg:"o"`
 	// Stocked says that another Take of the pattern would probably succeed here.
-	Stocked bool     `msg:"s,omitempty"`
-	Token   uint64   `msg:"t,omitempty"`
-	Claimed uint64   `msg:"c,omitempty"`
-	Parked  uint64   `msg:"p,omitempty"`
-	Cursor  []byte   `msg:"u,omitempty,zerocopy"`
-	Claims  []uint64 `msg:"l,omitempty"`
-	Body    []byte   `msg:"b,omitempty,zerocopy"`
+	Stocked bool `msg:"s,omitempty"`
+	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
+	SameTuples bool     `msg:"r,omitempty"`
+	Token      uint64   `msg:"t,omitempty"`
+	Claimed    uint64   `msg:"c,omitempty"`
+	Parked     uint64   `msg:"p,omitempty"`
+	Cursor     []byte   `msg:"u,omitempty,zerocopy"`
+	Claims     []uint64 `msg:"l,omitempty"`
+	Body       []byte   `msg:"b,omitempty,zerocopy"`
 }

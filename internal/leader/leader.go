@@ -161,7 +161,7 @@ func (l *leader) flush() (proposed bool) {
 
 func (l *leader) tick() {
 	l.expireReservations()
-	l.tickWaiters()
+	l.dropIdleGroups()
 	l.tickCouriers()
 	l.tickUpkeep()
 	if l.log.waiting() {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/store"
@@ -60,6 +61,7 @@ type waiters struct {
 	// its earlier ones stored.
 	applying bool
 
+	dropAt time.Duration
 	fields []tuple.Field
 	key    []byte
 }
@@ -113,7 +115,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	return g
 }
 
-// leave undoes a use of g. An unused group lasts until the next tick.
+// leave undoes a use of g. An unused group lasts until dropIdleGroups.
 func (l *leader) leave(g *group) {
 	if g.users--; g.users == 0 && !g.isIdle {
 		g.isIdle = true
@@ -121,8 +123,15 @@ func (l *leader) leave(g *group) {
 	}
 }
 
-func (l *leader) tickWaiters() {
+// keptGroups is how many unused groups may wait a second for their pattern to come again.
+const keptGroups = 4096
+
+func (l *leader) dropIdleGroups() {
 	w := &l.waiters
+	if len(w.idle) <= keptGroups && l.now() < w.dropAt {
+		return
+	}
+	w.dropAt = l.now() + time.Second
 	for _, g := range w.idle {
 		if g.isIdle = false; g.users > 0 {
 			continue

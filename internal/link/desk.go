@@ -39,6 +39,7 @@ type session struct {
 	epoch, id   uint64
 	sent, heard uint64
 	heardAt     time.Duration
+	shared      []byte
 	waiters     map[uint64]Waiter
 	out         buffer
 	isDirty     bool
@@ -177,7 +178,14 @@ func (l *Links) flushAnswers() {
 // Await has w withdrawn if, before the answer, the caller gives up or goes away.
 func (t Ticket) Await(w Waiter) { t.session.waiters[t.call] = w }
 
-// Answer sends a notice or the answer. It does nothing on the zero Ticket.
+// isSharable picks out the answers that are sent once for a run of calls. Otherwise one
+// large tuple that wakes thousands of readers would hold up the node for seconds.
+func isSharable(outcome *command.Outcome) bool {
+	return outcome.Count == 1 && len(outcome.Tuples) >= 4<<10
+}
+
+// Answer sends a notice or the answer, and may change a. Its tuples must never change.
+// It does nothing on the zero Ticket.
 func (t Ticket) Answer(a *command.Answer) {
 	s := t.session
 	if s == nil || s.closed {
@@ -185,6 +193,12 @@ func (t Ticket) Answer(a *command.Answer) {
 	}
 	if a.Outcome.Status != command.Dry && len(s.waiters) > 0 {
 		delete(s.waiters, t.call)
+	}
+	if tuples := a.Outcome.Tuples; isSharable(&a.Outcome) {
+		if len(tuples) == len(s.shared) && &tuples[0] == &s.shared[0] {
+			a.Outcome.Tuples, a.SameTuples = nil, true
+		}
+		s.shared = tuples
 	}
 	s.out = wire.Append(msgp.AppendUint64(s.out.open(), t.call), a)
 	if len(s.out) >= batchBytes {

@@ -48,6 +48,9 @@ type stream struct {
 	writtenBytes int
 	out          buffer
 
+	// shared is what an answer with SameTuples stands for.
+	shared []byte
+
 	// epoch is 0 until the stream has a leader to greet, and session until it answers.
 	epoch, session uint64
 	sent, heard    uint64
@@ -247,6 +250,11 @@ func (l *Links) receiveAnswers(from cluster.NodeID, h *header, items []byte) {
 		if err != nil {
 			l.restart(s)
 			return
+		}
+		if l.answer.SameTuples {
+			l.answer.Outcome.Tuples = s.shared
+		} else if isSharable(&l.answer.Outcome) {
+			s.shared = l.answer.Outcome.Tuples
 		}
 		if call := l.find(id); call != nil {
 			if l.answer.Outcome.Status != command.Dry {

@@ -35,6 +35,7 @@ type Machine struct {
 	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
 	lastBag    store.BagKey
 	prefetched uint64
+	unbeaten   unbeaten
 	opened     command.Parcel
 	encoded    []byte
 	targets    map[string]*target
@@ -154,12 +155,13 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 		m.insert(m.BagOf(space, area, run.Tuples), int(run.Count), run.Tuples)
 	}
 	for i := range parcel.Updates {
-		m.update(space, &parcel.Updates[i], nil, clampOverflow)
+		m.applyEffect(space, &parcel.Updates[i])
 	}
 }
 
 // insert is the only way in which a tuple appears.
 func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
+	m.unbeaten.update.Pattern = nil
 	first := m.store.Append(bag, count, batch)
 	if m.OnInsert != nil {
 		m.OnInsert(bag, first, count, batch)

@@ -59,6 +59,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 
 // remove moves a span's tuples, and the notes on them, to haul.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
+	m.unbeaten.update.Pattern = nil
 	m.visitNotes(bag, span, haul, func(key string) {
 		m.store.Delete(bag.Space(), key)
 		if m.ledger.noted[bag]--; m.ledger.noted[bag] == 0 {

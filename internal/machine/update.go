@@ -73,6 +73,28 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	return command.Outcome{Status: command.Done, Tuples: next, Count: 1, Changed: changed || !found}
 }
 
+// unbeaten is the last keep-best that changed nothing, and the value that it lost to. It
+// holds until the next tuple is stored or removed, which clears its pattern.
+type unbeaten struct {
+	space  uint64
+	update wire.Update
+	holder tuple.Field
+}
+
+// applyEffect is update for a finish, whose outcome nobody sees. Nearly every job's
+// keep-best loses to the same tuple, so that is not looked up again.
+func (m *Machine) applyEffect(space uint64, u *wire.Update) {
+	last := &m.unbeaten
+	if u.Kind == last.update.Kind && u.Field == last.update.Field && space == last.space && bytes.Equal(u.Pattern, last.update.Pattern) {
+		if m.fields = tuple.Fields(u.Operand, m.fields); !beats(&m.fields[u.Field], &last.holder, u.Kind == wire.KeepMax) {
+			return
+		}
+	}
+	if outcome := m.update(space, u, nil, clampOverflow); !outcome.Changed {
+		*last = unbeaten{space, *u, tuple.Fields(outcome.Tuples, m.fields)[u.Field]}
+	}
+}
+
 // evaluate returns the tuple that u makes of current: a new slice if it changed,
 // and current otherwise.
 func (m *Machine) evaluate(u *wire.Update, current []byte) (next []byte, changed, overflowed bool) {
