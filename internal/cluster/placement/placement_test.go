@@ -32,7 +32,8 @@ func converge(t *testing.T, s *catalog.State, health func(uint64) Health) (_ *ca
 		}
 		moves += len(changes)
 		for _, c := range changes {
-			changes = append(changes, catalog.Change{Kind: catalog.Settle, Group: c.Group, Epoch: c.Epoch + 1, Settled: &catalog.Configuration{}})
+			settled := &catalog.Configuration{Replicas: make([]catalog.Replica, len(c.Voters))}
+			changes = append(changes, catalog.Change{Kind: catalog.Settle, Group: c.Group, Epoch: c.Epoch + 1, Settled: settled})
 		}
 		s, _ = s.Apply(changes)
 	}
