@@ -74,13 +74,21 @@ func (l *leader) count(c *call) {
 		answer.Parked = p.count()
 	}
 	if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
-		for claim := range l.machine.Claims() {
-			if claim.Bag.Space() == c.Space && p.pattern.Matches(claim.Tuple) {
-				answer.Claimed++
-			}
-		}
+		answer.Claimed = l.countClaims(newQuery(c.Space, c.Area, c.Pattern))
 	}
 	c.ticket.Answer(&answer)
+}
+
+func (l *leader) countClaims(q query) (count uint64) {
+	if q.bag != "" && !q.pattern.Selective() {
+		return l.machine.Claimed(q.bag)
+	}
+	for claim := range l.machine.Claims() {
+		if claim.Bag.Space() == q.space && q.pattern.Matches(claim.Tuple) {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *pager) count() (count uint64) {

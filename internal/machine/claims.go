@@ -26,6 +26,7 @@ type Claim struct {
 	Note   wire.Note
 	// Timer belongs to the leader. It is not replicated, and the machine ignores it.
 	Timer Timer
+	tally *uint64 // its bag's, in Machine.claimed
 	saved bool
 }
 
@@ -69,15 +70,35 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 	for i := range haul.Count {
 		claim := &Claim{Secret: haul.Secret + i, Bag: bag, Lease: *lease}
 		claim.Tuple, rest = tuple.Cut(rest)
-		m.claims[claim.Secret] = claim
+		m.addClaim(claim)
 	}
 	for _, note := range haul.Notes {
 		m.claims[haul.Secret+uint64(note.Index)].Note = wire.Note{Failures: note.Failures, Error: note.Error}
 	}
 }
 
+// Claimed is how many claims are in force from a bag.
+func (m *Machine) Claimed(bag store.BagKey) uint64 {
+	if tally := m.claimed[bag]; tally != nil {
+		return *tally
+	}
+	return 0
+}
+
+func (m *Machine) addClaim(claim *Claim) {
+	if claim.tally = m.claimed[claim.Bag]; claim.tally == nil {
+		claim.tally = new(uint64)
+		m.claimed[claim.Bag] = claim.tally
+	}
+	*claim.tally++
+	m.claims[claim.Secret] = claim
+}
+
 func (m *Machine) removeClaim(claim *Claim) {
 	delete(m.claims, claim.Secret)
+	if *claim.tally--; *claim.tally == 0 {
+		delete(m.claimed, claim.Bag)
+	}
 	if claim.saved {
 		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret))
 	}

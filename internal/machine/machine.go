@@ -28,6 +28,7 @@ type Machine struct {
 	slots    map[slotID]*slotRecord
 	unsaved  []*slotRecord
 	claims   map[uint64]*Claim
+	claimed  map[store.BagKey]*uint64
 	outboxes map[uint32]*outbox
 
 	// stamp is the leader's clock when it proposed the entry being applied.
@@ -49,6 +50,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		store:    s,
 		slots:    map[slotID]*slotRecord{},
 		claims:   map[uint64]*Claim{},
+		claimed:  map[store.BagKey]*uint64{},
 		outboxes: map[uint32]*outbox{},
 		targets:  map[string]*target{},
 	}

@@ -84,10 +84,10 @@ func (m *Machine) load() {
 	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
 		var record claimRecord
 		decode(value, &record)
-		m.claims[record.Secret] = &Claim{
+		m.addClaim(&Claim{
 			Secret: record.Secret, Bag: m.BagOf(record.Space, wire.Waiting, record.Tuple),
 			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, saved: true,
-		}
+		})
 	})
 	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
 		var posted postedLetter
