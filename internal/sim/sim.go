@@ -61,7 +61,9 @@ type simulation struct {
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.
-func Run(seed uint64, log io.Writer) (report Report, err error) {
+func Run(seed uint64, log io.Writer) (Report, error) { return perform(seed, log, (*simulation).play) }
+
+func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) (report Report, err error) {
 	s := &simulation{World: world.New(seed, log), counts: map[string]int{}}
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -73,10 +75,10 @@ func Run(seed uint64, log io.Writer) (report Report, err error) {
 	}()
 	done := false
 	s.Spawn(func(t *world.Task) {
-		s.play(t)
+		script(s, t)
 		done = true
 	})
-	if !s.RunUntil(10*time.Minute, func() bool { return done }) {
+	if !s.RunUntil(forever, func() bool { return done }) {
 		s.Failf("the run did not end: %s", s.openCalls())
 	}
 	return report, err

@@ -1,0 +1,68 @@
+# The seeded simulation
+
+`internal/sim` runs the production core of a whole cluster on one goroutine, in virtual time. A seed picks the cluster's shape
+(1, 3 or 5 replicas, 1 to 16 shards, keyed or not), the work, up to three rounds of faults and every delay. After each round the
+cluster must mend itself and end every request that can end. At last, what it holds is compared with what its clients were told.
+`internal/sim/world` is the machines, disks and network; the tests of `internal/cluster` run in it too.
+
+## Keeping it deterministic
+
+- Clients and faults are coroutines (`iter.Pull`), so they read as straight-line code and still run in a fixed order.
+- Pebble compacts on its own goroutines. Nothing in a run may depend on which of its files exist, so faults pass them by: a
+  checkpoint happens whole or not at all, and damage to the store means losing all of it. Torn writes, crashes inside a write,
+  full disks and flipped bits strike the log, the identity and the catalog.
+- Pebble's crashable file system can keep a random part of unsynced data, but it walks a map while it draws, so one seed gives
+  different files. The world records unsynced writes itself and replays a seeded choice of sectors.
+
+`TestReplayIsExact` runs seeds twice, once with logging, and compares a hash of the time and size of every message and the bytes of
+every reply.
+
+## Bugs found
+
+Seed numbers are of the commit on which they were found. Any change to the code changes what a seed does.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Seed 331: two live replicas never elected a leader. | A heartbeat from a short earlier life of a node arrived late. Its boot ID was taken for the new one and the true one for a former one, whose heartbeats were then ignored for good. | A boot ID counts only in a heartbeat with a fresh echo. No list of former IDs is kept. |
+| Seed 718: with one replica, writes worked and every read hung after a move. | Raft answers a ReadIndex only on a follower's response. Rounds in flight when the last follower was removed were never answered, and filled the limit of four. | The Raft host now handles the rounds that are open when its leader becomes the only voter. |
+| Seed 2691: two shards never had a leader. | Two founders were cut off during founding and first saw a catalog that already moved their replicas away, so they never started the group, which then had no majority to move. | The catalog lists a group's founders until its first move ends. |
+| Seeds 986 and 1114: a node that could not join said that no member had answered. | Members had answered, but the catalog had no leader. | The message says so. |
+| Cluster tests: a node never became ready again after its replica was moved away. | The deleted replica's last word was "no leader", and the catalog's leader tells of each leadership only once. | The node asks the shard's replicas. |
+| Cluster tests: `node remove` sent to the node itself got no answer. | It stopped on the news of its removal, before it had answered. | It stops 250 ms later. |
+
+No seed has shown a wrong answer, a lost tuple or a job counted twice.
+
+Other failures were the simulated operator's fault. It removed a node under an address that the catalog had not yet heard of, and
+it moved all nodes so often that two of them knew only each other's old addresses. Nothing can mend the second but a name that stays
+put, so simulated nodes now also have one such name in `--join`.
+
+## Can it fail?
+
+Nine bugs were planted, one at a time, with `go test -overlay`.
+
+| Planted bug | Seeds that failed |
+|---|---|
+| A cancel that is not logged | 97 of 100 |
+| An open take that gives up an undecided attempt | 97 of 100 |
+| The log is not synced | 59 of 100 |
+| A late `finish` is accepted | 54 of 100 |
+| One wake-up in eight is lost | 13 of 100 |
+| Request records are left out of checkpoints | 10 of 100 |
+| Reads skip the quorum | 0 of 100, then 5 of 200 |
+| A rebooted disk is trusted | 0 of 100, then 1 of 200 |
+| Open probes make one pass | 0 of 100, 0 of 200, 0 of 400, then 2 of 400 |
+
+I had assumed that random faults would reach all of these. Three needed aim:
+
+- A leader that is cut off steps down at about the moment that the others elect. So one fault now breaks only the others'
+  connections, and readers keep asking without waiting for answers.
+- An older disk does harm only if it was the one witness of a commit. One fault now arranges exactly that.
+- A one-pass probe still leaves watches, which catch nearly every match. It takes a tuple that hops between shards, and links that
+  slow down one at a time. Making the tuple hop faster hid the bug, because its next hop tripped a watch; it had to be slower.
+
+The last two are caught so rarely that the 60 seeds of `make test` would most likely miss them. Only a long run speaks for them.
+
+## Not covered
+
+Sockets, TLS, tokens, HTTP and the client libraries; a busy node's second core; backups; indexes and bags too large for memory;
+partial damage to Pebble's files. Requests that a shard has forgotten have one scripted scenario, not random ones.
