@@ -183,3 +183,18 @@ func TestClientLeavesOneFrozenNodeAfterAnother(t *testing.T) {
 		c.Mend()
 	}
 }
+
+func TestEveryNodeServesOverSlowLinks(t *testing.T) {
+	c := start(t, 3)
+	var clients []*shardline.Client
+	for _, n := range c.Members {
+		clients = append(clients, c.connect(n))
+	}
+	c.Network.Set(rig.Hosts(c.Members[0]), rig.Hosts(c.Members[1]), network.State{Delay: 200 * time.Millisecond})
+	c.Network.Set(rig.Hosts(c.Members[2]), rig.Hosts(c.Members[0]), network.State{Delay: 400 * time.Millisecond})
+	for _, client := range clients {
+		_, found, err := client.Inp(c.inTime(), open("absent"))
+		require.NoError(t, err)
+		require.False(t, found)
+	}
+}
