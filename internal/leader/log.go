@@ -13,7 +13,7 @@ const (
 	entryBytes = 256 << 10
 	// An entry that is not full waits while openEntries are in flight, which makes
 	// batches grow with the load. A full one waits for fullEntries.
-	openEntries = 2
+	openEntries = 8
 	fullEntries = 16
 )
 
@@ -110,7 +110,7 @@ type barrier struct {
 }
 
 // barriersInFlight makes batches of reads grow with the load.
-const barriersInFlight = 2
+const barriersInFlight = 4
 
 func (l *leader) afterBarrier(c *call) {
 	l.barrier.unsent = append(l.barrier.unsent, c)
