@@ -94,7 +94,7 @@ func (b *Batch) End() {
 		b.data = slices.Replace(b.data, b.rowStart, b.rowStart+1, header...)
 	}
 	if b.rowFields > limits.Fields || len(b.data)-b.rowStart > limits.TupleBytes {
-		if _, _, err := tuple.Read(b.data[b.rowStart:], nil); b.err == nil {
+		if _, _, err := tuple.ReadInput(b.data[b.rowStart:], nil); b.err == nil {
 			b.err = fmt.Errorf("tuple %d: %w", b.count, err)
 		}
 		b.data, b.rowFields = b.data[:b.rowStart], 0

@@ -111,6 +111,7 @@ func (l *leadership) follower(id uint64) *follower {
 
 // Propose implements Group.
 func (r *replica) Propose(data []byte) bool {
+	// Raft copies data but does not promise to, so the tests overwrite all that they propose.
 	if len(data) > MaxEntryBytes {
 		panic("consensus: a proposal is larger than MaxEntryBytes")
 	}

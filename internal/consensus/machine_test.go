@@ -115,6 +115,7 @@ func (m *machine) propose(size int) bool {
 	}
 	m.check(m.term != 0, "only a leader proposes")
 	m.proposed = append(m.proposed, xxhash.Sum64(data))
+	clear(data) // as a leader reuses its buffers
 	return true
 }
 

@@ -110,7 +110,7 @@ func (t *task) whenNone(key queryKey, shards []uint32, next func()) {
 
 func (t *task) pageCommand(kind command.Kind, cursor []byte) *command.Command {
 	return &command.Command{
-		Kind: kind, Space: t.Space, Area: t.Area, Pattern: t.Pattern, Cursor: cursor, Max: cmp.Or(t.Max, limits.BatchTuples),
+		Kind: kind, Space: t.Space, Area: t.Area, Pattern: t.Pattern, Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)),
 	}
 }
 

@@ -29,7 +29,7 @@ func (p *Request) routeTuples() error {
 	for index, rest := 0, p.Tuples; len(rest) > 0; index++ {
 		start := len(p.Tuples) - len(rest)
 		var err error
-		if fields, rest, err = tuple.Read(rest, fields); err == nil {
+		if fields, rest, err = tuple.ReadInput(rest, fields); err == nil {
 			err = tuple.CheckValues(fields)
 		}
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -108,7 +109,7 @@ func (t *task) identify(kind command.Kind) *command.Command {
 
 func (t *task) takeCommand() *command.Command {
 	take := t.identify(command.Take)
-	take.Pattern, take.Max = t.Pattern, t.Max
+	take.Pattern, take.Max = t.Pattern, t.batch(t.Max)
 	if t.probes() {
 		take.Patience = command.Probe
 	}
@@ -120,6 +121,14 @@ func (t *task) takeCommand() *command.Command {
 	default:
 	}
 	return take
+}
+
+// batch cuts the number of tuples asked for down to what one reply can carry.
+func (t *task) batch(asked uint32) uint32 {
+	if t.Area == wire.Parked && t.Op != wire.OpRequeue {
+		return min(asked, limits.BatchParked)
+	}
+	return asked
 }
 
 // probes reports whether the request ends when there is no match.
@@ -219,7 +228,7 @@ func (t *task) refuseIfStuck() bool {
 	if links.StuckBytes() < stuckBytes {
 		return false
 	}
-	silent := t.Claim != nil && links.Silence(t.Claim.Shard) > time.Second ||
+	silent := t.Op == wire.OpFinish && links.Silence(t.Claim.Shard) > time.Second ||
 		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.Silence(p.Shard) > time.Second })
 	if silent {
 		t.fail(fault.New(fault.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer"))

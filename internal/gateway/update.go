@@ -59,7 +59,7 @@ func checkUpdate(u *wire.Update, placement *tuple.Placement) (shard uint32, err 
 }
 
 func readOne(role string, encoded []byte, scratch []tuple.Field) ([]tuple.Field, error) {
-	fields, rest, err := tuple.Read(encoded, scratch)
+	fields, rest, err := tuple.ReadInput(encoded, scratch)
 	if err == nil {
 		err = tuple.CheckValues(fields)
 	}

@@ -21,6 +21,7 @@ const (
 const (
 	BatchTuples = 65536
 	BatchClaims = 1024
+	BatchParked = BatchBytes / ErrorBytes // each parked job comes with its error
 	BatchBytes  = 1 << 20
 )
 

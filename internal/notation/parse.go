@@ -70,7 +70,7 @@ func (p *parser) encode(dst []byte, valuesOnly bool) ([]byte, error) {
 	}
 	start := len(dst)
 	dst = tuple.AppendFields(dst, fields)
-	if _, _, err := tuple.Read(dst[start:], fields); err != nil {
+	if _, _, err := tuple.ReadInput(dst[start:], fields); err != nil {
 		return nil, err
 	}
 	return dst, nil

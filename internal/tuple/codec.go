@@ -59,8 +59,17 @@ func AppendFields(dst []byte, fields []Field) []byte {
 	return dst
 }
 
+// ReadInput is Read for a tuple or pattern on its way in, whose size is limited.
+func ReadInput(b []byte, scratch []Field) (fields []Field, rest []byte, err error) {
+	if fields, rest, err = Read(b, scratch); err == nil {
+		err = checkSize(len(b) - len(rest))
+	}
+	return fields, rest, err
+}
+
 // Read decodes the first tuple or pattern of b, reusing scratch, and returns
-// what follows it. It checks the structure and the limits.
+// what follows it. It checks the structure but not the size: an add can widen a stored
+// tuple's numbers, and so take it a few bytes past the limit.
 func Read(b []byte, scratch []Field) (fields []Field, rest []byte, err error) {
 	arity, rest, err := msgp.ReadArrayHeaderBytes(b)
 	if err != nil {
@@ -78,7 +87,7 @@ func Read(b []byte, scratch []Field) (fields []Field, rest []byte, err error) {
 			return nil, nil, fault.New(fault.Invalid, "field %d: %v", i, err)
 		}
 	}
-	return fields, rest, checkSize(len(b) - len(rest))
+	return fields, rest, nil
 }
 
 // Decode returns the first tuple or pattern of b as Go values, and what follows it.

@@ -18,7 +18,7 @@ type Pattern struct {
 
 // ParsePattern checks and decodes b, which the pattern keeps.
 func ParsePattern(b []byte) (*Pattern, error) {
-	fields, rest, err := Read(b, nil)
+	fields, rest, err := ReadInput(b, nil)
 	if err != nil {
 		return nil, err
 	}
