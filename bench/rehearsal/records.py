@@ -1,0 +1,59 @@
+"""What each worker saw. A record is written unbuffered, so it outlives a killed worker."""
+
+from __future__ import annotations
+
+import enum
+import struct
+import time
+from pathlib import Path
+
+import shardline
+
+# After the run, each machine sends its records to the checker as tuples.
+RECORDS = ("records", bytes)
+MACHINE = ("machine", int, int)  # its number, and how many of its workers crashed
+
+COLUMNS = [("kind", "u1"), ("worker", "<u4"), ("value", "<i8"), ("at", "<f4"), ("wait", "<f4")]
+_LAYOUT = struct.Struct("<BIqff")
+_TUPLE_BYTES = _LAYOUT.size * 40_000
+
+
+class Kind(enum.IntEnum):
+    CONNECT = enum.auto()
+    CLAIM = enum.auto()  # the value is the job, as for the next four
+    NEXT = enum.auto()  # a turn of a `jobs` loop, whose last finish has usually claimed already
+    READ = enum.auto()
+    FINISH = enum.auto()
+    LOST = enum.auto()  # a finish was refused, because the claim had run out
+    COUNTER_TAKE = enum.auto()  # the value is the count, as for the next
+    COUNTER_PUT = enum.auto()
+    NOTE_OUT = enum.auto()  # the value is the note, as for the next
+    OPEN_TAKE = enum.auto()
+    OPEN_PROBE = enum.auto()
+    WRONG = enum.auto()  # an answer that cannot be right, during this job
+    KILLED = enum.auto()
+
+
+class Recorder:
+    """Appends to one worker's file. A record's wait runs from the last `begin` or record."""
+
+    def __init__(self, folder: Path, worker: int, start: float) -> None:
+        self._file = (folder / f"{worker}.records").open("ab", buffering=0)
+        self._worker, self._start = worker, start
+        self.begin()
+
+    def begin(self) -> None:
+        self._began = time.monotonic()
+
+    def record(self, kind: Kind, value: int = 0) -> None:
+        wait = time.monotonic() - self._began
+        at = time.time() - wait - self._start
+        self._file.write(_LAYOUT.pack(kind, self._worker, value, at, wait))
+        self.begin()
+
+
+def send(space: shardline.Space, folder: Path, machine: int, crashed: int) -> None:
+    data = b"".join(path.read_bytes() for path in folder.glob("*.records"))
+    for offset in range(0, len(data), _TUPLE_BYTES):
+        space.out("records", data[offset : offset + _TUPLE_BYTES])
+    space.out("machine", machine, crashed)
