@@ -51,6 +51,9 @@ type follower struct {
 	// queued counts appends in catchup.go's queue, the last of which follows queuedIndex.
 	queued      int
 	queuedIndex uint64
+	// probed is set while Raft looks for the end of the follower's log. See repeatsTooSoon.
+	probed   bool
+	repeatAt int
 	// missing counts the node's answers that it has no such replica.
 	missing  int
 	snapshot *snapshotSend
@@ -156,7 +159,23 @@ func (l *leadership) replicate(m message) {
 	}
 }
 
-// heard notes a follower's response, which Raft has just seen.
+// laggingEntries is more than a follower that keeps up is ever behind the commit index.
+const laggingEntries = 32
+
+// repeatsTooSoon picks out the heartbeat responses that Raft must not see. Raft answers each
+// one from a follower that is behind by building its next append again, and a follower that
+// thaws answers thousands of reads' heartbeats at once. One a tick is enough.
+func (l *leadership) repeatsTooSoon(m *message) bool {
+	f := l.follower(m.from)
+	if m.kind != pb.MsgHeartbeatResp || f == nil || !f.probed && f.match+laggingEntries >= l.r.state.Commit {
+		return false
+	}
+	tooSoon := f.repeatAt > l.r.host.ticks
+	f.repeatAt = l.r.host.ticks + 1
+	return tooSoon
+}
+
+// heard notes a follower's response.
 func (l *leadership) heard(m *message) {
 	r, f := l.r, l.follower(m.from)
 	if f == nil {
@@ -164,7 +183,7 @@ func (l *leadership) heard(m *message) {
 	}
 	f.silent, f.missing = 0, 0
 	if m.kind == pb.MsgAppResp {
-		if !m.flag {
+		if f.probed = m.flag; !m.flag {
 			f.match = max(f.match, m.index)
 		}
 		return
@@ -183,7 +202,7 @@ func (l *leadership) heard(m *message) {
 
 func (l *leadership) peerChanged(id uint64) {
 	if f := l.follower(id); f != nil {
-		f.applied, f.silent = 0, 0
+		f.applied, f.silent, f.probed = 0, 0, true
 		l.r.host.endSend(f.snapshot)
 		l.r.raft.ReportUnreachable(id)
 		l.r.touch()

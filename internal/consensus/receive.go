@@ -115,8 +115,12 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 	case pb.MsgHeartbeat:
 		r.receiveHeartbeat(m)
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		r.step(m.toRaft())
-		if l := r.leadership; l != nil && l.term == m.term {
+		l := r.leadership
+		current := l != nil && l.term == m.term
+		if !current || !l.repeatsTooSoon(m) {
+			r.step(m.toRaft())
+		}
+		if current {
 			l.heard(m)
 		}
 	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
