@@ -8,9 +8,10 @@ import (
 )
 
 // A leader can keep its majority and still be out of this node's reach. Clients could
-// move, but an outbox cannot. So a stream that stays silent takes turns between the
-// direct way and a way through another replica, until one of them answers. Answers
-// come back the way that the calls came.
+// move, but an outbox cannot. So a stream that stays silent sends echoes by another way,
+// directly or through another replica, and takes that way if it is much quicker than the
+// silence has been long. A leader that is merely far or busy is as slow either way, so its
+// streams stay put. Answers come back the way that the calls came.
 
 const (
 	rerouteAfter = 300 * time.Millisecond
@@ -41,19 +42,29 @@ func (l *Links) relayFor(s *stream) cluster.NodeID {
 	return relays[l.env.Random()%uint64(len(relays))]
 }
 
+// routeSilence is how long the stream's route has carried nothing that was asked for.
+func (l *Links) routeSilence(s *stream) time.Duration {
+	if !s.waiting {
+		return 0
+	}
+	return l.env.Now() - max(s.silentSince, s.routedAt)
+}
+
 func (l *Links) tickRoute(s *stream) {
 	now := l.env.Now()
-	switch {
-	case s.waiting && now-max(s.silentSince, s.routedAt) >= rerouteAfter:
-		if s.routedAt = now; s.leader.via != 0 || s.leader.node == l.router.Self() {
-			s.leader.via = 0
-		} else {
-			s.leader.via = l.relayFor(s)
-		}
-		s.pingAt = now
-	case s.leader.via != 0 && now >= s.echoAt:
+	if now < s.echoAt || s.leader.node == l.router.Self() {
+		return
+	}
+	echo := header{Flags: isEcho, Shard: s.shard, Seq: uint64(now)}
+	if s.leader.via != 0 {
 		s.echoAt = now + echoEvery
-		l.send(route{party: s.leader.party}, header{Flags: isEcho, Shard: s.shard}, nil)
+		l.send(route{party: s.leader.party}, echo, nil)
+	}
+	if l.routeSilence(s) >= rerouteAfter {
+		s.echoAt = now + rerouteAfter
+		if via := l.relayFor(s); via != 0 {
+			l.send(route{s.leader.party, via}, echo, nil)
+		}
 	}
 }
 
@@ -67,8 +78,13 @@ func (l *Links) forward(from cluster.NodeID, h header, batch []byte) {
 
 func (l *Links) receiveEcho(from route, h *header) {
 	if h.Flags&isAnswer == 0 {
-		l.send(from, header{Flags: isEcho | isAnswer, Shard: h.Shard}, nil)
-	} else if s := l.stream(h.Shard); s.leader.node == from.node {
-		s.leader.via = 0
+		l.send(from, header{Flags: isEcho | isAnswer, Shard: h.Shard, Seq: h.Seq}, nil)
+		return
+	}
+	s, now := l.stream(h.Shard), l.env.Now()
+	took := now - time.Duration(h.Seq)
+	healed := from.via == 0 && took < rerouteAfter
+	if s.leader.node == from.node && s.leader.via != from.via && (healed || l.routeSilence(s) >= rerouteAfter+2*took) {
+		s.leader.via, s.routedAt, s.pingAt = from.via, now, now
 	}
 }
