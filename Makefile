@@ -11,7 +11,8 @@ test: test-go test-python
 
 # Many tests start whole clusters, so a package gets about four cores.
 test-go:
-	go test -timeout 60m -p $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) ./...
+	$(MAKE) -C clients/python .venv/installed
+	SHARDLINE_PYTHON=$(CURDIR)/clients/python/.venv/bin/python go test -timeout 60m -p $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) ./...
 
 test-python: build
 	SHARDLINE_BIN=$(CURDIR)/bin/shardline $(MAKE) -C clients/python test
