@@ -71,6 +71,16 @@ func (k *counter) check(op string, t shardline.Tuple, least int64, s span) {
 	}
 }
 
+// inTurn repeats, until it succeeds, a request that waits while the tuple is taken.
+func (k *counter) inTurn(c *client, op string, do request) span {
+	defer k.run.stalls.OweInTurn(k, func() string { return fmt.Sprintf("client %d's %s %s", c.number, op, k.name) })()
+	for {
+		if s, err := c.try(0, op, k.name, do); err == nil {
+			return s
+		}
+	}
+}
+
 func (k *counter) add() {
 	least := k.acknowledged.Load() + 1
 	k.begun.Add(1)
@@ -79,7 +89,7 @@ func (k *counter) add() {
 	add := func(ctx context.Context) (any, error) {
 		return f.probed(c.Update(ctx, shardline.Add(k.pattern(), 1, 1)))
 	}
-	s := c.insist("add", k.name, add)
+	s := k.inTurn(c, "add", add)
 	k.acknowledged.Add(1)
 	k.check("an add", f.Tuple, least, s)
 }
@@ -88,10 +98,9 @@ func (k *counter) takeAndPutBack() {
 	least := k.acknowledged.Load()
 	var f found
 	c := pick(k.run.plain)
-	s := c.insist("in", k.name, func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, k.pattern())) })
+	s := k.inTurn(c, "in", func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, k.pattern())) })
 	k.check("a take", f.Tuple, least, s)
 	k.begun.Add(1)
-	// While the disk is full this cannot succeed, and the other takers have no match.
 	c.out(shardline.Tuple{k.name, f.Tuple[1].(int64) + 1})
 	k.acknowledged.Add(1)
 }

@@ -27,6 +27,7 @@ type Stalls struct {
 
 type debt struct {
 	since    time.Duration
+	queue    any
 	describe func() string
 }
 
@@ -36,10 +37,25 @@ func NewStalls(v *Verdict, bound time.Duration) *Stalls {
 }
 
 // Owe notes that the cluster owes an answer until paid is called.
-func (s *Stalls) Owe(describe func() string) (paid func()) {
-	d := &debt{s.verdict.Now(), describe}
+func (s *Stalls) Owe(describe func() string) (paid func()) { return s.OweInTurn(nil, describe) }
+
+// OweInTurn is Owe for requests that wait for one tuple. While one of them has it, the
+// others have no match, so each answer in the queue starts their time anew.
+func (s *Stalls) OweInTurn(queue any, describe func() string) (paid func()) {
+	d := &debt{s.verdict.Now(), queue, describe}
 	s.locked(func() { s.owed[d] = struct{}{} })
-	return func() { s.locked(func() { delete(s.owed, d) }) }
+	return func() {
+		s.locked(func() {
+			if delete(s.owed, d); queue == nil {
+				return
+			}
+			for other := range s.owed {
+				if other.queue == queue {
+					other.since = s.verdict.Now()
+				}
+			}
+		})
+	}
 }
 
 // Disturb notes a fault or repair after which clients can reach a majority.
@@ -62,8 +78,13 @@ func (s *Stalls) locked(f func()) {
 
 // Watch looks for overdue work until ctx ends.
 func (s *Stalls) Watch(ctx context.Context) {
-	for tick := time.Tick(50 * time.Millisecond); ctx.Err() == nil; <-tick {
-		s.locked(s.inspect)
+	for tick := time.Tick(50 * time.Millisecond); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+			s.locked(s.inspect)
+		}
 	}
 }
 

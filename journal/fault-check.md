@@ -1,0 +1,58 @@
+# The fault check
+
+The promises had to be checked on real processes, by code that knows only what a user knows. The check was written from
+the promises before a cluster could run. [docs/testing.md](../docs/testing.md) is its manual.
+
+## Decisions
+
+**Power cuts without privileges.** Killing a process keeps the page cache, so it tests no sync. A FUSE or device-mapper
+disk needs privileges that users' machines lack. An in-memory disk dies with its process, so a kill and a power cut
+would be the same fault. So the node's file system is wrapped: writes go to real files, and what they replace goes to an
+undo folder until a sync. That folder outlives the process, so data that one process wrote, and the next one read but
+never synced, is still lost to a later cut. Only this design was built.
+
+**Exact accounts.** An unnamed take with an unknown outcome may have eaten a tuple, and an allowance for those would hide
+real losses. So the long workloads either wait for ever or use names that they retry to the end. Time-outs are checked
+apart, in rounds with a pattern of their own, where the allowance is one tuple in that round.
+
+**A false "none" in constant memory.** Each probe names the newest acknowledged tuple as its witness. If that tuple is
+later taken by a request first sent after the probe ended, the "none" was false.
+
+**Liveness during a fault.** The 5 s run from the last fault or repair, and stop only while no majority is reachable.
+Checking only after healing would have missed bugs 1, 2 and 4.
+
+## Bugs found
+
+All four are in liveness. No run has shown a wrong answer.
+
+1. **A finish hung for as long as a partial partition lasted.** On three nodes with one link cut, 35 requests had no
+   answer for 5 s, although every shard had a majority. Outbox parcels went only from leader to leader, and sending the
+   client to another node cannot help with that. Fix: a silent stream is relayed through another replica.
+   `TestFinishCrossesAPartialPartition`.
+2. **A client waited over 5 s to leave a frozen node.** Found by reading the watchdog after a 3.7 s stall in a run that
+   passed. Its patience doubled with each silent node, up to 10 s, and a busy connection sent no ping that would lower
+   it. Fix: a lower cap. `TestClientLeavesOneFrozenNodeAfterAnother`.
+3. **An open `inp` waited behind every blocked taker.** With 4,000 takers it took 5 s with no fault, and 16 s with
+   failovers. Its probe kept seeing tuples reserved for others, so it could not say "none", and it stood last in the queue
+   for offers. The run with failovers passed, because each new fault restarts the bound; the record of requests showed
+   it. Fix: a probe that sees a match goes to the front. The longest stall of that run fell from 5,167 ms to 491 ms.
+4. **An open probe never ended over slow links.** The fix for bug 1 brought this in. With one-way delays of 200 and
+   400 ms, the round trip outlasted the 300 ms after which a stream changes its route. Batches on the new route overtook
+   those on the old, the leader saw a gap and dropped the stream's watches, and it all began again.
+   `TestEveryNodeServesOverSlowLinks`.
+
+## What was wrong with the check
+
+- **It missed a planted probe that skips round two,** for two minutes under random delays. The watches of round one stay,
+  so a match is missed only if word of it is slower than a later shard's answer, and delaying every link also slowed the
+  tuple that has to hop meanwhile. `slow-links` delays two links and leaves the rest fast. It caught that bug in 65 s, and
+  later found bug 4.
+- **One history in about 3,500 timed out in Porcupine.** The model let every open claim abandon an attempt, as the first
+  design allowed. The guarantees do not, so the model lost that freedom, and its states got a hash.
+- **The first "acknowledge before sync" proved nothing.** It synced in the background, so a power cut left several torn
+  batches, and the nodes rightly took that for damage. The bug now marks a batch durable when its write starts.
+- **It asked for more than is promised, three times.** An out over several shards may end as unknown on a full disk. A
+  replica that reboots while another has lost its disk waits for the operator. And a request in the queue for a hot tuple
+  has no free match, so it is owed an answer only if the tuple stops changing hands: with syncs of 400 ms on the leader,
+  each cycle took 1.6 s and more, and the last in the queue waited 5 s.
+- **Two runs failed on liveness while the machine's load average was over 400.** One was that queue, and one bug 3.
