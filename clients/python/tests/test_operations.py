@@ -204,6 +204,16 @@ def test_a_job_loop_runs_a_campaign_to_its_end(space):
     assert space.count("job", int) == (0, 0, 1)
 
 
+def test_only_a_loop_that_ends_without_a_job_says_so(space, caplog):
+    space.out("job", 1.0)
+    for job in space.jobs("job", float, until_done=True):
+        job.finish()
+    assert not caplog.text
+    space.out("job", 2.0)
+    assert list(space.jobs("job", int, until_done=True)) == []
+    assert "jobs('job', int) ended without a job" in caplog.text
+
+
 def test_a_job_loop_that_stops_keeps_no_job(space):
     space.out_many(("job", i) for i in range(20))
     for job in space.jobs("job", int, limit=5):

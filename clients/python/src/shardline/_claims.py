@@ -207,6 +207,7 @@ class JobLoop:
         self.remaining = -1 if limit is None else _operations.positive("limit", limit, 1 << 63)
         self._space, self._pattern, self._terms = space, encode_pattern(pattern), terms
         self._until_done = until_done
+        self._fields, self._worked = pattern, False
         self._pid = os.getpid()
         self._current: Claimed | None = None
         self._prompt = False
@@ -231,7 +232,17 @@ class JobLoop:
 
     def start(self, claimed: Claimed) -> None:
         self._current = claimed
+        self._worked = True
         self.remaining -= 1
+
+    def note_done(self) -> None:
+        """A pattern with one wrong type looks just like a finished campaign, so say so."""
+        if not self._worked:
+            shown = (f.__name__ if isinstance(f, type) else repr(f) for f in self._fields)
+            warn(
+                f"jobs({', '.join(shown)}) ended without a job. If you expected some, "
+                "compare its types with the bags that `shardline status` lists."
+            )
 
     def claim_next_with(self, claimed: Claimed, finish: Call[Any]) -> None:
         if self._prompt and claimed is self._current and self.remaining != 0:

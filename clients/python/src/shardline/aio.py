@@ -155,6 +155,7 @@ class Space:
                 except Timeout:
                     return
                 if not granted:
+                    loop.note_done()
                     return
                 loop.start(granted[0])
                 yield Job(self, granted[0], loop)
