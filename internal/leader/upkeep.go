@@ -126,7 +126,7 @@ func (l *leader) expireClaims() {
 
 func (l *leader) forgetRecords() {
 	age := limits.RecordAge
-	if l.machine.Records() > limits.CrowdedRecords {
+	if l.machine.Crowded() {
 		age = limits.CrowdedRecordAge
 	}
 	now := l.host.links.Clock.Now()

@@ -52,12 +52,13 @@ const (
 )
 
 // Request records. A shard remembers a library request for RecordAge, or for
-// CrowdedRecordAge while it holds more than CrowdedRecords. A later retry is
-// refused with "outcome unknown". Named IDs never expire.
+// CrowdedRecordAge while it holds more than CrowdedRecords, or CrowdedRecordBytes of
+// answers. A later retry is refused with "outcome unknown". Named IDs never expire.
 const (
-	RecordAge        = 24 * time.Hour
-	CrowdedRecordAge = 10 * time.Minute
-	CrowdedRecords   = 100_000
+	RecordAge          = 24 * time.Hour
+	CrowdedRecordAge   = 10 * time.Minute
+	CrowdedRecords     = 100_000
+	CrowdedRecordBytes = 32 << 20
 )
 
 // The catalog.

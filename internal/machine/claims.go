@@ -14,8 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// talliedBags bounds the bags whose finished jobs are counted for display.
-const talliedBags = 1024
+// Finished jobs are counted, for display, in talliedBags bags with keys of up to talliedKeyBytes.
+const talliedBags, talliedKeyBytes = 1024, 512
 
 // Claim is a tuple that was removed under a lease.
 type Claim struct {
@@ -126,7 +126,7 @@ func (m *Machine) settleClaim(c *command.Command) command.Outcome {
 
 func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
 	m.removeClaim(claim)
-	if finished := m.ledger.finished; len(finished) < talliedBags || finished[claim.Bag] > 0 {
+	if finished := m.ledger.finished; len(finished) < talliedBags && len(claim.Bag) <= talliedKeyBytes || finished[claim.Bag] > 0 {
 		finished[claim.Bag]++
 	}
 	for i := range c.Parcels {

@@ -4,6 +4,7 @@
 package machine
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/tinylib/msgp/msgp"
@@ -198,13 +199,8 @@ func (m *Machine) drop(space uint64) {
 			m.removeClaim(claim)
 		}
 	}
-	for _, counts := range []map[store.BagKey]uint64{m.ledger.finished, m.ledger.noted} {
-		for bag := range counts {
-			if bag.Space() == space {
-				delete(counts, bag)
-			}
-		}
-	}
+	maps.DeleteFunc(m.ledger.finished, func(bag store.BagKey, _ uint64) bool { return bag.Space() == space })
+	maps.DeleteFunc(m.ledger.noted, func(bucket noteBucket, _ uint64) bool { return bucket.space == space })
 	m.store.DropSpace(space)
 }
 

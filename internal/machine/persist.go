@@ -32,8 +32,10 @@ type ledger struct {
 	floor    uint64
 	dropped  map[uint64]bool
 	received map[uint32]uint64
-	// finished counts each bag's finished jobs, and noted its tuples that have a note.
-	finished, noted map[store.BagKey]uint64
+	// finished counts each bag's finished jobs.
+	finished map[store.BagKey]uint64
+	// noted counts the tuples that have a note, so that most removals need not look for one.
+	noted map[noteBucket]uint64
 }
 
 // Save puts all that is only in memory into the store.
@@ -53,10 +55,14 @@ func (m *Machine) Save() {
 		}
 	}
 	record := ledgerRecord{
-		Floor:    m.ledger.floor,
-		Dropped:  slices.Sorted(maps.Keys(m.ledger.dropped)),
-		Finished: bagCounters(m.ledger.finished),
-		Noted:    bagCounters(m.ledger.noted),
+		Floor:   m.ledger.floor,
+		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
+	}
+	for _, bag := range slices.Sorted(maps.Keys(m.ledger.finished)) {
+		record.Finished = append(record.Finished, bagCounter{string(bag), m.ledger.finished[bag]})
+	}
+	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
+		record.Noted = append(record.Noted, noteCounter{bucket.space, bucket.hash, m.ledger.noted[bucket]})
 	}
 	for _, shard := range slices.Sorted(maps.Keys(m.ledger.received)) {
 		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
@@ -107,8 +113,14 @@ func (m *Machine) loadLedger() {
 		floor:    record.Floor,
 		dropped:  map[uint64]bool{},
 		received: map[uint32]uint64{},
-		finished: bagCounts(record.Finished),
-		noted:    bagCounts(record.Noted),
+		finished: map[store.BagKey]uint64{},
+		noted:    map[noteBucket]uint64{},
+	}
+	for _, finished := range record.Finished {
+		m.ledger.finished[store.BagKey(finished.Bag)] = finished.Value
+	}
+	for _, noted := range record.Noted {
+		m.ledger.noted[noteBucket{noted.Space, noted.Hash}] = noted.Value
 	}
 	for _, space := range record.Dropped {
 		m.ledger.dropped[space] = true
@@ -119,21 +131,6 @@ func (m *Machine) loadLedger() {
 	for _, delivered := range record.Delivered {
 		m.outbox(delivered.Shard).delivered = delivered.Value
 	}
-}
-
-func bagCounters(counts map[store.BagKey]uint64) (counters []bagCounter) {
-	for _, bag := range slices.Sorted(maps.Keys(counts)) {
-		counters = append(counters, bagCounter{string(bag), counts[bag]})
-	}
-	return counters
-}
-
-func bagCounts(counters []bagCounter) map[store.BagKey]uint64 {
-	counts := make(map[store.BagKey]uint64, len(counters))
-	for _, c := range counters {
-		counts[store.BagKey(c.Bag)] = c.Value
-	}
-	return counts
 }
 
 func (r *slotRecord) key() string {

@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter
+//msgp:tuple namedRecord counter bagCounter noteCounter
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -46,12 +46,12 @@ type postedLetter struct {
 
 // ledgerRecord is a ledger, and where each outbox begins.
 type ledgerRecord struct {
-	Floor     uint64       `msg:"f"`
-	Dropped   []uint64     `msg:"x"`
-	Received  []counter    `msg:"r"`
-	Delivered []counter    `msg:"d"`
-	Finished  []bagCounter `msg:"j"`
-	Noted     []bagCounter `msg:"n"`
+	Floor     uint64        `msg:"f"`
+	Dropped   []uint64      `msg:"x"`
+	Received  []counter     `msg:"r"`
+	Delivered []counter     `msg:"d"`
+	Finished  []bagCounter  `msg:"j"`
+	Noted     []noteCounter `msg:"n"`
 }
 
 type counter struct {
@@ -61,5 +61,11 @@ type counter struct {
 
 type bagCounter struct {
 	Bag   string
+	Value uint64
+}
+
+type noteCounter struct {
+	Space uint64
+	Hash  uint16
 	Value uint64
 }

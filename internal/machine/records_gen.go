@@ -230,9 +230,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa1, 0x6e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Noted)))
 	for za0005 := range z.Noted {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Noted[za0005].Bag)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Noted[za0005].Space)
+		o = msgp.AppendUint16(o, z.Noted[za0005].Hash)
 		o = msgp.AppendUint64(o, z.Noted[za0005].Value)
 	}
 	return
@@ -393,7 +394,7 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Noted) >= int(zb0009) {
 				z.Noted = (z.Noted)[:zb0009]
 			} else {
-				z.Noted = make([]bagCounter, zb0009)
+				z.Noted = make([]noteCounter, zb0009)
 			}
 			for za0005 := range z.Noted {
 				var zb0010 uint32
@@ -402,13 +403,18 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Noted", za0005)
 					return
 				}
-				if zb0010 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0010}
+				if zb0010 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0010}
 					return
 				}
-				z.Noted[za0005].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.Noted[za0005].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Noted", za0005, "Bag")
+					err = msgp.WrapError(err, "Noted", za0005, "Space")
+					return
+				}
+				z.Noted[za0005].Hash, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Noted", za0005, "Hash")
 					return
 				}
 				z.Noted[za0005].Value, bts, err = msgp.ReadUint64Bytes(bts)
@@ -435,10 +441,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0004 := range z.Finished {
 		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
 	}
-	s += 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Noted {
-		s += 1 + msgp.StringPrefixSize + len(z.Noted[za0005].Bag) + msgp.Uint64Size
-	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size))
 	return
 }
 
@@ -485,6 +488,54 @@ func (z *namedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *namedRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z noteCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint16(o, z.Hash)
+	o = msgp.AppendUint64(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *noteCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z noteCounter) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
 	return
 }
 

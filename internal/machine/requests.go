@@ -3,6 +3,7 @@ package machine
 import (
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
 )
 
 // Requests run once because each outcome is recorded in the entry that causes it.
@@ -111,8 +112,14 @@ func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *co
 	}
 }
 
-// Records is how many slots the shard remembers.
-func (m *Machine) Records() int { return len(m.slots) }
+// Crowded reports whether the slots that the shard remembers take too much memory.
+func (m *Machine) Crowded() bool {
+	bytes := 0
+	for _, record := range m.slots {
+		bytes += record.Outcome.Msgsize()
+	}
+	return len(m.slots) > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
+}
 
 // Floor is the stamp up to which unrecorded requests are refused.
 func (m *Machine) Floor() uint64 { return m.ledger.floor }

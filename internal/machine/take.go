@@ -1,11 +1,8 @@
 package machine
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
@@ -60,12 +57,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 // remove moves a span's tuples, and the notes on them, to haul.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.unbeaten.update.Pattern = nil
-	m.visitNotes(bag, span, haul, func(key string) {
-		m.store.Delete(bag.Space(), key)
-		if m.ledger.noted[bag]--; m.ledger.noted[bag] == 0 {
-			delete(m.ledger.noted, bag)
-		}
-	})
+	m.visitNotes(bag, span, haul, func(key string) { m.deleteNote(bag, key) })
 	var count int
 	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
 	haul.Count += uint64(count)
@@ -77,35 +69,6 @@ func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcom
 	var count int
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
-}
-
-// visitNotes adds a span's notes to out, whose tuples the span's are about to follow.
-func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.Outcome, visit func(key string)) {
-	for index, from := out.Count, span.First; from < span.End && m.ledger.noted[bag] > 0; index++ {
-		seq, _, count, _ := m.store.Span(bag, from, 1, limits.TupleBytes)
-		if count == 0 || seq >= span.End {
-			return
-		}
-		from = seq + 1
-		key := noteKey(bag, seq)
-		if value, ok := m.store.Get(bag.Space(), key); ok {
-			var note wire.Note
-			decode(value, &note)
-			note.Index = uint32(index)
-			out.Notes = append(out.Notes, note)
-			visit(key)
-		}
-	}
-}
-
-func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
-	m.store.Put(bag.Space(), noteKey(bag, seq), m.encode(&note))
-	m.ledger.noted[bag]++
-}
-
-func noteKey(bag store.BagKey, seq uint64) string {
-	key := binary.BigEndian.AppendUint64([]byte(notePrefix), xxhash.Sum64String(string(bag)))
-	return string(binary.BigEndian.AppendUint64(key, seq))
 }
 
 func inArea(bag store.BagKey, area wire.Area) store.BagKey {

@@ -1,0 +1,56 @@
+package leader_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+func outOfOne(values ...any) command.Command {
+	return command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{{Count: 1, Tuples: encode(values...)}}}}}
+}
+
+// The ledger is one record, which every checkpoint rewrites and one message must carry.
+func TestJobsWithBagsOfTheirOwnKeepTheLedgerSmall(t *testing.T) {
+	const jobs = 4000
+	r := newRig(t, 1)
+	claim := command.Command{Kind: command.Take, Pattern: encode(tuple.String, tuple.Int), Lease: &wire.Lease{Tries: 1}}
+	for i := range jobs {
+		r.do(r.request(outOfOne(strings.Repeat("C", 600+i), i)))
+		ending := []command.Kind{command.Finish, command.Fail}[i%2]
+		r.do(r.request(command.Command{Kind: ending, Claim: r.do(r.request(claim)).Outcome.Secret, Error: "failed"}))
+	}
+	r.checkpoint()
+	ledger, _ := r.shard.Get(0, "L")
+	require.NotEmpty(t, ledger)
+	require.Less(t, len(ledger), 16<<10)
+
+	r.restart()
+	parked := command.Command{Kind: command.Take, Area: wire.Parked, Pattern: claim.Pattern}
+	for range jobs / 2 {
+		require.Equal(t, []wire.Note{{Failures: 1, Error: "failed"}}, r.do(r.request(parked)).Outcome.Notes)
+	}
+}
+
+func TestLargeAnswersAreNotRememberedForADay(t *testing.T) {
+	r := newRig(t, 1)
+	const size = limits.TupleBytes / 2
+	var take command.Command
+	for range limits.CrowdedRecordBytes/size + 1 {
+		r.do(r.request(outOfOne("blob", make([]byte, size))))
+		take = r.request(command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes)})
+		r.do(take)
+	}
+	r.pass(limits.CrowdedRecordAge/2, time.Second)
+	require.EqualValues(t, 1, r.do(take).Outcome.Count)
+	r.pass(3*limits.CrowdedRecordAge, time.Second)
+	require.EqualValues(t, fault.OutcomeUnknown, r.do(take).Outcome.Code)
+}
