@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -151,4 +152,29 @@ func TestALeaderThatCannotCheckpointStopsApplyingAndHandsOver(t *testing.T) {
 	l.stopped = true
 	old.resume()
 	w.until("all to agree", 2*time.Second, w.settled)
+}
+
+func TestAThawedFollowerDoesNotCostAnAppendPerRead(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.CacheBytes, c.RetainBytes = 64<<20, 64<<20 })
+	leader, thawing := w.leader(0), w.follower(0)
+	thawing.frozen = true
+	// Its connection breaks meanwhile, so the first appends are lost.
+	w.drop = func(_, to *node, m *message) bool { return to == thawing && len(m.entries) > 0 }
+	w.run(time.Second)
+	const missed, reads = 1000, 1000
+	w.write(0, missed, 100)
+	for range reads {
+		leader.machines[0].read()
+		leader.flush()
+		w.run(ms)
+	}
+
+	// Repeated appends are dropped before they are sent, so their cost shows only as allocations.
+	var before, after runtime.MemStats
+	w.drop = nil
+	runtime.ReadMemStats(&before)
+	thawing.resume()
+	w.until("the follower to catch up", time.Second, w.settled)
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.Mallocs-before.Mallocs, uint64(reads*missed/4))
 }
