@@ -1,0 +1,57 @@
+# Making the campaign faster
+
+Method: 6,000 workers, three nodes on 12 CPUs and the load on 12 others, 5 s runs, old and new in turn, three times. The test machines
+differed by up to a third from one sitting to the next, so only figures in one row compare. Profiles came from a second, busy machine,
+so only their proportions count.
+
+## The bottleneck
+
+The baseline used 6.4 of its 12 cores, about 2.2 per node, and the loop of the node that led the job shard was always busy: about
+19 µs a job. I had estimated 6. The profile was flat. No function had a tenth of the time, and the top entries were `memmove` and map
+probes. The cluster allocated about 27 KB for each job of 700 bytes. With 6,000 requests in flight, nearly everything that the loop touches
+was last touched by another core or long ago, so it waits for memory, and my estimate had assumed warm caches.
+
+## What was tried
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Huge pages for the heap (`f2ec4d5`; on an 8-core machine, two runs) | 26,846; 28,115 | 33,997; 29,575 | yes |
+| That, and the gateway on a second core, joined with the shards after every turn; a finish's remote effects stay encoded; the leader applies the commands that it has decoded (`1cd69d9`) | 53,153; 56,133; 53,936 | 71,674; 77,064; 73,893 | the join was removed |
+| The two halves run freely; equal reads of one turn share a call (`c8b3870`) | 59,721; 65,120; 73,481 | 70,941; 78,658; 78,192 | yes |
+| Request records and claims are fetched 32 at a time, so their cache misses overlap; the last bag is remembered | 54,152; 63,959; 61,386 | 65,122; 65,481; 64,983 | yes |
+
+Three more cuts went in without a comparison of their own: a keep-best that loses to the same tuple is not looked up again, the groups of
+recently used patterns last a second and not a tick, and a bag's claims are counted in constant time. After them these settings were
+tried, as switches in one build that was not kept:
+
+| Setting | 6,000 workers | 64 workers |
+|---|---|---|
+| None | 76,580; 87,778; 95,535 | 11,650; 11,902; 11,895 |
+| The loop locked to its thread | 93,281; 86,190; 98,424 | |
+| A checkpoint every 200 MiB of log, not 64 | 90,395; 92,013; 99,444 | |
+| `GOGC=400` | 61,344; 90,140; 90,507 | |
+| Eight small entries in flight, not two | 91,167; 99,969; 91,886 | 12,744; 13,021; 13,071 |
+| One small entry in flight | | 11,364; 11,735; 11,400 |
+
+Only the eight entries at 64 workers lie outside the spread of the plain runs, so that is the one change made.
+
+## Wrong guesses
+
+- I expected the disk to matter. With the data in memory-backed files the rate was the same (64,474 to 69,577 against 64,983 to 65,481).
+- I expected freeing the two halves from their join to fill the idle cores. It gave 7 to 20%, because the back alone was then 90% busy.
+- I expected fewer, larger entries to help a small campaign. They only add waiting.
+
+## Always two goroutines?
+
+A lone request would pay for two more wake-ups. So the halves split only while together they keep three quarters of a core busy, and
+the simulation always runs them on one goroutine.
+
+## What limits it now
+
+The back of the node that leads the job shard. It leads the jobs and also applies the results, the best score and the collector's takes
+as a follower. Next would be to apply other shards' entries on another core, which needs a store that two goroutines can use. That was not
+built. Total CPU is close behind: the servers spend about 95 µs a job, two fifths of it in socket calls for the two requests.
+
+With few workers the limit is latency. A job is three rounds among the replicas in series: the parameter's read barrier, the finish, and
+the delivery of its results. PostgreSQL and Valkey need one. Answering a finish before its results are stored would save a round and
+break the promise that a later read finds them.
