@@ -13,6 +13,9 @@ const (
 	// Each answered ping doubles the wait, up to blockedPingEvery.
 	pingAfter        = 250 * time.Millisecond
 	blockedPingEvery = 3500 * time.Millisecond
+	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
+	// of what a ping costs a node, and this way one waking answers many clients.
+	pingBeat = 100 * time.Millisecond
 	// idlePingEvery applies when the session has no request and no claim.
 	idlePingEvery = 30 * time.Second
 	// pongWait is how long a pinged node may stay silent, before slack.
@@ -119,13 +122,20 @@ func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duratio
 	switch {
 	case conn.askedAt > heardAt:
 		return conn.askedAt + pingAfter
-	case !s.idle():
+	case !s.idle() && conn.pingEvery < blockedPingEvery:
 		return heardAt + conn.pingEvery
+	case !s.idle():
+		return onBeat(heardAt + conn.pingEvery)
 	case len(s.claims) > 0:
-		return heardAt + blockedPingEvery
+		return onBeat(heardAt + blockedPingEvery)
 	default:
-		return heardAt + idlePingEvery
+		return onBeat(heardAt + idlePingEvery)
 	}
+}
+
+// onBeat is the last beat that is not after at.
+func onBeat(at time.Duration) time.Duration {
+	return at - (time.Duration(epoch.UnixNano())+at)%pingBeat
 }
 
 // slack is extra patience after signs that nodes are slow rather than dead: a slow
