@@ -2,7 +2,7 @@
 
 ## Problem
 
-The brief's hash puts a whole campaign on four shards (jobs, results, parameters, best score), and a
+The placement hash puts a whole campaign on four shards (jobs, results, parameters, best score), and a
 request costs about 13 µs of socket work against well under 1 µs of consensus once it is batched. So
 batches must form across workers, and whole clusters must also run in a seeded simulation.
 

@@ -42,9 +42,6 @@ func (f *File) Encode() []byte {
 	return append(data, '\n')
 }
 
-// Write saves the file. A new one is readable by its owner only.
-func (f *File) Write(path string) error { return os.WriteFile(path, f.Encode(), 0o600) }
-
 // TLS returns a client's TLS settings, or nil if the file has no CA.
 func (f *File) TLS() (*tls.Config, error) {
 	if f.CA == "" {

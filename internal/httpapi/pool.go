@@ -62,7 +62,7 @@ func (p *pool) borrow(token string) (*pooled, error) {
 	if isNew {
 		ctx, cancel := context.WithTimeout(p.life, dialPatience)
 		entry.session, entry.err = session.Dial(ctx, session.Config{
-			Addrs: []string{"this node"}, FixedAddrs: true, Token: token,
+			Addrs: []string{"this node"}, FixedAddrs: true, InProcess: true, Token: token,
 			Dial: func(ctx context.Context, _ string) (net.Conn, error) { return p.dial(ctx) },
 		})
 		cancel()

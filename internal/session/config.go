@@ -17,11 +17,14 @@ const DefaultAddr = "127.0.0.1:7400"
 // Config says how to reach a cluster.
 type Config struct {
 	Addrs []string
+	// Token is sent only over TLS or InProcess. No node takes it in any other way.
 	Token string
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Dial replaces the TCP dialer. TLS, if set, runs over its connection.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// InProcess says that Dial's connections never leave this process.
+	InProcess bool
 	// FixedAddrs ignores the addresses that nodes suggest.
 	FixedAddrs bool
 	// NoEnvironment makes Resolve ignore the environment.

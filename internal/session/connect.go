@@ -78,8 +78,11 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration) (*connecti
 	s.mu.Lock()
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
-	hello := wire.Hello{Version: wire.Version, Client: s.id, Token: s.config.Token, Claims: slices.Collect(maps.Keys(s.claims))}
+	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims))}
 	s.mu.Unlock()
+	if s.config.TLS != nil || s.config.InProcess {
+		hello.Token = s.config.Token
+	}
 
 	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -155,6 +156,13 @@ func TestNeverMovesToAnotherCluster(t *testing.T) {
 	})
 }
 
+func TestATokenIsNeverSentInTheClear(t *testing.T) {
+	for inProcess, sent := range map[bool]string{false: "", true: "secret"} {
+		config := Config{Addrs: twoNodes.Addrs, Token: "secret", InProcess: inProcess}
+		script(t, config, func(t *testing.T, _ *nodes, _ *Session, n *node) { require.Equal(t, sent, n.hello.Token) })
+	}
+}
+
 func TestRevokedTokenEndsTheSession(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		done := begin(t.Context(), s, wire.Request{Op: wire.OpRd})
@@ -209,7 +217,7 @@ func TestDialFailures(t *testing.T) {
 
 func TestResolveOrder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "connection.json")
-	require.NoError(t, (&connfile.File{Addrs: []string{"file:1"}, Token: "file"}).Write(path))
+	require.NoError(t, os.WriteFile(path, (&connfile.File{Addrs: []string{"file:1"}, Token: "file"}).Encode(), 0o600))
 	check := func(given Config, addr, token string) {
 		t.Helper()
 		config, err := given.Resolve("")

@@ -32,6 +32,16 @@ def test_bad_settings_are_refused_before_connecting(tmp_path):
         find_target(None, None, tmp_path / "missing.json")
 
 
+def test_a_token_is_never_sent_in_the_clear():
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        pool.submit(shardline.connect, address, token="secret", timeout=1)
+        with listener.accept()[0] as connection:
+            hello = connection.recv(4096)
+    assert b"client" in hello
+    assert b"secret" not in hello
+
+
 def test_an_unreachable_node_is_named():
     with socket.socket() as not_listening:
         not_listening.bind(("127.0.0.1", 0))

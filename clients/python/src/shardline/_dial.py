@@ -90,7 +90,7 @@ class Dialer:
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
-        if self._target.token:
+        if self._target.token and self._tls is not None:  # no node takes one in the clear
             hello = {**hello, "token": self._target.token}
         sock = self._connect(address)
         try:
