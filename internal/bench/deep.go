@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -216,31 +215,29 @@ func (r *deepRun) checkCount(ctx context.Context, p shardline.Pattern, want int6
 	return err
 }
 
-// drainAll takes and checks every result and job. Comparing the first results
-// with the last shows whether earlier takes slow later ones.
+// drainAll takes and checks every result beside the campaign, and then every job.
+// Comparing the first results with the last shows whether earlier takes slow later ones.
 func (r *deepRun) drainAll(ctx context.Context) error {
 	c, total := r.campaign, r.resultCount()
-	now := make(chan struct{})
-	close(now)
-	var tenths []time.Time
+	workDone := make(chan struct{})
 	group, draining := errgroup.WithContext(ctx)
 	for range lateCollectors {
-		group.Go(func() error { return c.audit.Collect(draining, r.control, now) })
+		group.Go(func() error { return c.audit.Collect(draining, r.control, workDone) })
 	}
-	watching, stopWatching := context.WithCancel(ctx)
-	var watcher errgroup.Group
-	watcher.Go(func() error {
-		for last := false; !last; {
-			last = !sleep(watching, time.Millisecond)
-			for int64(len(tenths))*total <= 10*c.audit.Results.Load() {
-				tenths = append(tenths, time.Now())
-			}
-		}
-		return nil
+	var tenths []time.Time
+	group.Go(func() error {
+		defer close(workDone)
+		rate, err := r.campaignBeside(draining, "draining", func(ctx context.Context) (err error) {
+			tenths, err = r.timeTenths(ctx, total)
+			return err
+		})
+		r.report.setRatio("draining_to_full_rate", rate, r.fullRate)
+		return err
 	})
-	err := group.Wait()
-	stopWatching()
-	if err = errors.Join(err, watcher.Wait(), c.audit.TakeUnfinished(ctx, r.control)); err != nil {
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if err := c.audit.TakeUnfinished(ctx, r.control); err != nil {
 		return err
 	}
 	done, err := c.audit.Verify(ctx, r.control, c.loaded)
@@ -250,8 +247,20 @@ func (r *deepRun) drainAll(ctx context.Context) error {
 	if done != c.finished.Load() {
 		return fmt.Errorf("%d jobs have results, and not %d", done, c.finished.Load())
 	}
-	r.report["results"], r.report["claims_lost"] = total, c.lost.Load()
+	r.report["results"], r.report["claims_lost"] = r.resultCount(), c.lost.Load()
 	r.report.setRate("drained_results", total, tenths[10].Sub(tenths[0]))
 	r.report.setRatio("last_to_first_drain_rate", tenths[1].Sub(tenths[0]).Seconds(), tenths[10].Sub(tenths[9]).Seconds())
 	return nil
+}
+
+// timeTenths returns when none, and then each tenth, of total results had been collected.
+func (r *deepRun) timeTenths(ctx context.Context, total int64) (tenths []time.Time, err error) {
+	for len(tenths) <= 10 {
+		if int64(len(tenths))*total <= 10*r.campaign.audit.Results.Load() {
+			tenths = append(tenths, time.Now())
+		} else if !sleep(ctx, time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+	return tenths, nil
 }
