@@ -31,7 +31,7 @@ All four are in liveness. No run has shown a wrong answer.
    `TestFinishCrossesAPartialPartition`.
 2. **A client waited over 5 s to leave a frozen node.** Found by reading the watchdog after a 3.7 s stall in a run that
    passed. Its patience doubled with each silent node, up to 10 s, and a busy connection sent no ping that would lower
-   it. Fix: a lower cap. `TestClientLeavesOneFrozenNodeAfterAnother`.
+   it. Fix: a prompt reply brings it down to a second. `TestClientLeavesOneFrozenNodeAfterAnother`.
 3. **An open `inp` waited behind every blocked taker.** With 4,000 takers it took 5 s with no fault, and 16 s with
    failovers. Its probe kept seeing tuples reserved for others, so it could not say "none", and it stood last in the queue
    for offers. The run with failovers passed, because each new fault restarts the bound; the record of requests showed
@@ -39,7 +39,7 @@ All four are in liveness. No run has shown a wrong answer.
 4. **An open probe never ended over slow links.** The fix for bug 1 brought this in. With one-way delays of 200 and
    400 ms, the round trip outlasted the 300 ms after which a stream changes its route. Batches on the new route overtook
    those on the old, the leader saw a gap and dropped the stream's watches, and it all began again.
-   `TestEveryNodeServesOverSlowLinks`.
+   Fix: a route changes only when an echo shows a quicker one. `TestEveryNodeServesOverSlowLinks`.
 
 ## What was wrong with the check
 
