@@ -159,19 +159,39 @@ func TestBlockedTakesOutliveBrokenConnections(t *testing.T) {
 
 func TestFinishCrossesAPartialPartition(t *testing.T) {
 	c := start(t, 3)
+	c.finishAcross(c.Members[1], c.Members[0], c.Members[2:])
+}
+
+func TestFinishReachesAShardWhoseReplicasAreAllOutOfSight(t *testing.T) {
+	c := start(t, 5)
+	var unseen []*rig.Node
+	for _, addr := range c.status().Shards[0].Replicas {
+		unseen = append(unseen, c.At(addr))
+	}
+	rest := c.Others(unseen...)
+	c.finishAcross(rest[0], rest[1], unseen)
+	c.Mend()
+	c.finishAcross(rest[1], rest[0], unseen)
+}
+
+// finishAcross cuts one node off from some others, and has a client of the bridge, which
+// reaches them all, finish a job of each shard with a result on every shard.
+func (c *cluster) finishAcross(bridge, one *rig.Node, others []*rig.Node) {
+	t := c.t
 	var results []shardline.Tuple
 	for shard := range uint32(shards) {
 		c.out(c.tupleOn(shard, "job")...)
 		results = append(results, c.tupleOn(shard, "result"))
 	}
-	c.client = c.connect(c.Members[1]) // which reaches both of the others
-	c.Network.Cut(rig.Hosts(c.Members[0]), rig.Hosts(c.Members[2]))
+	before := c.count(open("result")...).Waiting
+	c.client = c.connect(bridge)
+	c.Network.Cut(rig.Hosts(one), rig.Hosts(others...))
 	for range shards {
 		claim, err := c.client.Claim(c.inTime(), open("job"))
 		require.NoError(t, err)
 		require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{Outs: results}))
 	}
-	require.EqualValues(t, shards*shards, c.count(open("result")...).Waiting)
+	require.Equal(t, before+shards*shards, c.count(open("result")...).Waiting)
 }
 
 func TestClientLeavesOneFrozenNodeAfterAnother(t *testing.T) {
