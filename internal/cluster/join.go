@@ -128,8 +128,12 @@ func (s *seeker) receive(fromAddr string, e envelope, body []byte) {
 		decode(s.c, body, func(m *referral) { s.onReferral(fromAddr, m) })
 	case kindNews:
 		decode(s.c, body, func(m *news) {
-			if state, err := decodeState(m.State); err == nil && state.Member(uint64(s.c.me.ID)) != nil {
+			switch state, err := decodeState(m.State); {
+			case err != nil:
+			case state.Member(uint64(s.c.me.ID)) != nil:
 				s.enter(state, false)
+			case state.FormerMember(uint64(s.c.me.ID)) != nil:
+				s.c.condemn(errForgotten) // the folder is from before this ID joined, and it has left since
 			}
 		})
 	default:

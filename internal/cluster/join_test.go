@@ -115,6 +115,19 @@ func TestFolderOfAReplacedIdentityRejoins(t *testing.T) {
 	assert.EqualValues(t, 1, n.counters[0].value)
 }
 
+func TestFolderFromBeforeAReplacedIdentityJoinedRejoins(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	n := r.add(nil)
+	unjoined := n.Disk.Backup()
+	for _, revert := range []func(){n.Disk.Wipe, func() { n.Disk.Restore(unjoined) }} {
+		r.Run(3 * time.Second)
+		n.PowerOff()
+		revert()
+		n.Start()
+	}
+	assert.Len(t, r.whole(5*time.Second).Nodes, 4)
+}
+
 func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 	r := found(t, 1, cluster.Config{Shards: 2, Replicas: 1})
 	n := r.nodes[0]
