@@ -11,13 +11,14 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// dialTime bounds a whole handshake. It is short because the kernel's own retries
+// dialTime bounds a whole handshake, but see pace.go. It is short because the kernel's own retries
 // back off, and a fresh try finds a healed network sooner.
 const dialTime = 1500 * time.Millisecond
 
 // connect runs off the loop for the whole life of an outgoing connection.
-func (m *Mesh) connect(l *link) {
-	conn, err := m.dial(l.route)
+func (m *Mesh) connect(l *link, patience int, endTurn func()) {
+	conn, err := m.dial(l.route, patience, endTurn)
+	endTurn()
 	if err != nil {
 		m.host.Post(func() { m.failed(l, err) })
 		return
@@ -37,21 +38,25 @@ func (m *Mesh) connect(l *link) {
 	})
 }
 
-func (m *Mesh) dial(to route) (*socket.Conn, error) {
-	deadline := time.Now().Add(dialTime)
-	dialer := net.Dialer{Deadline: deadline, KeepAliveConfig: socket.KeepAlive}
+func (m *Mesh) dial(to route, patience int, endTurn func()) (*socket.Conn, error) {
+	began := time.Now()
+	// Receipts and idleTicks already end a dead connection, so the kernel need not probe it.
+	dialer := net.Dialer{Deadline: began.Add(dialTime), KeepAlive: -1}
 	if m.config.LocalIP != nil {
 		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: m.config.LocalIP}, socket.SharePorts
 	}
+	turn := time.AfterFunc(unansweredTurn, endTurn)
+	defer turn.Stop()
 	raw, err := dialer.DialContext(m.ctx, "tcp", to.addr)
 	if err != nil {
 		return nil, err
 	}
+	turn.Reset(handshakeTurn)
 	conn := socket.New(raw)
 	if m.config.TLS != nil {
 		conn.Secure(tls.Client, m.config.TLS())
 	}
-	if err := m.greet(conn.Stream(), to, deadline); err != nil {
+	if err := m.greet(conn.Stream(), to, began.Add(dialTime*time.Duration(patience))); err != nil {
 		conn.Close()
 		return nil, err
 	}

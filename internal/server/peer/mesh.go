@@ -72,8 +72,11 @@ type Mesh struct {
 	writers [env.Bulk + 1]*socket.Writer
 	links   map[route]*link
 	inbound map[route]net.Conn
-	tick    int
-	stats   Stats
+	// queued links wait for a turn to dial, and turns counts those in use.
+	queued []*link
+	turns  int
+	tick   int
+	stats  Stats
 }
 
 type route struct {
@@ -86,7 +89,9 @@ type link struct {
 	route
 	conn     *socket.Conn
 	dialling bool
-	heard    atomic.Bool // a receipt has come since the last sweep
+	// paced links take turns to dial.
+	paced bool
+	heard atomic.Bool // a receipt has come since the last sweep
 
 	waiting      [][]byte
 	waitingBytes int
@@ -112,7 +117,7 @@ func (m *Mesh) Send(addr string, lane env.Lane, msg []byte) {
 	to := route{addr, lane}
 	l := m.links[to]
 	if l == nil {
-		l = &link{route: to}
+		l = &link{route: to, paced: len(m.links) >= promptLinks}
 		m.links[to] = l
 	}
 	l.usedTick = m.tick
@@ -142,13 +147,6 @@ func (m *Mesh) stage(l *link, msg []byte) {
 	}
 }
 
-func (m *Mesh) redial(l *link) {
-	if !l.dialling && len(l.waiting) > 0 && m.tick >= l.retryTick {
-		l.dialling = true
-		go m.connect(l)
-	}
-}
-
 func (m *Mesh) connected(l *link, conn *socket.Conn) {
 	l.conn, l.dialling, l.failures = conn, false, 0
 	for _, msg := range l.waiting {
@@ -169,7 +167,7 @@ func (m *Mesh) failed(l *link, cause error) {
 	}
 	m.stats.Dropped += uint64(len(l.waiting))
 	l.conn, l.dialling, l.waiting, l.waitingBytes, l.owedTick = nil, false, nil, 0, 0
-	l.retryTick = m.tick + min(l.failures, maxRetryTicks)
+	l.retryTick = m.tick + m.retryTicks(l)
 	l.failures++
 	m.report(l.route)
 }
@@ -191,7 +189,7 @@ func (m *Mesh) Tick() {
 			l.owedTick = 0
 		}
 		switch {
-		case l.owedTick != 0 && m.tick-l.owedTick > silentTicks:
+		case l.owedTick != 0 && m.tick-l.owedTick > silentTicks*m.patience():
 			m.failed(l, errors.New("it stopped answering"))
 		case m.tick-l.usedTick > idleTicks && !l.dialling:
 			m.retire(l)
