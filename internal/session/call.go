@@ -25,6 +25,8 @@ type call struct {
 	busy, sent bool
 	// orphan is set when nobody waits for the reply.
 	orphan bool
+	// putsBack is set on the out of tuples that a take won after its caller had left.
+	putsBack bool
 	// cause is why the call was given up, if it was.
 	cause error
 }
@@ -111,7 +113,7 @@ func (s *Session) start(request *wire.Request, orphan bool) *call {
 	c.seq++
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
-	c.busy, c.sent, c.orphan, c.cause = true, false, orphan, nil
+	c.busy, c.sent, c.orphan, c.putsBack, c.cause = true, false, orphan, false, nil
 	s.outstanding++
 	s.send(c)
 	return c

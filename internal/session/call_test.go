@@ -168,6 +168,22 @@ func TestUnknownTakeKeepsItsSlotAndPutsItsTupleBack(t *testing.T) {
 	})
 }
 
+func TestATupleIsPutBackOnceTheDiskHasRoom(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		cancel, done := giveUp(t, s, n, take)
+		requireCode(t, fault.OutcomeUnknown, (<-done).err)
+		n.reply(cancel, won)
+		refused := n.expect(wire.OpOut)
+		n.reply(refused, wire.Reply{Code: string(fault.DiskFull)})
+
+		again := n.expect(wire.OpOut)
+		require.Equal(t, won.Tuples, again.Tuples)
+		require.Greater(t, again.Seq, refused.Seq, "the shard remembers its refusal")
+		n.reply(again, wire.Reply{})
+		require.NoError(t, s.Close())
+	})
+}
+
 func TestUnknownNamedTakeKeepsItsTupleForTheRetry(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		named := take

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -61,7 +62,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			return nil, refusal
 		}
 		pause = nextBackoff(pause)
-		sleep(ctx, pause)
+		pace.Sleep(ctx, jitter(pause))
 	}
 	return nil, notConnected(ctx.Err(), last)
 }
@@ -202,10 +203,3 @@ func nextBackoff(pause time.Duration) time.Duration { return min(max(2*pause, mi
 
 // jitter returns between half of pause and all of it.
 func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2+1) }
-
-func sleep(ctx context.Context, pause time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(jitter(pause)):
-	}
-}

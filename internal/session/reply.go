@@ -12,6 +12,9 @@ import (
 // replyBytes bounds a reply. Notes and a large cluster's status can outgrow a request.
 const replyBytes = 16 * limits.FrameBytes
 
+// putBackPause is the time between tries to put tuples back while a disk is full.
+const putBackPause = 500 * time.Millisecond
+
 // readReplies serves conn until it fails.
 func (s *Session) readReplies(conn *connection) error {
 	var reply wire.Reply
@@ -72,6 +75,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	detached := request.Lease != nil && request.Lease.Detached
 	switch {
+	case c.putsBack && code == fault.DiskFull:
+		s.sendAnew(c)
+		return
 	case c.orphan:
 		s.undo(c, reply, detached)
 		return
@@ -101,7 +107,7 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 		if request.Area != wire.Parked { // which cannot be written to
 			out.Area = request.Area
 		}
-		s.start(&out, true)
+		s.start(&out, true).putsBack = true
 	}
 	for _, claim := range reply.Claims {
 		if _, held := s.claims[claim]; !held && (!named || !detached) && (len(s.free) > 0 || len(s.slots) < limits.Slots) {
@@ -109,6 +115,20 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 		}
 	}
 	s.signalIfSettled()
+}
+
+// sendAnew repeats a refused call as a new request, after a pause.
+func (s *Session) sendAnew(c *call) {
+	c.seq++
+	seq := c.seq
+	c.request.Seq, c.sent = seq, false
+	time.AfterFunc(putBackPause, func() {
+		s.mu.Lock()
+		if c.busy && c.seq == seq && !c.sent {
+			s.send(c)
+		}
+		s.unlockAndFlushLater()
+	})
 }
 
 // hint is the latest Reply.Hint, good for one take.

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (s *Session) run(life context.Context, conn *connection) {
 		if now()-opened > maxBackoff {
 			pause = 0
 		}
-		sleep(life, pause)
+		pace.Sleep(life, jitter(pause))
 		pause = nextBackoff(pause)
 		var err error
 		if conn, err = s.connect(life); err != nil {
