@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // lastCallWait is how long Work tries to end its claim once its context has ended.
@@ -82,8 +84,7 @@ func (c *Claim) failWith(ctx context.Context, reason error) error {
 
 // lastCall runs call with a context that ends lastCallWait after ctx does.
 func lastCall(ctx context.Context, call func(context.Context) error) error {
-	longer, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	longer, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastCallWait, cancel) })()
 	return call(longer)
 }

@@ -20,9 +20,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/store"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -81,21 +83,13 @@ func writeManifest(dir string, m *Manifest) (err error) {
 	}
 	sealed.SHA256 = sealed.sum()
 	text, _ := json.MarshalIndent(sealed, "", " ") // it was just encoded
-	if err := syncDir(dir); err != nil {
+	if err := durable.SyncDir(vfs.Default, dir); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(filepath.Join(dir, manifestName), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Join(dir, "..")))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(vfs.Default, dir)
 }
 
 func shardPath(dir string, shard int) string {

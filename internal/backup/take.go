@@ -13,9 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/store"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -80,7 +84,7 @@ func (t *Taker) Take(ctx context.Context, dir string) (*Manifest, error) {
 
 // claimFolder returns dir, locked against another backup.
 func claimFolder(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	folder, err := os.Open(dir)
@@ -119,10 +123,8 @@ func (t *Taker) insist(ctx context.Context, command string, request any, patienc
 		if err == nil || !retry(err) || time.Now().After(giveUp) {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, retryPause) {
 			return nil, ctx.Err()
-		case <-time.After(retryPause):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bench/screen"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // Deep fills a cluster with far more than its memory holds, and measures what
@@ -131,7 +132,7 @@ func (r *deepRun) loadJobs(ctx context.Context) error {
 }
 
 func (r *deepRun) wait(ctx context.Context) error {
-	sleep(ctx, r.Duration)
+	pace.Sleep(ctx, r.Duration)
 	return ctx.Err()
 }
 
@@ -258,7 +259,7 @@ func (r *deepRun) timeTenths(ctx context.Context, total int64) (tenths []time.Ti
 	for len(tenths) <= 10 {
 		if int64(len(tenths))*total <= 10*r.campaign.audit.Results.Load() {
 			tenths = append(tenths, time.Now())
-		} else if !sleep(ctx, time.Millisecond) {
+		} else if !pace.Sleep(ctx, time.Millisecond) {
 			return nil, ctx.Err()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/bench/screen"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 const pollInterval = 100 * time.Millisecond
@@ -24,7 +25,7 @@ func (r *deepRun) poll(ctx context.Context, ready func() bool) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
 	for !ready() {
-		if !sleep(ctx, pollInterval) {
+		if !pace.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // phase is one timed stretch of load.
@@ -49,7 +50,7 @@ func (w *worker) next(ctx context.Context) bool {
 	}
 	// A step is timed from when it was due, so a stall counts against every step that it delays.
 	w.since = time.Duration(float64(p.tickets.Add(1)-1) / p.rate * float64(time.Second))
-	return w.since < p.duration && sleep(ctx, w.since-time.Since(p.start))
+	return w.since < p.duration && pace.Sleep(ctx, w.since-time.Since(p.start))
 }
 
 // lap records the request that has just ended. The next one is due now.
@@ -62,19 +63,6 @@ func (w *worker) lap(into *latency) time.Duration {
 	}
 	w.since = now
 	return took
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // repeat drives a phase in which every worker repeats step.
@@ -117,7 +105,7 @@ func (b *bench) drive(ctx context.Context, p *phase, all clients, loop func(cont
 		return err
 	})
 	group.Go(func() error {
-		sleep(ctx, p.duration)
+		pace.Sleep(ctx, p.duration)
 		after = b.measureUsage(ctx)
 		return nil
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // The kinds of Fault.
@@ -60,7 +61,7 @@ func BusiestLeader(ctx context.Context, client *shardline.Client, addrs []string
 
 func (b *bench) strike(ctx context.Context, p *phase) error {
 	f := b.Fault
-	sleep(ctx, cmp.Or(f.At, p.duration/3))
+	pace.Sleep(ctx, cmp.Or(f.At, p.duration/3))
 	node, err := BusiestLeader(ctx, b.control, b.Addrs)
 	if err != nil {
 		return fmt.Errorf("finding the busiest leader: %w", err)
@@ -71,7 +72,7 @@ func (b *bench) strike(ctx context.Context, p *phase) error {
 	} else {
 		err = b.cluster.Signal(node, syscall.SIGSTOP)
 	}
-	if err != nil || f.For == 0 || !sleep(ctx, f.For) {
+	if err != nil || f.For == 0 || !pace.Sleep(ctx, f.For) {
 		return err
 	}
 	b.logf("%.1f s: %s returns", time.Since(p.start).Seconds(), b.Addrs[node])

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // Idle measures what a cluster uses while every worker is blocked, and then wakes them all.
@@ -26,7 +27,7 @@ func (Idle) run(outer context.Context, b *bench) error {
 	if err != nil {
 		return err
 	}
-	sleep(ctx, min(pingsSettle, b.Duration))
+	pace.Sleep(ctx, min(pingsSettle, b.Duration))
 	err = b.drive(ctx, &phase{duration: b.Duration, main: true}, nil, nil)
 	start := time.Now()
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // Storm measures what blocked takes cost a writer. Half the duration goes to a
@@ -104,7 +105,7 @@ func (b *bench) startWaiters(ctx context.Context, count, connections int,
 	for i := range count {
 		w.group.Go(func() error { return wait(ctx, all[i%connections], i) })
 	}
-	sleep(ctx, 200*time.Millisecond+time.Duration(count)*30*time.Microsecond)
+	pace.Sleep(ctx, 200*time.Millisecond+time.Duration(count)*30*time.Microsecond)
 	return w, ctx, nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/bench/screen"
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // Uneven measures the worker time that a campaign loses. Workers start together, jobs
@@ -158,7 +159,7 @@ func (r *unevenRun) compute(ctx context.Context, s *seat, job shardline.Tuple) e
 	if killed {
 		s.doomed, end = false, r.Duration/2
 	}
-	sleep(ctx, end-begin)
+	pace.Sleep(ctx, end-begin)
 	r.computing.Add(int64(max(min(time.Since(r.phase.start), r.Duration)-begin, 0)))
 	if !killed {
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/session"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -34,10 +35,8 @@ func (s Space) Call(ctx context.Context, request wire.Request) (wire.Reply, erro
 		if !errors.Is(err, &fault.Error{Code: fault.Overloaded}) {
 			return reply, err
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, overloadPause) {
 			return reply, err
-		case <-time.After(overloadPause):
 		}
 	}
 }

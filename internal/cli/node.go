@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/session"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -61,10 +62,8 @@ func awaitDrained(ctx context.Context, cmd *cobra.Command, client *shardline.Cli
 			shown = left
 			cmd.PrintErrf("%s still holds %d replicas\n", addr, left)
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, drainPoll) {
 			return ctx.Err()
-		case <-time.After(drainPoll):
 		}
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // replaceFile durably gives path the content that write produces, or leaves it as it
@@ -38,10 +41,4 @@ func replaceFile(path string, write func(io.Writer) error) error {
 }
 
 // syncFolder makes the presence or absence of path durable.
-func syncFolder(path string) error {
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
+func syncFolder(path string) error { return durable.SyncDir(vfs.Default, filepath.Dir(path)) }

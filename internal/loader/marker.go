@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/bulk"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -57,7 +58,7 @@ func startMarker(ctx context.Context, space bulk.Space, name, path string) (*run
 	ctx, m.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(m.done)
-		for sleep(ctx, beat) == nil {
+		for pace.Sleep(ctx, beat) {
 			if next := m.newText(); putNote(steady, space, markerTag, name, next) == nil {
 				_ = removeNote(steady, space, markerTag, name, text) // stop removes what this misses
 				text = next
@@ -72,9 +73,8 @@ func (m *runMarker) newText() string { return "run " + m.run + rand.Text() + " "
 // stop removes the marker, even if ctx has ended.
 func (m *runMarker) stop(ctx context.Context) error {
 	m.cancel()
-	last, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	last, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastCallWait, cancel) })()
 	select {
 	case <-m.done:
 	case <-last.Done():
@@ -96,8 +96,8 @@ func (m *runMarker) clearStale(ctx context.Context, settled func(planID string) 
 	if err != nil || suspects == nil {
 		return err
 	}
-	if err := sleep(ctx, staleAfter); err != nil {
-		return err
+	if !pace.Sleep(ctx, staleAfter) {
+		return ctx.Err()
 	}
 	_, err = removeMarkers(ctx, m.space, m.name, func(text string) bool { return slices.Contains(suspects, text) })
 	return err
@@ -191,13 +191,4 @@ func removeNote(ctx context.Context, space bulk.Space, tag, name, text string) e
 		_, err = space.Call(ctx, wire.Request{Op: wire.OpInp, Area: wire.Loading, Pattern: encoded})
 	}
 	return err
-}
-
-func sleep(ctx context.Context, pause time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pause):
-		return nil
-	}
 }

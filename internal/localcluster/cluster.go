@@ -16,6 +16,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/shardline/shardline/internal/pace"
 )
 
 // Options describe a cluster. Only Dir is required.
@@ -143,10 +145,8 @@ func (c *Cluster) await(ctx context.Context, path string, nodes []*process) erro
 			waiting = waiting[1:]
 			continue
 		}
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("the node at %s is not ready: %w; its log ends: %s", waiting[0].addr, ctx.Err(), waiting[0].logTail())
-		case <-time.After(pollInterval):
 		}
 	}
 	return nil

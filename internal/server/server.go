@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/server/peer"
 	"github.com/shardline/shardline/internal/server/socket"
 )
@@ -59,10 +60,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 		config.Node.Found = false // it has been in a cluster, and must never found a second
 		config.Node.Log.Warn("restarting the node", "cause", err)
-		select {
-		case <-ctx.Done():
+		if !pace.Sleep(ctx, restartPause) {
 			return nil
-		case <-time.After(restartPause):
 		}
 	}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // ErrDamaged is wrapped by errors that mean the stored data cannot be trusted.
@@ -62,7 +64,7 @@ func openDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*disk,
 }
 
 func (d *disk) openPebble(dir string) (err error) {
-	if err := makeDurableDir(d.fs, dir); err != nil {
+	if err := durable.MakeDir(d.fs, dir); err != nil {
 		return err
 	}
 	// Locking first tells a folder that is in use from a damaged one.
@@ -79,22 +81,6 @@ func (d *disk) openPebble(dir string) (err error) {
 	}()
 	d.db, err = pebble.Open(dir, d.options)
 	return err
-}
-
-// makeDurableDir makes dir and its missing parents so that they outlive a power cut.
-func makeDurableDir(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err != nil && parent != dir {
-		if err := errors.Join(makeDurableDir(fs, parent), fs.MkdirAll(dir, 0o755)); err != nil {
-			return err
-		}
-		f, err := fs.OpenDir(parent)
-		if err != nil {
-			return err
-		}
-		return errors.Join(f.Sync(), f.Close())
-	}
-	return nil
 }
 
 func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/env"
 )
 
@@ -61,7 +62,7 @@ func (l *Log) open(v Visitor) error {
 		if !o.Create {
 			return damaged("it has no files")
 		}
-		return syncDir(disk, disk.PathDir(o.Dir))
+		return durable.SyncDir(disk, disk.PathDir(o.Dir))
 	}
 	headers, err := l.readHeaders(numbers)
 	if err != nil {
@@ -89,7 +90,7 @@ func (l *Log) open(v Visitor) error {
 		}
 	}
 	// A process that died may have left its last segment's name unsynced.
-	return syncDir(disk, o.Dir)
+	return durable.SyncDir(disk, o.Dir)
 }
 
 // listFiles adopts the spares and returns the segments' numbers in order.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/durable"
 )
 
 const (
@@ -206,7 +208,7 @@ func (l *Log) releaseSegments() {
 					return err
 				}
 				// The old name must be gone for good before the file is overwritten.
-				return syncDir(disk, dir)
+				return durable.SyncDir(disk, dir)
 			})
 			continue
 		}

@@ -1,9 +1,9 @@
 package wal
 
 import (
-	"errors"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // keptBufferBytes bounds the encoding buffer that outlives a write.
@@ -50,7 +50,7 @@ func (w *writer) write(b *batch) error {
 			}
 			o.from = o.to
 		}
-		if err := syncDir(w.disk, w.dir); err != nil {
+		if err := durable.SyncDir(w.disk, w.dir); err != nil {
 			return err
 		}
 	}
@@ -73,12 +73,4 @@ func (w *writer) closeSegment() error {
 	}
 	w.file = nil
 	return file.Close()
-}
-
-func syncDir(disk vfs.FS, dir string) error {
-	f, err := disk.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

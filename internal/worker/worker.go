@@ -15,11 +15,15 @@ import (
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/pace"
 	"github.com/shardline/shardline/internal/tuple"
 )
 
 // lastCallWait is how long a worker that was told to stop tries to end its claims.
 const lastCallWait = 10 * time.Second
+
+// retryPause follows a refusal that will pass.
+const retryPause = time.Second
 
 // Config says which jobs to claim and what to run.
 type Config struct {
@@ -96,9 +100,8 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 
 // serve runs one job after another.
 func (w *worker) serve(claiming, working context.Context, slot int) error {
-	ending, cancel := context.WithCancel(context.WithoutCancel(working))
+	ending, cancel := pace.Outlive(working, killGrace+lastCallWait)
 	defer cancel()
-	defer context.AfterFunc(working, func() { time.AfterFunc(killGrace+lastCallWait, cancel) })()
 	for claiming.Err() == nil {
 		claim, err := w.client.Claim(claiming, w.Pattern, w.Claim...)
 		switch {
@@ -110,7 +113,7 @@ func (w *worker) serve(claiming, working context.Context, slot int) error {
 			return nil
 		case passing(err):
 			err = nil
-			pause(claiming)
+			pace.Sleep(claiming, retryPause)
 		}
 		if errors.Is(err, shardline.ErrClaimLost) {
 			w.count(&w.totals.Lost, 1)
@@ -125,13 +128,6 @@ func (w *worker) serve(claiming, working context.Context, slot int) error {
 // passing reports whether an error says nothing about the request, so that it is worth repeating.
 func passing(err error) bool {
 	return errors.Is(err, shardline.ErrOverloaded) || errors.Is(err, shardline.ErrDiskFull)
-}
-
-func pause(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Second):
-	}
 }
 
 // do runs a job until working ends, and ends its claim by the time that ending does.
@@ -170,7 +166,7 @@ func (w *worker) finish(working, ending context.Context, claim *shardline.Claim,
 		case tries == 0:
 			w.logf(claim, "waiting to write its results: %v", err)
 		}
-		pause(working)
+		pace.Sleep(working, retryPause)
 	}
 }
 
