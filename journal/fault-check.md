@@ -19,11 +19,11 @@ apart, in rounds with a pattern of their own, where the allowance is one tuple i
 later taken by a request first sent after the probe ended, the "none" was false.
 
 **Liveness during a fault.** The 5 s run from the last fault or repair, and stop only while no majority is reachable.
-Checking only after healing would have missed bugs 1, 2 and 4.
+Checking only after healing would have missed bugs 1, 2, 4 and 5.
 
 ## Bugs found
 
-All four are in liveness. No run has shown a wrong answer.
+All five are in liveness. No run has shown a wrong answer.
 
 1. **A finish hung for as long as a partial partition lasted.** On three nodes with one link cut, 35 requests had no
    answer for 5 s, although every shard had a majority. Outbox parcels went only from leader to leader, and sending the
@@ -40,6 +40,22 @@ All four are in liveness. No run has shown a wrong answer.
    400 ms, the round trip outlasted the 300 ms after which a stream changes its route. Batches on the new route overtook
    those on the old, the leader saw a gap and dropped the stream's watches, and it all began again.
    Fix: a route changes only when an echo shows a quicker one. `TestEveryNodeServesOverSlowLinks`.
+5. **A finish still hung if its leader could see no replica of the results' shard.** One of five nodes was cut off from
+   three, and kept its own shards through the fourth. Relays were drawn only from the target's replicas, and only those
+   were asked who leads. Widening the first alone did not help; widening both did.
+   `TestFinishReachesAShardWhoseReplicasAreAllOutOfSight`.
+
+## Runs
+
+On one 32-core machine that other work kept at a load average of 50 to 130.
+
+| Run | Faults | Checked | Longest stall |
+|---|---:|---|---:|
+| Everything, 5 nodes, 15 minutes, before bugs 4 and 5 were met | 151 | 3.25 million requests, 684,851 jobs, 9,690 histories | 3.7 s |
+| 4,000 open takers over 64 shards, 3 minutes of failovers | 35 | 631,423 requests, 208,501 tuples taken | 2.2 s |
+| `--addr` over TLS at 4,000 jobs/s, 70 s, one node frozen for 8 s | 1 | 797,458 requests, 282,408 jobs | 2.1 s |
+
+All 13 planted bugs were caught, twelve of them within 17 s.
 
 ## What was wrong with the check
 
