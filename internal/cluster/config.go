@@ -44,7 +44,7 @@ type Config struct {
 	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
 	RebuildAfter time.Duration
 	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
-	// kept for replicas that lag. Zero is 64 MiB. Tests shrink it to force snapshots.
+	// kept for replicas that lag. Zero is up to 192 MiB. Tests shrink it to force snapshots.
 	LogBytes int64
 	// PID is shown in the cluster's status.
 	PID int

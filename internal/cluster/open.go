@@ -57,10 +57,13 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// checkpointBytes starts a checkpoint well before a small store would stop for one.
-func (c *Config) checkpointBytes() int64 {
+// checkpointBytes returns how much log, and how much unsaved state, call for a checkpoint.
+// The second is well before a small store would stop for one. The first is larger, because
+// a campaign's results are mostly collected before they need saving.
+func (c *Config) checkpointBytes() (log, unsaved int64) {
 	const largestDefault = 64 << 20
-	return cmp.Or(c.LogBytes, min(c.MemoryBytes/16, largestDefault))
+	unsaved = min(c.MemoryBytes/16, largestDefault)
+	return cmp.Or(c.LogBytes, 3*unsaved), cmp.Or(c.LogBytes, unsaved)
 }
 
 // open makes one attempt. damage is what the attempt before it found.
@@ -82,10 +85,12 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	if err != nil {
 		return nil, err
 	}
+	logBytes, unsavedBytes := config.checkpointBytes()
 	c.host, err = consensus.Open(e, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, MemoryDir: config.MemoryDir,
 		Headroom: envelopeBytes, Log: c.log,
-		CheckpointBytes: config.checkpointBytes(), SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
+		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
+		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
 	}, c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {

@@ -115,8 +115,9 @@ type Config struct {
 
 	// CacheBytes bounds the synced entries kept in memory (64 MiB).
 	CacheBytes int64
-	// CheckpointBytes is how much log, or unsaved state, calls for a checkpoint (64 MiB).
-	CheckpointBytes int64
+	// CheckpointBytes is how much log calls for a checkpoint (64 MiB), and UnsavedBytes how
+	// much unsaved state (the same).
+	CheckpointBytes, UnsavedBytes int64
 	// RetainBytes bounds the log kept for members that lag (2 GiB). Free disk space
 	// bounds it too, and is the only bound while a snapshot is being sent.
 	RetainBytes int64

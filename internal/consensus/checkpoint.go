@@ -64,7 +64,7 @@ func (h *Host) checkpointDue() bool {
 		return true
 	default:
 		limit := h.config.CheckpointBytes
-		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= limit ||
+		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.config.UnsavedBytes ||
 			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= checkpointTicks)
 	}
 }

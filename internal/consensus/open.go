@@ -24,6 +24,7 @@ func Open(e env.Env, c Config, engine *store.Engine, owner Owner) (*Host, error)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)
+	c.UnsavedBytes = cmp.Or(c.UnsavedBytes, c.CheckpointBytes)
 	c.RetainBytes = cmp.Or(c.RetainBytes, 2<<30)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
 

@@ -140,7 +140,8 @@ func (m *Mesh) stage(l *link, msg []byte) {
 		m.stats.Dropped++
 		return
 	}
-	m.writers[l.lane].Stage(l.conn, func(dst []byte) []byte { return appendFrame(dst, msg) })
+	m.writers[l.lane].Stage(l.conn, func(dst []byte) []byte { return binary.BigEndian.AppendUint32(dst, uint32(len(msg))) })
+	m.writers[l.lane].StageOwn(l.conn, msg)
 	m.stats.SentBytes += uint64(len(msg))
 	if l.owedTick == 0 {
 		l.owedTick = m.tick

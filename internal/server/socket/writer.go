@@ -8,6 +8,8 @@ import (
 const (
 	// A turn with at most inlineBytes may be written by the stager itself.
 	inlineBytes = 32 << 10
+	// From largePiece on, a write of its own costs less than copying.
+	largePiece = 32 << 10
 	// Buffers that grew past keptBytes are not kept for the next turn.
 	keptBytes = 8 << 20
 )
@@ -38,17 +40,21 @@ type Writer struct {
 type batch struct {
 	data    []byte
 	records []record
+	// size counts data and the records' own bytes.
+	size int
 }
 
-// record is the next size bytes of a batch, or the end of a connection if size is 0.
+// record is bytes of its own, or the next size bytes of a batch, or if it has neither,
+// the end of a connection.
 type record struct {
 	conn *Conn
 	size int
+	own  []byte
 }
 
 func (b *batch) reset() {
 	clear(b.records)
-	b.data, b.records = trimmed(b.data), b.records[:0]
+	b.data, b.records, b.size = trimmed(b.data), b.records[:0], 0
 }
 
 func trimmed(buffer []byte) []byte {
@@ -69,9 +75,23 @@ func NewWriter(budget *Budget) *Writer {
 func (w *Writer) Stage(c *Conn, encode func(dst []byte) []byte) {
 	before := len(w.staged.data)
 	w.staged.data = encode(w.staged.data)
-	size := len(w.staged.data) - before
+	w.add(record{conn: c, size: len(w.staged.data) - before})
+}
+
+// StageOwn adds data, which must not change afterwards, to c's output. It does not copy much.
+func (w *Writer) StageOwn(c *Conn, data []byte) {
+	switch {
+	case len(data) >= largePiece:
+		w.add(record{conn: c, own: data})
+	case len(data) > 0:
+		w.Stage(c, func(dst []byte) []byte { return append(dst, data...) })
+	}
+}
+
+func (w *Writer) add(r record) {
+	c, size := r.conn, r.size+len(r.own)
 	c.staged.Add(int64(size))
-	w.staged.records = append(w.staged.records, record{c, size})
+	w.staged.records, w.staged.size = append(w.staged.records, r), w.staged.size+size
 	if c.turn != w.turn {
 		c.turn = w.turn
 		w.conns++
@@ -79,10 +99,10 @@ func (w *Writer) Stage(c *Conn, encode func(dst []byte) []byte) {
 }
 
 // StageEnd closes c once the other side has had all that was staged before.
-func (w *Writer) StageEnd(c *Conn) { w.staged.records = append(w.staged.records, record{c, 0}) }
+func (w *Writer) StageEnd(c *Conn) { w.staged.records = append(w.staged.records, record{conn: c}) }
 
 // Staged returns how many connections have output in this turn, and its size.
-func (w *Writer) Staged() (conns, bytes int) { return w.conns, len(w.staged.data) }
+func (w *Writer) Staged() (conns, bytes int) { return w.conns, w.staged.size }
 
 // Release lets the turn's output go. With inline, an idle Writer writes a small turn
 // before it returns, which saves the time that waking a goroutine takes.
@@ -92,8 +112,8 @@ func (w *Writer) Release(inline bool) {
 	}
 	w.turn++
 	w.conns = 0
-	w.budget.used.Add(int64(len(w.staged.data)))
-	if inline && len(w.staged.data) <= inlineBytes && !w.busy.Load() {
+	w.budget.used.Add(int64(w.staged.size))
+	if inline && w.staged.size <= inlineBytes && !w.busy.Load() {
 		w.flush(&w.staged)
 		return
 	}
@@ -103,6 +123,7 @@ func (w *Writer) Release(inline bool) {
 	} else {
 		w.released.data = append(w.released.data, w.staged.data...)
 		w.released.records = append(w.released.records, w.staged.records...)
+		w.released.size += w.staged.size
 	}
 	idle := !w.busy.Swap(true)
 	w.mu.Unlock()
@@ -140,8 +161,11 @@ func (w *Writer) flush(b *batch) {
 	data := b.data
 	for _, r := range b.records {
 		if r.size == 0 {
-			w.write(r.conn)
-			r.conn.transport.end()
+			if w.write(r.conn); r.own == nil {
+				r.conn.transport.end()
+			} else {
+				r.conn.send(r.own)
+			}
 			continue
 		}
 		if len(r.conn.pieces) == 0 {
@@ -154,7 +178,7 @@ func (w *Writer) flush(b *batch) {
 	}
 	clear(w.touched)
 	w.touched, w.joined = w.touched[:0], trimmed(w.joined)
-	w.budget.used.Add(-int64(len(b.data)))
+	w.budget.used.Add(-int64(b.size))
 	b.reset()
 }
 
@@ -171,10 +195,14 @@ func (w *Writer) write(c *Conn) {
 		}
 		data = w.joined
 	}
-	_, _ = c.Stream().Write(data) // a broken connection is its reader's to report
-	c.staged.Add(-int64(len(data)))
+	c.send(data)
 	clear(c.pieces)
 	if c.pieces = c.pieces[:0]; cap(c.pieces) > keptPieces {
 		c.pieces = nil
 	}
+}
+
+func (c *Conn) send(staged []byte) {
+	_, _ = c.Stream().Write(staged) // a broken connection is its reader's to report
+	c.staged.Add(-int64(len(staged)))
 }
