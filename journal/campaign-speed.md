@@ -33,7 +33,16 @@ tried, as switches in one build that was not kept:
 | Eight small entries in flight, not two | 91,167; 99,969; 91,886 | 12,744; 13,021; 13,071 |
 | One small entry in flight | | 11,364; 11,735; 11,400 |
 
-Only the eight entries at 64 workers lie outside the spread of the plain runs, so that is the one change made.
+Only the eight entries at 64 workers lie outside the spread of the plain runs, so that was the one change made then.
+
+Sending large peer messages without a copy, with the rarer checkpoints, came last: 65,919; 58,856; 84,706 before and 73,436; 86,028; 82,787
+after. The host was busy during the first two rounds, so this shows no gain. It was kept because it does strictly less work.
+
+## Through a gateway, or straight to the leader
+
+One worker doing `single` was pointed at each node in turn. On the leader it made 975, 1,088 and 962 operations a second, and on the other two
+660 to 858. PostgreSQL made 614, 840 and 807 in the same rounds. So a client that moved to its leader would gain a quarter. It was not built: a
+campaign's worker uses three or four shards with different leaders, and 6,000 workers on one node would lose more in socket work than they saved.
 
 ## Wrong guesses
 
