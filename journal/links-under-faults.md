@@ -1,12 +1,15 @@
 # Streams and followers under faults
 
-Five bugs in how nodes talk, all found by testers who had not written the code. None gave a wrong answer; each stopped progress.
+Bugs in how nodes talk, all found by testers who had not written the code. None gave a wrong answer; each stopped progress.
 
 ## An outbox could not cross a partial partition
 
 With A and C cut apart and B reaching both, every shard keeps its majority, but a finish on a shard led by A hung if its results belonged on
 one led by C. I had relied on clients moving to a node that reaches the leader, and an outbox cannot move. A silent stream now goes through
 another replica (`link/relay.go`).
+
+That left a node that sees none of the target's replicas, only a neighbour of its own. It now tries that neighbour too, both as a relay and to
+learn who leads.
 
 ## The relay then flapped
 

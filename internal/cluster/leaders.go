@@ -140,11 +140,16 @@ func (c *Cluster) tickLeaders() {
 	}
 	t.nextSearch = c.awake + searchGap*time.Duration(1+len(t.sought)/(searchBatch+2))
 	questions := map[uint64][]uint32{}
+	// A neighbour may see replicas that this node cannot.
+	neighbour := uint64(c.Neighbour())
 	t.sought = slices.DeleteFunc(t.sought, func(group uint32) bool {
 		guess := &t.groups[group]
 		if guess.seekUntil != 0 {
 			for _, node := range c.state.Groups[group].Holders() {
 				questions[node] = append(questions[node], group)
+			}
+			if neighbour != 0 && !c.state.Groups[group].Holds(neighbour) {
+				questions[neighbour] = append(questions[neighbour], group)
 			}
 		}
 		if guess.sought = guess.seekUntil > t.nextSearch; !guess.sought {

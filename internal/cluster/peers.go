@@ -78,6 +78,15 @@ func (c *Cluster) addrOf(id NodeID) string {
 	return ""
 }
 
+// Neighbour returns a random node that shares a group with this one and is up, or zero.
+func (c *Cluster) Neighbour() NodeID {
+	up := slices.DeleteFunc(slices.Clone(c.peers.watched), func(p *peer) bool { return p.down })
+	if len(up) == 0 {
+		return 0
+	}
+	return up[c.env.Random()%uint64(len(up))].id
+}
+
 // isDown reports whether there is evidence that a node cannot be reached.
 func (c *Cluster) isDown(id NodeID) bool {
 	p := c.peers.byID[id]

@@ -66,6 +66,7 @@ func (selfRouter) Self() cluster.NodeID                 { return 1 }
 func (selfRouter) Send(cluster.NodeID, []byte)          {}
 func (selfRouter) Leader(uint32) (cluster.NodeID, bool) { return 1, true }
 func (selfRouter) View() *cluster.View                  { return nil }
+func (selfRouter) Neighbour() cluster.NodeID            { return 0 }
 func (selfRouter) Refresh(uint32)                       {}
 
 // open starts the node from its last checkpoint and replays the log as a follower.

@@ -22,6 +22,8 @@ type Router interface {
 	Leader(shard uint32) (cluster.NodeID, bool)
 	Refresh(shard uint32)
 	View() *cluster.View
+	// Neighbour is some node that is known to be within reach, or zero.
+	Neighbour() cluster.NodeID
 }
 
 // Links is one node's end of its streams.

@@ -9,7 +9,7 @@ import (
 
 // A leader can keep its majority and still be out of this node's reach. Clients could
 // move, but an outbox cannot. So a stream that stays silent sends echoes by another way,
-// directly or through another replica, and takes that way if it is much quicker than the
+// directly or through another node, and takes that way if it is much quicker than the
 // silence has been long. A leader that is merely far or busy is as slow either way, so its
 // streams stay put. Answers come back the way that the calls came.
 
@@ -31,15 +31,13 @@ type route struct {
 	via cluster.NodeID
 }
 
-// relayFor returns a random other replica of the stream's shard, or zero.
-func (l *Links) relayFor(s *stream) cluster.NodeID {
-	relays := slices.DeleteFunc(l.router.View().Replicas(s.shard), func(node cluster.NodeID) bool {
-		return node == s.leader.node || node == l.router.Self()
-	})
-	if len(relays) == 0 {
-		return 0
+// relaysFor returns the nodes to try as relays: the shard's other replicas and a neighbour.
+func (l *Links) relaysFor(s *stream) []cluster.NodeID {
+	relays := l.router.View().Replicas(s.shard)
+	if neighbour := l.router.Neighbour(); neighbour != 0 && !slices.Contains(relays, neighbour) {
+		relays = append(relays, neighbour)
 	}
-	return relays[l.env.Random()%uint64(len(relays))]
+	return slices.DeleteFunc(relays, func(node cluster.NodeID) bool { return node == s.leader.node || node == l.router.Self() })
 }
 
 // routeSilence is how long the stream's route has carried nothing that was asked for.
@@ -62,7 +60,7 @@ func (l *Links) tickRoute(s *stream) {
 	}
 	if l.routeSilence(s) >= rerouteAfter {
 		s.echoAt = now + rerouteAfter
-		if via := l.relayFor(s); via != 0 {
+		for _, via := range l.relaysFor(s) {
 			l.send(route{s.leader.party, via}, echo, nil)
 		}
 	}

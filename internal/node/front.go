@@ -52,6 +52,9 @@ func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
 }
 
+// Neighbour has no answer: a gateway that sees no replica sends its clients elsewhere.
+func (f *front) Neighbour() cluster.NodeID { return 0 }
+
 func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard) }) }
 
 func (f *front) Send(to cluster.NodeID, payload []byte) {
