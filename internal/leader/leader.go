@@ -23,6 +23,9 @@ type leader struct {
 	couriers     couriers
 	upkeep       upkeep
 
+	// confirmedUntil is a moment after the leader last committed an entry.
+	confirmedUntil time.Duration
+
 	served, inserts, wakeUps uint64
 	written                  map[store.BagKey]uint64
 

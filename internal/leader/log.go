@@ -2,6 +2,7 @@ package leader
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/machine"
@@ -15,6 +16,8 @@ const (
 	// batches grow with the load. A full one waits for fullEntries.
 	openEntries = 8
 	fullEntries = 16
+	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
+	justCommitted = 2 * time.Millisecond
 )
 
 // log is the leader's proposals. Consensus applies them in the order proposed, so
@@ -83,6 +86,7 @@ func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
 	l.log.inFlight[0] = entry{}
 	l.log.inFlight = l.log.inFlight[1:]
+	l.confirmedUntil = l.now() + justCommitted
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying = true

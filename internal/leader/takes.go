@@ -119,8 +119,11 @@ func (l *leader) grant(c *call, held *reservation) {
 	if c.Kind == command.Reserve {
 		// An offer from a leader that has lost its majority would tie its taker to a
 		// shard that cannot answer.
-		c.Token = l.offer(held)
-		l.afterBarrier(c)
+		if c.Token = l.offer(held); l.now() < l.confirmedUntil {
+			l.serveConfirmed(c)
+		} else {
+			l.afterBarrier(c)
+		}
 		return
 	}
 	l.pick(c, held)
