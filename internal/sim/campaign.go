@@ -164,8 +164,9 @@ func (s *simulation) finishCampaign(t *world.Task, c *client) {
 }
 
 func (s *simulation) auditCampaign(t *world.Task, c *client) {
-	written := make([]int, len(s.jobs.runs))
-	for _, result := range c.scan(t, "result", tuple.Int, tuple.Int, tuple.Int) {
+	results := c.scan(t, "result", tuple.Int, tuple.Int, tuple.Int)
+	written := make([]int, len(s.jobs.runs)) // a worker may have sent a late finish during the scan
+	for _, result := range results {
 		written[result[2].(int64)] += 1 << (8 * result[3].(int64))
 	}
 	const allParts = 1 | 1<<8 | 1<<16

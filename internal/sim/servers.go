@@ -196,14 +196,15 @@ func (s *simulation) mend(t *world.Task) {
 	var status admin.Status
 	nextVisit, troubledAt := s.Now()+operatorsDelay, s.Now()
 	mended := t.Await(mendTime, func() bool {
-		if !s.whole(t, &status) {
-			troubledAt = s.Now()
+		if s.whole(t, &status) {
+			return s.Now()-troubledAt >= steadyTime
 		}
 		if s.nemesis.lost != nil && s.Now() >= nextVisit {
 			nextVisit = s.Now() + operatorsDelay
 			s.followAdvice(t, &status, s.nemesis.lost)
 		}
-		return s.Now()-troubledAt >= steadyTime
+		troubledAt = s.Now()
+		return false
 	})
 	s.require(mended, "the cluster did not mend", func() string { return fmt.Sprintf("%+v", status) })
 	s.nemesis = nemesis{}

@@ -2,6 +2,7 @@ package world
 
 import (
 	"iter"
+	"runtime/debug"
 	"time"
 )
 
@@ -23,7 +24,7 @@ func (w *World) Spawn(script func(*Task)) {
 	t.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
 		defer func() {
 			if cause := recover(); cause != nil && cause != (abandoned{}) {
-				panic(cause)
+				w.Failf("panic: %v\n%s", cause, debug.Stack())
 			}
 		}()
 		t.yield = yield
