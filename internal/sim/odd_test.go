@@ -246,6 +246,20 @@ func (o *oddity) update() wire.Update {
 	return u
 }
 
+// adminCommand spares the nodes, and the space that is compared at the end.
+func (o *oddity) adminCommand() (name string, body []byte) {
+	s := o.s
+	name = world.Pick(s.World, admin.GetStatus, admin.ListBags, admin.ListSpaces, admin.CreateSpace, admin.CreateSpace,
+		admin.DropSpace, admin.EmptySpace, admin.DrainNode, admin.RemoveNode, admin.PutSetting, admin.DeleteSetting,
+		admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup, "unknown")
+	if s.Chance(0.2) {
+		return name, []byte(world.Pick(s.World, "", "null", "{}", "[]", `{"id":-1}`))
+	}
+	return name, fmt.Appendf(nil, `{"id":%d,"name":%q,"keys":{"a":%d},"key":"k","holder":%d,"holders":[0,%d],"shard":%d}`,
+		s.space+1+s.Rand.Uint64N(3), world.Pick(s.World, "x", "y", ""), s.Rand.IntN(4)-1,
+		world.Pick(s.World, 0, 1, s.servers[0].id), s.servers[0].id, s.Rand.Uint32())
+}
+
 func (o *oddity) request() wire.Request {
 	s := o.s
 	if len(o.earlier) > 0 && s.Chance(0.1) {
@@ -279,11 +293,14 @@ func (o *oddity) request() wire.Request {
 	if s.Chance(0.25) {
 		r.Name = fmt.Sprint(s.Rand.IntN(200))
 	}
+	if r.Op == wire.OpAdmin {
+		r.Name, r.Body = o.adminCommand()
+	}
 	if s.Chance(0.15) {
 		r.Area = wire.Area(s.Rand.IntN(4))
 	}
-	if s.Chance(0.02) {
-		r.Space = s.Rand.Uint64N(4)
+	if s.Chance(0.15) {
+		r.Space = s.Rand.Uint64N(6)
 	}
 	r.Max, r.Cancel = world.Pick[uint32](s.World, 0, 1, 1, 2, 5, limits.BatchTuples, math.MaxUint32), s.Chance(0.03)
 	if s.Chance(0.05) {
