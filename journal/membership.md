@@ -64,6 +64,14 @@ quarter. In a real campaign it moved a leader 15 s in: a shard at about 500 comm
 a node with half the load of the busiest. That move could help nobody, so now only a shard's busiest node sheds load. A shard
 that hovers at the line on the busiest node can still move once, late.
 
+## A storm of dials
+
+With 1,000 processes on 20 machines, a keyed campaign through all of them as gateways brought the cluster down. Each gateway
+dialled every leader, the handshakes missed their 1.5 s, were thrown away and dialled again, and the good links were closed as
+silent. Now a node's first 32 links are dialled at once and the rest four at a time, with a wait that doubles, and a node with
+over 128 connections gives each 9 s. This does not remove the cause: open takes through N gateways over N leaders still need N²
+links, so the workers of a very large cluster should share a few dozen gateways.
+
 ## A fence that was not needed
 
 I first fenced membership changes with a term in the catalog, so that a leader with an old view could not re-add a deleted

@@ -24,8 +24,9 @@ Seed numbers are of the commit on which they were found. Any change to the code 
 | How it showed | Cause | Fix |
 |---|---|---|
 | Seed 331: two live replicas never elected a leader. | A heartbeat from a short earlier life of a node arrived late. Its boot ID was taken for the new one and the true one for a former one, whose heartbeats were then ignored for good. | A boot ID counts only in a heartbeat with a fresh echo. No list of former IDs is kept. |
-| Seed 718: with one replica, writes worked and every read hung after a move. | Raft answers a ReadIndex only on a follower's response. Rounds in flight when the last follower was removed were never answered, and filled the limit of four. | The Raft host now handles the rounds that are open when its leader becomes the only voter. |
+| Seed 718: with one replica, writes worked and every read hung after a move. | Raft answers a ReadIndex only on a follower's response. Rounds in flight when the last follower was removed were never answered, and filled the limit of four. | A leader that becomes the only voter with rounds open starts a new term. |
 | Seed 2691: two shards never had a leader. | Two founders were cut off during founding and first saw a catalog that already moved their replicas away, so they never started the group, which then had no majority to move. | The catalog lists a group's founders until its first move ends. |
+| Seeds 6941 and 9915: a node never rejoined. | Its folder was put back to a time before its ID had joined, and that ID had been replaced since. The catalog refused it, and the node ignored the refusal. | It takes a new ID. |
 | Seeds 986 and 1114: a node that could not join said that no member had answered. | Members had answered, but the catalog had no leader. | The message says so. |
 | Cluster tests: a node never became ready again after its replica was moved away. | The deleted replica's last word was "no leader", and the catalog's leader tells of each leadership only once. | The node asks the shard's replicas. |
 | Cluster tests: `node remove` sent to the node itself got no answer. | It stopped on the news of its removal, before it had answered. | It stops 250 ms later. |
@@ -35,6 +36,13 @@ No seed has shown a wrong answer, a lost tuple or a job counted twice.
 Other failures were the simulated operator's fault. It removed a node under an address that the catalog had not yet heard of, and
 it moved all nodes so often that two of them knew only each other's old addresses. Nothing can mend the second but a name that stays
 put, so simulated nodes now also have one such name in `--join`.
+
+## The long run
+
+Seeds 1 to 10,000 took 22 minutes on at most 12 busy cores: 44 hours of simulated time, 35 million requests, 1.26 million jobs,
+8,346 harmed disks, 271,000 elections and 112,000 snapshots. Five failed. Two were the bug of seeds 6941 and 9915 above. Three were the
+referee's: it took the time that its operator spent for time in which the cluster was whole, and it missed a late `finish` that
+was sent, and rightly refused, during the last scan. All five pass on that commit with the fixes.
 
 ## Can it fail?
 
