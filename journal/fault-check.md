@@ -42,7 +42,8 @@ All five are in liveness. No run has shown a wrong answer.
    Fix: a route changes only when an echo shows a quicker one. `TestEveryNodeServesOverSlowLinks`.
 5. **A finish still hung if its leader could see no replica of the results' shard.** One of five nodes was cut off from
    three, and kept its own shards through the fourth. Relays were drawn only from the target's replicas, and only those
-   were asked who leads. Widening the first alone did not help; widening both did.
+   were asked who leads. Widening the first alone did not help; widening both did. Fix: relay
+   through a neighbour.
    `TestFinishReachesAShardWhoseReplicasAreAllOutOfSight`.
 
 ## Runs
@@ -52,6 +53,7 @@ On one 32-core machine that other work kept at a load average of 50 to 130.
 | Run | Faults | Checked | Longest stall |
 |---|---:|---|---:|
 | Everything, 5 nodes, 15 minutes, before bugs 4 and 5 were met | 151 | 3.25 million requests, 684,851 jobs, 9,690 histories | 3.7 s |
+| Everything but `partial`, 5 nodes, 9 minutes, after the fix of bug 4 | 117 | 1.95 million requests, 405,530 jobs, 5,610 histories | 2.5 s |
 | 4,000 open takers over 64 shards, 3 minutes of failovers | 35 | 631,423 requests, 208,501 tuples taken | 2.2 s |
 | `--addr` over TLS at 4,000 jobs/s, 70 s, one node frozen for 8 s | 1 | 797,458 requests, 282,408 jobs | 2.1 s |
 
@@ -72,3 +74,6 @@ All 13 planted bugs were caught, twelve of them within 17 s.
   has no free match, so it is owed an answer only if the tuple stops changing hands: with syncs of 400 ms on the leader,
   each cycle took 1.6 s and more, and the last in the queue waited 5 s.
 - **Two runs failed on liveness while the machine's load average was over 400.** One was that queue, and one bug 3.
+- **The short form failed once on liveness,** pinned to two cores that a benchmark was using too; plain outs took up to a
+  second for the rest of that run. Its two clusters side by side used 2.8 cores, so below four cores they now take turns,
+  at the same rates and bounds.

@@ -5,6 +5,7 @@ package faultcheck
 import (
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -27,14 +28,16 @@ func TestShortForm(t *testing.T) {
 	if python := os.Getenv("SHARDLINE_PYTHON"); python != "" {
 		workers["Python"] = load.PythonWorker(python)
 	}
-	const clusters = 2
+	const clusters, coresPerCluster = 2, 2
 	faults := make([][]string, clusters)
 	for i, name := range rig.Faults() {
 		faults[i%clusters] = append(faults[i%clusters], name)
 	}
 	for i := range clusters {
 		t.Run("", func(t *testing.T) {
-			t.Parallel()
+			if runtime.GOMAXPROCS(0) >= coresPerCluster*clusters {
+				t.Parallel()
+			}
 			dir, err := os.MkdirTemp("", "faultcheck-")
 			require.NoError(t, err)
 			v, err := Run(t.Context(), Options{
