@@ -38,6 +38,16 @@ Only the eight entries at 64 workers lie outside the spread of the plain runs, s
 Sending large peer messages without a copy, with the rarer checkpoints, came last: 65,919; 58,856; 84,706 before and 73,436; 86,028; 82,787
 after. The host was busy during the first two rounds, so this shows no gain. It was kept because it does strictly less work.
 
+Huge pages were tried again on the final code, because their first touch was seen to lengthen turns. Without them the campaign ran at 90,486,
+95,966 and 92,487, and with them at 99,737, 90,491 and 96,069. At 4,000 jobs/s the p99 of a finish was 5.9 to 8.1 ms without and 5.6 to 6.2 ms with.
+They stay, on thin evidence.
+
+## Open takes from a nearly empty bag
+
+They ran at 0.38 of the directed rate: an `out` commits, a barrier confirms the leader, the offer goes to the client, and the take commits, where a
+directed take rides in the `out`'s own entry. Skipping the barrier just after a commit gave 0.45 to 0.48. The rest is the second commit, which the
+protocol needs.
+
 ## Through a gateway, or straight to the leader
 
 One worker doing `single` was pointed at each node in turn. On the leader it made 975, 1,088 and 962 operations a second, and on the other two

@@ -1,16 +1,8 @@
 package gateway
 
 import (
-	"cmp"
-	"encoding/binary"
-	"slices"
-	"time"
-
 	"github.com/shardline/shardline/internal/command"
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/link"
-	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -68,109 +60,4 @@ func (r *sharedRead) answered(a *command.Answer) {
 	for _, t := range r.readers {
 		t.conclude(r.shard, &a.Outcome)
 	}
-}
-
-// waitPollEvery is how often a wait looks again while there is work.
-const waitPollEvery = 100 * time.Millisecond
-
-// wait ends when no match is waiting or in progress, and no load of the pattern's
-// tuples is unfinished just before or just after that.
-func (t *task) wait() {
-	var tag any = tuple.String
-	if first := &t.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
-		tag = first.Value()
-	}
-	marker, err := tuple.Append(nil, "loading", tag, tuple.String)
-	if err != nil {
-		t.fail(err)
-		return
-	}
-	loads := queryKey{space: t.Space, area: wire.Loading, pattern: string(marker)}
-	shards, _ := t.placement.Candidates(tuple.MustParsePattern(marker))
-	t.whenNone(loads, shards, func() {
-		t.whenNone(t.query(), t.shards, func() {
-			t.whenNone(loads, shards, func() { t.reply(&wire.Reply{}) })
-		})
-	})
-}
-
-// whenNone goes on with next if the query has no match, and waits anew otherwise.
-func (t *task) whenNone(key queryKey, shards []uint32, next func()) {
-	t.gateway.probeFor(t, key, shards, probeWork, func(outcome *command.Outcome) {
-		switch outcome.Status {
-		case command.None:
-			next()
-		case command.Done:
-			t.after(waitPollEvery, t.wait)
-		default:
-			t.conclude(0, outcome)
-		}
-	})
-}
-
-func (t *task) pageCommand(kind command.Kind, cursor []byte) *command.Command {
-	return &command.Command{
-		Kind: kind, Space: t.Space, Area: t.Area, Pattern: t.Pattern, Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)),
-	}
-}
-
-// count pages through all candidate shards at once.
-func (t *task) count() {
-	var total wire.Reply
-	pending := len(t.shards)
-	var page func(shard uint32, cursor []byte)
-	page = func(shard uint32, cursor []byte) {
-		t.call(shard, t.pageCommand(command.Count, cursor), func(a *command.Answer) {
-			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed, total.Parked+a.Parked
-			switch {
-			case a.Outcome.Status != command.Done:
-				t.conclude(shard, &a.Outcome)
-			case len(a.Cursor) > 0:
-				page(shard, a.Cursor)
-			case pending == 1:
-				t.reply(&total)
-			default:
-				pending--
-			}
-		})
-	}
-	for _, shard := range t.shards {
-		page(shard, nil)
-	}
-}
-
-// scan goes through the candidate shards in order. A client's cursor is a shard, then
-// that shard's own cursor.
-func (t *task) scan() {
-	if len(t.Cursor) == 0 {
-		t.scanFrom(0, nil)
-		return
-	}
-	if len(t.Cursor) >= 4 {
-		index, cursor := slices.Index(t.shards, binary.BigEndian.Uint32(t.Cursor)), t.Cursor[4:]
-		area, _, signature, ok := command.ReadCursor(cursor)
-		if index >= 0 && (len(cursor) == 0 || ok && area == t.Area && t.pattern.Admits(signature)) {
-			t.scanFrom(index, cursor)
-			return
-		}
-	}
-	t.fail(fault.New(fault.Invalid, "the cursor does not come from a scan of this pattern"))
-}
-
-func (t *task) scanFrom(index int, cursor []byte) {
-	t.call(t.shards[index], t.pageCommand(command.Scan, cursor), func(a *command.Answer) {
-		if len(a.Cursor) == 0 {
-			index++
-		}
-		more := index < len(t.shards) && a.Outcome.Status == command.Done
-		if more && a.Outcome.Count == 0 {
-			t.scanFrom(index, a.Cursor)
-			return
-		}
-		reply := t.replyFor(0, &a.Outcome, &wire.Reply{})
-		if more {
-			reply.Cursor = append(binary.BigEndian.AppendUint32(nil, t.shards[index]), a.Cursor...)
-		}
-		t.reply(reply)
-	})
 }

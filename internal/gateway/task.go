@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
-	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/wire"
@@ -35,9 +34,6 @@ type task struct {
 	onCancel func(*task)
 	ended    bool
 }
-
-// stuckBytes bounds the tuples that a gateway holds for shards that do not answer.
-const stuckBytes = 256 << 20
 
 func (t *task) start() {
 	if t.unknownSpace {
@@ -188,127 +184,6 @@ func (t *task) withdrawCalls() {
 }
 
 func (t *task) claims() bool { return t.Op == wire.OpClaim || t.Op == wire.OpFinish }
-
-func (t *task) out() {
-	if t.refuseIfStuck() {
-		return
-	}
-	pending, stored := len(t.parcels), false
-	var refusal *command.Outcome
-	answered := func(a *command.Answer) {
-		if a.Outcome.Status == command.Done {
-			stored = true
-		} else if refusal == nil {
-			refusal = new(a.Outcome)
-		}
-		switch pending--; {
-		case pending > 0:
-		case refusal == nil:
-			t.reply(&wire.Reply{})
-		case stored && refusal.Code != string(fault.NoSpace):
-			t.fail(fault.New(fault.OutcomeUnknown, "only some shards stored their tuples: %s", refusal.Message))
-		default:
-			t.conclude(0, refusal)
-		}
-	}
-	for i := range t.parcels {
-		out := t.identify(command.Out)
-		out.Parcels = t.parcels[i : i+1]
-		t.call(t.parcels[i].Shard, out, answered)
-	}
-	if len(t.parcels) == 0 {
-		t.reply(&wire.Reply{})
-	}
-}
-
-// refuseIfStuck ends a write for which there is no room. It may be a retry, so its
-// outcome is not known.
-func (t *task) refuseIfStuck() bool {
-	links := t.gateway.links
-	if links.StuckBytes() < stuckBytes {
-		return false
-	}
-	silent := t.Op == wire.OpFinish && links.Silence(t.Claim.Shard) > time.Second ||
-		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.Silence(p.Shard) > time.Second })
-	if silent {
-		t.fail(fault.New(fault.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer"))
-	}
-	return silent
-}
-
-var claimCommands = map[wire.Op]command.Kind{
-	wire.OpFinish: command.Finish, wire.OpRelease: command.Release, wire.OpFail: command.Fail, wire.OpRenew: command.Renew,
-}
-
-func (t *task) settleClaim() {
-	if len(t.parcels)+len(t.letters) > 0 && t.refuseIfStuck() {
-		return
-	}
-	claim := *t.Claim
-	c := t.identify(claimCommands[t.Op])
-	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
-	if t.pattern != nil && (!t.directed || t.shards[0] == claim.Shard) {
-		c.Pattern, c.Lease = t.Pattern, t.lease()
-	}
-	t.call(claim.Shard, c, func(a *command.Answer) {
-		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
-			t.gateway.holds.remove(claim)
-		}
-		t.conclude(claim.Shard, &a.Outcome)
-	})
-}
-
-// conclude gives the client the outcome from a shard.
-func (t *task) conclude(shard uint32, outcome *command.Outcome) {
-	t.reply(t.replyFor(shard, outcome, &wire.Reply{}))
-}
-
-func (t *task) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
-	switch outcome.Status {
-	case command.Done:
-		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
-		if t.claims() {
-			reply.Claims = t.hold(shard, outcome)
-		}
-	case command.None:
-	case command.Refused:
-		reply.Code, reply.Message = outcome.Code, outcome.Message
-	case command.Cancelled:
-		reply.Code, reply.Message = string(fault.Timeout), timedOut
-	default:
-		reply.Code, reply.Message = string(fault.IDMismatch), "this request's slot and number were already used for another"
-	}
-	return reply
-}
-
-// hold returns the claims in an outcome, and keeps them alive while the client is connected.
-func (t *task) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
-	if outcome.Count == 0 {
-		return nil
-	}
-	claims := make([]wire.ClaimID, outcome.Count)
-	for i := range claims {
-		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
-		if t.Lease == nil || !t.Lease.Detached {
-			t.gateway.holds.add(claims[i], t.client, t.gateway.env.Now())
-		}
-	}
-	return claims
-}
-
-const timedOut = "timed out; nothing was changed"
-
-func (t *task) timeOut() { t.reply(&wire.Reply{Code: string(fault.Timeout), Message: timedOut}) }
-
-func (t *task) fail(err error) { t.reply(errorReply(err)) }
-
-// reply ends the task, unless it has ended already.
-func (t *task) reply(reply *wire.Reply) {
-	if !t.ended {
-		t.client.send(t.Request, reply)
-		t.end()
-	}
-}
 
 func (t *task) end() {
 	t.ended = true

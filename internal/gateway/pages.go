@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/wire"
+)
+
+func (t *task) pageCommand(kind command.Kind, cursor []byte) *command.Command {
+	return &command.Command{
+		Kind: kind, Space: t.Space, Area: t.Area, Pattern: t.Pattern, Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)),
+	}
+}
+
+// count pages through all candidate shards at once.
+func (t *task) count() {
+	var total wire.Reply
+	pending := len(t.shards)
+	var page func(shard uint32, cursor []byte)
+	page = func(shard uint32, cursor []byte) {
+		t.call(shard, t.pageCommand(command.Count, cursor), func(a *command.Answer) {
+			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed, total.Parked+a.Parked
+			switch {
+			case a.Outcome.Status != command.Done:
+				t.conclude(shard, &a.Outcome)
+			case len(a.Cursor) > 0:
+				page(shard, a.Cursor)
+			case pending == 1:
+				t.reply(&total)
+			default:
+				pending--
+			}
+		})
+	}
+	for _, shard := range t.shards {
+		page(shard, nil)
+	}
+}
+
+// scan goes through the candidate shards in order. A client's cursor is a shard, then
+// that shard's own cursor.
+func (t *task) scan() {
+	if len(t.Cursor) == 0 {
+		t.scanFrom(0, nil)
+		return
+	}
+	if len(t.Cursor) >= 4 {
+		index, cursor := slices.Index(t.shards, binary.BigEndian.Uint32(t.Cursor)), t.Cursor[4:]
+		area, _, signature, ok := command.ReadCursor(cursor)
+		if index >= 0 && (len(cursor) == 0 || ok && area == t.Area && t.pattern.Admits(signature)) {
+			t.scanFrom(index, cursor)
+			return
+		}
+	}
+	t.fail(fault.New(fault.Invalid, "the cursor does not come from a scan of this pattern"))
+}
+
+func (t *task) scanFrom(index int, cursor []byte) {
+	t.call(t.shards[index], t.pageCommand(command.Scan, cursor), func(a *command.Answer) {
+		if len(a.Cursor) == 0 {
+			index++
+		}
+		more := index < len(t.shards) && a.Outcome.Status == command.Done
+		if more && a.Outcome.Count == 0 {
+			t.scanFrom(index, a.Cursor)
+			return
+		}
+		reply := t.replyFor(0, &a.Outcome, &wire.Reply{})
+		if more {
+			reply.Cursor = append(binary.BigEndian.AppendUint32(nil, t.shards[index]), a.Cursor...)
+		}
+		t.reply(reply)
+	})
+}
