@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import gc
 import itertools
 from pathlib import Path
 from typing import Any
@@ -18,6 +19,8 @@ import shardline
 Array = NDArray[Any]
 
 _CHUNK = 1 << 20
+_PAGE = 5000
+_PROGRESS = 2000 * _PAGE
 
 
 def fetch_records(space: shardline.Space) -> Array:
@@ -107,11 +110,18 @@ class Checker:
         self._holds(f"none is claimed or parked: {counts}", counts.claimed == counts.parked == 0)
         places = done.astype(np.uint32)
         changed: list[int] = []
+        molecules = np.array(campaign.MOLECULES, object)
         bag = self._space.scan(*campaign.JOB)
-        while page := list(itertools.islice(bag, 4096)):
-            changed += [job for _, job, smiles in page if smiles != campaign.molecule(job)]
-            np.add.at(places, np.array([job for _, job, _ in page]), np.uint32(1))
-        print(f"{int(places.sum()) - done.sum()} jobs read from the bag")
+        gc.disable()  # the tuples hold no cycles, and looking for some slows the scan
+        read = 0
+        while page := list(itertools.islice(bag, _PAGE)):
+            _, numbers, smiles = zip(*page, strict=True)
+            jobs = np.fromiter(numbers, np.int64)
+            changed.extend(jobs[molecules[jobs % len(molecules)] != np.fromiter(smiles, object)])
+            np.add.at(places, jobs, np.uint32(1))
+            read += len(page)
+            if read % _PROGRESS == 0 or len(page) < _PAGE:
+                print(f"{read} jobs read from the bag", flush=True)
         self._none("jobs changed", changed)
         self._none("jobs lost", np.flatnonzero(places == 0))
         self._none("jobs in two places", np.flatnonzero(places > 1))
