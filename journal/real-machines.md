@@ -1,0 +1,181 @@
+# On real machines
+
+All runs used virtual machines joined by tunnels: AMD EPYC, 4 GiB a core, a round trip of about 2 ms, TLS and tokens on.
+Servers have 4 cores and load machines 8, unless said otherwise. The tunnels run on the machines' own cores, and under load
+they took about as much CPU as the server did. Processors can differ twofold between machines. Every benchmark below
+ended `"verified":true`, and each row is one run, unless its row says otherwise. Times are in ms.
+
+```sh
+shardline credentials create creds --addr a:7400,b:7400,c:7400
+shardline serve --data d --listen 0.0.0.0:7400 --advertise a:7400 --join b:7400,c:7400 --credentials creds/node.json [--found]
+shardline bench WORKLOAD ... --credentials creds/admin.json --addr a:7400,b:7400,c:7400 --json
+```
+
+## Thirty minutes of faults
+
+Five servers and a 4-core checker:
+
+```sh
+faultcheck --addr a:7400,b:7400,c:7400,d:7400,e:7400 --credentials admin.json \
+    --jobs 4000 --ops 4000 --clients 32 --deep 100000 --duration 30m --max-stall 60s --dir run
+```
+
+A fault came about every 40 s: one server cut off, two against three, one-way cuts in both directions, one link cut,
+SIGKILL of one and of all, freezes of 12 to 25 s, and power loss on one and on all (unsynced writes dropped, `--memory-dir`
+wiped). Once, a machine was destroyed and replaced by an empty one, with no other fault for the next 165 s. From the eighth
+minute of run 1 and throughout run 2, each server's CPU was also being profiled.
+
+| Run | Commit | Outcome |
+|---|---|---|
+| 1 | 6a2e274 | **FAIL** in its 27th minute: requests went unanswered for 66.7 s. The final audit of 16.0 million requests and 5.3 million jobs found no wrong answer |
+| 2 | f212165, on fresh machines | Still running; no violation in its first 13 minutes |
+
+Run 2 began while run 1 was still going. While two servers were cut off from three, some requests waited for the heal, and
+jobs all but stopped: both sides lead shards, and a finish must reach across.
+
+### The bug that run 1 found
+
+**How it showed.** After a 20 s one-way partition healed, one leader went silent for 19 s. Then two others did, for 40 and
+50 s, at 90% of their four cores, and one machine's memory grew to about 8 GiB with `--memory 2GiB`. No job finished for
+about 40 s, half of it with every link whole. That stall lasted 51 s, inside the limit. Nineteen minutes later, the
+healing of one cut link set it off on all five servers, which reached up to 11 GiB each, and the check failed.
+
+**A wrong guess** was that links resent their backlog. The next fault killed the servers before a profile was taken, so a
+watcher was added that saves the goroutines whenever `/readyz` is slow.
+
+**Cause.** A 25 s freeze brought it back. All three stuck leaders were in Raft's handling of a heartbeat response. The thawed
+follower answered its queued heartbeats at once, and each answer made the leader build an append of about 4,000 entries,
+which was then dropped as a repeat. Over half of the CPU went to garbage collection. A stuck leader looks frozen to the
+others, so the trouble spread.
+
+**Fix.** 665c56f lets those responses repeat one append a tick. Run 2 has it, and began with run 1's first ten minutes of
+faults, with the first freeze made longer.
+
+## Three servers
+
+`bench campaign --workers 6000 --rate R`, from one load machine. The target is a p99 of 25 ms.
+
+| Commit | Jobs/s offered | Seconds | Claim p50 / p99 | Finish p50 / p99 | Slowest | Note |
+|---|---|---|---|---|---|---|
+| 6a2e274 | 4,000 | 15 | 5.2 / 14.0 | 9.0 / 22.8 | 55 | profiled for 5 s |
+| 6a2e274 | 4,000 | 60 | 4.6 / 8.7 | 7.7 / 13.1 | 54 | |
+| f212165 | 4,000 | 30 | 4.1 / 8.1 | 7.3 / 12.2 | 61 | |
+| c65cce7 | 4,000 | 30 | 4.7 / **28.5** | 7.7 / 18.7 | 301 | one server killed halfway |
+| c65cce7 | 4,000 | 30 | 4.3 / 8.6 | 7.4 / 13.5 | 29 | the two survivors |
+| c65cce7 | 4,000 | 30 | 17.0 / 23.4 | 31.9 / **40.7** | 97 | a build that sleeps 5 ms before each log sync |
+| f874449 | 4,000 | 30 | 41.0 / **94.2** | 94.7 / **118.8** | 201 | disks capped at 400 operations a second |
+| 6a2e274 | 10,000 | 15 | 6.1 / 12.0 | 10.1 / 17.0 | 36 | |
+| 6a2e274 | 15,000 | 20 | 6.9 / 13.7 | 11.9 / 20.6 | 40 | |
+| f212165 | 15,000 | 30 | 5.7 / 11.6 | 11.1 / 20.7 | 43 | |
+| f874449 | 17,500 | 20 | 7.3 / 17.3 | 12.8 / **29.3** | 42 | |
+| 6a2e274 | 20,000 | 15 | 9.0 / 18.8 | 14.7 / **31.5** | 53 | |
+| f874449 | 20,000 | 20 | 7.5 / 20.9 | 12.7 / **44.3** | 91 | |
+| f212165 | 20,000 | 30 | 6.5 / 14.9 | 12.3 / 23.6 | 95 | |
+| f212165 | 25,000 | 30 | 8.7 / 23.3 | 16.6 / **41.7** | 91 | |
+
+So 15,000 jobs/s kept the target in both runs, and 20,000 in one of three, on the newest commit. Claims alone kept it up to
+25,000. Fault-free runs counted 1 to 8 `elections`, a figure that includes leaders moved on purpose.
+
+**Slow syncs miss the target.** The disk cap gives a mean sync of 5.0 ms, but as a median of 0.1 ms with pauses of 100 ms,
+hence the build that sleeps. With it a claim costs about two and a half syncs more, and a finish twice that.
+
+**Without `--rate`:** 42,955 jobs/s (6a2e274, with one stall of 3.8 s while machines were being added to the tunnels),
+52,635 (f874449) and 48,857 (f212165), at a p99 of 338, 196 and 242.
+
+**200,000 separate requests a second.** Four load machines each ran `bench single --read --workers 1500 --rate 50000
+--duration 20s`, in four spaces. The rate was held, at 199,700 (6a2e274) and 199,500 (f212165), but not the tail: p99 was 33 to
+41 in the first run, and 35 to 48 in the second, where one machine's `out` had 101.
+
+**Valkey** ran on the same three servers, without TLS, with the flags of `bench/peers` and `--io-threads 2`. The load was a
+scratch copy of `bench/peers` that connects to a given primary instead of starting one, with `-nudge -jobs 1000000 -d 15s`. It
+has no fixed rate, loader or collector, and was not tuned further.
+
+| Valkey | Jobs/s | Whole job p50 / p99 |
+|---|---|---|
+| `-w 6000 -prefetch` | 27,140 | 163 / 755 |
+| `-w 6000` | 20,451 | 191 / 1,069 |
+| `-w 512 -prefetch` | 22,902 | 21 / 39 |
+| `-w 256` | 11,247 | 22 / 35 |
+
+Shardline's 43,000 to 53,000 are 1.6 to 1.9 times Valkey's best here.
+
+## One keyed bag on more servers
+
+`bench campaign --keyed --space S --workers W --parts P --part N`, with 2,000 workers for each server, 64 shards, and 20 to
+50 s a run.
+
+| Servers | Load machines | Jobs/s, 6a2e274 | Of linear | Jobs/s, f212165 | Of linear |
+|---|---|---|---|---|---|
+| 3 | 2 | 43,784 | | 49,245 | |
+| 6 | 3 | 99,122 | 113% | 101,497 | 103% |
+| 12 | 6 | 157,300 | 90% | 183,043 | 93% |
+| 24 | 12 | 246,171 | 70% | 239,585 | **61%** |
+
+With 48 shards, so that each of 24 servers leads two, it was 238,802 (4c281c3). The target of 70% holds to 12 servers, and
+not reliably at 24.
+
+The load generators used 1.7 to 2.6 of their 8 cores. Measured from outside during the first 24-server run, the busiest
+machines of that test were servers, at 90 to 93%. At 24 servers, one load machine was 49% busy, but its tunnel process took
+0.9 of a core. That is unlikely to be the limit, since each carried 20,000 jobs/s there and 34,000 with 6 servers, but no run
+with more load machines ruled it out. A profile at 12 servers showed no hot spot: 29% in system calls, 31% in the main loop.
+
+## 60,000 workers at 40,000 jobs/s
+
+`bench campaign --keyed --workers 10000 --rate 6667 --parts 6` (the first two rows: 12,000, 8,000 and 5), for 25 or 30 s.
+Each run held 39,700 jobs/s or more. **None met a claim p99 of 25 ms.**
+
+| Commit | Servers | Shards | Claim p50 / p99 | Slowest | Note |
+|---|---|---|---|---|---|
+| f874449 | 6 | 64 | 48 / 171 | 313 | |
+| f874449 | 9 | 64 | 36 / 98 | 293 | |
+| f212165 | 8 | 64 | 16 / 126 | 338 | not keyed |
+| f212165 | 8 | 8 | 26 / 69 | 185 | |
+| f212165 | 16 | 64 | 25 / 55 | 243 | |
+| f212165 | 16 | 16 | 25 / 58 | 164 | |
+| 4c281c3 | 24 | 64 | 24 / 56 | 260 | 12 load machines |
+| f212165 | 6, 9, 8 | 64 | 57 / 338 | 2,638 | 80 s; three servers added, then one machine destroyed |
+
+A server used about one core in these runs, and its tunnels another. Fewer than four servers could not be tried, as the
+machines' limit of 20,000 open files allows 15,904 clients each.
+
+## 250,000 idle workers
+
+On 24 servers (f874449), 24 processes each ran `bench idle --workers 10417 --duration 30s`, and all woke every worker with its
+own tuple. A server's peak resident memory, less its 40 MiB when empty, was 26.6 to 30.1 KiB a connection; the target is 32.
+That leaves out the kernel's socket memory, and it was still rising slowly when the run ended.
+
+## Two billion results
+
+`bench deep` starts its own cluster, so a campaign made the results instead, on 24 servers (f874449):
+
+```sh
+shardline bench campaign --keyed --space deep --collectors 0 --workers 4000 --parts 12 --part N --duration 390s --timeout 15m
+```
+
+It finished 91,311,349 jobs at 233,925 a second, within 5% of the short runs, and so held 2,008,849,678 results in three
+copies. All were then taken and verified. The 23 servers whose records were kept peaked at 76 GiB of disk together, which is
+14 bytes for each copy of a result, and none passed 1.7 GiB of memory. The one folder that was followed afterwards shrank from
+3.4 GiB to 103 MiB. Look-ups, restarts and rebuilds at this size were not run.
+
+## 1,000 server processes
+
+Twenty 8-core machines ran 50 each, with `--memory 512MiB` and `--shards 1024`.
+
+| Commit | What | Outcome |
+|---|---|---|
+| f874449 | Forming, with `status` polled | Joined in 7 s, but dials timed out for 90 s, and `status` first answered after two minutes. About 600 sockets a process |
+| f874449 | `campaign --keyed --workers 2000` | **Collapsed** to 309 nodes up and 78 shards led. Verified, at 45 jobs/s with a stall of 107 s |
+| c65cce7 | Forming, with only `/readyz` polled | Ready in 10 s. About 43 sockets a process |
+| c65cce7 | Idle | The machines' median process used 1.3 to 2.1% of a core; the mean was 1.9%, and the busiest 19% |
+| c65cce7 | `campaign --keyed --workers 32 --collectors 2 --jobs 20000` | 1,107 jobs/s, claim p99 61 |
+| c65cce7 | The same, with a machine of 50 destroyed | 1,350 jobs/s, slowest request 598, all shards led |
+| c65cce7 | The same with 128 workers, on the 950 left | 2,407 jobs/s, claim p99 81 |
+| 4c281c3 | Forming, with `status` polled | Ready in 16 s. 1,000 to 2,000 sockets a process; idle median 1.0 to 1.6% on three machines |
+| 4c281c3 | `campaign --keyed --workers 2000` | **Collapsed** to 185 nodes up and 68 shards led. Timed out after 140 s, not verified. The cluster recovered by itself once the load ended |
+| 4c281c3 | The same, with a client built not to learn further addresses | Verified: 5,910 jobs/s, no election, slowest request 4,653. One `status` during the run still said 438 up |
+
+The workers were given at most 20 addresses. The likely cause is that they leave a slow node for others that they have learned
+of, and each node with a worker connects to every leader, up to a million TLS connections. Handshakes then miss their time
+limit and are begun again, and the heartbeats drown. A machine had 30,000 to 57,000 sockets. 9054775, which 4c281c3 includes,
+makes dials take turns; the cluster then formed quickly with `status` polled, but still collapsed under 2,000 workers. The last
+row supports this cause, in one run. Why polling `status` during the start went with so many sockets was not found.
