@@ -88,6 +88,15 @@ func (c *cluster) out(t ...any) {
 	require.NoError(c.t, c.client.Out(c.inTime(), t))
 }
 
+// read returns a match, which must be there.
+func (c *cluster) read(p []any) shardline.Tuple {
+	c.t.Helper()
+	match, found, err := c.client.Rdp(c.inTime(), p)
+	require.NoError(c.t, err)
+	require.True(c.t, found, "nothing matches %v", p)
+	return match
+}
+
 func (c *cluster) count(p ...any) shardline.Counts {
 	c.t.Helper()
 	counts, err := c.client.Count(c.inTime(), p)
