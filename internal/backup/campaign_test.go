@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,5 +171,30 @@ func TestBackupsOfARunningCampaignHoldEveryJobOnce(t *testing.T) {
 				restored.Stop()
 			}
 		})
+	}
+}
+
+func TestBackupsThatRaceWithFailoversHoldEveryJobOnce(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Shards: 8})
+	client := connect(t, cluster)
+	_, err := client.CreateSpace(bounded(t), "screen", map[string]int{"job": 1})
+	require.NoError(t, err)
+	c, taker := startCampaign(t, client.Space("screen")), newTaker(t, cluster.Addrs()...)
+	before := map[string]int64{}
+	for node := range cluster.Addrs() {
+		finished := c.goOn(t)
+		time.AfterFunc(rand.N(10*time.Millisecond), func() { cluster.Kill(node) })
+		before[take(t, taker)] = finished
+		<-cluster.Exited(node)
+		require.NoError(t, cluster.Restart(bounded(t), node))
+		require.NoError(t, cluster.WaitReady(bounded(t)))
+	}
+	c.stop()
+	cluster.Stop()
+	for dir, finished := range before {
+		restored := restore(t, dir, 1)
+		c.audit(t, connect(t, restored).Space("screen"), finished)
+		restored.Stop()
 	}
 }

@@ -26,6 +26,7 @@ var faults = map[string]fault{
 	"failovers":       failovers,
 	"storm":           storm,
 	"clock":           jumpClocks,
+	"backups":         backups,
 	"isolate":         isolate,
 	"split":           split,
 	"one-way":         oneWay,

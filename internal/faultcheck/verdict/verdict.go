@@ -28,6 +28,7 @@ const (
 	Repairs      Promise = "repairs-itself"
 	NoFailure    Promise = "no-failed-request"
 	NoCrash      Promise = "no-crash"
+	WholeBackup  Promise = "whole-backup"
 	// Checked is broken when the check itself could not reach a conclusion.
 	Checked Promise = "check-completed"
 )
