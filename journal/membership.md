@@ -70,7 +70,8 @@ With 1,000 processes on 20 machines, a keyed campaign through all of them as gat
 dialled every leader, the handshakes missed their 1.5 s, were thrown away and dialled again, and the good links were closed as
 silent. Now a node's first 32 links are dialled at once and the rest four at a time, with a wait that doubles, and a node with
 over 128 connections gives each 9 s. This does not remove the cause: open takes through N gateways over N leaders still need N²
-links, so the workers of a very large cluster should share a few dozen gateways.
+links. The workers had been given 20 addresses and had learned the rest. With learning off, one run was verified at 5,910 jobs/s
+with no election, so clients now learn of 32 fixed nodes only. Neither change has been run again with 1,000 processes.
 
 ## A fence that was not needed
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/cluster/catalog"
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // FormatVersion is the layout of the data folder that this build reads and writes.
@@ -63,7 +64,7 @@ type folder struct {
 
 func lockFolder(disk vfs.FS, dir string) (*folder, error) {
 	f := &folder{fs: disk, dir: dir}
-	if err := disk.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	var err error
@@ -75,14 +76,6 @@ func lockFolder(disk vfs.FS, dir string) (*folder, error) {
 
 func (f *folder) path(names ...string) string {
 	return f.fs.PathJoin(append([]string{f.dir}, names...)...)
-}
-
-func (f *folder) syncDir(path string) error {
-	dir, err := f.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // write replaces a file atomically and durably. The first line is a checksum of
@@ -100,7 +93,7 @@ func (f *folder) write(path string, content []byte) error {
 	if err = f.fs.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return f.syncDir(f.fs.PathDir(path))
+	return durable.SyncDir(f.fs, f.fs.PathDir(path))
 }
 
 func (f *folder) read(path string) ([]byte, error) {
@@ -139,7 +132,7 @@ func (f *folder) writeIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.write(f.path(identityName), append(content, '\n')), f.syncDir(f.fs.PathDir(f.dir)))
+	return f.write(f.path(identityName), append(content, '\n'))
 }
 
 func (f *folder) readCatalog() (*catalog.State, error) {
@@ -156,12 +149,7 @@ func (f *folder) writeCatalog(encoded []byte) error {
 
 func (f *folder) hasData() bool { return f.has(dataName) }
 
-func (f *folder) makeData() error {
-	if err := f.fs.MkdirAll(f.path(dataName), 0o700); err != nil {
-		return err
-	}
-	return f.syncDir(f.dir)
-}
+func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
 
 // setAside moves the data out of the way, and keeps it in case no other copy is left.
 func (f *folder) setAside(tag uint64) error {
@@ -171,7 +159,7 @@ func (f *folder) setAside(tag uint64) error {
 	if err := f.fs.Rename(f.path(dataName), f.path(fmt.Sprintf("%s%016x", asidePrefix, tag))); err != nil {
 		return err
 	}
-	return f.syncDir(f.dir)
+	return durable.SyncDir(f.fs, f.dir)
 }
 
 func (f *folder) removeSetAside() error {

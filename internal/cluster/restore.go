@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster/catalog"
 	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/env"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/store"
@@ -62,7 +63,7 @@ func Restore(disk vfs.FS, dir string, seed Seed, random func() uint64) (err erro
 			return errors.Join(failure, err)
 		}
 	}
-	return errors.Join(failure, disk.Remove(f.path(restoringName)), f.syncDir(dir))
+	return errors.Join(failure, disk.Remove(f.path(restoringName)), durable.SyncDir(f.fs, dir))
 }
 
 func (f *folder) has(name string) bool {
@@ -78,7 +79,7 @@ func (f *folder) refuseUnfinishedRestore() error {
 }
 
 func (f *folder) removeNode() error {
-	return errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(dataName)), f.syncDir(f.dir))
+	return errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(dataName)), durable.SyncDir(f.fs, f.dir))
 }
 
 func (f *folder) fill(e *offline, seed Seed) error {

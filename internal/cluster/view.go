@@ -72,12 +72,21 @@ func (v *View) Settings() []admin.Setting {
 	return settings
 }
 
-// Addrs returns the addresses of the members that clients should use, in a new slice.
-func (v *View) Addrs() []string {
-	addrs := make([]string, 0, len(v.state.Members))
-	for _, member := range v.state.Members {
-		if member.State == catalog.Active {
-			addrs = append(addrs, member.Addr)
+// sharedGateways bounds the nodes that clients are told of. Open takes link their
+// gateway to every leader, so clients that spread over all nodes would link all to all.
+const sharedGateways = 32
+
+// Addrs returns, in a new slice, the addresses of the members that clients should use.
+// Every node gives the same ones, and those that hold no replicas first.
+func (v *View) Addrs() (addrs []string) {
+	for _, gatewayOnly := range []bool{true, false} {
+		for _, member := range v.state.Members {
+			if len(addrs) == sharedGateways {
+				return addrs
+			}
+			if member.State == catalog.Active && member.GatewayOnly == gatewayOnly {
+				addrs = append(addrs, member.Addr)
+			}
 		}
 	}
 	return addrs

@@ -237,7 +237,7 @@ func (c *client) hangUp() {
 func (c *client) reconnect() {
 	s := c.s
 	c.hangUp()
-	v := world.Pick(s.World, s.servers...)
+	v := world.Pick(s.World, slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return v.gone })...)
 	if c.dead || s.Now() < c.offlineUntil || v.Life() == nil {
 		return
 	}
