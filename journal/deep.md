@@ -8,19 +8,19 @@ floors and latencies ceilings. Memory is a node's highest resident size, with th
 
 | | 1 million | 10 million | 100 million | 2 billion, on disk | 2 billion, in `/dev/shm` |
 |---|---|---|---|---|---|
-| Commit; load | c65cce7; 89 | c65cce7; 87 | c65cce7; 82 | 705c31a; 77–128 | 35fd9a5; still running |
-| Time to store | 0.2 s | 1.8 s | 18 s | 640 s |  |
-| Memory | 245 MiB | 578 MiB | 943 MiB | 593 MiB stored; 1,044 MiB indexing |  |
-| Disk for each result | not yet saved | 14.5 B | 14.3 B | 13.95 B |  |
-| First probe by ID; index complete | 20 ms; 65 ms | 0.55 s; 0.81 s | 6.1 s; 9.5 s | over 110 s; stopped |  |
-| Probe after that, p99: present, absent | 0.66, 0.85 ms | 0.82, 0.58 ms | 1.4, 1.2 ms | |  |
-| `in` by ID and `out` again, p99 | 5.1 ms | 3.5 ms | 5.5 ms | |  |
-| `count`, p99 | 0.59 ms | 0.64 ms | 0.57 ms | right: 2,001,759,980 |  |
-| Export, a second | 15 million | 12 million | 10 million | |  |
-| From `kill -9` to a right count | 0.15 s | 0.13 s | 0.09 s | |  |
-| Drain, a second; last tenth against first | 13 million; 5.5 | 8.9 million; 1.07 | 9.6 million; 0.97 | |  |
-| Disk free again after the drop | at once | 15 s | 5 s | |  |
-| Every result checked | yes | yes | yes | **no** |  |
+| Commit; load | c65cce7; 89 | c65cce7; 87 | c65cce7; 82 | 705c31a; 77–128 | 35fd9a5; 45–168 |
+| Time to store | 0.2 s | 1.8 s | 18 s | 640 s | 357 s |
+| Memory | 245 MiB | 578 MiB | 943 MiB | 593 MiB stored; 1,044 MiB indexing | **1,234 MiB** |
+| Disk for each result | not yet saved | 14.5 B | 14.3 B | 13.95 B | 13.95 B |
+| First probe by ID; index complete | 20 ms; 65 ms | 0.55 s; 0.81 s | 6.1 s; 9.5 s | over 110 s; stopped | 156 s; 247 s |
+| Probe after that, p99: present, absent | 0.66, 0.85 ms | 0.82, 0.58 ms | 1.4, 1.2 ms | | 3.2, 2.6 ms |
+| `in` by ID and `out` again, p99 | 5.1 ms | 3.5 ms | 5.5 ms | | 4.6 ms |
+| `count`, p99 | 0.59 ms | 0.64 ms | 0.57 ms | right: 2,001,759,980 | 0.91 ms |
+| Export, a second | 15 million | 12 million | 10 million | | 8.8 million |
+| From `kill -9` to a right count | 0.15 s | 0.13 s | 0.09 s | | 0.15 s |
+| Drain, a second; last tenth against first | 13 million; 5.5 | 8.9 million; 1.07 | 9.6 million; 0.97 | | 8.5 million; 0.91 |
+| Disk free again after the drop | at once | 15 s | 5 s | | by the end of the drain |
+| Every result checked | yes | yes | yes | **no** | yes: 2,041,799,980 |
 
 - Up to 100 million: `deep --nodes 1 --results N --jobs 0 --names 0 --signatures 0 --workers 8 --rate 10 --duration 1s`. Disk for each
   result is from `stored_mib`.
@@ -29,19 +29,49 @@ floors and latencies ceilings. Memory is a node's highest resident size, with th
   `/dev/shm`, so it shows nothing of a disk's syncs or cold reads.
 
 The first probe by a new field is the weak point: it scans the bag while the index is built, and at 2 billion that takes minutes.
+Up to c65cce7 the drain ran alone; from 35fd9a5 it runs beside the campaign.
 
 ## The campaign on a full cluster
 
-512 workers at `--rate 4000`. Each cell is jobs a second, then a finish's p50 / p99 in ms.
+512 workers, at `--rate 4000` unless stated. Each cell is jobs a second, then a finish's p50 / p99 in ms.
 
 | Run | Empty | Full | Beside an export | Beside a drain |
 |---|---|---|---|---|
 | 1 node, 90 million jobs, 100 million results | 3,941; 6.7 / 18 | 3,950; 6.4 / 19 | 3,859; 19 / 52 | |
 | 1 node, 2 billion results on disk | 3,957; 6.4 / 20 | 3,944; 7.0 / 29 | | |
+| 1 node, 2 billion results in `/dev/shm` | 3,979; 1.1 / 6.1 | 3,980; 1.2 / 7.1 | 3,922; 4.4 / 23 | 3,871; 5.5 / 40 |
+| 3 replicas, 90 million jobs, 100 million results | 3,892; 11 / 32 | 3,898; 14 / 49 | 3,800; 26 / 59 | 3,628; 42 / 148 |
+| The same with no `--rate` | 17,079; 20 / 45 | 17,500; 20 / 36 | 16,196; 22 / 41 | 12,473; 25 / 89 |
 
 The first is `deep --nodes 1 --results 100000000 --jobs 90000000 --names 0 --signatures 0 --rate 4000`, at c65cce7 with a load of 82
 to 114. It loaded 2.3 million jobs a second, exported 7.2 million results a second, restarted in 0.21 s and used 1,011 MiB. In the second,
 the load rose from 93 to 124 between the two phases.
+
+The rate of a full cluster was within 3% of an empty one's in all five. Its p99 was 1.08, 1.48, 1.16, 1.52 and 0.81 times the empty
+one's, so two of five missed the 20% allowed. Phases are 10 s long and minutes apart, and this machine's noise is as large as that. An
+export or a drain keeps the campaign going, but raises its p99 up to sixfold, and an unthrottled campaign lost 29% beside a drain.
+
+The runs on 3 replicas are `deep --results 100000000 --jobs 90000000 --names 0 --signatures 0 --timeout 5m`, at 35fd9a5:
+
+| | `--rate 4000`; load 78–98 | No `--rate`; load 51–67 |
+|---|---|---|
+| Memory | 1,028 MiB | 1,041 MiB |
+| Jobs loaded, results stored, a second | 1.8 and 4.2 million | 2.3 and 4.4 million |
+| Probe by ID, p99: present, absent | **5.1**, 4.6 ms | 3.7, 4.0 ms |
+| Export and drain, a second | 4.9 and 4.7 million | 4.0 and 8.5 million |
+| Restart of all three nodes | 0.47 s | 0.32 s |
+| Rebuilding a lost node; the campaign's rate meanwhile | 21 s, 187 MiB/s; 98% | 14 s, 287 MiB/s; 84% |
+
+## Names and signatures
+
+`deep --nodes 1 --results 1000000 --jobs 0 --names 60000000 --signatures 1000000 --workers 512 --rate 100 --duration 1s`, at c65cce7, in
+`/dev/shm`, with a load of 51 to 168. **60 million** named `out`s took 15 minutes, at 66,000 a second, and a repeated 1% added nothing.
+A million signatures followed, at 93,000 a second. The node's memory peaked at **1,094 MiB**, and it had 1,650 MiB stored. There was no time
+for 100 million: a first run on disk was stopped at 13 million and 771 MiB, to free the disk.
+
+One `count` across the million signatures took 24 s there, 9 s in the 2-billion run, and 3.9 s on 3 nodes (the same command with `--nodes 3
+--results 100000 --names 0 --workers 8 --rate 10`, at 9cb66fe, load 59). In that last run, one node had seven loop turns of 0.25 to 1 s
+while the signatures were written and counted. That is long enough to look like a failure to its peers, and is not fixed.
 
 ## Not measured
 

@@ -5,7 +5,8 @@ checked every answer; all runs below ended with `verified: true` unless they say
 
 **Conditions.** One 32-vCPU AMD EPYC VM with one virtual disk, shared with other work. Nodes and load together ran under
 `nice -n -10 taskset -c 20-31`, and up to four runs shared those 12 CPUs. "Load" is the VM's load average at a run's start. A lone
-`fdatasync` took 0.64 ms at the median and 4.4 ms at p99. So latencies here are ceilings, and ratios say more than rates.
+`fdatasync` took 0.64 ms at the median and 4.4 ms at p99. The kernel schedules by session first, so `nice` gave the earliest runs no
+priority; later runs had a session of their own. So latencies here are ceilings, and ratios say more than rates.
 
 ## The brief's peak
 
@@ -15,11 +16,18 @@ checked every answer; all runs below ended with `verified: true` unless they say
 |---|---|---|---|---|---|---|---|
 | 10 s | 705c31a | 95 | 7.7 / 30 / 50 | 13 / 40 / 60 | 75 | 1 | 240 MiB |
 | 10 s, data in memory | 705c31a | 94 | 4.8 / 21 / 46 | 8.1 / 24 / 39 | 67 | 2 | 232 MiB |
+| 21 min | c65cce7 | 67–168 | 7.5 / 25 / 59 | 13 / 38 / 102 | 183 | 2 | 278 MiB |
 
 **The targets, p99 ≤ 5 ms and p99.9 ≤ 20 ms, are missed on this machine.** The nodes' own timers gave means of 7 ms for a claim,
 14 ms for a finish and 1 to 2.5 ms for a read, so the time is in commits: one for a claim, and two in a row for a finish, whose results
 go to another shard. In an execution trace a node's sync took 1.7 ms on average, and an entry may wait for the sync before its own and for
 one of the two entries in flight. The loop was busy under half of the time, and turns averaged 0.14 ms.
+
+**Memory is flat.** The 21-minute run did 5,040,000 jobs. Its largest node had 241 MiB at the start, 266 after 2 minutes, 270 after 8,
+and 278 from minute 10 to the end. An hour was not run. Two earlier starts of it were stopped by hand within minutes, and have no figures.
+
+The one or two terms that begin in a run seem to be planned handovers, as the cluster spreads its busy leaders. In the one run whose
+nodes' counters I read, elections beyond the first 65 equalled leader moves: two of each.
 
 ## Losing the busiest leader
 
@@ -48,6 +56,8 @@ to 120, with the 12 CPUs full and a one-line edit that was not committed):
 | Small pages | 1, 4, 10 | 69, 97, 209 | 348, 358, 354 |
 
 Small pages halved the second stall but did not improve the slowest request, and huge pages were brought in for throughput. They stay.
+With the kill 20 s into a run (`--duration 26s --fault-at 20s`, 35fd9a5, load 96 to 110), the slowest requests were 229, 285, 193 and 193 ms,
+and 201, 136, 59 and 70 ms after the return.
 
 ## An idle cluster
 
@@ -59,9 +69,9 @@ machines whose clocks agree. The Python client does not keep the beat, so a clus
 | | Commit | Load | Busiest node, % of a core | Largest node |
 |---|---|---|---|---|
 | Each client on its own time | 705c31a, 705c31a, c65cce7 | 92, 95, 93 | 5.4, 8.8 (under `perf`), 6.4 | 74 MiB |
-| **On a beat** | b2ed9cb | 93 | 4.3 | 74 MiB |
+| **On a beat** | b2ed9cb, 35fd9a5, 35fd9a5 | 93, 110, 104 | 4.3, 4.4, 4.4 | 77 MiB |
 
-The runs took 30, 20 and 15 s, and the first on a beat ran at the same time as the one that gave 6.4.
+The runs took 15 to 30 s, and the first on a beat ran at the same time as the one that gave 6.4.
 
 ## Waiters and hot tuples
 
@@ -78,6 +88,9 @@ At 705c31a, with a load of 90 to 99, and `--duration 5s` unless stated.
 | `hot --mode take --workers 5000` | in order; half the rate of 10 workers | at most 3 of 5,000 places behind its turn; 367 cycles a second |
 | `hot --mode take --workers 10` | | at most 1 place; 343 cycles a second |
 | `uneven --workers 6000 --job-time 4s --duration 40s` | < 1% of time lost; a job back within its 1 s lease + 1 s; all hold a job in 5 s | 0.33%; 1.16 s; 0.85 s. 624 crashes, 8 jobs parked |
+
+More runs of `wildcard --duration 8s`, full and nearly empty: 0.68 and 0.36 (35fd9a5, load 96); 0.63 and 0.41, then 0.62 and 0.39
+(9cb66fe, which offers without a barrier just after a commit; load 59 and 69). With `--workers 16`, 0.78 and 0.51 (35fd9a5, load 99).
 
 A nearly empty bag misses its target. With 16 tuples going round, the rate is the inverse of one tuple's round trip. A directed taker
 already waits at the shard where the tuple lands. An open one is sent an offer, and accepts it with a second request and another
