@@ -44,6 +44,9 @@ Seeds 1 to 10,000 took 22 minutes on at most 12 busy cores: 44 hours of simulate
 referee's: it took the time that its operator spent for time in which the cluster was whole, and it missed a late `finish` that
 was sent, and rightly refused, during the last scan. All five pass on that commit with the fixes.
 
+On later code, 3,000 new seeds failed twice, both times because a simulated client kept dialling machines that had been removed. After
+that was mended, 600 more passed, and 60 of them were replayed exactly. The 10,000 were not run again.
+
 ## Can it fail?
 
 Nine bugs were planted, one at a time, with `go test -overlay`.
