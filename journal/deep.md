@@ -71,7 +71,8 @@ for 100 million: a first run on disk was stopped at 13 million and 771 MiB, to f
 
 One `count` across the million signatures took 24 s there, 9 s in the 2-billion run, and 3.9 s on 3 nodes (the same command with `--nodes 3
 --results 100000 --names 0 --workers 8 --rate 10`, at 9cb66fe, load 59). In that last run, one node had seven loop turns of 0.25 to 1 s
-while the signatures were written and counted. That is long enough to look like a failure to its peers, and is not fixed.
+while the signatures were written and counted. That is long enough to look like a failure to its peers, and was not fixed then. A page of a count
+could visit 2,048 bags, each perhaps a disk read, on every shard in one turn; it now visits 128.
 
 ## Not measured
 

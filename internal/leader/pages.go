@@ -41,7 +41,7 @@ func (p *pager) start(q query) {
 func (p *pager) advance() {
 	bag, ok := p.nextBag(p.shard, p.at.bag)
 	p.at, p.ended = lead{bag: bag}, !ok
-	p.budget -= 16
+	p.budget -= bagCost
 }
 
 func (p *pager) more() bool { return !p.ended && p.budget > 0 }

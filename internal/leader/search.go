@@ -9,6 +9,9 @@ import (
 // searchBudget is about how many tuples one search may examine in a turn.
 const searchBudget = 8192
 
+// bagCost is the budget that finding the next bag uses up, since that may read the disk.
+const bagCost = 256
+
 // maxLeads bounds a search's list. Past it, the search starts again.
 const maxLeads = 64
 
@@ -80,7 +83,7 @@ func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
 		return nil
 	}
 	if len(s.leads) == 0 && s.walking {
-		*budget -= 16
+		*budget -= bagCost
 		if s.walked, s.walking = q.nextBag(shard, s.walked); s.walking {
 			s.leads = append(s.leads, lead{bag: s.walked})
 		}
