@@ -8,7 +8,7 @@ floors and latencies ceilings. Memory is a node's highest resident size, with th
 
 | | 1 million | 10 million | 100 million | 2 billion, on disk | 2 billion, in `/dev/shm` |
 |---|---|---|---|---|---|
-| Commit; load | c65cce7; 89 | c65cce7; 87 | c65cce7; 82 | 705c31a; 77–128 | 35fd9a5; 45–168 |
+| Commit; load | c65cce7; 89 | c65cce7; 87 | c65cce7; 82 | 705c31a; 75–128 | 35fd9a5; 36–168 |
 | Time to store | 0.2 s | 1.8 s | 18 s | 640 s | 357 s |
 | Memory | 245 MiB | 578 MiB | 943 MiB | 593 MiB stored; 1,044 MiB indexing | **1,234 MiB** |
 | Disk for each result | not yet saved | 14.5 B | 14.3 B | 13.95 B | 13.95 B |
@@ -53,7 +53,7 @@ export or a drain keeps the campaign going, but raises its p99 up to sixfold, an
 
 The runs on 3 replicas are `deep --results 100000000 --jobs 90000000 --names 0 --signatures 0 --timeout 5m`, at 35fd9a5:
 
-| | `--rate 4000`; load 78–98 | No `--rate`; load 51–67 |
+| | `--rate 4000`; load 77–94 | No `--rate`; load 36–64 |
 |---|---|---|
 | Memory | 1,028 MiB | 1,041 MiB |
 | Jobs loaded, results stored, a second | 1.8 and 4.2 million | 2.3 and 4.4 million |
@@ -65,7 +65,7 @@ The runs on 3 replicas are `deep --results 100000000 --jobs 90000000 --names 0 -
 ## Names and signatures
 
 `deep --nodes 1 --results 1000000 --jobs 0 --names 60000000 --signatures 1000000 --workers 512 --rate 100 --duration 1s`, at c65cce7, in
-`/dev/shm`, with a load of 51 to 168. **60 million** named `out`s took 15 minutes, at 66,000 a second, and a repeated 1% added nothing.
+`/dev/shm`, with a load of 36 to 168. **60 million** named `out`s took 15 minutes, at 66,000 a second, and a repeated 1% added nothing.
 A million signatures followed, at 93,000 a second. The node's memory peaked at **1,094 MiB**, and it had 1,650 MiB stored. There was no time
 for 100 million: a first run on disk was stopped at 13 million and 771 MiB, to free the disk.
 

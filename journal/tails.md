@@ -17,11 +17,19 @@ priority; later runs had a session of their own. So latencies here are ceilings,
 | 10 s | 705c31a | 95 | 7.7 / 30 / 50 | 13 / 40 / 60 | 75 | 1 | 240 MiB |
 | 10 s, data in memory | 705c31a | 94 | 4.8 / 21 / 46 | 8.1 / 24 / 39 | 67 | 2 | 232 MiB |
 | 21 min | c65cce7 | 67–168 | 7.5 / 25 / 59 | 13 / 38 / 102 | 183 | 2 | 278 MiB |
+| **5 min, the quietest** | 9cb66fe | 26–52 | 2.2 / 8.6 / 29 | 3.9 / 13 / 37 | 106 | 2 | 241 MiB |
+| 15 s | 9cb66fe | 21 | 1.7 / 18 / 76 | 2.8 / 12 / 25 | 94 | 2 | 228 MiB |
+| 15 s | 9cb66fe | 17 | 2.1 / 7.9 / 22 | 3.7 / 10 / 21 | 35 | 2 | 226 MiB |
+| 15 s, 8 entries in flight | 9cb66fe, edited | 19 | 1.5 / 9.0 / 23 | 2.5 / 10 / 21 | 36 | 2 | 227 MiB |
+| 15 s, 8 entries in flight | 9cb66fe, edited | 22 | 2.5 / 9.5 / 30 | 4.4 / 11 / 25 | 45 | 2 | 225 MiB |
+| 15 s, data in memory | 9cb66fe | 30 | 1.4 / 7.8 / 30 | 2.2 / 9.5 / 17 | 46 | 2 | 223 MiB |
 
-**The targets, p99 ≤ 5 ms and p99.9 ≤ 20 ms, are missed on this machine.** The nodes' own timers gave means of 7 ms for a claim,
+**The targets, p99 ≤ 5 ms and p99.9 ≤ 20 ms, are missed on this machine.** In the 21-minute run the nodes' timers gave means of 7 ms for a claim,
 14 ms for a finish and 1 to 2.5 ms for a read, so the time is in commits: one for a claim, and two in a row for a finish, whose results
 go to another shard. In an execution trace a node's sync took 1.7 ms on average, and an entry may wait for the sync before its own and for
 one of the two entries in flight. The loop was busy under half of the time, and turns averaged 0.14 ms.
+Allowing 8 entries in flight (`openEntries`, not committed) made no clear difference. On the quieter machine, data in memory hardly
+lowered p99, so the disk is not what is left there; that remainder was not profiled.
 
 **Memory is flat.** The 21-minute run did 5,040,000 jobs. Its largest node had 241 MiB at the start, 266 after 2 minutes, 270 after 8,
 and 278 from minute 10 to the end. An hour was not run. Two earlier starts of it were stopped by hand within minutes, and have no figures.
