@@ -28,7 +28,7 @@ minute of run 1 and throughout run 2, each server's CPU was also being profiled.
 | Run | Commit | Outcome |
 |---|---|---|
 | 1 | 6a2e274 | **FAIL** in its 27th minute: requests went unanswered for 66.7 s. The final audit of 16.0 million requests and 5.3 million jobs found no wrong answer |
-| 2 | f212165, on fresh machines | Still running; no violation in its first 13 minutes |
+| 2 | f212165, on fresh machines | **PASS**: 30 minutes, 20.8 million requests, 6.8 million jobs and 45,166 histories. The longest stall was 21.4 s, during a 20 s split, and each stall over 5 s ended within about 2 s of the end of its fault |
 
 Run 2 began while run 1 was still going. While two servers were cut off from three, some requests waited for the heal, and
 jobs all but stopped: both sides lead shards, and a finish must reach across.
