@@ -38,3 +38,9 @@ and checked for quiet at the instant of a periodic heartbeat.
 a read before its index is applied. Nine were caught. Leaving out the fence was not, so it got a test of its own.
 
 **Limits.** The rule covers one bad disk per group at a time. A sole voter has nobody to ask, and trusts its disk after a reboot.
+
+## A voter that asked nobody alive
+
+Simulation seed 30179, one of 1,200 in the last independent check, left a rebooted voter unvouched for ever. The voters that it knew had been
+removed, and the leader was only a learner in its old membership, and learners were not asked. They now are, but only for the membership that they
+know. Their terms and logs still count for nothing, so the modelled rule is unchanged.
