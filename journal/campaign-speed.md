@@ -69,8 +69,14 @@ the simulation always runs them on one goroutine.
 
 The back of the node that leads the job shard. It leads the jobs and also applies the results, the best score and the collector's takes
 as a follower. Next would be to apply other shards' entries on another core, which needs a store that two goroutines can use. That was not
-built. Total CPU is close behind: the servers spend about 95 µs a job, two fifths of it in socket calls for the two requests.
+built. Total CPU is close behind: the servers spend about 90 µs a job, two fifths of it in socket calls for the two requests.
 
 With few workers the limit is latency. A job is three rounds among the replicas in series: the parameter's read barrier, the finish, and
 the delivery of its results. PostgreSQL and Valkey need one. Answering a finish before its results are stored would save a round and
 break the promise that a later read finds them.
+
+A hot tuple that is taken and put back costs one commit and one client round trip a cycle, about 1 ms here, and the hand-off already rides in the
+`out`'s entry. PostgreSQL's row lock costs one commit too, so the two are level. No other design was tried.
+
+A keyed campaign on three nodes has the same flat profile, with Raft's work for each entry added, since a turn's jobs spread over 21 groups. Every node
+still applies every job, where eight separate Valkeys split the work. No other design was tried.
