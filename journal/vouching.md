@@ -42,5 +42,9 @@ a read before its index is applied. Nine were caught. Leaving out the fence was 
 ## A voter that asked nobody alive
 
 Simulation seed 30179, one of 1,200 in the last independent check, left a rebooted voter unvouched for ever. The voters that it knew had been
-removed, and the leader was only a learner in its old membership, and learners were not asked. They now are, but only for the membership that they
-know. Their terms and logs still count for nothing, so the modelled rule is unchanged.
+removed, and the leader was only a learner in its old membership, and learners are not asked. Its group went on with two replicas of three.
+
+**This is not fixed.** My fix, b621a95, asked learners but left their logs out of the floor. I thought that left the rule unchanged. Independent
+review showed that it loses committed data: a smaller membership arrives without the entries that the larger one committed (`learner_test.go`). It
+was reverted. Counting learners' logs is safe, but after a power cut a learner's uncommitted entries could set a floor that no voter reaches, which
+would stop the whole group. The likely answer is a floor at the learner's commit index, and it needs the Spin model first.

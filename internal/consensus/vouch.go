@@ -129,7 +129,7 @@ func (v *vouching) startRound(fence uint64) {
 }
 
 // ask repeats the question, also to those that have answered: they may since have
-// learnt of a newer membership. So may a learner, and a leader that is in none of the known ones.
+// learnt of a newer membership. So may a leader that is in none of the known ones.
 func (v *vouching) ask() {
 	r := v.r
 	v.wait = askTicks << min(v.tries, maxBackoff)
@@ -140,7 +140,7 @@ func (v *vouching) ask() {
 	}
 	asked := []uint64{0, r.id}
 	for _, m := range members {
-		if !slices.Contains(asked, m.ID) {
+		if !m.Learner && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
 			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
 		}
@@ -150,18 +150,6 @@ func (v *vouching) ask() {
 func (v *vouching) answered(m Member) bool {
 	_, ok := v.answers[m.ID]
 	return ok
-}
-
-// onlyLearns reports whether a replica is a known learner and votes in no known membership.
-func (v *vouching) onlyLearns(id uint64) (learns bool) {
-	for _, membership := range v.memberships {
-		m, isMember := membership.byID(id)
-		if isMember && !m.Learner {
-			return false
-		}
-		learns = learns || isMember
-	}
-	return learns
 }
 
 func (v *vouching) answeredInFull(m Member) bool { return !v.answers[m.ID].empty() }
@@ -257,10 +245,7 @@ func (v *vouching) decide() {
 		}
 	}
 	term, floor := r.state.Term, r.log.last()
-	for id, a := range v.answers {
-		if v.onlyLearns(id) {
-			continue // It holds no promise, and its log may be one that no voter can reach.
-		}
+	for _, a := range v.answers {
 		if term = max(term, a.term); a.last.compare(floor) > 0 {
 			floor = a.last
 		}
