@@ -2,7 +2,7 @@
 
 Two commits were checked independently of their authors, on one shared 32-core machine. No run was repeated.
 **b621a95 failed twice:** review found that it can lose committed data, and its five-replica run broke the 5 s bound.
-The record stops there, so runs still going are shown as far as they had got.
+It was reverted, so the product is again that of ef3ea7e. The last section has the runs that ended after this was written.
 
 ## Commands
 
@@ -63,3 +63,14 @@ rose from 30 to 88 meanwhile. The probes' common end suggests one cause rather t
 | 17 pings a minute instead of 11 | Yes. It is 60 s over the new period of 3.5 s, with the same tolerance of one. No promise depends on fewer pings. |
 
 The guarantees also speak of a minority of disks being rolled back, which is two of five. Vouching covers one at a time, and so does the check.
+
+## Afterwards
+
+- On ef3ea7e, all 10,000 simulation seeds passed and all 13 planted bugs were caught. The same product code passed 9.5 minutes on
+  [separate machines](rehearsal.md).
+- On b621a95 the hard case passed, and **the on-disk run failed** (seed 2780405289). While a node was being added and another drained, all lost power.
+  177 requests then waited over 5 s, although jobs went on. No answer was wrong. Whether b621a95's asking of learners caused it is not known, so it
+  may be in ef3ea7e too.
+- The short form failed once on b621a95 (seed 227078280), on two cores shared with all these runs: open probes waited 6 s after a one-way cut.
+  The campaign was down to 13 of its 100 jobs a second before that cut, so starvation is likely, but that was not shown.
+- The guarantees now promise one rolled-back disk at a time, and state the two stalls.
