@@ -92,6 +92,10 @@ On 9c36db4 it **passed**, with 6,514,744 requests, 2,146,935 jobs and 14,166 his
 one-way, and one server cut from three of its peers. The longest stall was 17.6 s, during the 18 s split of two against three. The only other
 stalls over 5 s, of 6 to 7 s, were the three times that all servers were down for 5 s. The faults ran late, so the last ended 4 s before the load did, not 20.
 
+A fix to vouching (b621a95) landed meanwhile, so the same servers were restarted on e5265cd and checked again with `--duration 5m`.
+That **passed** too, with 3,311,396 requests and 1,086,792 jobs, under four power losses (two on all servers), one SIGKILL and three
+partitions. Its longest stall was 18.8 s, again during an 18 s split of two against three.
+
 ## What practice found
 
 All in the rehearsal itself. A local run failed because it was checked less than a lease after the kill, with the dead workers' jobs still
