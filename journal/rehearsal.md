@@ -94,7 +94,9 @@ stalls over 5 s, of 6 to 7 s, were the three times that all servers were down fo
 
 A fix to vouching (b621a95) landed meanwhile, so the same servers were restarted on e5265cd and checked again with `--duration 5m`.
 That **passed** too, with 3,311,396 requests and 1,086,792 jobs, under four power losses (two on all servers), one SIGKILL and three
-partitions. Its longest stall was 18.8 s, again during an 18 s split of two against three.
+partitions. Its longest stall was 18.8 s, again during an 18 s split of two against three. That fix was then
+reverted (4a3b82e) because it could lose committed data, which this run did not expose: it changed no members. So the first run is the one
+that tested the final code.
 
 ## What practice found
 
