@@ -74,3 +74,5 @@ The guarantees also speak of a minority of disks being rolled back, which is two
 - The short form failed once on b621a95 (seed 227078280), on two cores shared with all these runs: open probes waited 6 s after a one-way cut.
   The campaign was down to 13 of its 100 jobs a second before that cut, so starvation is likely, but that was not shown.
 - The guarantees now promise one rolled-back disk at a time, and state the two stalls.
+- The two failed long runs' seeds were tried once each on the reverted code, on a quiet machine, and passed. A seed does not fix the timing of real
+  processes, and the faults came in another order, so this clears nothing.
