@@ -12,7 +12,7 @@ test: test-go test-python
 # Many tests start whole clusters, so a package gets about four cores.
 test-go:
 	$(MAKE) -C clients/python .venv/installed
-	SHARDLINE_PYTHON=$(CURDIR)/clients/python/.venv/bin/python go test -timeout 60m -p $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) ./...
+	SHARDLINE_PYTHON=$(CURDIR)/clients/python/.venv/bin/python go test -timeout 60m -p $$(( ($$(nproc 2>/dev/null || sysctl -n hw.ncpu) + 3) / 4 )) ./...
 
 test-python: build
 	SHARDLINE_BIN=$(CURDIR)/bin/shardline $(MAKE) -C clients/python test
