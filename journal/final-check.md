@@ -76,3 +76,5 @@ The guarantees also speak of a minority of disks being rolled back, which is two
 - The guarantees now promise one rolled-back disk at a time, and state the two stalls.
 - The two failed long runs' seeds were tried once each on the reverted code, on a quiet machine, and passed. A seed does not fix the timing of real
   processes, and the faults came in another order, so this clears nothing.
+- With `make test` held to two cores, the scenario in which 6,000 clients return timed out. The Makefile had counted all the machine's cores and ran
+  eight packages at once. It now counts the cores that it may use. The test is unchanged, and passed in 17 s with its package alone on those two cores.
