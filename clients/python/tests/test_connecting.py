@@ -1,13 +1,14 @@
 import gc
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import shardline
 from shardline import _wire
-from shardline._dial import find_target
+from shardline._dial import Dialer, find_target
 from support import eventually
 
 
@@ -73,3 +74,20 @@ def test_a_forgotten_client_leaves_no_thread(shardline_cluster):
     shardline_cluster.connect()
     gc.collect()
     eventually(lambda: set(threading.enumerate()) <= before)
+
+
+def test_a_node_that_is_slow_to_greet_is_given_longer_each_time():
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor() as pool:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        dialer = Dialer(find_target(address, None, None))
+        for _ in range(2):
+            with pytest.raises(TimeoutError):
+                dialer.open(address, {})
+            listener.accept()[0].close()
+        opening = pool.submit(dialer.open, address, {})
+        with listener.accept()[0] as connection:
+            time.sleep(0.6)  # too long for a first try
+            connection.sendall(_wire.frame({"cluster": 7}))
+            sock, welcome = opening.result()
+    sock.close()
+    assert welcome == {"cluster": 7}

@@ -10,6 +10,7 @@ from shardline._clock import Clock
 from shardline._engine import Engine
 
 SPACE = 7
+CALENDAR = 1_800_000_000.037
 JOB = msgpack.packb(("job", 1))
 PATTERN = ("job", int)
 
@@ -17,7 +18,7 @@ PATTERN = ("job", int)
 class Script:
     def __init__(self):
         self.real = 100.0
-        self.engine = Engine(1, Clock(self.real))
+        self.engine = Engine(1, Clock(self.real, CALENDAR))
         self.connect()
         self.submit(_operations.greeting("default"))
         self.reply(self.sent_one(), space=SPACE)
@@ -61,6 +62,24 @@ class Script:
         while self.real < end:
             self.jump(min(max(self.engine.tick(), 0.001), end - self.real + 1e-9))
         self.engine.tick()
+
+    def until(self, condition):
+        """Let time pass until condition holds, and return how long that took."""
+        began = self.real
+        while True:
+            sleep = self.engine.tick()
+            if condition():
+                return self.real - began
+            self.jump(sleep + 1e-6)
+
+    def until_pinged(self):
+        return self.until(lambda: self.sent(pings=True))
+
+    def until_left(self):
+        return self.until(lambda: self.engine.stream.broken)
+
+    def pong(self):
+        self.reply({"slot": 0, "seq": 0})
 
     def jump(self, seconds):
         self.real += seconds
@@ -171,11 +190,51 @@ def test_stamps_never_go_back(script):
     assert script.sent_one()["stamp"] == first["stamp"]
 
 
-def test_a_silent_node_is_left(script):
+def test_a_silent_node_is_left_in_time_to_ask_another_within_a_second(script):
     script.take()
-    script.run_for(2)
+    assert 0.5 < script.until_left() < 0.7
     assert script.sent(pings=True)
-    assert script.engine.stream.broken
+
+
+def test_a_node_that_slows_down_is_kept(script):
+    script.take()
+    for delay in 0.35, 1, 2.5, 6:
+        script.until_pinged()
+        script.run_for(delay)
+        assert not script.engine.stream.broken
+        script.pong()
+
+
+def test_patience_grows_with_each_silent_node_and_is_then_forgotten(script):
+    script.take()
+    waits = []
+    for _ in range(3):
+        waits.append(script.until_left())
+        script.reconnect()
+    assert waits == pytest.approx([0.62, 1.02, 1.82], abs=0.01)
+    script.reply(script.sent_one(), tuples=JOB, count=1)
+    script.run_for(15)
+    script.take()
+    assert script.until_left() < 0.7
+
+
+@pytest.mark.parametrize("pause", [0.1, 0.24, 0.5, 5])
+def test_a_pause_before_the_ping_is_written_takes_none_of_the_nodes_time(script, pause):
+    script.take()
+    script.until_pinged()
+    script.jump(pause)
+    assert script.until_left() > 0.4
+
+
+def test_slow_pings_fall_on_the_calendars_beat(script):
+    script.take()
+    beats = []
+    for _ in range(9):
+        script.until_pinged()
+        beats.append((CALENDAR + script.real - 100) * 10)
+        script.run_for(0.013)
+        script.pong()
+    assert beats[-4:] == pytest.approx([round(beat) for beat in beats[-4:]], abs=0.001)
 
 
 def test_the_clients_own_pause_is_not_the_nodes_silence(script):

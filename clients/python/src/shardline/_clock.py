@@ -11,6 +11,9 @@ _LONGEST_SLEEP = 30.0
 _LATENESS_ALLOWED = 0.25
 # Timers are rounded up to this, so that a busy client is woken once for many.
 _TIMER_GRAIN = 0.05
+# Waking is most of what a ping costs a node, so all clients send their slow pings on this
+# beat of the calendar clock, and one waking answers many.
+_BEAT = 0.1
 
 
 class Clock:
@@ -22,8 +25,11 @@ class Clock:
     `now`, which all time-outs use. `real` leaves nothing out.
     """
 
-    def __init__(self, real: float) -> None:
+    def __init__(self, real: float, calendar: float) -> None:
         self.real = self.now = self._due = real
+        # How much of its lateness the engine's last waking was charged.
+        self.late = 0.0
+        self._calendar_at_zero = calendar - real
         self._paused = 0.0
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._order = itertools.count()
@@ -32,7 +38,12 @@ class Clock:
         late = real - self._paused - self._due
         if late > _LATENESS_ALLOWED:
             self._paused += late - _LATENESS_ALLOWED
-        self.real, self.now = real, real - self._paused
+            late = _LATENESS_ALLOWED
+        self.real, self.now, self.late = real, real - self._paused, max(late, 0.0)
+
+    def on_beat(self, due: float) -> float:
+        """Return the last beat that is not after due."""
+        return due - (self._calendar_at_zero + self._paused + due) % _BEAT
 
     def after(self, delay: float, action: Callable[[], None]) -> None:
         due = math.ceil((self.now + delay) / _TIMER_GRAIN) * _TIMER_GRAIN

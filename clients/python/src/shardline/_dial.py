@@ -15,8 +15,9 @@ if TYPE_CHECKING:
 DEFAULT_ADDRESS = "127.0.0.1:7400"
 # Every node's certificate carries this name, whatever its address.
 _CERTIFICATE_NAME = "shardline"
-_CONNECT_SECONDS = 2.0
-_HANDSHAKE_SECONDS = 5.0
+# A node gets this long for each step of connecting, doubling with each one that fails to.
+_LEAST_WAIT = 0.5
+_MOST_WAIT = 16.0
 
 Addresses = str | Sequence[str] | None
 Path = str | os.PathLike[str] | None
@@ -83,6 +84,7 @@ class Dialer:
         self._tls = _tls_context(target.ca) if target.ca else None
         self._cluster: int | None = None
         self._last = ""
+        self._wait = _LEAST_WAIT
 
     def candidates(self) -> list[str]:
         """Shuffle the nodes, so that clients spread out, and put the one just left last."""
@@ -90,11 +92,19 @@ class Dialer:
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
+        try:
+            connection = self._greet(address, hello)
+        except TimeoutError:
+            self._wait = min(2 * self._wait, _MOST_WAIT)
+            raise
+        self._wait = _LEAST_WAIT
+        return connection
+
+    def _greet(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         if self._target.token and self._tls is not None:  # no node takes one in the clear
             hello = {**hello, "token": self._target.token}
         sock = self._connect(address)
         try:
-            sock.settimeout(_HANDSHAKE_SECONDS)
             if self._tls is not None:
                 sock = self.socket = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
             sock.sendall(_wire.PREAMBLE + _wire.frame(hello))
@@ -121,7 +131,7 @@ class Dialer:
         ):
             sock = self.socket = socket.socket(family, kind)
             try:
-                sock.settimeout(_CONNECT_SECONDS)
+                sock.settimeout(self._wait)
                 sock.connect(where)
                 sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             except OSError as error:

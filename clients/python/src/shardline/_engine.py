@@ -20,6 +20,7 @@ from ._call import Call, ignore
 from ._clock import Clock
 from ._holdings import Holdings, Then
 from ._stream import Stream
+from ._watchdog import Patience
 from ._wire import Message
 
 # How long a close, or an interrupted caller, waits for things to be handed back.
@@ -44,7 +45,7 @@ class Engine:
         self._close_by = math.inf
         self._trouble = "no node has answered yet"
         self._can_move = False
-        self._last_stream: Stream | None = None
+        self._patience = Patience(clock)
         self._stamp_at_zero = 0.0
         self._last_stamp = 0
         self._calls: dict[Call[Any], None] = {}  # all that have not ended, oldest first
@@ -117,7 +118,7 @@ class Engine:
     # What the connection reports.
 
     def connected(self, welcome: Message, can_move: bool) -> None:
-        self.stream = self._last_stream = Stream(self.clock, self._last_stream)
+        self.stream = Stream(self.clock, self._patience)
         self._can_move = can_move
         self._note_stamp(welcome)
         for call in self._slots.values():

@@ -41,7 +41,7 @@ class Link:
         self.pid = os.getpid()
         self._dialer = Dialer(target)
         client_id = int.from_bytes(os.urandom(8), "big") or 1
-        self._engine = Engine(client_id, Clock(time.monotonic()))
+        self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._inbox: deque[Callable[[], object]] = deque()
         self._wake_reader, self._wake_writer = socket.socketpair()
         self._wake_writer.setblocking(False)

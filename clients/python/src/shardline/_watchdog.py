@@ -1,0 +1,112 @@
+"""When to ping a node, and when its silence means that it is lost."""
+
+from __future__ import annotations
+
+import enum
+
+from ._clock import Clock
+
+# A node is pinged when a request has gone unanswered for this long. Each answered
+# ping doubles the wait, so blocked workers cost little.
+_FIRST_PING_AFTER = 0.2
+_BUSY_PING_EVERY = 3.5
+_IDLE_PING_EVERY = 30.0
+_LEAST_PATIENCE = 0.4
+_MOST_PATIENCE = 12.0
+# This outlasts the gap between pings, so that each slow pong renews the patience.
+_PATIENCE_LASTS = 2 * _BUSY_PING_EVERY
+_LAST_CHANCE = 0.02
+_SLOW_LINK_BYTES_PER_SECOND = 1e6
+
+
+class Due(enum.Enum):
+    NOTHING = enum.auto()
+    PING = enum.auto()
+    LEAVING = enum.auto()
+
+
+class Patience:
+    """How long a pinged node may stay silent. It outlives a connection.
+
+    It grows on signs that nodes are slow rather than dead, or the clients of an
+    overloaded cluster would add to the load by hopping between its nodes.
+    """
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._seconds = self._until = 0.0
+
+    @property
+    def seconds(self) -> float:
+        return self._seconds if self._clock.now < self._until else _LEAST_PATIENCE
+
+    def note_pong(self, took: float) -> None:
+        self._set(max(3 * took, self.seconds / 2, _LEAST_PATIENCE))
+
+    def note_silence(self) -> None:
+        self._set(2 * self.seconds)
+
+    def _set(self, seconds: float) -> None:
+        self._seconds = min(seconds, _MOST_PATIENCE)
+        self._until = self._clock.now + _PATIENCE_LASTS + self._seconds
+
+
+class Watchdog:
+    """Watches one connection, whose owner writes and reads the socket between two checks.
+
+    The process can be paused at any point, so a node's time starts at the check after the
+    ping was written, and it is left only at a check after its time ran out.
+    """
+
+    def __init__(self, clock: Clock, patience: Patience) -> None:
+        self._clock, self._patience = clock, patience
+        self._ping_every = _FIRST_PING_AFTER
+        self._quiet_since = clock.now
+        self._unanswered_bytes = 0
+        self._pinging = False
+        self._pinged_at: float | None = None
+        self._bytes_ahead = 0
+        self._leave_at: float | None = None
+
+    def sent(self, size: int) -> None:
+        if not self._unanswered_bytes:
+            self._quiet_since = self._clock.now
+        self._unanswered_bytes += size
+        self._ping_every = _FIRST_PING_AFTER
+
+    def heard(self) -> None:
+        self._quiet_since = self._clock.now
+        self._unanswered_bytes = 0
+        if self._pinging:
+            if self._pinged_at is not None:
+                self._patience.note_pong(self._clock.now - self._pinged_at)
+            self._pinging, self._pinged_at, self._leave_at = False, None, None
+
+    def check(self, waiting: bool, holding: bool, unwritten: int) -> tuple[Due, float]:
+        """Return what to do now, and when to check again."""
+        now = self._clock.now
+        if not self._pinging:
+            if now < (ping_at := self._next_ping(waiting, holding)):
+                return Due.NOTHING, ping_at
+            self._pinging, self._bytes_ahead = True, max(self._unanswered_bytes, unwritten)
+            self._ping_every = min(2 * self._ping_every, _BUSY_PING_EVERY)
+            return Due.PING, now
+        if self._pinged_at is None:
+            self._pinged_at = now
+        if self._leave_at is None:
+            patience = self._patience.seconds if waiting or holding else _MOST_PATIENCE
+            pong_by = self._pinged_at + patience + self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
+            if now < pong_by:
+                return Due.NOTHING, pong_by
+            # Waking late is a sign of a starved machine, on which the node may be starved too.
+            self._leave_at = now + _LAST_CHANCE + 2 * self._clock.late
+        if now < self._leave_at:
+            return Due.NOTHING, self._leave_at
+        self._patience.note_silence()
+        return Due.LEAVING, now
+
+    def _next_ping(self, waiting: bool, holding: bool) -> float:
+        if waiting and self._ping_every < _BUSY_PING_EVERY:
+            return self._quiet_since + self._ping_every
+        every = _BUSY_PING_EVERY if waiting or holding else _IDLE_PING_EVERY
+        return self._clock.on_beat(self._quiet_since + every)
