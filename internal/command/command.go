@@ -47,6 +47,9 @@ const (
 	Forget
 	// Drop removes Space.
 	Drop
+	// Mark is a Watch that is logged first, with a Token that the leader draws. Later
+	// leaders can then answer its Recheck.
+	Mark
 )
 
 // Commands that a leader answers without logging them.
@@ -56,8 +59,8 @@ const (
 	// Watch is a waiting Read that also sends Dry when it starts to wait. With
 	// InProgress, claimed and finishing jobs are matches too.
 	Watch
-	// Recheck answers None if the Watch whose Dry notice had Token still waits, and
-	// Missed otherwise.
+	// Recheck answers None if the Watch whose Dry notice had Token still waits or its
+	// Mark still stands, and Missed otherwise.
 	Recheck
 	// Reserve waits for a free match and answers with its reservation's Token. It
 	// sends Dry when it starts to wait.

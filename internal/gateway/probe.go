@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/link"
 )
@@ -11,7 +13,13 @@ import (
 // leader confirm, through a read barrier, that its watch still waits. Then no shard
 // held a match at the instant between the rounds. models/ checks this.
 //
+// A watch ends with its leader, and while leaders keep moving, some shard's would end in
+// every try. So then round one logs a mark with each watch, which any leader can confirm.
+//
 // Requests with one pattern share a probe that starts after they came.
+
+// unsettledTime is how long after a stream has started again that probes log marks.
+const unsettledTime = 3 * time.Second
 
 type probeMode uint8
 
@@ -95,11 +103,15 @@ func (p *probe) start() {
 }
 
 func (p *probe) roundOne() {
+	unsettled := p.tokens != nil || p.gateway.links.RestartedWithin(unsettledTime)
 	p.withdraw()
 	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
 	watch := &command.Command{
 		Kind: command.Watch, Space: p.key.space, Area: p.key.area, Pattern: []byte(p.key.pattern),
 		InProgress: p.key.mode == probeWork,
+	}
+	if p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled {
+		watch.Kind = command.Mark
 	}
 	for i, shard := range p.shards {
 		p.calls = append(p.calls, p.gateway.links.Call(shard, watch, func(a *command.Answer) {

@@ -112,6 +112,10 @@ func (l *leader) route(c *call) {
 			c.ticket.Await(c)
 		}
 		l.afterBarrier(c)
+	case command.Mark:
+		c.ticket.Await(c)
+		c.Token = l.host.env.Random() | 1
+		l.propose(c)
 	case command.Hold:
 		l.hold(c)
 		l.afterBarrier(c)
@@ -136,6 +140,9 @@ func (l *leader) applied(c *call, outcome *command.Outcome) {
 		l.awaitDelivery(c, *outcome)
 	case c.Kind == command.Take && c.Patience == command.Once:
 		c.ticket.Answer(&command.Answer{Outcome: *outcome, Stocked: l.stocked(c)})
+	case c.Kind == command.Mark: // its entry has confirmed the leader
+		c.Kind = command.Watch
+		l.serveConfirmed(c)
 	case c.Kind == command.Drop:
 		l.refuseWaiters(c.Space)
 		fallthrough

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/command"
@@ -133,17 +134,17 @@ func (l *leader) noMatch(c *call) {
 		c.unpark()
 		c.answer(command.Outcome{Status: command.Done})
 	case c.Kind == command.Watch:
-		c.watch = l.host.env.Random() | 1
+		c.watch = cmp.Or(c.Token, l.host.env.Random()|1)
 		l.waiters.watches[c.watch] = struct{}{}
 		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 	}
 }
 
-// recheck is round two of an open probe. Any match would have answered the watch, so
-// if it still waits, there has been none since it was told Dry.
+// recheck is round two of an open probe. Any match would have answered the watch and
+// erased its mark, so if either is left, there has been none since it was told Dry.
 func (l *leader) recheck(c *call) {
 	status := command.Missed
-	if _, waits := l.waiters.watches[c.Token]; waits {
+	if _, waits := l.waiters.watches[c.Token]; waits || l.machine.Marked(c.Token) {
 		status = command.None
 	}
 	c.answer(command.Outcome{Status: status})

@@ -7,6 +7,8 @@
 package leader
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/env"
 	"github.com/shardline/shardline/internal/link"
@@ -23,6 +25,8 @@ type Host struct {
 	leaders []*leader // in the order in which they took office
 	dirty   []*leader
 	buffers [][]byte
+	// slowTakersUntil is explained with offerTime.
+	slowTakersUntil time.Duration
 	// Stats counts what all of this node's leaders have done.
 	Stats Stats
 }

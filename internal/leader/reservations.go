@@ -14,8 +14,15 @@ import (
 // readers ignore it, and it ends with its take, a time-out or the leadership, so it
 // cannot be stranded.
 
-// offerTime is how long an offer's reservation waits for its commit.
-const offerTime = 500 * time.Millisecond
+const (
+	// An offer's reservation waits offerTime for its commit. Once a commit has come later
+	// than that, the node's offers wait slowOfferTime, or slow takers would never win.
+	offerTime, slowOfferTime = 500 * time.Millisecond, 2 * time.Second
+	// slowTakerMemory is how long a late commit has that effect.
+	slowTakerMemory = 10 * time.Second
+	// maxLapsed bounds the offers that are remembered after they have run out.
+	maxLapsed = 4096
+)
 
 // reservation is tuples of one bag that the leader has set aside for one taker.
 type reservation struct {
@@ -27,8 +34,8 @@ type reservation struct {
 	// tail is the bag's end when the tuples were found.
 	tail uint64
 
-	token   uint64
-	expires time.Duration
+	token     uint64
+	offeredAt time.Duration
 }
 
 type reservations struct {
@@ -37,10 +44,12 @@ type reservations struct {
 	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
 	offers map[uint64]*reservation
 	byAge  []*reservation
+	// lapsed are the tokens of offers that ran out.
+	lapsed map[uint64]bool
 }
 
 func newReservations() reservations {
-	return reservations{marks: map[store.BagKey][]command.Span{}, offers: map[uint64]*reservation{}}
+	return reservations{marks: map[store.BagKey][]command.Span{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{}}
 }
 
 // markAfter returns the index of the first mark that ends after seq.
@@ -164,7 +173,7 @@ func (l *leader) release(held *reservation) {
 
 // offer keeps a reservation for a commit that is to come, and returns its token.
 func (l *leader) offer(held *reservation) uint64 {
-	held.token, held.expires = l.host.env.Random()|1, l.now()+offerTime
+	held.token, held.offeredAt = l.host.env.Random()|1, l.now()
 	l.reservations.offers[held.token] = held
 	l.reservations.byAge = append(l.reservations.byAge, held)
 	return held.token
@@ -177,9 +186,43 @@ func (r *reservations) redeem(token uint64) *reservation {
 	return held
 }
 
-func (l *leader) expireReservations() {
+// collect returns the reservation for a commit, or nil. A commit whose offer ran out, and that
+// finds no free match, gets the newest offer of its pattern. Otherwise takers that are all too
+// slow would pass one tuple round for ever.
+func (l *leader) collect(c *call) *reservation {
 	r := &l.reservations
-	for len(r.byAge) > 0 && r.byAge[0].expires <= l.now() {
+	held := r.redeem(c.Token)
+	if held != nil && l.now()-held.offeredAt < offerTime || held == nil && !r.lapsed[c.Token] {
+		return held
+	}
+	if l.host.slowTakersUntil = l.now() + slowTakerMemory; held != nil {
+		return held
+	}
+	delete(r.lapsed, c.Token)
+	g, budget := l.groupOf(c.Space, c.Area, c.Pattern), searchBudget
+	if free := l.reserve(g, nil, 1, &budget); free != nil {
+		return free
+	}
+	for _, other := range slices.Backward(r.byAge) {
+		if other.group == g && r.offers[other.token] != nil {
+			return r.redeem(other.token)
+		}
+	}
+	return nil
+}
+
+func (l *leader) expireReservations() {
+	r, patience := &l.reservations, offerTime
+	if l.now() < l.host.slowTakersUntil {
+		patience = slowOfferTime
+	}
+	for len(r.byAge) > 0 && l.now()-r.byAge[0].offeredAt >= patience {
+		if token := r.byAge[0].token; r.offers[token] != nil {
+			if len(r.lapsed) >= maxLapsed {
+				clear(r.lapsed)
+			}
+			r.lapsed[token] = true
+		}
 		l.release(r.redeem(r.byAge[0].token))
 		r.byAge[0] = nil
 		r.byAge = r.byAge[1:]

@@ -12,7 +12,7 @@ func (l *leader) serveTake(c *call) {
 	if c.Patience == command.Wait {
 		c.ticket.Await(c)
 	}
-	held := l.reservations.redeem(c.Token)
+	held := l.collect(c)
 	if c.Token = 0; held == nil {
 		l.enqueue(c)
 		return

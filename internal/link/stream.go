@@ -36,6 +36,8 @@ type callers struct {
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int
+	// restartedAt is when an answered stream last began a new epoch, or 0.
+	restartedAt time.Duration
 }
 
 type stream struct {
@@ -82,6 +84,11 @@ func (l *Links) LongestSilence() (longest time.Duration) {
 	return longest
 }
 
+// RestartedWithin reports whether some leader has lost this node's waiters in the last d.
+func (l *Links) RestartedWithin(d time.Duration) bool {
+	return l.restartedAt != 0 && l.env.Now()-l.restartedAt < d
+}
+
 // LeaderChanged moves a shard's stream to its new leader.
 func (l *Links) LeaderChanged(shard uint32) {
 	if int(shard) >= len(l.streams) || l.streams[shard] == nil {
@@ -105,6 +112,9 @@ func (l *Links) stream(shard uint32) *stream {
 
 // restart abandons the stream's epoch.
 func (l *Links) restart(s *stream) {
+	if s.session != 0 {
+		l.restartedAt = l.env.Now()
+	}
 	s.epoch, s.session, s.out = 0, 0, s.out[:0]
 	for _, call := range slices.Clone(s.calls) {
 		if call.withdrawn {

@@ -31,6 +31,7 @@ type Machine struct {
 	claims   map[uint64]*Claim
 	claimed  map[store.BagKey]*uint64
 	outboxes map[uint32]*outbox
+	marks    []*mark // oldest first
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
@@ -119,6 +120,8 @@ func (m *Machine) Execute(c *command.Command) command.Outcome {
 		m.forget(c.Stamp)
 	case command.Drop:
 		m.drop(c.Space)
+	case command.Mark:
+		m.addMark(c)
 	case command.Advance:
 		return m.advance(c)
 	default:
@@ -166,6 +169,9 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
 	m.unbeaten.update.Pattern = nil
 	first := m.store.Append(bag, count, batch)
+	if len(m.marks) > 0 {
+		m.eraseMarks(bag, batch)
+	}
 	if m.OnInsert != nil {
 		m.OnInsert(bag, first, count, batch)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ type client struct {
 	dead   bool
 	// offlineUntil keeps it from connecting.
 	offlineUntil time.Duration
+	// only, if set, is the one node that it knows.
+	only *server
 
 	stamp, lastStamp uint64
 	stampAt          time.Duration
@@ -67,8 +70,10 @@ type connection struct {
 // codeDied answers the calls of a client that has died.
 const codeDied = "died"
 
-func (s *simulation) newClient() *client {
-	c := &client{s: s, id: s.Rand.Uint64() | 1}
+func (s *simulation) newClient() *client { return s.newClientAt(nil) }
+
+func (s *simulation) newClientAt(only *server) *client {
+	c := &client{s: s, id: s.Rand.Uint64() | 1, only: only}
 	s.clients = append(s.clients, c)
 	c.watch()
 	return c
@@ -200,7 +205,7 @@ func (c *client) receive(reply *wire.Reply) {
 		}
 		call.end(reply)
 	case reply.Move:
-		if c.s.Now()-c.conn.since > watchGap {
+		if c.only == nil && c.s.Now()-c.conn.since > watchGap {
 			c.reconnect()
 		}
 	case !call.request.Cancel:
@@ -238,7 +243,7 @@ func (c *client) reconnect() {
 	s := c.s
 	c.hangUp()
 	v := world.Pick(s.World, slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return v.gone })...)
-	if c.dead || s.Now() < c.offlineUntil || v.Life() == nil {
+	if v = cmp.Or(c.only, v); c.dead || s.Now() < c.offlineUntil || v.Life() == nil {
 		return
 	}
 	n, conn := v.node, &connection{client: c, server: v, life: v.Life(), heardAt: s.Now(), since: s.Now()}

@@ -56,6 +56,14 @@ func (s *simulation) found(t *world.Task) {
 		logBytes:     world.Pick[int64](s.World, 16<<10, 64<<10, 1<<20),
 		rebuildAfter: world.Pick(s.World, 500*time.Millisecond, 3*time.Second, time.Minute),
 	}
+	s.startServers()
+	if s.Chance(0.2) {
+		s.strike(t, time.Second, passingFaults)
+	}
+	s.mend(t)
+}
+
+func (s *simulation) startServers() {
 	s.Logf("shape %+v", s.shape)
 	for i := range s.shape.nodes + s.shape.gateways {
 		s.addServer(i >= s.shape.nodes)
@@ -63,10 +71,6 @@ func (s *simulation) found(t *world.Task) {
 	for _, server := range s.servers {
 		s.After(s.Between(0, 300*time.Millisecond), server.start)
 	}
-	if s.Chance(0.2) {
-		s.strike(t, time.Second, passingFaults)
-	}
-	s.mend(t)
 }
 
 func (s *simulation) newAddr() string {
