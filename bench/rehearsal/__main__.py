@@ -47,7 +47,14 @@ def parse_arguments() -> argparse.Namespace:
     work.add_argument("--kill-at", type=float, help="the second at which a tenth are killed")
     collect.add_argument("--grace", type=float, default=90, help="seconds to wait for machines")
     start.add_argument("--duration", type=float, default=600, help="seconds")
-    report.add_argument("--fault", type=span, action="append", default=[], metavar="FROM:TO")
+    report.add_argument(
+        "--fault",
+        type=span,
+        action="append",
+        default=[],
+        metavar="FROM:TO",
+        help="seconds of the run, or Unix times",
+    )
     return parser.parse_args()
 
 
@@ -69,12 +76,15 @@ def main() -> None:
             print(campaign.begin(connect(), args.duration))
         case "report":
             space = connect()
-            duration = campaign.wait_for_schedule(space).duration
-            figures.report(checker.fetch_records(space), duration, args.fault)
+            schedule = campaign.wait_for_schedule(space)
+            faults = [(schedule.second(first), schedule.second(last)) for first, last in args.fault]
+            figures.report(checker.fetch_records(space), schedule.duration, faults)
         case "check":
             space = connect()
             audit = checker.Checker(space, checker.fetch_records(space), args.jobs)
-            audit.check(args.results, args.machines)
+            settings = {name: getattr(args, name) for name in ("addr", "credentials", "space")}
+            flags = [f"--{name}={value}" for name, value in settings.items() if value]
+            audit.check(args.results, args.machines, flags)
             print("PASS" if audit.passed else "FAIL")
             sys.exit(0 if audit.passed else 1)
 

@@ -38,6 +38,10 @@ class Schedule(NamedTuple):
     start: float
     duration: float
 
+    def second(self, moment: float) -> float:
+        """Turn a Unix time into a second of the run, and leave a second of the run as it is."""
+        return moment - self.start if moment > self.start / 2 else moment
+
 
 def molecule(job: int) -> str:
     return MOLECULES[job % len(MOLECULES)]

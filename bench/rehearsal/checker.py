@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
-import gc
 import itertools
 from pathlib import Path
 from typing import Any
 
+import bag
 import campaign
 import collector
 import numpy as np
@@ -19,8 +19,6 @@ import shardline
 Array = NDArray[Any]
 
 _CHUNK = 1 << 20
-_PAGE = 5000
-_PROGRESS = 2000 * _PAGE
 
 
 def fetch_records(space: shardline.Space) -> Array:
@@ -40,13 +38,14 @@ class Checker:
         last = dict(zip(doomed["worker"].tolist(), doomed["value"].tolist(), strict=True))
         self._interrupted = np.array(list(last.values()), np.int64)
 
-    def check(self, results: Path, machines: int) -> None:
+    def check(self, results: Path, machines: int, flags: list[str]) -> None:
+        """flags lead the `shardline` program to the same space."""
         self._check_workers(machines)
         done = self._check_results(results)
         self._check_finishes(done)
         self._check_counter()
         self._check_notes()
-        self._check_bag(done)
+        self._check_bag(done, flags)
 
     def _check_workers(self, machines: int) -> None:
         crashed = {machine: count for _, machine, count in self._space.scan(*records.MACHINE)}
@@ -104,24 +103,15 @@ class Checker:
         self._none("notes found twice", _repeats(found))
         self._holds(f"{odd} of {len(written)} notes unrecorded, by killed workers", odd <= unsure)
 
-    def _check_bag(self, done: Array) -> None:
+    def _check_bag(self, done: Array, flags: list[str]) -> None:
         """Every job is either done or in the bag, once and unchanged."""
         counts = self._space.count(*campaign.JOB)
         self._holds(f"none is claimed or parked: {counts}", counts.claimed == counts.parked == 0)
         places = done.astype(np.uint32)
         changed: list[int] = []
-        molecules = np.array(campaign.MOLECULES, object)
-        bag = self._space.scan(*campaign.JOB)
-        gc.disable()  # the tuples hold no cycles, and looking for some slows the scan
-        read = 0
-        while page := list(itertools.islice(bag, _PAGE)):
-            _, numbers, smiles = zip(*page, strict=True)
-            jobs = np.fromiter(numbers, np.int64)
-            changed.extend(jobs[molecules[jobs % len(molecules)] != np.fromiter(smiles, object)])
+        for jobs, wrong in bag.read(flags):
+            changed += wrong
             np.add.at(places, jobs, np.uint32(1))
-            read += len(page)
-            if read % _PROGRESS == 0 or len(page) < _PAGE:
-                print(f"{read} jobs read from the bag", flush=True)
         self._none("jobs changed", changed)
         self._none("jobs lost", np.flatnonzero(places == 0))
         self._none("jobs in two places", np.flatnonzero(places > 1))

@@ -21,13 +21,16 @@ def report(log: Array, duration: float, faults: list[tuple[float, float]]) -> No
     finished_at = finishes["at"] + finishes["wait"]
     rate = np.sum(finished_at < duration) / duration
     print(f"{rate:.0f} jobs/s, {rate * campaign.OPERATIONS_PER_JOB:.0f} tuple operations/s")
-    print(f"worker time lost: {100 * log['wait'].sum(dtype=float) / alive.sum():.3f}%")
+    lost = 100 * np.bincount(log["kind"], log["wait"]) / alive.sum()
+    shares = (f"{Kind(kind).name.lower()} {lost[kind]:.3f}" for kind in np.flatnonzero(lost))
+    print(f"worker time lost: {lost.sum():.3f}% ({', '.join(shares)})")
+    print(f"longest wait: {log['wait'].max():.3f} s")
 
     calm = np.ones(len(log), bool)
     spans = {"the whole run": calm.copy()}
     for first, last in faults:
         during = (log["at"] >= first) & (log["at"] < last)
-        spans[f"seconds {first:g} to {last:g}"] = during
+        spans[f"seconds {first:.1f} to {last:.1f}"] = during
         calm &= ~during
     if faults:
         spans["outside the faults"] = calm

@@ -20,6 +20,8 @@ Connect = Callable[[], shardline.Space]
 # Job lengths are log-normal, and cut off at this many times their mean.
 LONGEST_JOB = 15
 KILL_EVERY = 10
+# One worker in so many claims in a request of its own, so that claims can be timed.
+CLAIMER_EVERY = 19
 
 
 class Worker:
@@ -29,24 +31,24 @@ class Worker:
         self._notes = 0
 
     def run(self, end: float) -> None:
-        """Half the workers use a `jobs` loop, and half claim in a request of its own."""
         loop = self._space.jobs(*campaign.JOB)
-        looping = self._number % 2 == 0
+        looping = self._number % CLAIMER_EVERY != 0
         while time.time() < end:
             self._log.begin()
             job = next(loop) if looping else self._space.claim(*campaign.JOB)
             self._log.record(Kind.NEXT if looping else Kind.CLAIM, job.tuple[1])
             try:
                 with job:
-                    self._do(job)
+                    scores = self._do(job)
                     self._log.begin()
+                    _add_results(job, scores)
             except shardline.ClaimLost:
                 self._log.record(Kind.LOST, job.tuple[1])
             else:
                 self._log.record(Kind.FINISH, job.tuple[1])
         loop.close()
 
-    def _do(self, job: shardline.Job) -> None:
+    def _do(self, job: shardline.Job) -> list[float]:
         _, number, smiles = job.tuple
         key = number % campaign.PARAMETERS
         parameter = self._space.read("parameter", key, float)
@@ -58,10 +60,7 @@ class Worker:
             self._swap_notes(number)
 
         time.sleep(self._job_time * min(self._random.lognormvariate(-0.5, 1), LONGEST_JOB))
-        scores = [campaign.score(number, pose) for pose in range(campaign.RESULTS_PER_JOB)]
-        job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
-        best = ("best", min(scores))
-        job.update(shardline.keep_min(campaign.BEST, 1, best, initial=best))
+        return [campaign.score(number, pose) for pose in range(campaign.RESULTS_PER_JOB)]
 
     def _count(self) -> None:
         """Take the counter and put it back, under a claim because this worker may be killed."""
@@ -91,6 +90,12 @@ class Worker:
             self._log.record(Kind.WRONG, job)
 
 
+def _add_results(job: shardline.Job, scores: list[float]) -> None:
+    number, best = job.tuple[1], ("best", min(scores))
+    job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
+    job.update(shardline.keep_min(campaign.BEST, 1, best, initial=best))
+
+
 def _work(connect: Connect, number: int, folder: Path, schedule: Schedule, job_time: float) -> None:
     campaign.sleep_until(schedule.start)
     log = Recorder(folder, number, schedule.start)
@@ -116,8 +121,7 @@ def launch(
 
     if kill_at is not None:
         campaign.sleep_until(schedule.start + kill_at)
-        # In pairs, so that both kinds of worker die.
-        for number in [n for n in workers if n // 2 % KILL_EVERY == 0 and workers[n].is_alive()]:
+        for number in [n for n in workers if n % KILL_EVERY == 0 and workers[n].is_alive()]:
             victim = workers.pop(number)
             victim.kill()
             victim.join()
