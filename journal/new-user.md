@@ -19,4 +19,6 @@ These needed nothing: `load` straight after `dev &` waited for the cluster; `007
 unchanged; a second `load` added nothing and named `--again`; a script that was not executable was refused before any job was
 claimed; and `parked requeue` brought the jobs back once the script was mended.
 
-Left as it is: `work --until-done` with a wrong pattern prints its explanation but exits with 0.
+`work --until-done` with a wrong type in its pattern explained itself but exited with 0, so `work … && export …` went on to export
+nothing. It now exits with 1, as for no match. Failing whenever a worker had no job was rejected: a scheduler starts some workers
+after the campaign is over, and those did nothing wrong. A misspelt name still exits with 0, since it looks like an empty bag.

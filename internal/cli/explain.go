@@ -18,8 +18,9 @@ import (
 const explainAfter = 5 * time.Second
 
 // explain names the two mistakes that leave a pattern waiting for ever: an interrupted
-// load, and tuples of other types. It is only a hint, so it keeps its own errors.
-func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) {
+// load, and tuples of other types. It reports whether it found the second. It is only a
+// hint, so it keeps its own errors.
+func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) (mismatched bool) {
 	_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 		ctx, cancel := context.WithTimeout(ctx, bagsWait)
 		defer cancel()
@@ -33,9 +34,11 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) {
 		err := callAdmin(ctx, space, admin.ListBags, &bags)
 		if advice := mismatch.NewIndex(bags.Bags).Advice(admin.Space{ID: space.ID, Name: f.space}, pattern); advice != "" {
 			cmd.PrintErrln("shardline:", advice)
+			mismatched = true
 		}
 		return err
 	})
+	return mismatched
 }
 
 // explainLater explains once, unless it is stopped first.

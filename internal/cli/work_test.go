@@ -18,7 +18,7 @@ import (
 func TestWork(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"arguments": arguments, "several at once": severalAtOnce, "failures": failures, "time limit": timeLimit,
-		"hand back": handBack, "bad program": badProgram, "example": example,
+		"hand back": handBack, "bad program": badProgram, "example": example, "wrong pattern": wrongPattern,
 	})
 }
 
@@ -98,6 +98,16 @@ func badProgram(s *shell) {
 	p.exits(2)
 	require.Contains(s, p.stderr.String(), "#!/bin/sh")
 	require.Contains(s, s.ok("claim", jobs, "--json"), `"failures":0`)
+}
+
+func wrongPattern(s *shell) {
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("out", `("job", 1.5, "a")`)
+	s.fails(1, `the tuples there are ("job", ?float, ?string)`, "work", jobs, "--until-done", "--", "true")
+	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
+	s.ok("out", `("job", 1, "a")`)
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("work", jobs, "--until-done", "--", "true")
 }
 
 func examplePath(t testing.TB, name string) string {

@@ -37,7 +37,7 @@ func (x Index) Advice(space admin.Space, wanted *tuple.Pattern) (advice string) 
 	for _, bag := range x[name{space.ID, string(wanted.Fields[0].AppendKey(nil))}] {
 		switch {
 		case wanted.Admits(tuple.AppendSignature(nil, tuple.Fields(bag.Pattern, nil))):
-			if bag.Waiting+bag.Claimed+bag.Done > 0 {
+			if bag.Waiting+bag.Claimed+bag.Done+bag.Parked > 0 {
 				return ""
 			}
 		case bag.Waiting > 0:
