@@ -10,7 +10,6 @@ from ._wire import Message
 from .errors import Invalid, ShardlineError
 
 T = TypeVar("T")
-U = TypeVar("U")
 
 
 class Call(Generic[T]):
@@ -50,18 +49,6 @@ class Call(Generic[T]):
     def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
         self.request = request
         self.parse = parse
-
-    def within(self, timeout: float | None) -> Call[T]:
-        if timeout is not None:
-            self.timeout = seconds("timeout", timeout)
-        return self
-
-    def then(self, convert: Callable[[T], U]) -> Call[U]:
-        """Return this call, with its result passed through convert."""
-        parse = self.parse
-        converted: Call[Any] = self
-        converted.parse = lambda reply: convert(parse(reply))
-        return converted
 
     def settle(self) -> None:
         if self.on_settled is not None:

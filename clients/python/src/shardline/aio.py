@@ -3,34 +3,22 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from contextlib import suppress
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, TypeVar
 
-from . import _methods, _operations, _wire
-from ._call import Call, ignore
+from . import _claims, _operations, _wire
+from ._call import Call, ignore, seconds
 from ._claims import BaseJob, Claimed, JobLoop
 from ._client import Client
 from ._dial import Addresses, Path, find_target
 from ._engine import SETTLE_SECONDS
-from ._fields import Tuple
-from ._methods import BaseSpace
-from ._operations import Fields, ParkedJob, lease_terms
+from ._fields import Tuple, encode_pattern
+from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
 from .errors import ShardlineError, Timeout
+from .updates import Update
 
 T = TypeVar("T")
-P = ParamSpec("P")
-Owner = TypeVar("Owner")
-
-
-def _awaited(
-    build: Callable[Concatenate[Owner, P], Call[T]],
-) -> Callable[Concatenate[Owner, P], Coroutine[Any, Any, T]]:
-    async def method(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        result: T = await self._run(build(self, *args, **kwargs))
-        return result
-
-    return _methods.described_by(build, method)
 
 
 async def connect(
@@ -50,23 +38,15 @@ async def connect(
     return opened
 
 
-class Space(BaseSpace["Job"]):
+class Space:
     """A tuple space. Cancelling a task loses no tuple: what its call had won is put back."""
 
-    out = _awaited(_methods.out)
-    take = _awaited(_methods.take)
-    try_take = _awaited(_methods.try_take)
-    take_many = _awaited(_methods.take_many)
-    try_take_many = _awaited(_methods.try_take_many)
-    read = _awaited(_methods.read)
-    try_read = _awaited(_methods.try_read)
-    update = _awaited(_methods.update)
-    claim = _awaited(_methods.claim)
-    claim_many = _awaited(_methods.claim_many)
-    count = _awaited(_methods.count)
-    wait = _awaited(_methods.wait)
-    spaces = _awaited(_methods.spaces)
-    status = _awaited(_methods.status)
+    def __init__(self, client: Client, name: str) -> None:
+        self.name = check_name("space", name)
+        self._client = client
+
+    def __repr__(self) -> str:
+        return f"<Space {self.name!r} at {','.join(self._client.target.addresses)}>"
 
     async def __aenter__(self) -> Space:
         return self
@@ -77,11 +57,83 @@ class Space(BaseSpace["Job"]):
     async def close(self) -> None:
         await asyncio.to_thread(self._client.close)
 
+    async def out(
+        self, *fields: object, id: str | None = None, timeout: float | None = None
+    ) -> None:
+        await self._run(_operations.out(self.name, fields, id), timeout)
+
     async def out_many(
         self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
     ) -> None:
         for call in _operations.out_many(self.name, tuples, id):
             await self._run(call, timeout)
+
+    async def take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple:
+        return await self._run(_operations.match(self.name, _wire.IN, pattern, id), timeout)
+
+    async def try_take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple | None:
+        return await self._run(_operations.probe(self.name, _wire.INP, pattern, id), timeout)
+
+    async def take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        return await self._run(
+            _operations.take_many(self.name, _wire.IN, pattern, limit, id), timeout
+        )
+
+    async def try_take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        return await self._run(
+            _operations.take_many(self.name, _wire.INP, pattern, limit, id), timeout
+        )
+
+    async def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
+        return await self._run(_operations.match(self.name, _wire.RD, pattern), timeout)
+
+    async def try_read(self, *pattern: object, timeout: float | None = None) -> Tuple | None:
+        return await self._run(_operations.probe(self.name, _wire.RDP, pattern), timeout)
+
+    async def update(
+        self, change: Update, *, id: str | None = None, timeout: float | None = None
+    ) -> Updated:
+        return await self._run(_operations.update(self.name, change, id), timeout)
+
+    async def claim(
+        self,
+        *pattern: object,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Job:
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), 1, terms, id)
+        return Job(self, (await self._run(call, timeout))[0])
+
+    async def claim_many(
+        self,
+        *pattern: object,
+        limit: int,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> list[Job]:
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), limit, terms, id)
+        return [Job(self, claimed) for claimed in await self._run(call, timeout)]
+
+    def resume(self, claim_id: str) -> Job:
+        return Job(self, _claims.parse_claim_id(claim_id))
 
     async def jobs(
         self,
@@ -112,6 +164,9 @@ class Space(BaseSpace["Job"]):
                 with suppress(ShardlineError):
                     await self._run(release)
 
+    async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
+        return await self._run(_operations.count(self.name, pattern), timeout)
+
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
         scan = _operations.Scan(self.name, pattern)
         while not scan.done:
@@ -135,6 +190,9 @@ class Space(BaseSpace["Job"]):
             moved += n
         return moved
 
+    async def wait(self, *pattern: object, timeout: float | None = None) -> None:
+        await self._run(_operations.wait(self.name, pattern), timeout)
+
     def space(self, name: str) -> Space:
         return Space(self._client, name)
 
@@ -153,11 +211,15 @@ class Space(BaseSpace["Job"]):
         found = await self._run(_operations.lookup(name), timeout)
         await self._run(_operations.admin("space.empty", {"id": found}), timeout)
 
-    def _job(self, claimed: Claimed) -> Job:
-        return Job(self, claimed)
+    async def spaces(self, *, timeout: float | None = None) -> dict[str, dict[str, int]]:
+        return await self._run(_operations.spaces(), timeout)
+
+    async def status(self, *, timeout: float | None = None) -> dict[str, Any]:
+        return dict(await self._run(_operations.admin("status"), timeout))
 
     async def _run(self, call: Call[T], timeout: float | None = None) -> T:
-        call.within(timeout)
+        if timeout is not None:
+            call.timeout = seconds("timeout", timeout)
         link = self._client.link()
         ended, call.notify = _signal()
         try:
@@ -183,10 +245,19 @@ class Job(BaseJob):
         super().__init__(claimed, loop)
         self._run = space._run
 
-    finish = _awaited(_methods.finish)
-    release = _awaited(_methods.release)
-    fail = _awaited(_methods.fail)
-    renew = _awaited(_methods.renew)
+    async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        await self._run(self._finish(id), timeout)
+
+    async def release(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        await self._run(self._release(id), timeout)
+
+    async def fail(
+        self, reason: str, *, id: str | None = None, timeout: float | None = None
+    ) -> bool:
+        return await self._run(self._fail(reason, id), timeout)
+
+    async def renew(self, *, timeout: float | None = None) -> None:
+        await self._run(self._renew(), timeout)
 
     async def __aenter__(self) -> Job:
         return self

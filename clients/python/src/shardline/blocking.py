@@ -3,34 +3,22 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import suppress
-from typing import Any, Concatenate, ParamSpec, TypeVar
+from typing import Any, TypeVar
 
-from . import _methods, _operations, _wire
-from ._call import Call
+from . import _claims, _operations, _wire
+from ._call import Call, seconds
 from ._claims import BaseJob, Claimed, JobLoop
 from ._client import Client
 from ._dial import Addresses, Path, find_target
 from ._engine import SETTLE_SECONDS
-from ._fields import Tuple
-from ._methods import BaseSpace
-from ._operations import Fields, ParkedJob, lease_terms
+from ._fields import Tuple, encode_pattern
+from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
 from .errors import ShardlineError, Timeout
+from .updates import Update
 
 T = TypeVar("T")
-P = ParamSpec("P")
-Owner = TypeVar("Owner")
-
-
-def _blocking(
-    build: Callable[Concatenate[Owner, P], Call[T]],
-) -> Callable[Concatenate[Owner, P], T]:
-    def method(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        result: T = self._run(build(self, *args, **kwargs))
-        return result
-
-    return _methods.described_by(build, method)
 
 
 def connect(
@@ -57,7 +45,7 @@ def connect(
     return opened
 
 
-class Space(BaseSpace["Job"]):
+class Space:
     """A tuple space. It is safe to share among threads, to fork and to pickle.
 
     A pattern's fields are values, or the wildcards int, float, str, bytes, bool and ANY.
@@ -65,20 +53,12 @@ class Space(BaseSpace["Job"]):
     request so that any process can repeat it, at any time, and it takes effect once.
     """
 
-    out = _blocking(_methods.out)
-    take = _blocking(_methods.take)
-    try_take = _blocking(_methods.try_take)
-    take_many = _blocking(_methods.take_many)
-    try_take_many = _blocking(_methods.try_take_many)
-    read = _blocking(_methods.read)
-    try_read = _blocking(_methods.try_read)
-    update = _blocking(_methods.update)
-    claim = _blocking(_methods.claim)
-    claim_many = _blocking(_methods.claim_many)
-    count = _blocking(_methods.count)
-    wait = _blocking(_methods.wait)
-    spaces = _blocking(_methods.spaces)
-    status = _blocking(_methods.status)
+    def __init__(self, client: Client, name: str) -> None:
+        self.name = check_name("space", name)
+        self._client = client
+
+    def __repr__(self) -> str:
+        return f"<Space {self.name!r} at {','.join(self._client.target.addresses)}>"
 
     def __enter__(self) -> Space:
         return self
@@ -90,12 +70,92 @@ class Space(BaseSpace["Job"]):
         """Hand back held jobs and disconnect, for every space of this connection."""
         self._client.close()
 
+    def out(self, *fields: object, id: str | None = None, timeout: float | None = None) -> None:
+        """Write a tuple."""
+        self._run(_operations.out(self.name, fields, id), timeout)
+
     def out_many(
         self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
     ) -> None:
         """Write many tuples. They need not all appear at once; timeout is for each 4 MiB."""
         for call in _operations.out_many(self.name, tuples, id):
             self._run(call, timeout)
+
+    def take(self, *pattern: object, id: str | None = None, timeout: float | None = None) -> Tuple:
+        """Remove a match for good and return it, waiting for one."""
+        return self._run(_operations.match(self.name, _wire.IN, pattern, id), timeout)
+
+    def try_take(
+        self, *pattern: object, id: str | None = None, timeout: float | None = None
+    ) -> Tuple | None:
+        """Remove a match and return it, or return None if there is none."""
+        return self._run(_operations.probe(self.name, _wire.INP, pattern, id), timeout)
+
+    def take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        """Remove from 1 to limit matches, waiting for the first."""
+        return self._run(_operations.take_many(self.name, _wire.IN, pattern, limit, id), timeout)
+
+    def try_take_many(
+        self, *pattern: object, limit: int, id: str | None = None, timeout: float | None = None
+    ) -> list[Tuple]:
+        """Remove up to limit matches. The list is empty only if there is none."""
+        return self._run(_operations.take_many(self.name, _wire.INP, pattern, limit, id), timeout)
+
+    def read(self, *pattern: object, timeout: float | None = None) -> Tuple:
+        """Return a copy of a match, waiting for one."""
+        return self._run(_operations.match(self.name, _wire.RD, pattern), timeout)
+
+    def try_read(self, *pattern: object, timeout: float | None = None) -> Tuple | None:
+        """Return a copy of a match, or None if there is none."""
+        return self._run(_operations.probe(self.name, _wire.RDP, pattern), timeout)
+
+    def update(
+        self, change: Update, *, id: str | None = None, timeout: float | None = None
+    ) -> Updated:
+        """Apply an `add`, `keep_max`, `keep_min` or `swap` in one atomic step."""
+        return self._run(_operations.update(self.name, change, id), timeout)
+
+    def claim(
+        self,
+        *pattern: object,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Job:
+        """Hold a match until it is finished, released or failed, waiting for one.
+
+        The job comes back lease seconds (10) after this process disconnects, or max_age
+        seconds from now whatever happens. After tries failures (5) it is parked. A
+        detached claim ignores the connection, and lasts for lease from each `renew`.
+        """
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), 1, terms, id)
+        return Job(self, self._run(call, timeout)[0])
+
+    def claim_many(
+        self,
+        *pattern: object,
+        limit: int,
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+        detached: bool = False,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> list[Job]:
+        """Claim from 1 to limit matches, waiting for the first."""
+        terms = lease_terms(lease, max_age, tries, detached)
+        call = _claims.claim(self.name, encode_pattern(pattern), limit, terms, id)
+        return [Job(self, claimed) for claimed in self._run(call, timeout)]
+
+    def resume(self, claim_id: str) -> Job:
+        """Return the job whose `id` this is, to end or renew it from another process."""
+        return Job(self, _claims.parse_claim_id(claim_id))
 
     def jobs(
         self,
@@ -132,6 +192,10 @@ class Space(BaseSpace["Job"]):
                 with suppress(ShardlineError):
                     self._run(release)
 
+    def count(self, *pattern: object, timeout: float | None = None) -> Counts:
+        """Count the matches that are waiting, claimed and parked."""
+        return self._run(_operations.count(self.name, pattern), timeout)
+
     def scan(self, *pattern: object, timeout: float | None = None) -> Iterator[Tuple]:
         """Yield the waiting matches without removing them. timeout is for each page."""
         scan = _operations.Scan(self.name, pattern)
@@ -151,6 +215,10 @@ class Space(BaseSpace["Job"]):
         while moved < parked and (n := self._run(_operations.requeue(self.name, pattern), timeout)):
             moved += n
         return moved
+
+    def wait(self, *pattern: object, timeout: float | None = None) -> None:
+        """Return once no match is waiting, claimed or still being loaded."""
+        self._run(_operations.wait(self.name, pattern), timeout)
 
     def space(self, name: str) -> Space:
         """Return another space, on the same connection."""
@@ -174,11 +242,17 @@ class Space(BaseSpace["Job"]):
         found = self._run(_operations.lookup(name), timeout)
         self._run(_operations.admin("space.empty", {"id": found}), timeout)
 
-    def _job(self, claimed: Claimed) -> Job:
-        return Job(self, claimed)
+    def spaces(self, *, timeout: float | None = None) -> dict[str, dict[str, int]]:
+        """Return each space's name and keys."""
+        return self._run(_operations.spaces(), timeout)
+
+    def status(self, *, timeout: float | None = None) -> dict[str, Any]:
+        """Return the nodes and shards, as `shardline status --json` prints them."""
+        return dict(self._run(_operations.admin("status"), timeout))
 
     def _run(self, call: Call[T], timeout: float | None = None) -> T:
-        call.within(timeout)
+        if timeout is not None:
+            call.timeout = seconds("timeout", timeout)
         link = self._client.link()
         ended = threading.Lock()
         ended.acquire()
@@ -204,10 +278,21 @@ class Job(BaseJob):
         super().__init__(claimed, loop)
         self._run = space._run
 
-    finish = _blocking(_methods.finish)
-    release = _blocking(_methods.release)
-    fail = _blocking(_methods.fail)
-    renew = _blocking(_methods.renew)
+    def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        """Write the job's results and end it, exactly once. Raises ClaimLost if too late."""
+        self._run(self._finish(id), timeout)
+
+    def release(self, *, id: str | None = None, timeout: float | None = None) -> None:
+        """Hand the job back without counting a try."""
+        self._run(self._release(id), timeout)
+
+    def fail(self, reason: str, *, id: str | None = None, timeout: float | None = None) -> bool:
+        """Count a failed try, and return whether that parked the job."""
+        return self._run(self._fail(reason, id), timeout)
+
+    def renew(self, *, timeout: float | None = None) -> None:
+        """Start a detached claim's lease again."""
+        self._run(self._renew(), timeout)
 
     def __enter__(self) -> Job:
         return self
