@@ -40,6 +40,8 @@ type Config struct {
 	GatewayOnly bool
 	// MemoryBytes bounds the store's memory. Zero is the store's default.
 	MemoryBytes int64
+	// Cores is how many processors the node has, if that is known.
+	Cores int
 	// RebuildAfter is how long a node may stay silent before its replicas are rebuilt
 	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
 	RebuildAfter time.Duration

@@ -81,7 +81,7 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	} else {
 		c.seeker = newSeeker(c)
 	}
-	c.engine, err = store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: config.MemoryBytes, Log: c.log})
+	c.engine, err = store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: config.MemoryBytes, Cores: config.Cores, Log: c.log})
 	if err != nil {
 		return nil, err
 	}

@@ -84,6 +84,11 @@ func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) cons
 	return r
 }
 
+func (r *replica) Fetch(data []byte, ready func()) bool {
+	fetcher, ok := r.Machine.(consensus.Fetcher)
+	return ok && fetcher.Fetch(data, ready)
+}
+
 func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
 	envelope{kindRaft, o.c.me.Cluster, o.c.me.ID, to}.appendTo(msg[:0])
 	o.c.transmit(to, lane, msg)

@@ -9,7 +9,7 @@ import "github.com/shardline/shardline/internal/wire"
 
 //go:generate go tool msgp -io=false -tests=false
 
-//msgp:tuple Parcel Letter Run Pick Span Receipt
+//msgp:tuple Parcel Letter Run Pick Sighting Span Receipt
 
 // Kind says what a command does. The values are stored.
 type Kind uint8
@@ -126,8 +126,9 @@ type Command struct {
 	Cursor     []byte      `msg:"u,omitempty,zerocopy"`
 
 	// Set by the leader before it logs the command.
-	Pick     *Pick `msg:"K,omitempty"`
-	DiskFull bool  `msg:"F,omitempty"`
+	Pick      *Pick      `msg:"K,omitempty"`
+	DiskFull  bool       `msg:"F,omitempty"`
+	Sightings []Sighting `msg:"G,omitempty"`
 }
 
 // Parcel is the tuples and updates of one request that belong on one shard.
@@ -160,6 +161,15 @@ type Pick struct {
 	Bytes uint32
 	// Secret is that of the first claim. The others count up from it.
 	Secret uint64
+}
+
+// Sighting is what the leader saw of the matches of an update in a Finish or Deliver: before
+// number Next there is only First, or none if that is 0. Tuples never change, so this stays
+// true, and only shortens the search.
+type Sighting struct {
+	Space       uint64
+	Pattern     []byte `msg:",zerocopy"`
+	First, Next uint64
 }
 
 // Span is the sequence numbers from First up to, and not including, End.

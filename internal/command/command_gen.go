@@ -212,8 +212,8 @@ func (z *Answer) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Patience == 0 {
 		zb0001Len--
@@ -322,6 +322,10 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.DiskFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Sightings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -508,6 +512,18 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.DiskFull)
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "G"
+			o = append(o, 0xa1, 0x47)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
+			for za0005 := range z.Sightings {
+				o, err = z.Sightings[za0005].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Sightings", za0005)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -811,6 +827,25 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "DiskFull")
 				return
 			}
+		case "G":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sightings")
+				return
+			}
+			if cap(z.Sightings) >= int(zb0010) {
+				z.Sightings = (z.Sightings)[:zb0010]
+			} else {
+				z.Sightings = make([]Sighting, zb0010)
+			}
+			for za0005 := range z.Sightings {
+				bts, err = z.Sightings[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sightings", za0005)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -845,7 +880,10 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Pick.Msgsize()
 	}
-	s += 2 + msgp.BoolSize
+	s += 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
+	for za0005 := range z.Sightings {
+		s += z.Sightings[za0005].Msgsize()
+	}
 	return
 }
 
@@ -1516,6 +1554,60 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Tuples)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sighting) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

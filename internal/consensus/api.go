@@ -53,6 +53,13 @@ type Machine interface {
 	Close()
 }
 
+// Fetcher is a Machine whose entries may need its disk.
+type Fetcher interface {
+	// Fetch may be given an entry just before Apply. If it returns true, the group applies
+	// nothing until it has called ready.
+	Fetch(data []byte, ready func()) bool
+}
+
 // Group is what a Machine may ask of its Raft group. These may be called from
 // inside Machine's methods, and never call back.
 type Group interface {

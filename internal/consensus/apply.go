@@ -69,6 +69,9 @@ func (r *replica) applyNext(budget *int) {
 			r.leave()
 			return
 		}
+		if r.fetchFor(e) {
+			return
+		}
 		*budget -= len(e.Data) + applyEntryCost
 		r.toApply[0].entries = r.toApply[0].entries[1:]
 		r.apply(e)
@@ -98,6 +101,23 @@ func (r *replica) apply(e *pb.Entry) {
 		r.leading = l.term
 		r.machine.Lead(l.term)
 	}
+}
+
+// fetchFor reports whether e must wait while the machine reads its disk off the loop.
+func (r *replica) fetchFor(e *pb.Entry) bool {
+	fetcher, ok := r.machine.(Fetcher)
+	if !ok || r.fetched == e.GetIndex() || e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+		return false
+	}
+	if r.fetchEnded == nil {
+		r.fetchEnded = func() {
+			r.loading = false
+			r.wantApply()
+		}
+	}
+	r.fetched = e.GetIndex()
+	r.loading = fetcher.Fetch(e.Data, r.fetchEnded)
+	return r.loading
 }
 
 // loadBatch reads the first batch's data from the log on disk.

@@ -71,6 +71,8 @@ type replica struct {
 	membersChanged bool
 
 	isDirty, isTicking, isApplying bool
+	fetched                        uint64 // the last entry that the machine has fetched for
+	fetchEnded                     func()
 	loading, relocating            bool
 	installing                     bool
 	// frozen keeps it from applying; see backup.go.

@@ -155,5 +155,5 @@ func (l *leader) serveDeliver(c *call) {
 		c.answer(command.Outcome{Status: command.Missed})
 		return
 	}
-	l.propose(c)
+	l.proposeEffects(c)
 }

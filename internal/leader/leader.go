@@ -21,6 +21,7 @@ type leader struct {
 	waiters      waiters
 	reservations reservations
 	couriers     couriers
+	scouts       scouts
 	upkeep       upkeep
 
 	// confirmedUntil is a moment after the leader last committed an entry.
@@ -45,6 +46,8 @@ type call struct {
 	place *list.Element
 	// held is the reservation of a take on its way through the log.
 	held *reservation
+	// scouts counts the searches that a Finish or Deliver waits for.
+	scouts int
 	// watch is the token of a Watch that has been told Dry.
 	watch uint64
 
@@ -99,7 +102,7 @@ func (l *leader) route(c *call) {
 	case command.Update:
 		l.serveUpdate(c)
 	case command.Finish:
-		l.serveFinish(c)
+		l.proposeEffects(c)
 	case command.Renew:
 		l.renew(c.Claim)
 		l.propose(c)
@@ -164,6 +167,7 @@ func (l *leader) markDirty() {
 
 func (l *leader) flush() (proposed bool) {
 	l.serveAwake()
+	l.serveScouts()
 	l.dispatch()
 	confirming := l.flushBarrier()
 	return l.flushLog() || confirming

@@ -42,7 +42,23 @@ func (l *leader) propose(c *call) {
 	}
 	last := &g.unsent[len(g.unsent)-1]
 	last.data, last.calls = wire.Append(last.data, &c.Command), append(last.calls, c)
+	if l.mayNeedDisk(c) {
+		last.data = machine.MarkCold(last.data)
+	}
 	l.markDirty()
+}
+
+// A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
+const bulkBytes, farTuples = 16 << 10, 1 << 15
+
+// mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
+func (l *leader) mayNeedDisk(c *call) bool {
+	if p := c.Pick; p != nil && len(p.Spans) > 0 && p.Spans[0].First+farTuples < p.From {
+		if p.Bytes >= bulkBytes || c.Kind == command.Update || c.held.group.pattern.Selective() {
+			return true
+		}
+	}
+	return c.Name != "" || len(c.Sightings) > 0 || c.Kind == command.Out && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.

@@ -12,13 +12,18 @@ import (
 // pageBudget is about how many tuples one page may examine.
 const pageBudget = 32768
 
+// tallyCost is the budget that counting one run of bags uses up.
+const tallyCost = 8192
+
 // pager walks the bags of a query from a cursor.
 type pager struct {
 	query
-	shard  *store.Shard
-	at     lead
-	ended  bool
-	budget int
+	shard *store.Shard
+	at    lead
+	// passed says that there is nothing more in at.bag, and ended that no bag follows it.
+	passed, ended bool
+	budget        int
+	reader        store.Reader
 }
 
 func (l *leader) newPager(c *call) *pager {
@@ -33,25 +38,35 @@ func (l *leader) newPager(c *call) *pager {
 	return p
 }
 
-func (p *pager) start(q query) {
-	p.query, p.at = q, lead{}
-	p.advance()
+func (p *pager) start(q query) { p.query, p.at, p.passed, p.ended = q, lead{}, true, false }
+
+// more moves on to the next bag if it is time to, and reports whether to look there now.
+func (p *pager) more() bool {
+	if p.passed && !p.ended && !p.reader.Waiting() {
+		if bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag); !p.reader.Waiting() {
+			p.at, p.passed, p.ended = lead{bag: bag}, false, !ok
+			p.budget -= bagCost
+		}
+	}
+	return !p.ended && p.budget > 0 && !p.reader.Waiting()
 }
 
-func (p *pager) advance() {
-	bag, ok := p.nextBag(p.shard, p.at.bag)
-	p.at, p.ended = lead{bag: bag}, !ok
-	p.budget -= bagCost
+// fillPage calls fill, again after each wait for the disk, and then answer.
+func (l *leader) fillPage(p *pager, fill, answer func()) {
+	if fill(); !p.reader.Waiting() {
+		answer()
+		return
+	}
+	p.reader.Then(func() {
+		if !l.deposed {
+			l.fillPage(p, fill, answer)
+		}
+	})
 }
-
-func (p *pager) more() bool { return !p.ended && p.budget > 0 }
 
 // find visits the current bag's matches, and moves on if it gets to the end.
 func (p *pager) find(visit func(seq uint64, match []byte) bool) {
-	var done bool
-	if p.at.from, done = p.shard.Find(p.at.bag, p.pattern, p.at.from, &p.budget, visit); done {
-		p.advance()
-	}
+	p.at.from, p.passed = p.reader.Find(p.shard, p.at.bag, p.pattern, p.at.from, &p.budget, visit)
 }
 
 func (p *pager) cursor() []byte {
@@ -65,18 +80,30 @@ func (p *pager) cursor() []byte {
 func (l *leader) count(c *call) {
 	p := l.newPager(c)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
-	if p.area != wire.Parked {
-		if answer.Outcome.Count = p.count(); p.ended && p.area == wire.Waiting {
-			p.start(newQuery(c.Space, wire.Parked, c.Pattern))
+	l.fillPage(p, func() {
+		if p.area != wire.Parked {
+			if answer.Outcome.Count += p.count(); p.ended && p.area == wire.Waiting {
+				p.start(newQuery(c.Space, wire.Parked, c.Pattern))
+			}
 		}
+		if p.area == wire.Parked {
+			answer.Parked += p.count()
+		}
+	}, func() {
+		if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
+			answer.Claimed = l.countClaims(newQuery(c.Space, c.Area, c.Pattern))
+		}
+		l.answerPage(c, &answer)
+	})
+}
+
+// answerPage refuses a page whose space was dropped while it waited for the disk.
+func (l *leader) answerPage(c *call, answer *command.Answer) {
+	if l.machine.Dropped(c.Space) {
+		c.answer(command.SpaceDropped())
+	} else {
+		c.ticket.Answer(answer)
 	}
-	if p.area == wire.Parked {
-		answer.Parked = p.count()
-	}
-	if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
-		answer.Claimed = l.countClaims(newQuery(c.Space, c.Area, c.Pattern))
-	}
-	c.ticket.Answer(&answer)
 }
 
 func (l *leader) countClaims(q query) (count uint64) {
@@ -93,11 +120,16 @@ func (l *leader) countClaims(q query) (count uint64) {
 
 func (p *pager) count() (count uint64) {
 	for p.more() {
-		if p.pattern.Selective() {
+		switch {
+		case p.pattern.Selective():
 			p.find(func(uint64, []byte) bool { count++; return true })
-		} else {
-			count += p.shard.Bag(p.at.bag).Live
-			p.advance()
+		case !p.pattern.Fields[0].Wild:
+			// This does not wait, so that all the areas are counted at one instant.
+			count, p.passed = count+p.shard.Bag(p.at.bag).Live, true
+		default:
+			if live, last := p.reader.Tally(p.shard, p.at.bag); !p.reader.Waiting() {
+				count, p.at.bag, p.passed, p.budget = count+live, last, true, p.budget-tallyCost
+			}
 		}
 	}
 	return count
@@ -106,22 +138,27 @@ func (p *pager) count() (count uint64) {
 func (l *leader) scan(c *call) {
 	p := l.newPager(c)
 	page := command.Outcome{Status: command.Done}
-	for p.more() && page.Count < uint64(c.Max) && len(page.Tuples) < limits.BatchBytes {
-		bag, room, bytes := p.at.bag, int(uint64(c.Max)-page.Count), limits.BatchBytes-len(page.Tuples)
-		var spans []command.Span
-		if p.pattern.Selective() {
-			p.find(func(seq uint64, match []byte) bool {
-				spans, bytes = append(spans, command.Span{First: seq, End: seq + 1}), bytes-len(match)
-				return len(spans) < room && bytes > 0
-			})
-		} else if first, end, count, _ := l.store.Span(bag, p.at.from, room, bytes); count > 0 {
-			spans, p.at.from = []command.Span{{First: first, End: end}}, end
-		} else {
-			p.advance()
+	l.fillPage(p, func() {
+		for p.more() && page.Count < uint64(c.Max) && len(page.Tuples) < limits.BatchBytes {
+			bag := p.at.bag
+			for _, span := range p.nextSpans(int(uint64(c.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
+				l.machine.Copy(bag, span, &page)
+			}
 		}
-		for _, span := range spans {
-			l.machine.Copy(bag, span, &page)
-		}
+	}, func() { l.answerPage(c, &command.Answer{Outcome: page, Cursor: p.cursor()}) })
+}
+
+// nextSpans moves past some of the current bag's matches, and returns them.
+func (p *pager) nextSpans(maxCount, maxBytes int) (spans []command.Span) {
+	if p.pattern.Selective() {
+		p.find(func(seq uint64, match []byte) bool {
+			spans, maxBytes = append(spans, command.Span{First: seq, End: seq + 1}), maxBytes-len(match)
+			return len(spans) < maxCount && maxBytes > 0
+		})
+	} else if first, end, count, _ := p.reader.Span(p.shard, p.at.bag, p.at.from, maxCount, maxBytes); count > 0 {
+		spans, p.at.from = []command.Span{{First: first, End: end}}, end
+	} else {
+		p.passed = !p.reader.Waiting()
 	}
-	c.ticket.Answer(&command.Answer{Outcome: page, Cursor: p.cursor()})
+	return spans
 }

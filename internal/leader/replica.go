@@ -98,6 +98,8 @@ func (r *replica) Apply(_ uint64, entry []byte) {
 	}
 }
 
+func (r *replica) Fetch(entry []byte, ready func()) bool { return r.machine.Fetch(entry, ready) }
+
 func (r *replica) Save() { r.machine.Save() }
 
 func (r *replica) Lead(uint64) { r.leader = takeOffice(r) }

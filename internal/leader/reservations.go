@@ -109,7 +109,7 @@ func (l *leader) nextFree(g *group, at *lead, marks []command.Span, maxCount, ma
 	span command.Span, count, bytes int, done bool,
 ) {
 	if g.pattern.Selective() {
-		at.from, done = l.store.Find(at.bag, g.pattern, at.from, budget, func(seq uint64, match []byte) bool {
+		at.from, done = g.free.reader.Find(l.store, at.bag, g.pattern, at.from, budget, func(seq uint64, match []byte) bool {
 			if i := markAfter(marks, seq); i == len(marks) || marks[i].First > seq {
 				span, count, bytes = command.Span{First: seq, End: seq + 1}, 1, len(match)
 			}
@@ -121,8 +121,8 @@ func (l *leader) nextFree(g *group, at *lead, marks []command.Span, maxCount, ma
 		return span, count, bytes, done
 	}
 	*budget--
-	if span.First, span.End, count, bytes = l.store.Span(at.bag, at.from, maxCount, maxBytes); count == 0 {
-		return span, 0, 0, true
+	if span.First, span.End, count, bytes = g.free.reader.Span(l.store, at.bag, at.from, maxCount, maxBytes); count == 0 {
+		return span, 0, 0, !g.free.reader.Waiting()
 	}
 	i := markAfter(marks, span.First)
 	switch {

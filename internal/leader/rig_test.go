@@ -3,10 +3,13 @@ package leader_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -27,7 +30,10 @@ type rig struct {
 	random *rand.Rand
 	fs     vfs.FS
 	now    time.Duration
-	work   []func()
+	work   []background
+	// loopReads counts reads of tables that were not made by work off the loop.
+	loopReads atomic.Int64
+	offLoop   atomic.Bool
 
 	engine  *store.Engine
 	shard   *store.Shard
@@ -43,8 +49,17 @@ type rig struct {
 	seq      uint64
 }
 
+type background struct{ work, done func() }
+
 func newRig(t *testing.T, seed uint64) *rig {
-	r := &rig{t: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewMem()}
+	r := &rig{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	r.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// Pebble's own goroutines read tables too.
+		if op.Kind == errorfs.OpFileReadAt && !r.offLoop.Load() && bytes.Contains(debug.Stack(), []byte("testing.tRunner")) {
+			r.loopReads.Add(1)
+		}
+		return nil
+	}))
 	r.open()
 	t.Cleanup(func() { r.close() })
 	return r
@@ -53,7 +68,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 func (r *rig) Now() time.Duration            { return r.now }
 func (r *rig) Wall() time.Time               { return time.Unix(1e9, 0).Add(r.now) }
 func (r *rig) Random() uint64                { return r.random.Uint64() }
-func (r *rig) Go(work, done func())          { r.work = append(r.work, work, done) }
+func (r *rig) Go(work, done func())          { r.work = append(r.work, background{work, done}) }
 func (r *rig) Disk() vfs.FS                  { return r.fs }
 func (r *rig) Memory() vfs.FS                { return nil }
 func (r *rig) Send(string, env.Lane, []byte) {}
@@ -108,18 +123,28 @@ func (r *rig) settle() {
 		busy = r.links.Flush()
 		busy = r.host.Flush() || busy
 		for ; r.applied < len(r.log); r.applied++ {
+			if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied], func() {}) {
+				r.runWork()
+			}
 			r.replica.Apply(0, r.log[r.applied])
 		}
 		if ticket := r.ticket; ticket != 0 {
 			r.ticket = 0
 			r.replica.Confirmed(ticket)
 		}
-		for ; len(r.work) > 0; r.work = r.work[1:] {
-			r.work[0]()
-		}
+		r.runWork()
 		busy = r.links.Flush() || busy || r.host.Busy()
 	}
 	require.NoError(r.t, r.engine.Err())
+}
+
+func (r *rig) runWork() {
+	for ; len(r.work) > 0; r.work = r.work[1:] {
+		r.offLoop.Store(true)
+		r.work[0].work()
+		r.offLoop.Store(false)
+		r.work[0].done()
+	}
 }
 
 func (r *rig) pass(d time.Duration, step time.Duration) {

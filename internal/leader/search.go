@@ -32,12 +32,12 @@ func newQuery(space uint64, area wire.Area, pattern []byte) query {
 	return q
 }
 
-// nextBag returns the first bag after `after` that can hold a match.
-func (q *query) nextBag(s *store.Shard, after store.BagKey) (store.BagKey, bool) {
+// nextBag returns the first bag after `after` that can hold a match, unless r has to wait.
+func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (store.BagKey, bool) {
 	if q.bag != "" {
 		return q.bag, after < q.bag
 	}
-	return s.NextBag(q.space, q.area, q.pattern, after)
+	return r.NextBag(s, q.space, q.area, q.pattern, after)
 }
 
 // search is the places where a query may still find something. It can be put down
@@ -49,6 +49,7 @@ type search struct {
 	// walking is set while the bags after `walked` are yet to be tried.
 	walking bool
 	walked  store.BagKey
+	reader  store.Reader
 }
 
 // lead is a bag from some sequence number on.
@@ -57,7 +58,7 @@ type lead struct {
 	from uint64
 }
 
-func (s *search) restart() { *s = search{leads: s.leads[:0], walking: true} }
+func (s *search) restart() { s.leads, s.walking, s.walked = s.leads[:0], true, "" }
 
 func (s *search) exhausted() bool { return len(s.leads) == 0 && !s.walking }
 
@@ -77,14 +78,15 @@ func (s *search) add(bag store.BagKey, from uint64) {
 	}
 }
 
-// current returns the place to look next, or nil if there is none or the budget is spent.
+// current returns the place to look next, or nil if there is none, the budget is spent
+// or the disk is being waited for.
 func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
-	if *budget <= 0 {
+	if *budget <= 0 || s.reader.Waiting() {
 		return nil
 	}
 	if len(s.leads) == 0 && s.walking {
 		*budget -= bagCost
-		if s.walked, s.walking = q.nextBag(shard, s.walked); s.walking {
+		if s.walked, s.walking = q.nextBag(&s.reader, shard, s.walked); s.walking && !s.reader.Waiting() {
 			s.leads = append(s.leads, lead{bag: s.walked})
 		}
 	}
@@ -100,7 +102,7 @@ func (s *search) dropCurrent() { s.leads = append(s.leads[:0], s.leads[1:]...) }
 // findAny returns a match, reserved or not, and stays at it.
 func (s *search) findAny(q *query, shard *store.Shard, budget *int) (match []byte) {
 	for at := s.current(q, shard, budget); at != nil; at = s.current(q, shard, budget) {
-		next, done := shard.Find(at.bag, q.pattern, at.from, budget, func(seq uint64, found []byte) bool {
+		next, done := s.reader.Find(shard, at.bag, q.pattern, at.from, budget, func(seq uint64, found []byte) bool {
 			at.from, match = seq, append([]byte(nil), found...)
 			return false
 		})

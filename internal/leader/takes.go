@@ -174,8 +174,8 @@ func (l *leader) handOff(space uint64, area wire.Area, parcel *command.Parcel) {
 	l.propose(c)
 }
 
-// serveFinish logs a finish, and with it the claim of the next job if one is free.
-func (l *leader) serveFinish(c *call) {
+// proposeFinish logs a finish, and with it the claim of the next job if one is free.
+func (l *leader) proposeFinish(c *call) {
 	c.DiskFull = len(c.Parcels)+len(c.Letters) > 0 && l.host.diskFull(l.shard)
 	if len(c.Pattern) > 0 {
 		budget := searchBudget

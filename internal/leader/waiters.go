@@ -243,10 +243,21 @@ func (g *group) oldest() uint64 {
 	return math.MaxUint64
 }
 
-// serve does what can be done for g's waiters within the budget, and leaves g awake
-// if that was not all.
+// serve does what can be done for g's waiters within the budget. If that was not all, g
+// stays awake, or wakes when the disk has been read.
 func (l *leader) serve(g *group, budget *int) {
-	if !l.serveTakers(g, budget) || !l.serveUndecided(g, budget) {
+	switch {
+	case !l.serveTakers(g, budget):
+		l.wakeAfter(g, &g.free.reader)
+	case !l.serveUndecided(g, budget):
+		l.wakeAfter(g, &g.present.reader)
+	}
+}
+
+func (l *leader) wakeAfter(g *group, r *store.Reader) {
+	if r.Waiting() {
+		r.Then(func() { l.wake(g) })
+	} else {
 		l.wake(g)
 	}
 }

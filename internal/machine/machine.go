@@ -39,6 +39,7 @@ type Machine struct {
 	lastBag    store.BagKey
 	prefetched uint64
 	unbeaten   unbeaten
+	sightings  sightings
 	opened     command.Parcel
 	encoded    []byte
 	targets    map[string]*target
@@ -100,15 +101,23 @@ func decodeOver(c *command.Command, encoded []byte) (rest []byte) {
 // Enter begins to apply an entry, and returns its commands. The leader, which has
 // them decoded already, calls this and Execute in place of Apply.
 func (m *Machine) Enter(entry []byte) (commands []byte) {
-	var err error
-	m.stamp, commands, err = msgp.ReadUint64Bytes(entry)
-	mustDecode(err)
+	m.stamp, commands = splitEntry(entry)
 	return commands
+}
+
+func splitEntry(entry []byte) (stamp uint64, commands []byte) {
+	if entry[0] == coldMark {
+		entry = entry[1:]
+	}
+	stamp, commands, err := msgp.ReadUint64Bytes(entry)
+	mustDecode(err)
+	return stamp, commands
 }
 
 // Execute runs one command. What its outcome points to is never changed later.
 func (m *Machine) Execute(c *command.Command) command.Outcome {
 	done := command.Outcome{Status: command.Done}
+	m.sightings = indexSightings(c.Sightings)
 	switch c.Kind {
 	case command.Deliver:
 		done.Count = m.deliver(c)

@@ -90,7 +90,7 @@ func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 			return
 		}
 	}
-	if outcome := m.update(space, u, nil, clampOverflow); !outcome.Changed {
+	if outcome := m.update(space, u, m.sighted(space, u), clampOverflow); !outcome.Changed {
 		*last = unbeaten{space, *u, tuple.Fields(outcome.Tuples, m.fields)[u.Field]}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -26,7 +27,7 @@ const (
 // Config is how a server is started.
 type Config struct {
 	// Node needs Dir. Its Addr is the advertised address, by default the one listened
-	// on. The server sets its MemoryBytes, PID and, unless it is given, MemoryDir.
+	// on. The server sets its MemoryBytes, Cores, PID and, unless it is given, MemoryDir.
 	Node node.Config
 	// Listen is a host and port. It must be on loopback unless there are Credentials.
 	Listen string
@@ -48,7 +49,7 @@ func (c *Config) complete() error {
 	if c.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("--memory must be at least %d MiB", MinMemoryBytes>>20)
 	}
-	c.Node.MemoryBytes, c.Node.PID = c.MemoryBytes/2, os.Getpid()
+	c.Node.MemoryBytes, c.Node.Cores, c.Node.PID = c.MemoryBytes/2, runtime.GOMAXPROCS(0), os.Getpid()
 	c.Node.Log = cmp.Or(c.Node.Log, slog.New(slog.DiscardHandler))
 	c.Disk = cmp.Or(c.Disk, vfs.Default)
 	if c.Wall == nil {

@@ -33,7 +33,7 @@ type bag struct {
 	used   bool
 	listed bool // in its space's tree
 
-	reader  readAhead
+	ahead   readAhead
 	indexes []*index
 	place   *list.Element // in the evictor's round; nil once the bag has left memory
 	charge  charge
@@ -57,15 +57,24 @@ func (b *bag) encode() []byte {
 	return value
 }
 
-func decodeBag(value []byte) (*bag, error) {
+// decodeCounts reads a stored value up to its last block, which it returns.
+func (b *bag) decodeCounts(value []byte) (rest []byte, err error) {
 	d := decoder{rest: value}
-	b := &bag{id: d.number(), head: d.number(), tail: d.number(), live: d.number(), storedEnd: d.number(), masked: d.flag()}
+	b.id, b.head, b.tail, b.live, b.storedEnd, b.masked = d.number(), d.number(), d.number(), d.number(), d.number(), d.flag()
 	if d.bad || b.live == 0 {
 		return nil, damaged("a bag's record")
 	}
-	b.durableEnd, b.stored = b.storedEnd, true
-	if len(d.rest) > 0 {
-		p, err := decodePacked(b.tail, slices.Clone(d.rest))
+	return d.rest, nil
+}
+
+func decodeBag(value []byte) (*bag, error) {
+	b := &bag{stored: true}
+	rest, err := b.decodeCounts(value)
+	if err != nil {
+		return nil, err
+	}
+	if b.durableEnd = b.storedEnd; len(rest) > 0 {
+		p, err := decodePacked(b.tail, slices.Clone(rest))
 		if err != nil {
 			return nil, err
 		}
@@ -118,11 +127,15 @@ func (b *bag) position(seq uint64) int {
 }
 
 // seek returns the first block that ends after seq and has a live tuple, or nil.
-// seq must not be below head.
-func (b *bag) seek(seq uint64) *block {
+// seq must not be below head. With a Reader, nil may also mean that r is Waiting.
+func (b *bag) seek(r *Reader, seq uint64) *block {
 	for seq < b.tail {
 		i := b.position(seq)
 		if i == len(b.blocks) || b.blocks[i].lo > seq {
+			if seq < b.holeEnd(i) && !r.mayRead(b, seq) {
+				b.fetchBlock(r, i, seq)
+				return nil
+			}
 			if !b.load(i, seq) {
 				return nil
 			}
@@ -179,9 +192,9 @@ func (b *bag) addBlock() *block {
 	return blk
 }
 
-func (b *bag) span(from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
+func (b *bag) span(r *Reader, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
 	first, end = b.tail, b.tail
-	for blk := b.seek(max(from, b.head)); blk != nil; blk = b.seek(blk.end) {
+	for blk := b.seek(r, max(from, b.head)); blk != nil; blk = b.seek(r, blk.end) {
 		for stop := blk.slot(from); ; {
 			i := blk.removed.next(stop, blk.slots(), false)
 			if i == blk.slots() {
@@ -209,7 +222,7 @@ func (b *bag) span(from uint64, maxCount, maxBytes int) (first, end uint64, coun
 // collect appends the live tuples of [from, end) to dst, and may remove them.
 func (b *bag) collect(from, end uint64, dst []byte, remove bool) (out []byte, count int) {
 	for from = max(from, b.head); from < end; {
-		blk := b.seek(from)
+		blk := b.seek(nil, from)
 		if blk == nil {
 			break
 		}

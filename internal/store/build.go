@@ -4,8 +4,8 @@ import (
 	"slices"
 )
 
-// maxIndexBuilds bounds the cores that index building takes.
-const maxIndexBuilds = 2
+// maxIndexCores is about as many builders as one writer of postings keeps up with.
+const maxIndexCores = 16
 
 // buildIndexes starts the background work that coarse indexes need.
 func (e *Engine) buildIndexes() {
@@ -17,113 +17,90 @@ func (e *Engine) buildIndexes() {
 		if !c.spilling && e.ticks >= c.retryAfter {
 			c.spill()
 		}
-		if !c.building && e.indexBuilds < maxIndexBuilds {
+		if !c.building && e.indexBuilds < e.tuning.indexCores {
 			c.extend()
 		}
 	}
 }
 
-// segmentBuilder indexes blocks, given in order. It runs off the loop.
-type segmentBuilder struct {
-	segment
-	bound  uint64
-	room   int // tuples that it may still take
-	hasher hasher
-	seen   []uint32 // a hash table of the places in postings, plus one, of the block's hashes
+// isAboutToCover reports that waiting for the build is quicker than scanning on from seq.
+func (c *coarseIndex) isAboutToCover(seq uint64) bool {
+	b := c.index.bag
+	round := c.stride * uint64(b.shard().engine.tuning.indexCores)
+	return c.building && seq < c.covered+4*round && seq+c.stride < b.durableEnd
 }
 
-// add reports whether there is room for another block.
-func (s *segmentBuilder) add(p *packed) bool {
-	if s.tuples == 0 {
-		s.base = p.first
-	}
-	if p.end-s.base >= 1<<offsetBits {
-		return false
-	}
-	size := 4
-	for size < 2*p.slots() {
-		size *= 2
-	}
-	s.seen = append(s.seen[:0], make([]uint32, size)...)
-	for i := range p.slots() {
-		s.addOnce(newPosting(s.hasher.ofTuple(p.tuples(i, i+1), s.bound), p.seq(i)-s.base))
-	}
-	s.end, s.tuples = p.end, s.tuples+uint64(p.slots())
-	s.room -= max(p.slots(), len(p.data)/256)
-	return s.room > 0
-}
-
-func (s *segmentBuilder) addOnce(p posting) {
-	for at := int(p >> offsetBits); ; at++ {
-		place := &s.seen[at&(len(s.seen)-1)]
-		if *place == 0 {
-			s.postings = append(s.postings, p)
-			*place = uint32(len(s.postings))
-			return
-		}
-		if s.postings[*place-1]>>offsetBits == p>>offsetBits {
-			return
-		}
-	}
-}
-
-// extend indexes the next stretch of sealed blocks, off the loop. Saved blocks
-// come from the disk, so that the segment is true of the disk at once.
+// extend indexes the next stretch of sealed blocks, off the loop, in as many pieces as
+// there are cores for.
 func (c *coarseIndex) extend() {
 	b := c.index.bag
 	e := b.shard().engine
 	if c.size() > 8*4*int64(e.tuning.spillPostings) && c.covered < b.durableEnd {
 		return // wait for the disk to take what there is
 	}
-	builder := &segmentBuilder{bound: c.index.bound, room: e.tuning.segmentTuples}
-	from, limit, src := c.covered, b.durableEnd, b.source()
-	var unsaved []packed
-	if from >= limit {
-		for _, blk := range b.blocks[b.position(from):] {
-			if !blk.open && blk.live > 0 {
-				unsaved, limit = append(unsaved, blk.packed), blk.end
-			}
-		}
-		if len(unsaved) == 0 {
-			return
-		}
-		builder.capture = b.shard().captures + 1
+	pieces := c.nextPieces(e.tuning.indexCores - e.indexBuilds)
+	if len(pieces) == 0 {
+		return
 	}
 	c.building = true
-	e.indexBuilds++
-	small := c.smallSegments()
-	var built *segment
-	e.readOffLoop(func(v *view) (err error) {
-		whole := true
-		if unsaved == nil {
-			err = src.read(v, from, limit, func(blk *block) bool {
-				whole = builder.add(&blk.packed)
-				return whole
-			})
+	e.indexBuilds += len(pieces)
+	pieces[0].replaces = c.smallSegments()
+	src, running := b.source(), len(pieces)
+	for _, p := range pieces {
+		e.readOffLoop(func(v *view) error { return p.build(v, src) }, func() {
+			if running--; running > 0 {
+				return
+			}
+			c.building = false
+			e.indexBuilds -= len(pieces)
+			if c.current() && c.addPieces(pieces) {
+				e.buildIndexes()
+			}
+			resumeAll(&c.waiting)
+		})
+	}
+}
+
+// nextPieces shares out what is not covered yet. Saved blocks come from the disk, so that
+// their segments are true of the disk at once.
+func (c *coarseIndex) nextPieces(most int) (pieces []*piece) {
+	b := c.index.bag
+	room := b.shard().engine.tuning.segmentTuples
+	last := &piece{bound: c.index.bound, room: room, from: c.covered, limit: b.durableEnd}
+	// All but the last must get to their limits, so they have room to spare.
+	for ; len(pieces) < most-1 && last.from+c.stride < last.limit; last.from += c.stride {
+		pieces = append(pieces, &piece{bound: last.bound, room: 2 * room, from: last.from, limit: last.from + c.stride})
+	}
+	if last.from >= last.limit {
+		for _, blk := range b.blocks[b.position(last.from):] {
+			if !blk.open && blk.live > 0 {
+				last.unsaved, last.limit = append(last.unsaved, blk.packed), blk.end
+			}
 		}
-		for i := 0; i < len(unsaved) && whole; i++ {
-			whole = builder.add(&unsaved[i])
+		if len(last.unsaved) == 0 {
+			return nil
 		}
-		if whole {
-			builder.end = limit
+		last.capture = b.shard().captures + 1
+	}
+	last.endsAtBlock = true
+	return append(pieces, last)
+}
+
+// addPieces takes the segments up to the first that stopped short, and reports whether one did.
+func (c *coarseIndex) addPieces(pieces []*piece) (more bool) {
+	for _, p := range pieces {
+		if p.built.end > c.covered {
+			c.segments = append(c.segments[:len(c.segments)-len(p.replaces)], p.built)
+			c.covered, c.tuples = p.built.end, c.tuples+p.tuples
 		}
-		if builder.tuples == 0 {
-			builder.base = from
+		if more = !p.whole; more {
+			room := uint64(c.index.bag.shard().engine.tuning.segmentTuples)
+			c.stride = min(max((p.end-p.base)/max(uint64(p.used)/room, 1), 1), 1<<(offsetBits-1))
+			break
 		}
-		built, small = mergeWhileSimilar(small, &builder.segment)
-		return err
-	}, func() {
-		c.building = false
-		e.indexBuilds--
-		if c.current() {
-			c.segments = append(c.segments[:len(c.segments)-len(small)], built)
-			c.covered, c.tuples = built.end, c.tuples+builder.tuples
-			c.index.account()
-		}
-		if builder.room <= 0 {
-			e.buildIndexes()
-		}
-	})
+	}
+	c.index.account()
+	return more
 }
 
 // smallSegments returns the last segments, as far as they are worth merging
@@ -149,7 +126,8 @@ func mergeWhileSimilar(earlier []*segment, fresh *segment) (merged *segment, tak
 	return mergeSegments(append(slices.Clip(earlier[first:]), fresh)), earlier[first:]
 }
 
-// mergeSegments joins consecutive segments whose offsets all fit.
+// mergeSegments joins consecutive segments whose offsets all fit. In each, the postings
+// of one hash must be in order.
 func mergeSegments(segments []*segment) *segment {
 	merged, size := &segment{base: segments[0].base}, 0
 	for _, s := range segments {
@@ -162,6 +140,33 @@ func mergeSegments(segments []*segment) *segment {
 		}
 		merged.end, merged.tuples, merged.capture = s.end, merged.tuples+s.tuples, max(merged.capture, s.capture)
 	}
-	slices.Sort(merged.postings)
+	merged.postings = sortByHash(merged.postings)
 	return merged
+}
+
+// sortByHash is a stable radix sort. It uses up postings.
+func sortByHash(postings []posting) []posting {
+	const digitBits = 11
+	if len(postings) < 1<<digitBits/4 {
+		slices.Sort(postings)
+		return postings
+	}
+	spare := make([]posting, len(postings))
+	for shift := offsetBits; shift < offsetBits+32; shift += digitBits {
+		var places [1 << digitBits]int
+		for _, p := range postings {
+			places[p>>shift%(1<<digitBits)]++
+		}
+		next := 0
+		for digit, count := range places {
+			places[digit], next = next, next+count
+		}
+		for _, p := range postings {
+			place := &places[p>>shift%(1<<digitBits)]
+			spare[*place] = p
+			*place++
+		}
+		postings, spare = spare, postings
+	}
+	return postings
 }

@@ -52,13 +52,15 @@ type coarseIndex struct {
 	storedTuples              uint64
 	written                   bool // the disk may hold some of it
 	building, spilling        bool
-	merging                   int // while building, how many of the last segments may be replaced
-	retryAfter                int // the tick before which a failed write is not tried again
+	merging                   int       // while building, how many of the last segments may be replaced
+	stride                    uint64    // the numbers that one piece of building is expected to cover
+	waiting                   []*Reader // for the building to end
+	retryAfter                int       // the tick before which a failed write is not tried again
 }
 
 func newCoarseIndex(x *index, start, storedEnd uint64) *coarseIndex {
-	c := &coarseIndex{index: x, start: start, storedEnd: storedEnd, covered: storedEnd}
 	e := x.bag.shard().engine
+	c := &coarseIndex{index: x, start: start, storedEnd: storedEnd, covered: storedEnd, stride: uint64(e.tuning.segmentTuples)}
 	e.coarseIndexes = append(e.coarseIndexes, c)
 	return c
 }
@@ -82,41 +84,86 @@ func postingKey(prefix []byte, partition uint16, end uint64) []byte {
 // search takes f to the end of what is covered, unless it is over first.
 func (c *coarseIndex) search(hash uint64, f *search, visit visitor) {
 	f.scan(c.start, visit)
-	var scratch [32]uint64
+	var scratch [maxCandidates]uint64
 	for f.next < c.covered && !f.over() {
-		places := candidates{hash: hash, from: f.next, seqs: scratch[:0]}
-		if f.next < c.storedEnd {
-			c.searchDisk(&places, &f.budget)
-		} else {
-			c.searchMemory(&places, &f.budget)
-		}
-		for _, seq := range places.seqs {
-			if f.over() {
-				return
-			}
-			// A posting behind f.next counts if its block reaches that far.
-			from := max(seq, f.next)
-			if from >= f.bag.tail {
-				break
-			}
-			blk := f.seek(from)
-			if blk == nil || blk.first > seq {
-				f.skipTo(seq)
-				continue
-			}
-			f.skipTo(from)
-			if f.scanBlock(blk, blk.end, visit); f.next < blk.end {
+		places := &candidates{hash: hash, from: f.next, seqs: scratch[:0]}
+		switch {
+		case f.next >= c.storedEnd:
+			c.searchMemory(places, &f.budget)
+		case f.reader == nil:
+			e := f.bag.shard().engine
+			e.fail(places.searchDisk(e.view, c.diskKey(kindPosting), c.storedEnd))
+			f.budget -= coldReadCost
+		default:
+			if places = c.fetchPlaces(hash, f); places == nil {
 				return
 			}
 		}
-		if !f.declined {
-			f.skipTo(places.end)
-		}
+		f.visitPlaces(places, visit)
+	}
+	if f.reader != nil && !f.over() && c.isAboutToCover(f.next) {
+		f.reader.pause(f.bag.key, 0)
+		c.waiting = append(c.waiting, f.reader)
 	}
 }
 
+// visitPlaces takes f to the end of places, unless it is over first. It leaves in places
+// what remains.
+func (f *search) visitPlaces(places *candidates, visit visitor) {
+	for ; len(places.seqs) > 0; places.seqs, places.from = places.seqs[1:], f.next {
+		// A posting behind f.next counts if its block reaches that far.
+		seq := places.seqs[0]
+		from := max(seq, f.next)
+		if f.over() {
+			return
+		}
+		if from >= f.bag.tail {
+			break
+		}
+		f.skipTo(from)
+		blk := f.seek(from)
+		if blk != nil && blk.first <= seq {
+			if f.scanBlock(blk, blk.end, visit); f.next < blk.end {
+				return
+			}
+		} else if f.reader.Waiting() {
+			return
+		}
+	}
+	if !f.declined {
+		f.skipTo(places.end)
+	}
+}
+
+// fetchPlaces returns the reader's places if they are of use, and otherwise makes it wait
+// for them, and for the block of the first.
+func (c *coarseIndex) fetchPlaces(hash uint64, f *search) *candidates {
+	r, b := f.reader, f.bag
+	if p := r.places; p != nil && p.index == c && p.hash == hash && p.from <= f.next && f.next < p.end {
+		f.budget -= segmentCost
+		return p
+	}
+	places := &candidates{index: c, hash: hash, from: f.next, seqs: make([]uint64, 0, maxCandidates)}
+	prefix, storedEnd, src, saves := c.diskKey(kindPosting), c.storedEnd, b.source(), b.saves
+	r.await(b.shard().engine, b.key, 0, func(v *view) (func(), error) {
+		var first []*block
+		err := places.searchDisk(v, prefix, storedEnd)
+		if err == nil && len(places.seqs) > 0 {
+			err = src.read(v, max(places.seqs[0], places.from), storedEnd, func(blk *block) bool {
+				first = append(first, blk)
+				return false
+			})
+		}
+		return func() { r.places = places; b.adopt(first, saves) }, err
+	})
+	return nil
+}
+
+const maxCandidates = 32
+
 // candidates is where a search must look between from and end.
 type candidates struct {
+	index     *coarseIndex
 	hash      uint64
 	from, end uint64
 	seqs      []uint64
@@ -155,22 +202,19 @@ func (c *coarseIndex) searchMemory(places *candidates, budget *int) {
 	}
 }
 
-func (c *coarseIndex) searchDisk(places *candidates, budget *int) {
-	e, prefix := c.index.bag.shard().engine, c.diskKey(kindPosting)
-	partition := newPosting(places.hash, 0).partition()
-	*budget -= coldReadCost
-	exhausted := true
-	e.scan(postingKey(prefix, partition, places.from+1), postingKey(prefix, partition, c.storedEnd+1), func(key, value []byte) bool {
+// searchDisk looks in the postings under prefix, which reach to storedEnd.
+func (c *candidates) searchDisk(v *view, prefix []byte, storedEnd uint64) error {
+	partition := newPosting(c.hash, 0).partition()
+	err := v.scan(postingKey(prefix, partition, c.from+1), postingKey(prefix, partition, storedEnd+1), func(key, value []byte) bool {
 		d, end := decoder{rest: value}, lastNumber(key)
 		base := end - d.number()
-		places.gather(base, end, len(d.rest)/postingBytes, func(i int) posting {
+		c.gather(base, end, len(d.rest)/postingBytes, func(i int) posting {
 			return storedPosting(partition, d.rest[i*postingBytes:])
 		})
-		*budget -= segmentCost
-		exhausted = len(places.seqs) == 0
-		return exhausted
+		return len(c.seqs) == 0
 	})
-	if exhausted {
-		places.end = c.storedEnd
+	if len(c.seqs) == 0 {
+		c.end = storedEnd
 	}
+	return err
 }

@@ -18,7 +18,9 @@ type Options struct {
 	// MemoryBytes bounds caches and unsaved data together. Zero means
 	// DefaultMemoryBytes.
 	MemoryBytes int64
-	Log         *slog.Logger
+	// Cores is how many processors the node has. Building indexes takes most of them.
+	Cores int
+	Log   *slog.Logger
 }
 
 // Engine holds all the shards of one node. Its methods are called on the loop.
@@ -34,6 +36,7 @@ type Engine struct {
 	writes     []write // the first is running
 	destroying map[uint32]int
 	sweeps     sweeps
+	fetches    fetches
 	generation uint64 // the last one given out
 
 	residents    list.List // of *bag, in the order of eviction
@@ -59,7 +62,9 @@ type Engine struct {
 // Open opens or creates the store in o.Dir. If its files are damaged, the error
 // wraps ErrDamaged.
 func Open(e env.Env, o Options) (*Engine, error) {
-	return open(e, o, newTuning(cmp.Or(o.MemoryBytes, DefaultMemoryBytes)))
+	t := newTuning(cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
+	t.indexCores = min(max(o.Cores*3/4, t.indexCores), maxIndexCores)
+	return open(e, o, t)
 }
 
 func open(e env.Env, o Options, t tuning) (*Engine, error) {
@@ -67,7 +72,10 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Engine{env: e, disk: d, tuning: t, view: d.newView(), shards: map[uint32]*Shard{}, destroying: map[uint32]int{}}, nil
+	return &Engine{
+		env: e, disk: d, tuning: t, view: d.newView(),
+		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, fetches: fetches{values: map[string][]byte{}},
+	}, nil
 }
 
 // Shard opens or makes one group's state. Nothing is stored before its first
@@ -171,6 +179,10 @@ func (e *Engine) fail(err error) { e.disk.fail(err) }
 
 // get reads on the loop. The value is valid until the next read.
 func (e *Engine) get(key []byte) (value []byte, found bool) {
+	if value, fetched := e.fetches.values[string(key)]; fetched {
+		delete(e.fetches.values, string(key))
+		return value, value != nil
+	}
 	value, found, err := e.view.get(key)
 	e.fail(err)
 	return value, found
@@ -181,6 +193,7 @@ func (e *Engine) scan(lower, upper []byte, visit func(key, value []byte) bool) {
 }
 
 func (e *Engine) refreshView() {
+	clear(e.fetches.values)
 	e.view.close()
 	e.view = e.disk.newView()
 }

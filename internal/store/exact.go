@@ -23,7 +23,9 @@ func (m *exactIndex) catchUp(x *index, f *search) {
 	for m.covered = max(m.covered, b.head); m.covered < b.tail; {
 		blk := f.seek(m.covered)
 		if blk == nil {
-			m.covered = b.tail
+			if !f.reader.Waiting() {
+				m.covered = b.tail
+			}
 			return
 		}
 		end := blk.slots()
@@ -49,12 +51,12 @@ func (m *exactIndex) search(hash uint64, f *search, visit visitor) {
 		f.budget--
 		if t := f.tupleAt(seq); t != nil {
 			f.declined = f.pattern.Matches(t) && !visit(seq, t)
-		} else {
+		} else if f.reader.Waiting() {
+			break
+		} else if i-dead <= maxPruneShift {
 			// Move the live entries before it up by one, unless they are many.
-			if i-dead <= maxPruneShift {
-				copy(seqs[dead+1:], seqs[dead:i])
-				dead++
-			}
+			copy(seqs[dead+1:], seqs[dead:i])
+			dead++
 		}
 		f.skipTo(seq + 1)
 	}
@@ -75,7 +77,7 @@ func (m *exactIndex) search(hash uint64, f *search, visit visitor) {
 
 const maxPruneShift = 32
 
-// tupleAt returns the tuple with this number, or nil if it has been removed.
+// tupleAt returns the tuple with this number, or nil if it has been removed or must be waited for.
 func (f *search) tupleAt(seq uint64) []byte {
 	blk := f.seek(seq)
 	if blk == nil {

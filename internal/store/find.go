@@ -15,6 +15,10 @@ const coldReadCost = 256
 // [from, next). The tuple is valid during the visit only, and visit must not
 // change the shard.
 func (s *Shard) Find(k BagKey, p *tuple.Pattern, from uint64, budget *int, visit func(seq uint64, tuple []byte) bool) (next uint64, done bool) {
+	return s.find(nil, k, p, from, budget, visit)
+}
+
+func (s *Shard) find(r *Reader, k BagKey, p *tuple.Pattern, from uint64, budget *int, visit visitor) (next uint64, done bool) {
 	b := s.liveBag(k)
 	if b == nil {
 		return max(from, s.appended+1), true
@@ -22,20 +26,21 @@ func (s *Shard) Find(k BagKey, p *tuple.Pattern, from uint64, budget *int, visit
 	if !p.Admits(b.key.signature()) {
 		return max(from, b.tail), true
 	}
-	f := search{bag: b, pattern: p, next: max(from, b.head), budget: *budget}
+	f := search{reader: r, bag: b, pattern: p, next: max(from, b.head), budget: *budget}
 	if p.Selective() {
 		f.runIndexed(visit)
 	} else {
 		f.scan(b.tail, visit)
 	}
 	*budget = f.budget
-	return f.next, !f.declined && f.next >= b.tail
+	return f.next, !f.declined && !r.Waiting() && f.next >= b.tail
 }
 
 type visitor = func(seq uint64, tuple []byte) bool
 
 // search is one call of Find.
 type search struct {
+	reader   *Reader // nil if the loop is to wait for the disk
 	bag      *bag
 	pattern  *tuple.Pattern
 	next     uint64
@@ -46,7 +51,7 @@ type search struct {
 	barren   uint64 // those of them in blocks where none did
 }
 
-func (f *search) over() bool { return f.declined || f.moved && f.budget <= 0 }
+func (f *search) over() bool { return f.declined || f.reader.Waiting() || f.moved && f.budget <= 0 }
 
 // skipTo records that no match lies before seq.
 func (f *search) skipTo(seq uint64) {
@@ -58,7 +63,7 @@ func (f *search) skipTo(seq uint64) {
 func (f *search) seek(seq uint64) *block {
 	e := f.bag.shard().engine
 	before := e.coldReads
-	blk := f.bag.seek(seq)
+	blk := f.bag.seek(f.reader, seq)
 	f.budget -= coldReadCost * (e.coldReads - before)
 	return blk
 }
@@ -68,7 +73,7 @@ func (f *search) scan(end uint64, visit visitor) {
 	for f.next < end && !f.over() {
 		if blk := f.seek(f.next); blk != nil {
 			f.scanBlock(blk, min(end, blk.end), visit)
-		} else {
+		} else if !f.reader.Waiting() {
 			f.skipTo(end)
 		}
 	}

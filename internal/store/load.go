@@ -97,61 +97,13 @@ func (b *bag) insert(i int, blk *block) {
 	b.accountBlock(blk)
 }
 
-// readAhead keeps a drain or a scan from waiting for the disk. Its window
-// doubles each time a reader that goes in order has to wait anyway.
-type readAhead struct {
-	lastEnd uint64 // of the last block read on the loop
-	window  int    // in blocks
-	busy    bool
-}
-
-const leastReadAhead = 4
-
-func (b *bag) noteColdRead(i int) {
-	r, blk := &b.reader, b.blocks[i]
-	inOrder := blk.lo <= b.head || blk.lo == r.lastEnd
-	if r.lastEnd = blk.end; inOrder {
-		r.window = min(max(2*r.window, leastReadAhead), b.shard().engine.tuning.readAheadBlocks)
-		b.readOn(i)
-	}
-}
-
-// readOn starts reading ahead if less than a window follows blocks[i] in memory.
-func (b *bag) readOn(i int) {
-	r, e := &b.reader, b.shard().engine
-	r.lastEnd = b.blocks[i].end
-	if r.busy {
+// adopt adds blocks that were read off the loop, except where memory knows better.
+// saves is the bag's from before they were read.
+func (b *bag) adopt(found []*block, saves uint64) {
+	// After a checkpoint, memory may no longer hide what was read.
+	if b.place == nil || b.saves != saves {
 		return
 	}
-	next := i + 1
-	for ; next < len(b.blocks) && b.blocks[next].lo <= b.blocks[next-1].end; next++ {
-		if next-i >= r.window {
-			return
-		}
-	}
-	from, limit := b.blocks[next-1].end, b.holeEnd(next)
-	if from >= limit {
-		return
-	}
-	r.busy = true
-	src, saves, room := b.source(), b.saves, r.window*e.tuning.blockBytes
-	var found []*block
-	e.readOffLoop(func(v *view) error {
-		return src.read(v, from, limit, func(blk *block) bool {
-			found = append(found, blk)
-			room -= max(len(blk.data), e.tuning.blockBytes)
-			return room > 0
-		})
-	}, func() {
-		// After a checkpoint, memory may no longer hide what was read.
-		if r.busy = false; b.place != nil && b.saves == saves {
-			b.adopt(found)
-		}
-	})
-}
-
-// adopt adds the blocks that were read ahead, except where memory knows better.
-func (b *bag) adopt(found []*block) {
 	for _, blk := range found {
 		i := b.position(blk.end - 1)
 		if blk.end <= b.head || i < len(b.blocks) && b.blocks[i].lo < blk.end {
@@ -160,7 +112,7 @@ func (b *bag) adopt(found []*block) {
 		if i > 0 {
 			blk.lo = max(blk.lo, b.blocks[i-1].end)
 		}
-		blk.ahead, blk.used = true, true
+		blk.used = true
 		b.insert(i, blk)
 	}
 }

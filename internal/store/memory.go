@@ -19,6 +19,7 @@ type tuning struct {
 	backlogBytes     int64
 	readAheadBlocks  int
 	spareBlocks      int
+	walkAheadBags    int
 
 	ownTableBytes int // this much of one bag's new blocks gets tables of its own
 	tableBytes    int
@@ -26,6 +27,7 @@ type tuning struct {
 	smallBagTuples uint64 // the largest bag that gets an exact index
 	shortScan      uint64 // in a large bag, scans this near the tail ask for no index
 	segmentTuples  int    // indexed by one piece of background work
+	indexCores     int    // such pieces at once
 	spillPostings  int    // postings in memory that are worth a write
 	indexLife      time.Duration
 	storedLife     time.Duration // of an unused index that has reached the disk
@@ -44,11 +46,13 @@ func newTuning(memoryBytes int64) tuning {
 		backlogBytes:     memoryBytes / 4,
 		readAheadBlocks:  int(min(max(memoryBytes/128/blockBytes, 1), 256)),
 		spareBlocks:      int(min(memoryBytes/256/blockBytes, 256)),
+		walkAheadBags:    1024,
 		ownTableBytes:    2 << 20,
 		tableBytes:       64 << 20,
 		smallBagTuples:   uint64(min(max(memoryBytes>>12, 64), 1<<18)),
 		shortScan:        8192,
 		segmentTuples:    int(min(max(memoryBytes>>12, 1024), 1<<18)),
+		indexCores:       2,
 		spillPostings:    int(min(max(memoryBytes>>10, 1024), 1<<20)),
 		indexLife:        5 * time.Minute,
 		storedLife:       6 * time.Hour,

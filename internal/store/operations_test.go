@@ -60,7 +60,7 @@ func (w *world) operate(g int) {
 		w.checkCollect(g, k, from, from+pick[uint64](w, 1, 1, 1, 2, 5, 20, w.Uint64N(150)), true)
 	case n < 5:
 		count, size := pick(w, 1, 5, 100, math.MaxInt), pick(w, 0, 50, 1000, math.MaxInt)
-		require.Equal(w.t, results(m.span(k, from, count, size)), results(s.Span(k, from, count, size)))
+		w.checkSpan(g, k, from, count, size)
 		w.checkCollect(g, k, from, from+w.Uint64N(100), false)
 	case n < 8:
 		w.checkFind(g, k, w.loosen(values, pick[uint64](w, 3, 3, 2, 1, 5, 9, 11)), pick(w, 0, from))
@@ -69,6 +69,12 @@ func (w *world) operate(g int) {
 		next, found := s.NextBag(space, k.Area(), p, after)
 		require.Equal(w.t, m.nextBag(space, k.Area(), p, after), next)
 		require.Equal(w.t, next != "", found)
+		w.checkTally(g, k)
+		// What is fetched here meets whatever happens next.
+		needs := s.Needs()
+		needs.Tuples(k, from, from+w.Uint64N(100))
+		needs.Record(space, strconv.Itoa(w.IntN(30)))
+		needs.Fetch(func() {})
 	default:
 		w.useRecord(g, modelRecord{pick(w, 0, space), strconv.Itoa(w.IntN(30))})
 	}
@@ -90,11 +96,42 @@ func (w *world) checkCollect(g int, k BagKey, from, end uint64, remove bool) {
 	require.Equal(w.t, "kept"+string(want), string(got))
 }
 
+// await lets the world go on until r may be used again.
+func (w *world) await(r *Reader) {
+	for resumed := !r.Waiting(); !resumed; {
+		r.Then(func() { resumed = true })
+		switch w.IntN(20) {
+		case 0:
+			w.checkpoint()
+		case 1, 2:
+			w.engine.Tick()
+		default:
+			w.env.step(w.IntN(len(w.env.pending)))
+		}
+	}
+}
+
+// reader returns nil, for the loop to do its own reading, or a Reader, unless waiting
+// might end with the shard replaced.
+func (w *world) reader(g int) *Reader {
+	if w.replacing[g] {
+		return nil
+	}
+	return pick(w, nil, new(Reader))
+}
+
 func (w *world) checkFind(g int, k BagKey, p *tuple.Pattern, from uint64) {
+	s, r, waits := w.shards[g], w.reader(g), 0
 	for wanted := pick(w, 1, 3, math.MaxInt); wanted > 0; {
 		var got []numbered
 		budget := pick(w, 0, 10, 1000, math.MaxInt)
-		next, done := w.shards[g].Find(k, p, from, &budget, func(seq uint64, t []byte) bool {
+		find := s.Find
+		if r != nil {
+			find = func(k BagKey, p *tuple.Pattern, from uint64, budget *int, visit visitor) (uint64, bool) {
+				return r.Find(s, k, p, from, budget, visit)
+			}
+		}
+		next, done := find(k, p, from, &budget, func(seq uint64, t []byte) bool {
 			got = append(got, numbered{seq, string(t)})
 			wanted--
 			return wanted > 0
@@ -106,9 +143,50 @@ func (w *world) checkFind(g int, k BagKey, p *tuple.Pattern, from uint64) {
 			return
 		}
 		require.Equal(w.t, w.models[g].matches(k, p, from, next), got)
-		require.Greater(w.t, next, from)
+		if r.Waiting() {
+			waits++
+			require.Less(w.t, waits, 10_000, "the reader is starved")
+			w.await(r)
+		} else {
+			require.Greater(w.t, next, from)
+		}
 		from = next
 	}
+}
+
+func (w *world) checkSpan(g int, k BagKey, from uint64, maxCount, maxBytes int) {
+	s, m, r := w.shards[g], w.models[g], w.reader(g)
+	if r == nil {
+		require.Equal(w.t, results(m.span(k, from, maxCount, maxBytes)), results(s.Span(k, from, maxCount, maxBytes)))
+		return
+	}
+	first, end, count, bytes := r.Span(s, k, from, maxCount, maxBytes)
+	for ; count == 0 && r.Waiting(); first, end, count, bytes = r.Span(s, k, from, maxCount, maxBytes) {
+		w.await(r)
+	}
+	if r.Waiting() {
+		maxCount = count
+	}
+	require.Equal(w.t, results(m.span(k, from, maxCount, maxBytes)), results(first, end, count, bytes))
+}
+
+func (w *world) checkTally(g int, k BagKey) {
+	r := w.reader(g)
+	if r == nil {
+		return
+	}
+	live, last := r.Tally(w.shards[g], k)
+	for ; r.Waiting(); live, last = r.Tally(w.shards[g], k) {
+		w.await(r)
+	}
+	require.True(w.t, last >= k && bytes.Equal(last.signature().Shape(), k.signature().Shape()))
+	var want uint64
+	for _, other := range w.models[g].keys() {
+		if k <= other && other <= last {
+			want += w.models[g].info(other).Live
+		}
+	}
+	require.Equal(w.t, want, live)
 }
 
 func (w *world) useRecord(g int, r modelRecord) {

@@ -68,6 +68,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.tuning.ownTableBytes, w.tuning.tableBytes = pick(w, 500, 1<<20), pick(w, 2000, 1<<20)
 	w.tuning.smallBagTuples, w.tuning.shortScan = pick[uint64](w, 4, 40, 4000), pick[uint64](w, 0, 20)
 	w.tuning.segmentTuples, w.tuning.spillPostings = pick(w, 8, 200), pick(w, 4, 100)
+	w.tuning.indexCores, w.tuning.walkAheadBags = pick(w, 1, 2, 5), pick(w, 1, 3, 100)
 	w.tuning.readAheadBlocks, w.tuning.spareBlocks = pick(w, 1, 8), 4
 	w.tuning.indexLife, w.tuning.storedLife = pick(w, time.Second, time.Hour), pick(w, 2*time.Second, time.Hour)
 	w.open()

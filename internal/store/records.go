@@ -14,15 +14,19 @@ func (s *Shard) Get(space uint64, key string) ([]byte, bool) {
 	if sp == nil {
 		return nil, false
 	}
-	value, changed := sp.records[key]
-	if !changed {
-		value, changed = sp.savingRecords[key]
-	}
-	if changed || !sp.recordsStored {
+	if value, changed := sp.changedRecord(key); changed || !sp.recordsStored {
 		return value, value != nil
 	}
 	value, found := s.engine.get(s.home.recordKey(space, key))
 	return slices.Clone(value), found
+}
+
+// changedRecord returns a record that is newer in memory than on disk.
+func (sp *space) changedRecord(key string) (value []byte, changed bool) {
+	if value, changed = sp.records[key]; !changed {
+		value, changed = sp.savingRecords[key]
+	}
+	return value, changed
 }
 
 // Put sets a record, and keeps value. Space 0 is for records of no space.

@@ -105,11 +105,15 @@ func (s *Shard) Append(k BagKey, count int, batch []byte) (first uint64) {
 // maxBytes, and at least one if there is any. They lie in [first, end). If there
 // is none, first and end are the bag's Tail.
 func (s *Shard) Span(k BagKey, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
+	return s.span(nil, k, from, maxCount, maxBytes)
+}
+
+func (s *Shard) span(r *Reader, k BagKey, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
 	b := s.liveBag(k)
 	if b == nil {
 		return s.appended + 1, s.appended + 1, 0, 0
 	}
-	return b.span(from, max(maxCount, 1), maxBytes)
+	return b.span(r, from, max(maxCount, 1), maxBytes)
 }
 
 // Read appends the live tuples of [from, end) to dst.
@@ -173,8 +177,7 @@ func (s *Shard) bag(k BagKey) *bag {
 		b.used = true
 		return b
 	}
-	sp := s.spaces[k.Space()]
-	if sp == nil || sp.coldBags == 0 {
+	if !s.mayBeCold(k) {
 		return nil
 	}
 	value, found := s.engine.get(s.home.bagKey(k))
@@ -186,10 +189,24 @@ func (s *Shard) bag(k BagKey) *bag {
 		s.engine.fail(err)
 		return nil
 	}
-	sp.coldBags--
 	s.admit(k, b)
-	sp.list(b)
+	b.space.coldBags--
+	b.space.list(b)
 	return b
+}
+
+// mayBeCold reports that only the disk can tell whether a bag exists.
+func (s *Shard) mayBeCold(k BagKey) bool {
+	if s.recent != nil && s.recent.key == k {
+		return false
+	}
+	return s.HasColdBags(k.Space()) && s.bags[k] == nil
+}
+
+// HasColdBags reports whether some of a space's bags are only on disk.
+func (s *Shard) HasColdBags(space uint64) bool {
+	sp := s.spaces[space]
+	return sp != nil && sp.coldBags > 0
 }
 
 // admit puts a bag in memory.

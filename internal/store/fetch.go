@@ -1,0 +1,151 @@
+package store
+
+import "slices"
+
+// A fetch is a read that runs off the loop, and brings into memory what the loop is
+// about to need. It only saves time: whatever it leaves out, the loop reads itself.
+type fetch struct {
+	// read returns what to do on the loop with its findings.
+	read func(*view) (keep func(), err error)
+	done func()
+}
+
+const (
+	// parallelFetches keeps a disk's queue busy, and bounds the threads that wait for it.
+	parallelFetches = 16
+	// readsPerFetch shares the cost of going off the loop among several reads.
+	readsPerFetch = 32
+)
+
+// fetches are those that run, and those that wait for their turn.
+type fetches struct {
+	running int
+	queue   []fetch
+	// values are the keys that were fetched from the present view and not yet asked
+	// for. nil stands for a key that is not there.
+	values map[string][]byte
+}
+
+func (e *Engine) fetch(f fetch) {
+	if e.fetches.running == parallelFetches {
+		e.fetches.queue = append(e.fetches.queue, f)
+		return
+	}
+	e.fetches.running++
+	var keep func()
+	e.readOffLoop(func(v *view) (err error) {
+		keep, err = f.read(v)
+		return err
+	}, func() {
+		if e.fetches.running--; len(e.fetches.queue) > 0 {
+			next := e.fetches.queue[0]
+			e.fetches.queue[0], e.fetches.queue = fetch{}, e.fetches.queue[1:]
+			e.fetch(next)
+		}
+		keep()
+		f.done()
+	})
+}
+
+type reading = func(*view) (keep func(), err error)
+
+// readValue returns the reading that spares the loop's next get of key.
+func (e *Engine) readValue(key []byte) reading {
+	asked := e.view
+	return func(v *view) (func(), error) {
+		value, found, err := v.get(key)
+		if found {
+			value = append([]byte{}, value...)
+		}
+		return func() {
+			if e.view == asked {
+				e.fetches.values[string(key)] = value
+			}
+		}, err
+	}
+}
+
+// readBlocks returns the reading of the stored blocks that end in (from, limit], up to
+// the first one for which more returns false.
+func (b *bag) readBlocks(from, limit uint64, more func(*block) bool) reading {
+	src, saves := b.source(), b.saves
+	return func(v *view) (func(), error) {
+		var found []*block
+		err := src.read(v, from, limit, func(blk *block) bool {
+			found = append(found, blk)
+			return more(blk)
+		})
+		return func() { b.adopt(found, saves) }, err
+	}
+}
+
+// Needs collects what some changes to a shard are going to read from its disk.
+type Needs struct {
+	shard    *Shard
+	readings []reading
+}
+
+// Needs returns an empty collection.
+func (s *Shard) Needs() Needs { return Needs{shard: s} }
+
+// Record adds one call of Get.
+func (n *Needs) Record(space uint64, key string) {
+	s := n.shard
+	if sp := s.spaces[space]; sp != nil && sp.recordsStored {
+		if _, changed := sp.changedRecord(key); !changed {
+			n.readings = append(n.readings, s.engine.readValue(s.home.recordKey(space, key)))
+		}
+	}
+}
+
+// Bag adds any use of a bag.
+func (n *Needs) Bag(k BagKey) {
+	if s := n.shard; s.mayBeCold(k) {
+		n.readings = append(n.readings, s.engine.readValue(s.home.bagKey(k)))
+	}
+}
+
+// Tuples adds the reading or removal of [from, end).
+func (n *Needs) Tuples(k BagKey, from, end uint64) {
+	b := n.shard.bags[k]
+	if b == nil {
+		n.Bag(k)
+		return
+	}
+	from = max(from, b.head)
+	i := b.position(from)
+	for ; i < len(b.blocks) && b.blocks[i].lo <= from && from < end; i++ {
+		from = b.blocks[i].end
+	}
+	if limit := b.holeEnd(i); from < min(end, limit) {
+		n.readings = append(n.readings, b.readBlocks(from, limit, func(blk *block) bool { return blk.end < end }))
+	}
+}
+
+// Fetch reports whether any of it is on disk. If so, it calls done once that is in memory.
+func (n *Needs) Fetch(done func()) bool {
+	pending := 0
+	for readings := range slices.Chunk(n.readings, readsPerFetch) {
+		pending++
+		n.shard.engine.fetch(fetch{read: inOneGo(readings), done: func() {
+			if pending--; pending == 0 {
+				done()
+			}
+		}})
+	}
+	return pending > 0
+}
+
+func inOneGo(readings []reading) reading {
+	return func(v *view) (_ func(), err error) {
+		keeps := make([]func(), len(readings))
+		for i := 0; i < len(readings) && err == nil; i++ {
+			keeps[i], err = readings[i](v)
+		}
+		return func() {
+			for _, keep := range keeps {
+				keep()
+			}
+		}, err
+	}
+}
