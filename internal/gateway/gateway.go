@@ -20,7 +20,7 @@ import (
 
 // Conn is a client's connection.
 type Conn interface {
-	// Reply is called on the loop. It copies what it needs and never blocks.
+	// Reply is called on the loop. It never blocks, and may keep the reply's slices, which never change.
 	Reply(*wire.Reply)
 }
 

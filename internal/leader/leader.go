@@ -23,6 +23,7 @@ type leader struct {
 	couriers     couriers
 	scouts       scouts
 	upkeep       upkeep
+	lastRead     lastRead
 
 	// confirmedUntil is a moment after the leader last committed an entry.
 	confirmedUntil time.Duration

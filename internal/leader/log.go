@@ -105,7 +105,7 @@ func (l *leader) apply(data []byte) {
 	l.confirmedUntil = l.now() + justCommitted
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
-	l.waiters.applying = true
+	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
 	for batch := range slices.Chunk(calls, 32) {
 		for _, c := range batch {

@@ -36,10 +36,23 @@ func (l *leader) serveConfirmed(c *call) {
 	}
 }
 
+// lastRead holds until the next entry, so that a crowd's reads of one tuple share one copy.
+type lastRead struct {
+	group *group
+	match []byte
+}
+
 func (l *leader) serveRead(c *call) {
 	g := l.groupOf(c.Space, c.Area, c.Pattern)
+	if l.lastRead.group == g {
+		c.answer(found(l.lastRead.match))
+		return
+	}
 	budget := searchBudget
 	if match := g.present.findAny(&g.query, l.store, &budget); match != nil {
+		if !l.waiters.applying {
+			l.lastRead = lastRead{g, match}
+		}
 		c.answer(found(match))
 		return
 	}

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -195,7 +196,7 @@ func (t Ticket) Answer(a *command.Answer) {
 		delete(s.waiters, t.call)
 	}
 	if tuples := a.Outcome.Tuples; isSharable(&a.Outcome) {
-		if len(tuples) == len(s.shared) && &tuples[0] == &s.shared[0] {
+		if bytes.Equal(tuples, s.shared) {
 			a.Outcome.Tuples, a.SameTuples = nil, true
 		}
 		s.shared = tuples

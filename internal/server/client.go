@@ -34,6 +34,7 @@ type client struct {
 	writer     *socket.Writer
 	slots      []slot
 	unanswered int64 // the cost of the requests in slots
+	paced      int64 // the bytes of its replies that wait in the pacer
 	held       bool
 	ended      bool // it gets no more replies
 	detached   bool // the gateway has been told
@@ -102,8 +103,10 @@ func (c *client) handle(event *clientEvent) {
 }
 
 func (c *client) mustHold() bool {
-	return !c.ended && (c.unanswered > c.clients.allowance || c.conn.Unsent() > unreadToHold)
+	return !c.ended && (c.unanswered > c.clients.allowance || c.unread() > unreadToHold)
 }
+
+func (c *client) unread() int64 { return c.conn.Unsent() + c.paced }
 
 // recheck answers a request that the token did not allow, unless it is for a space
 // that this node had yet to hear of.
@@ -176,13 +179,25 @@ func (c *client) Reply(r *wire.Reply) {
 		shown.Body = cs.credentials.Load().Show(c.grant, command, r.Body, cs.cluster.View())
 		r = &shown
 	}
-	unread := c.conn.Unsent() + int64(len(r.Tuples))
-	if unread > unreadWhenCrowded && (unread > cs.unsent.Limit/2 || cs.crowded()) {
+	if !c.send(r) {
 		cs.stats.slowReaders++
 		c.hangUp()
-		return
+	}
+}
+
+// send reports false if the client has too much unread.
+func (c *client) send(r *wire.Reply) bool {
+	cs, size := c.clients, int64(len(r.Tuples))
+	switch {
+	case c.unread()+size > cs.unsent.Limit/2:
+		return false
+	case size >= largeReply:
+		return cs.sendLarge(c, r)
+	case c.conn.Unsent()+size > unreadWhenCrowded && cs.crowded():
+		return false
 	}
 	c.writer.Stage(c.conn.Conn, func(dst []byte) []byte { return wire.AppendFrame(dst, r) })
+	return true
 }
 
 // hangUp closes the connection once it has had the replies so far. The gateway may be

@@ -2,6 +2,7 @@ package server
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -30,6 +31,7 @@ type clients struct {
 	inbox       *inbox[clientEvent]
 	largeFrames *semaphore.Weighted
 	unsent      socket.Budget
+	pacer       pacer
 
 	writers    []*socket.Writer
 	nextWriter int
@@ -64,6 +66,7 @@ func newClients(l *loop, credentials *credentials) *clients {
 		stats:       clientStats{refusals: map[string]uint64{}},
 	}
 	cs.unsent.Limit = l.config.unsentBytes()
+	cs.pacer = pacer{sharers: map[*byte]int{}, timer: time.AfterFunc(pacerPoll, l.wakeFront)}
 	for range parallelism() {
 		cs.writers = append(cs.writers, socket.NewWriter(&cs.unsent))
 	}
@@ -172,6 +175,7 @@ func (cs *clients) dropRevoked() {
 
 // release sends the turn's replies, and reports whether another turn is needed.
 func (cs *clients) release() (more bool) {
+	cs.stagePaced()
 	total := 0
 	for _, w := range cs.writers {
 		conns, _ := w.Staged()

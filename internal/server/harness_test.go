@@ -36,25 +36,25 @@ const (
 // fixture is a running cluster, and the ways to reach it.
 type fixture struct {
 	*localcluster.Cluster
-	t      *testing.T
+	t      testing.TB
 	ctx    context.Context
 	folder auth.Folder // empty without credentials
 	tls    *tls.Config
 	token  string // the admin's
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	clustertest.Binary(t) // the first build may take longer than a test is given
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return &fixture{t: t, ctx: ctx}
 }
 
-func start(t *testing.T, nodes int, args ...string) *fixture {
+func start(t testing.TB, nodes int, args ...string) *fixture {
 	return newFixture(t).start(nodes, args)
 }
 
-func startSecure(t *testing.T, nodes int, args ...string) *fixture {
+func startSecure(t testing.TB, nodes int, args ...string) *fixture {
 	f := newFixture(t)
 	f.folder = auth.Folder(t.TempDir())
 	f.mustRun("credentials", "create", string(f.folder))
@@ -217,7 +217,7 @@ func (f *fixture) log(node int) string {
 // rawConn speaks the protocol by hand, to do what the library would not.
 type rawConn struct {
 	net.Conn
-	t       *testing.T
+	t       testing.TB
 	reader  *bufio.Reader
 	welcome wire.Welcome
 }
@@ -295,7 +295,7 @@ func (c *rawConn) requireEnd() {
 	require.ErrorIs(c.t, err, io.EOF)
 }
 
-func encoded(t *testing.T, text string) []byte {
+func encoded(t testing.TB, text string) []byte {
 	data, err := notation.ParsePattern(nil, []byte(text))
 	require.NoError(t, err)
 	return data

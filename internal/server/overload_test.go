@@ -1,7 +1,10 @@
 package server_test
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +33,54 @@ var smallNode = []string{"--memory", "256MiB"}
 func (f *fixture) liveMemory(node int) float64 {
 	f.request(f.Addrs()[node], "/debug/pprof/heap?gc=1", "", "Authorization", "Bearer "+f.token)
 	return f.metric(node, "go_memstats_heap_inuse_bytes") + f.metric(node, "go_memstats_stack_inuse_bytes")
+}
+
+// total adds a metric up over the nodes.
+func (f *fixture) total(name string) (sum float64) {
+	for node := range f.Addrs() {
+		sum += f.metric(node, name)
+	}
+	return sum
+}
+
+// forcedElections leaves out leaders that moved by choice, which win a term too.
+func (f *fixture) forcedElections() float64 {
+	return f.total("shardline_elections_total") - f.total("shardline_leader_moves_total")
+}
+
+// startReaders has many clients read one large tuple, which the result waits for and checks.
+func (f *fixture) startReaders(count int, payload []byte) (wait func() error) {
+	var readers errgroup.Group
+	clients := make([]*shardline.Client, count)
+	for i := range clients {
+		clients[i] = f.connectAs(f.token, f.Addrs()[i%len(f.Addrs())])
+	}
+	for _, client := range clients {
+		readers.Go(func() error {
+			got, err := client.Rd(f.ctx, shardline.Pattern{"big", shardline.Bytes})
+			if err == nil && !bytes.Equal(got[1].([]byte), payload) {
+				err = errors.New("a reader got other bytes")
+			}
+			return err
+		})
+	}
+	return readers.Wait
+}
+
+func largePayload() []byte {
+	payload := make([]byte, 1_000_000)
+	_, _ = rand.Read(payload) // never fails
+	return payload
+}
+
+func TestOneLargeTupleReachesACrowdOfReadersWithNoHangUp(t *testing.T) {
+	withAndWithoutTLS(t, 1, func(t *testing.T, f *fixture) {
+		payload := largePayload()
+		wait := f.startReaders(300, payload) // nine times the room for unread replies
+		require.NoError(t, f.connect().Out(f.ctx, shardline.Tuple{"big", payload}))
+		require.NoError(t, wait())
+		require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+	}, smallNode...)
 }
 
 func TestAClientThatStopsReadingHurtsNobodyElse(t *testing.T) {
@@ -148,20 +199,13 @@ func TestAbandonedLargeFramesGiveTheirRoomBack(t *testing.T) {
 
 func TestACrowdConnectsAtOnceCheaplyAndWithNoElection(t *testing.T) {
 	withAndWithoutTLS(t, 3, func(t *testing.T, f *fixture) {
-		// A leader that moves by choice wins a term too.
-		forcedElections := func() (total float64) {
-			for node := range 3 {
-				total += f.metric(node, "shardline_elections_total") - f.metric(node, "shardline_leader_moves_total")
-			}
-			return total
-		}
 		const crowd = 2000
 		for range 100 { // these never say a word, and must keep nobody waiting
 			f.dial(0, nil)
 		}
 		_, err := f.connect().Spaces(f.ctx) // the catalog's first election may come after the shards'
 		require.NoError(t, err)
-		elections, memory := forcedElections(), f.liveMemory(0)
+		elections, memory := f.forcedElections(), f.liveMemory(0)
 		var connecting errgroup.Group
 		for range crowd {
 			connecting.Go(func() error {
@@ -173,7 +217,7 @@ func TestACrowdConnectsAtOnceCheaplyAndWithNoElection(t *testing.T) {
 			})
 		}
 		require.NoError(t, connecting.Wait())
-		require.LessOrEqual(t, forcedElections(), elections)
+		require.LessOrEqual(t, f.forcedElections(), elections)
 		each := (f.liveMemory(0) - memory) / crowd
 		t.Logf("%.0f bytes for each connection", each)
 		require.Less(t, each, float64(32<<10))

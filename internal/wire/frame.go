@@ -26,6 +26,17 @@ func AppendFrame(dst []byte, msg msgp.Marshaler) []byte {
 	return dst
 }
 
+// AppendHead appends r's frame up to its Tuples, which the caller sends next, uncopied.
+func (r *Reply) AppendHead(dst []byte) []byte {
+	start, rest := len(dst), *r
+	rest.Tuples = nil
+	dst = Append(append(dst, 0, 0, 0, 0), &rest)
+	dst[start+headerBytes]++ // the map's size; no reply has the 15 fields that its first byte can count
+	dst = msgp.AppendBytesHeader(msgp.AppendString(dst, "tuples"), uint32(len(r.Tuples)))
+	binary.BigEndian.PutUint32(dst[start:], uint32(len(dst)-start-headerBytes+len(r.Tuples)))
+	return dst
+}
+
 // Append encodes msg. Generated encoders of plain structs cannot fail.
 func Append(dst []byte, msg msgp.Marshaler) []byte {
 	dst, err := msg.MarshalMsg(dst)

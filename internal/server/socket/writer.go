@@ -31,6 +31,8 @@ type Writer struct {
 	wake     chan struct{}
 	stopped  chan struct{}
 
+	unwritten atomic.Int64
+
 	// These belong to whoever is flushing.
 	flushing batch
 	touched  []*Conn
@@ -104,6 +106,9 @@ func (w *Writer) StageEnd(c *Conn) { w.staged.records = append(w.staged.records,
 // Staged returns how many connections have output in this turn, and its size.
 func (w *Writer) Staged() (conns, bytes int) { return w.conns, w.staged.size }
 
+// Unwritten returns the size of the released output that the Writer has yet to get through.
+func (w *Writer) Unwritten() int64 { return w.unwritten.Load() }
+
 // Release lets the turn's output go. With inline, an idle Writer writes a small turn
 // before it returns, which saves the time that waking a goroutine takes.
 func (w *Writer) Release(inline bool) {
@@ -113,6 +118,7 @@ func (w *Writer) Release(inline bool) {
 	w.turn++
 	w.conns = 0
 	w.budget.used.Add(int64(w.staged.size))
+	w.unwritten.Add(int64(w.staged.size))
 	if inline && w.staged.size <= inlineBytes && !w.busy.Load() {
 		w.flush(&w.staged)
 		return
@@ -179,6 +185,7 @@ func (w *Writer) flush(b *batch) {
 	clear(w.touched)
 	w.touched, w.joined = w.touched[:0], trimmed(w.joined)
 	w.budget.used.Add(-int64(b.size))
+	w.unwritten.Add(-int64(b.size))
 	b.reset()
 }
 
