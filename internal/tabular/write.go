@@ -2,10 +2,13 @@ package tabular
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/notation"
 	"github.com/shardline/shardline/internal/tuple"
@@ -49,62 +52,99 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 	if l.Format == Parquet {
 		return l.newParquetWriter(w, p)
 	}
-	t := &textWriter{Layout: l, out: w}
-	if l.Gzip {
-		t.zip, _ = gzip.NewWriterLevel(w, gzip.BestSpeed) // the level is valid
+	t := &textWriter{out: w, parts: make([]formatter, min(runtime.GOMAXPROCS(0), maxParts))}
+	for i := range t.parts {
+		t.parts[i].Layout = l
 	}
 	if continued {
 		return t, nil
 	}
+	first := &t.parts[0]
 	if l.Names != nil && l.Format != JSONLines {
 		header := make([]tuple.Field, len(l.Names))
 		for i, name := range l.Names {
 			header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
 		}
-		t.text = t.appendRecord(t.text, header)
+		first.text = first.appendRecord(first.text, header)
 	}
-	return t, t.flush()
+	if err := first.pack(); err != nil {
+		return nil, err
+	}
+	_, err := w.Write(first.packed)
+	return t, err
 }
 
+// A batch is formatted, and compressed, on up to maxParts cores, in parts of leastPartBytes or more.
+const maxParts, leastPartBytes = 8, 64 << 10
+
 type textWriter struct {
-	Layout
-	out    io.Writer
-	zip    *gzip.Writer
-	fields []tuple.Field
-	text   []byte
+	out   io.Writer
+	parts []formatter
 }
 
 func (t *textWriter) Close() error { return nil }
 
-func (t *textWriter) WriteBatch(batch []byte) (err error) {
+func (t *textWriter) WriteBatch(batch []byte) error {
+	var group errgroup.Group
+	used := 0
+	for size := max(len(batch)/len(t.parts)+1, leastPartBytes); len(batch) > 0; used++ {
+		rest := batch
+		for len(rest) > 0 && len(batch)-len(rest) < size {
+			_, rest = tuple.Cut(rest)
+		}
+		part, tuples := &t.parts[used], batch[:len(batch)-len(rest)]
+		group.Go(func() error { return part.format(tuples) })
+		batch = rest
+	}
+	err := group.Wait()
+	for i := 0; i < used && err == nil; i++ {
+		_, err = t.out.Write(t.parts[i].packed)
+	}
+	return err
+}
+
+// formatter turns tuples into a piece of a text file. With gzip, that is a whole member.
+type formatter struct {
+	Layout
+	fields       []tuple.Field
+	text, packed []byte
+	zip          *gzip.Writer
+}
+
+func (t *formatter) format(batch []byte) (err error) {
+	// Working on copies keeps cores from sharing cache lines.
+	text, fields := t.text[:0], t.fields
 	for len(batch) > 0 {
-		if t.fields, batch, err = tuple.Read(batch, t.fields); err != nil {
+		if fields, batch, err = tuple.Read(batch, fields); err != nil {
 			return err
 		}
 		if t.Format == JSONLines {
-			t.text = t.appendJSON(t.text, t.fields)
+			text = t.appendJSON(text, fields)
 		} else {
-			t.text = t.appendRecord(t.text, t.fields)
+			text = t.appendRecord(text, fields)
 		}
 	}
-	return t.flush()
+	t.text, t.fields = text, fields
+	return t.pack()
 }
 
-func (t *textWriter) flush() error {
-	text := t.text
-	t.text = t.text[:0]
+func (t *formatter) pack() error {
+	if !t.Gzip {
+		t.packed = t.text
+		return nil
+	}
 	if t.zip == nil {
-		_, err := t.out.Write(text)
-		return err
+		t.zip, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
 	}
-	t.zip.Reset(t.out)
-	if _, err := t.zip.Write(text); err != nil {
-		return err
-	}
-	return t.zip.Close()
+	member := bytes.NewBuffer(t.packed[:0])
+	t.zip.Reset(member)
+	_, err := t.zip.Write(t.text)
+	err = errors.Join(err, t.zip.Close())
+	t.packed = member.Bytes()
+	return err
 }
 
-func (t *textWriter) appendJSON(dst []byte, fields []tuple.Field) []byte {
+func (t *formatter) appendJSON(dst []byte, fields []tuple.Field) []byte {
 	before, closer := byte('['), byte(']')
 	if t.Names != nil {
 		before, closer = '{', '}'
@@ -118,7 +158,7 @@ func (t *textWriter) appendJSON(dst []byte, fields []tuple.Field) []byte {
 	return append(dst, closer, '\n')
 }
 
-func (t *textWriter) appendRecord(dst []byte, fields []tuple.Field) []byte {
+func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
 	delimiter := byte(',')
 	if t.Format == TSV {
 		delimiter = '\t'
@@ -139,7 +179,7 @@ var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': t
 
 // appendText quotes text that could be split or taken for a number, and puts an
 // apostrophe before what a spreadsheet would run as a formula.
-func (t *textWriter) appendText(dst, text []byte) []byte {
+func (t *formatter) appendText(dst, text []byte) []byte {
 	plain := len(text) > 0 && text[0] >= 'A' && text[len(text)-1] != ' '
 	for _, c := range text {
 		plain = plain && !needsQuotes[c]

@@ -2,8 +2,10 @@ package tabular
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -49,6 +51,25 @@ func TestWrittenFilesLoadAgain(t *testing.T) {
 		rows, _, err := read(t, write(t, l, `("r", ?, ?, ?, ?)`, first, second), Options{})
 		require.NoError(t, err)
 		require.Equal(t, first+second, rows, l)
+	}
+}
+
+func TestALargeBatchKeepsItsOrder(t *testing.T) {
+	var batch []byte
+	var want strings.Builder
+	for i := range 50_000 {
+		row := fmt.Sprintf(`("r", %d)`, i)
+		batch = append(batch, pattern(t, row).Encoded...)
+		want.WriteString(row)
+	}
+	for _, l := range []Layout{{Format: CSV}, {Format: JSONLines, Gzip: true}} {
+		var out bytes.Buffer
+		w, err := l.NewWriter(&out, pattern(t, `("r", ?)`), false)
+		require.NoError(t, err)
+		require.NoError(t, w.WriteBatch(batch))
+		rows, _, err := read(t, out.String(), Options{})
+		require.NoError(t, err)
+		require.True(t, want.String() == rows, l)
 	}
 }
 
