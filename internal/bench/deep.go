@@ -22,6 +22,8 @@ type Deep struct {
 	// Names is how many named requests to make, and Signatures how many tuples to
 	// write that each have a signature of their own.
 	Names, Signatures int64
+	// Cold keeps the nodes' tables out of the page cache, as on machines with no memory to spare.
+	Cold bool
 }
 
 const (
@@ -39,6 +41,8 @@ func (d Deep) check(config *Config) error {
 		return invalid("--jobs, --names and --signatures cannot be negative, and --jobs is at most %d", math.MaxInt32/2)
 	case config.Cluster == nil:
 		return invalid("this benchmark restarts nodes and reads their folders, so leave out --addr")
+	case d.Cold && !canUncache:
+		return invalid("--cold needs Linux")
 	case config.Fault.Kind != "":
 		return invalid("this benchmark makes its own faults")
 	}
@@ -69,6 +73,9 @@ func (d Deep) run(ctx context.Context, b *bench) (err error) {
 		return err
 	}
 	defer r.workers.close()
+	if d.Cold {
+		defer r.keepCold(ctx)()
+	}
 	for _, step := range []struct {
 		name string
 		run  func(context.Context) error

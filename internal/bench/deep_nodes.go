@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -42,17 +43,37 @@ func (r *deepRun) replicas() int {
 	return 3
 }
 
-// nodeTableBytes is the size of a node's stored tuples and records, without its Raft log.
-func (r *deepRun) nodeTableBytes(node int) (size int64) {
+// visitTables visits the files of a node's stored tuples and records, without its Raft log.
+func (r *deepRun) visitTables(node int, visit func(path string, entry fs.DirEntry)) {
 	_ = filepath.WalkDir(r.cluster.DataDir(node), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && filepath.Ext(path) == ".sst" {
-			if info, err := entry.Info(); err == nil {
-				size += info.Size()
-			}
+			visit(path, entry)
 		}
 		return nil // files come and go
 	})
+}
+
+func (r *deepRun) nodeTableBytes(node int) (size int64) {
+	r.visitTables(node, func(_ string, entry fs.DirEntry) {
+		if info, err := entry.Info(); err == nil {
+			size += info.Size()
+		}
+	})
 	return size
+}
+
+// keepCold drops every node's tables from the page cache, five times a second, until stop is called.
+func (r *deepRun) keepCold(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for pace.Sleep(ctx, 200*time.Millisecond) {
+			for node := range r.Addrs {
+				r.visitTables(node, func(path string, _ fs.DirEntry) { uncache(path) })
+			}
+		}
+	})
+	return func() { cancel(); running.Wait() }
 }
 
 func (r *deepRun) tableBytes() (size int64) {

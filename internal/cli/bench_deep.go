@@ -20,4 +20,5 @@ bounds each wait, such as that for the lost node.`
 	set.Int64Var(&deep.Jobs, "jobs", 2_000_000, "jobs to load")
 	set.Int64Var(&deep.Names, "names", 200_000, "named requests to make")
 	set.Int64Var(&deep.Signatures, "signatures", 100_000, "tuples to write that each have their own signature")
+	cmd.Flags().BoolVar(&deep.Cold, "cold", false, "keep the nodes' tables out of the page cache")
 }

@@ -1,0 +1,5 @@
+package bench
+
+const canUncache = false
+
+func uncache(string) {}
