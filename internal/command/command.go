@@ -50,6 +50,8 @@ const (
 	// Mark is a Watch that is logged first, with a Token that the leader draws. Later
 	// leaders can then answer its Recheck.
 	Mark
+	// Acknowledge drops the tuples from the record of the take called Name, whose caller has them.
+	Acknowledge
 )
 
 // Commands that a leader answers without logging them.

@@ -9,6 +9,9 @@ package exporter
 // has been synced. A second run cuts the output back to that length and repeats
 // the takes from that number.
 //
+// Once a take is behind the saved state it is acknowledged, and the cluster frees its
+// copy of the tuples. Most copies so never reach the cluster's disks.
+//
 // Takes are made one at a time and a run ends with its second "none", so no take
 // that an earlier run made lies beyond the end of a later one. One "none" would
 // not do: it may be the replay of an old answer.
@@ -27,6 +30,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/notation"
 	"github.com/shardline/shardline/internal/tabular"
@@ -37,7 +42,9 @@ const (
 	stateSuffix = ".drain"
 	// spoolSuffix names the file that collects tuples for Parquet, which cannot be continued.
 	spoolSuffix = ".drain-tuples"
-	saveEvery   = time.Second
+	saveEvery   = 200 * time.Millisecond
+	// parallelAcknowledgements lets one round of consensus carry several.
+	parallelAcknowledgements = 32
 )
 
 type drainState struct {
@@ -47,8 +54,10 @@ type drainState struct {
 	Pattern string `json:"pattern"`
 	Layout  string `json:"layout"`
 	Take    uint64 `json:"take"`
-	Bytes   int64  `json:"bytes"`
-	Tuples  uint64 `json:"tuples"`
+	// Acknowledged is the number of the first take that may not be.
+	Acknowledged uint64 `json:"acknowledged"`
+	Bytes        int64  `json:"bytes"`
+	Tuples       uint64 `json:"tuples"`
 }
 
 // Unfinished is the error of a drain that must be run again to complete its file.
@@ -142,7 +151,11 @@ func (d *drain) resume(saved []byte, size int64) error {
 		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples",
 			d.file.Name(), d.path+stateSuffix)
 	}
-	return d.file.Truncate(d.state.Bytes)
+	if err := d.file.Truncate(d.state.Bytes); err != nil {
+		return err
+	}
+	// The last run may have died before its state was durable, and takes are about to be acknowledged.
+	return d.save()
 }
 
 func (d *drain) save() (err error) {
@@ -164,7 +177,7 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 		}
 		write = writer.WriteBatch
 	}
-	next, saved := d.startTake(ctx), time.Now()
+	next, saved, acknowledged := d.startTake(ctx), time.Now(), d.startAcknowledging(ctx)
 	for nones := 0; next != nil; {
 		reply, err := next()
 		if err != nil {
@@ -182,18 +195,43 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 		d.state.Tuples += reply.Count
 		d.Progress(reply.Count)
 		if next == nil || time.Since(saved) > saveEvery {
-			if saved, err = time.Now(), d.save(); err != nil {
+			if err := errors.Join(acknowledged(), d.save()); err != nil {
 				return err
 			}
+			saved, acknowledged = time.Now(), d.startAcknowledging(ctx)
 		}
 	}
-	return nil
+	return acknowledged()
+}
+
+func (d *drain) request(op wire.Op, take uint64) wire.Request {
+	// With numbers of one width, the records of successive takes lie together on the cluster's disks.
+	return wire.Request{Op: op, Pattern: d.Pattern.Encoded, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%010d", d.state.ID, take)}
 }
 
 func (d *drain) startTake(ctx context.Context) func() (wire.Reply, error) {
-	return d.Space.Start(ctx, wire.Request{
-		Op: wire.OpInp, Pattern: d.Pattern.Encoded, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%d", d.state.ID, d.state.Take),
-	})
+	return d.Space.Start(ctx, d.request(wire.OpInp, d.state.Take))
+}
+
+// startAcknowledging acknowledges the takes before the present one, which must all be saved.
+// It returns a function that waits for that.
+func (d *drain) startAcknowledging(ctx context.Context) func() error {
+	var group errgroup.Group
+	group.SetLimit(parallelAcknowledgements)
+	end := d.state.Take
+	for take := d.state.Acknowledged; take < end; take++ {
+		request := d.request(wire.OpAcknowledge, take)
+		group.Go(func() error {
+			_, err := d.Space.Call(ctx, request)
+			return err
+		})
+	}
+	return func() (err error) {
+		if err = group.Wait(); err == nil {
+			d.state.Acknowledged = end
+		}
+		return err
+	}
 }
 
 func (d *drain) spool(batch []byte) error {

@@ -60,7 +60,7 @@ type Gateway struct {
 type Stats struct {
 	Clients int
 	// Requests is indexed by wire.Op.
-	Requests [wire.OpAdmin + 1]uint64
+	Requests [wire.OpAcknowledge + 1]uint64
 	Errors   uint64
 }
 

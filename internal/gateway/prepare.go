@@ -38,7 +38,7 @@ func Prepare(r *wire.Request, view *cluster.View) *Request {
 	p := &Request{Request: r}
 	switch {
 	case r.Op == wire.OpPing:
-	case r.Op == 0 || r.Op > wire.OpAdmin:
+	case r.Op == 0 || r.Op > wire.OpAcknowledge:
 		p.err = fault.New(fault.Invalid, "unknown operation %d", r.Op)
 	case r.Slot >= limits.Slots:
 		p.err = fault.New(fault.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots)
@@ -89,6 +89,8 @@ func (p *Request) checkOptions() error {
 		return fault.New(fault.TooLarge, "a request ID of %d bytes is over the limit of %d", len(p.Name), limits.NameBytes)
 	case len(p.Error) > limits.ErrorBytes:
 		return fault.New(fault.TooLarge, "an error text of %d bytes is over the limit of %d", len(p.Error), limits.ErrorBytes)
+	case p.Op == wire.OpAcknowledge && p.Name == "":
+		return fault.New(fault.Invalid, "only a named take can be acknowledged")
 	case p.Max > batch:
 		return fault.New(fault.TooLarge, "a batch of %d is over the limit of %d", p.Max, batch)
 	case !areaAllows(p.Area, p.Op):
@@ -119,7 +121,11 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 
 // computeDigest covers the arguments that a named request must repeat.
 func (p *Request) computeDigest() uint64 {
-	fixed := binary.BigEndian.AppendUint32([]byte{byte(p.Op), byte(p.Area)}, max(p.Max, 1))
+	op := p.Op
+	if op == wire.OpAcknowledge {
+		op = wire.OpInp
+	}
+	fixed := binary.BigEndian.AppendUint32([]byte{byte(op), byte(p.Area)}, max(p.Max, 1))
 	if p.Claim != nil {
 		fixed = binary.BigEndian.AppendUint64(fixed, p.Claim.Secret)
 	}

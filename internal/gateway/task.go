@@ -59,6 +59,8 @@ func (t *task) start() {
 		} else {
 			t.startOpenTake()
 		}
+	case wire.OpAcknowledge:
+		t.acknowledge()
 	default:
 		t.startReading()
 	}

@@ -54,3 +54,25 @@ func TestLargeAnswersAreNotRememberedForADay(t *testing.T) {
 	r.pass(3*limits.CrowdedRecordAge, time.Second)
 	require.EqualValues(t, fault.OutcomeUnknown, r.do(take).Outcome.Code)
 }
+
+func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {
+	r := newRig(t, 1)
+	for range 2 {
+		r.do(r.request(outOfOne("blob", make([]byte, 100_000))))
+	}
+	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
+	acknowledge := command.Command{Kind: command.Acknowledge, Name: "n", Digest: 6}
+	r.do(r.request(take))
+	require.EqualValues(t, fault.IDMismatch, r.do(acknowledge).Outcome.Code)
+	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
+
+	acknowledge.Digest = take.Digest
+	for range 2 {
+		require.Equal(t, command.Done, r.do(acknowledge).Outcome.Status)
+		r.checkpoint()
+		r.restart()
+		require.EqualValues(t, fault.OutcomeUnknown, r.do(r.request(take)).Outcome.Code)
+	}
+	require.EqualValues(t, 1, r.count(take.Pattern))
+	r.shard.Records(space, "", func(_ string, value []byte) { require.Less(t, len(value), 100) })
+}

@@ -109,7 +109,7 @@ func (l *leader) route(c *call) {
 		l.propose(c)
 	case command.Deliver:
 		l.serveDeliver(c)
-	case command.Release, command.Fail, command.Close, command.Advance, command.Drop:
+	case command.Release, command.Fail, command.Close, command.Advance, command.Acknowledge, command.Drop:
 		l.propose(c)
 	case command.Read, command.Watch:
 		if c.Patience == command.Wait {

@@ -131,6 +131,8 @@ func (m *Machine) Execute(c *command.Command) command.Outcome {
 		m.drop(c.Space)
 	case command.Mark:
 		m.addMark(c)
+	case command.Acknowledge:
+		return m.acknowledge(c)
 	case command.Advance:
 		return m.advance(c)
 	default:

@@ -172,6 +172,21 @@ func (m *Machine) advance(c *command.Command) command.Outcome {
 	return home
 }
 
+// acknowledge leaves the name closed, so that a late copy of its take removes nothing.
+func (m *Machine) acknowledge(c *command.Command) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	switch named := m.named(namePrefix, c); {
+	case fault.Code(named.Code) == fault.IDMismatch:
+		return named
+	case len(named.Tuples) > 0:
+		refusal := command.Refuse(fault.New(fault.OutcomeUnknown, "the take was acknowledged"))
+		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
+	}
+	return command.Outcome{Status: command.Done}
+}
+
 func (m *Machine) named(prefix string, c *command.Command) command.Outcome {
 	value, ok := m.store.Get(c.Space, prefix+c.Name)
 	if !ok {

@@ -49,7 +49,7 @@ type capture struct {
 	shard   *Shard
 	number  uint64
 	edits   []edit
-	gone    []edit // deletions of whole spaces and bags
+	gone    []edit // ranges to sweep: whole spaces and bags, and shrunken records
 	dropped []uint64
 	records []capturedRecords
 	bags    []capturedBag
@@ -94,6 +94,10 @@ func (s *Shard) capture(header []byte) *capture {
 			c.records = append(c.records, capturedRecords{sp, sp.records})
 			sp.savingRecords, sp.records = sp.records, nil
 			s.recharge(&sp.recordCharge, 0, false)
+		}
+		if r := &sp.shrunk; r.end != "" {
+			c.gone = append(c.gone, edit{key: s.home.recordKey(sp.id, r.from), end: s.home.recordKey(sp.id, r.end)})
+			r.from, r.end = "", ""
 		}
 	}
 	s.engine.dirtyBags -= int64(len(s.dirty))

@@ -39,6 +39,21 @@ func (s *Shard) Put(space uint64, key string, value []byte) {
 	}
 }
 
+// Shrink is Put over a large record, whose disk it has freed soon after the next checkpoint.
+func (s *Shard) Shrink(space uint64, key string, value []byte) {
+	if s.dead {
+		return
+	}
+	sp := s.space(space)
+	if _, unsaved := sp.records[key]; !unsaved {
+		if sp.shrunk.end == "" {
+			sp.shrunk.from = key
+		}
+		sp.shrunk.from, sp.shrunk.end = min(sp.shrunk.from, key), max(sp.shrunk.end, key+"\x00")
+	}
+	sp.setRecord(key, value)
+}
+
 // Delete removes a record, if it exists.
 func (s *Shard) Delete(space uint64, key string) {
 	if sp := s.spaces[space]; sp != nil {

@@ -28,6 +28,7 @@ type space struct {
 	savingRecords map[string][]byte // captured, and not yet durable
 	recordsStored bool              // the disk may hold records
 	recordCharge  charge
+	shrunk        struct{ from, end string } // spans the records that have shrunk since the last capture
 }
 
 type keyRange struct{ from, end BagKey }

@@ -111,6 +111,25 @@ func TestFreedDataFreesTheDisk(t *testing.T) {
 	}
 }
 
+func TestShrunkenRecordsFreeTheDisk(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	keys := []string{"a", "b", "c"}
+	for i, key := range keys {
+		r.shard.Put(1, key, appendResults(nil, i, 100_000))
+	}
+	r.checkpoint()
+	tableBytes := func() uint64 { return r.engine.disk.db.Metrics().Table.Local.LiveSize }
+	require.Greater(t, tableBytes(), uint64(2<<20))
+	for _, key := range keys {
+		r.shard.Shrink(1, key, []byte{1})
+	}
+	r.checkpoint()
+	for range 3 * upkeepTicks {
+		r.tick()
+	}
+	require.Less(t, tableBytes(), uint64(100<<10))
+}
+
 func TestMemoryStaysWithinTheBudget(t *testing.T) {
 	const budget = 8 << 20
 	r := memoryRig(t, budget)

@@ -4,8 +4,8 @@ import "context"
 
 // Pebble drops the tables that a range deletion covers whole, but leaves the
 // rest until later writes push them down, which on an idle node is never. So
-// when a space, a shard or all of a bag has gone, its keys are swept a little
-// later.
+// when a space, a shard, all of a bag or most of a large record has gone, its keys
+// are swept a little later.
 const (
 	// maxSweeps bounds the list. What does not fit is left to Pebble.
 	maxSweeps = 4096
@@ -16,7 +16,7 @@ const (
 )
 
 type sweeps struct {
-	fresh, due []edit // range deletions
+	fresh, due []edit // ranges of keys
 	running    bool
 }
 

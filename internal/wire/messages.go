@@ -40,24 +40,25 @@ type Op uint8
 // The operations, with the request fields that each reads and the reply fields
 // that it sets. All but OpPing, OpSpace and OpAdmin also read Space.
 const (
-	OpPing    Op = iota + 1 // → Stamp. Its Slot and Seq are only echoed.
-	OpSpace                 // Name → Space
-	OpOut                   // Tuples
-	OpIn                    // Pattern, Max → Tuples, Count
-	OpInp                   // as OpIn; Count 0 is "none"
-	OpRd                    // Pattern → Tuples, Count
-	OpRdp                   // as OpRd; Count 0 is "none"
-	OpUpdate                // one of Updates → Tuples (as it now stands), Changed
-	OpClaim                 // Pattern, Max, Lease → Tuples, Count, Claims, Notes
-	OpFinish                // Claim, Tuples, Updates; with Pattern and Lease, see Request.Pattern
-	OpRelease               // Claim
-	OpFail                  // Claim, Error → Changed (the job was parked)
-	OpRenew                 // Claim
-	OpCount                 // Pattern → Count (waiting), Claimed, Parked
-	OpScan                  // Pattern, Max, Cursor → Tuples, Count, Notes, Cursor (empty at the end)
-	OpWait                  // Pattern
-	OpRequeue               // Pattern, Max → Count parked jobs put back; 0 is "none"
-	OpAdmin                 // Name, Body → Body. See package admin.
+	OpPing        Op = iota + 1 // → Stamp. Its Slot and Seq are only echoed.
+	OpSpace                     // Name → Space
+	OpOut                       // Tuples
+	OpIn                        // Pattern, Max → Tuples, Count
+	OpInp                       // as OpIn; Count 0 is "none"
+	OpRd                        // Pattern → Tuples, Count
+	OpRdp                       // as OpRd; Count 0 is "none"
+	OpUpdate                    // one of Updates → Tuples (as it now stands), Changed
+	OpClaim                     // Pattern, Max, Lease → Tuples, Count, Claims, Notes
+	OpFinish                    // Claim, Tuples, Updates; with Pattern and Lease, see Request.Pattern
+	OpRelease                   // Claim
+	OpFail                      // Claim, Error → Changed (the job was parked)
+	OpRenew                     // Claim
+	OpCount                     // Pattern → Count (waiting), Claimed, Parked
+	OpScan                      // Pattern, Max, Cursor → Tuples, Count, Notes, Cursor (empty at the end)
+	OpWait                      // Pattern
+	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
+	OpAdmin                     // Name, Body → Body. See package admin.
+	OpAcknowledge               // a named OpInp's Name, Pattern and Max. Its shard forgets its tuples, and refuses retries.
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
