@@ -19,7 +19,7 @@ func (r *Rig) slowSyncs(nodes ...*Node) {
 // powerOne is silent: nobody hears of it until the machine is back.
 func powerOne(r *Rig, nodes []*Node) {
 	r.slowSyncs(nodes[0])
-	r.loseDisk(nodes, func(n *Node) {
+	r.spoilDisks(nodes, 1, 0, func(n *Node) {
 		everyone := slices.Concat(Hosts(nodes[1:]...), r.clients)
 		r.Network.Cut(Hosts(n), everyone)
 		r.CutPower(n)
@@ -69,61 +69,72 @@ func fullDisk(r *Rig, nodes []*Node) {
 }
 
 func damage(r *Rig, nodes []*Node) {
-	r.loseDisk(nodes, func(n *Node) {
-		n.Kill()
-		n.Damage()
-	})
+	r.spoilDisks(nodes, 1, 1, (*Node).Damage)
 	r.Mend()
 	// The damage may lie unnoticed in a file that is seldom read, which would make the
 	// next lost disk a second one. So this disk is replaced too.
 	r.holdBriefly()
-	nodes[0].Kill()
 	nodes[0].ReplaceFolder("")
 }
 
 func emptyFolder(r *Rig, nodes []*Node) {
-	r.loseDisk(nodes, func(n *Node) {
-		n.Kill()
-		n.ReplaceFolder("")
-	})
+	r.spoilDisks(nodes, 1, 1, func(n *Node) { n.ReplaceFolder("") })
 }
 
 func olderFolder(r *Rig, nodes []*Node) {
-	nodes[0].Kill()
-	older := nodes[0].CopyFolder()
-	r.Mend()
-	r.loseDisk(nodes, func(n *Node) {
-		n.Kill()
-		n.ReplaceFolder(older)
-	})
+	older := r.copyFolders(nodes[0])
+	r.spoilDisks(nodes, 1, 0, func(n *Node) { n.ReplaceFolder(older[n]) })
 }
 
-// loseDisk lets spoil end the first node and spoil its disk. Half of the time, that
-// node had been needed for a majority while the second was cut off, and it comes back
-// with only the second to talk to: if the two elect a leader, committed data is lost.
-func (r *Rig) loseDisk(nodes []*Node, spoil func(*Node)) {
-	victim, trap := nodes[0], r.oneIn(2)
+// twoDisks rolls back two disks at once, or rolls back one and empties another.
+func twoDisks(r *Rig, nodes []*Node) {
+	emptied := r.random.IntN(3) / 2
+	older := r.copyFolders(nodes[emptied:2]...)
+	r.Logf("%d of the two disks will be empty", emptied)
+	r.spoilDisks(nodes, 2, emptied, func(n *Node) { n.ReplaceFolder(older[n]) })
+}
+
+func (r *Rig) copyFolders(nodes ...*Node) map[*Node]string {
+	copies := map[*Node]string{}
+	for _, n := range nodes {
+		n.Kill()
+		copies[n] = n.CopyFolder()
+		r.Mend()
+	}
+	return copies
+}
+
+// spoilDisks lets spoil end the first count nodes and spoil their disks, of which some are
+// lost for good. Half of the time, those nodes had been needed for a majority while as
+// many others were cut off, and they come back with only those to talk to: if these elect
+// a leader, committed data is lost.
+func (r *Rig) spoilDisks(nodes []*Node, count, lost int, spoil func(*Node)) {
+	victims, behind, rest, trap := nodes[:count], nodes[count:2*count], nodes[2*count:], r.oneIn(2)
 	if trap {
-		r.Logf("%v falls behind first", nodes[1])
-		r.Network.Cut(Hosts(nodes[1]), Hosts(r.Others(nodes[1])...))
+		r.Logf("%v fall behind first", behind)
+		r.Network.Cut(Hosts(behind...), Hosts(r.Others(behind...)...))
 		r.sleep(time.Second + r.upTo(r.Hold))
 		r.stalls.Outage()
 	}
-	spoil(victim)
-	if r.oneIn(2) {
-		r.Logf("the machine of %v restarts too", victim)
-		r.check(os.RemoveAll(victim.path("memory")))
+	for _, n := range victims {
+		spoil(n)
+		if r.oneIn(2) {
+			r.Logf("the machine of %v restarts too", n)
+			r.check(os.RemoveAll(n.path("memory")))
+		}
+		n.Set(Conditions{})
 	}
-	victim.Set(Conditions{})
 	if trap {
-		r.Network.Reset(Hosts(nodes[1]), Hosts(nodes...))
+		r.Network.Reset(Hosts(behind...), Hosts(nodes...))
 		r.Network.Heal()
-		r.Network.Cut(Hosts(nodes[:2]...), Hosts(nodes[2:]...))
-		victim.Start()
+		r.Network.Cut(Hosts(r.Others(rest...)...), Hosts(rest...))
+		for _, n := range victims {
+			n.Start()
+		}
 		r.sleep(2*time.Second + r.upTo(r.Hold))
 	} else if r.oneIn(2) {
 		r.undo()
-		r.Logf("a storm breaks while %v recovers", victim)
-		r.stormWithPower()
+		r.Logf("a storm breaks while %v recover", victims)
+		r.stormAfterLosing(lost, count-lost)
 	}
 }

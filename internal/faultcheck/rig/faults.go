@@ -46,6 +46,7 @@ var faults = map[string]fault{
 	"damage":          damage,
 	"empty-folder":    emptyFolder,
 	"older-folder":    olderFolder,
+	"two-disks":       twoDisks,
 	"add-and-drain":   addAndDrain,
 	"replace":         replace,
 	"stay-dead":       stayDead,
@@ -53,17 +54,26 @@ var faults = map[string]fault{
 	"rolling-restart": rollingRestart,
 }
 
+// needReplicas has the faults that the promises cover only with this many replicas.
+var needReplicas = map[string]int{"two-disks": 5}
+
 // Faults lists the names that Inject takes.
 func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
 
 // Inject deals the named faults in random order, round after round, until done says
-// that enough rounds have been completed or the verdict has failed.
+// that enough rounds have been completed or the verdict has failed. It leaves out those
+// that need more replicas.
 func (r *Rig) Inject(names []string, done func(rounds int) bool) error {
 	for _, name := range names {
 		if faults[name] == nil {
 			return fmt.Errorf("no fault %q; there are %v", name, Faults())
 		}
 	}
+	tooFew := func(name string) bool { return r.Replicas < needReplicas[name] }
+	if len(names) == 1 && tooFew(names[0]) {
+		return fmt.Errorf("the fault %s needs %d replicas", names[0], needReplicas[names[0]])
+	}
+	names = slices.DeleteFunc(slices.Clone(names), tooFew)
 	for rounds := 0; len(names) > 0; rounds++ {
 		for _, i := range r.random.Perm(len(names)) {
 			if r.sleep(r.Hold / 4); done(rounds) || len(r.Broken()) > 0 || r.ctx.Err() != nil {
@@ -173,9 +183,22 @@ func failovers(r *Rig, nodes []*Node) {
 // storm piles faults on each other, of every kind that leaves synced data alone.
 func storm(r *Rig, _ []*Node) { r.storm(func(n *Node) { r.CutPower(n) }) }
 
-// stormWithPower spares the power. A replica that reboots while another has lost its
-// disk for good has to wait for the operator.
-func (r *Rig) stormWithPower() { r.storm((*Node).Kill) }
+// stormAfterLosing is a storm while some disks are gone for good, and others are in doubt.
+// With a replica gone, one that reboots needs a majority that has not, or else the
+// operator. So only as many machines lose power as leave such a majority.
+func (r *Rig) stormAfterLosing(lost, inDoubt int) {
+	mayReboot := r.Members
+	if lost > 0 {
+		mayReboot = r.shuffled()[:max(0, (r.Replicas-1)/2-lost-inDoubt)]
+		r.CutPower(mayReboot...)
+	}
+	r.storm(func(n *Node) {
+		if slices.Contains(mayReboot, n) {
+			r.CutPower(n)
+		}
+		n.Kill()
+	})
+}
 
 func (r *Rig) storm(crash func(*Node)) {
 	r.stalls.Outage()

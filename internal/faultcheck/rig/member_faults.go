@@ -31,32 +31,39 @@ func (r *Rig) awaitReplicas(asked, on *Node, some bool) {
 }
 
 // remove takes n out of the cluster, and destroys its data once no shard needs it.
-func (r *Rig) remove(asked, n *Node) {
+func (r *Rig) remove(asked, n *Node, meanwhile func()) {
 	n.mayExit.Store(true)
 	r.command(asked, admin.RemoveNode, n)
 	r.Members = r.Others(n)
+	meanwhile()
 	r.AwaitWhole()
 	n.Kill()
 	r.check(os.RemoveAll(n.path("")))
+}
+
+// perhapsStorm raises a storm half of the time, and mends what it broke.
+func (r *Rig) perhapsStorm(lostDisks int) {
+	if r.oneIn(2) {
+		r.Logf("a storm breaks")
+		r.stormAfterLosing(lostDisks, 0)
+		r.undo()
+	}
 }
 
 // addAndDrain may also raise a storm while replicas are on the move.
 func addAndDrain(r *Rig, nodes []*Node) {
 	r.awaitReplicas(nodes[1], r.add(), true)
 	r.command(nodes[1], admin.DrainNode, nodes[0])
-	if r.oneIn(2) {
-		r.Logf("a storm breaks")
-		storm(r, nil)
-		r.undo()
-	}
+	r.perhapsStorm(0)
 	r.awaitReplicas(nodes[1], nodes[0], false)
-	r.remove(nodes[1], nodes[0])
+	r.remove(nodes[1], nodes[0], func() {})
 }
 
+// replace may also raise a storm while the dead node's replicas are rebuilt.
 func replace(r *Rig, nodes []*Node) {
 	nodes[0].Kill()
 	r.add()
-	r.remove(nodes[1], nodes[0])
+	r.remove(nodes[1], nodes[0], func() { r.perhapsStorm(1) })
 }
 
 // stayDead waits until the cluster has rebuilt a dead node's replicas elsewhere, and

@@ -179,9 +179,10 @@ func (r *Rig) CutPower(nodes ...*Node) {
 	}
 }
 
-// ReplaceFolder gives n, which is down, a copy of another data folder, or an empty
-// one if from is "".
+// ReplaceFolder kills n and gives it a copy of another data folder, or an empty one if
+// from is "".
 func (n *Node) ReplaceFolder(from string) {
+	n.Kill()
 	n.rig.check(errors.Join(os.RemoveAll(n.DataDir()), os.RemoveAll(n.path(UndoFolder)), os.Mkdir(n.DataDir(), 0o700)))
 	if from != "" {
 		n.rig.check(os.CopyFS(n.DataDir(), os.DirFS(from)))
@@ -195,8 +196,9 @@ func (n *Node) CopyFolder() string {
 	return saved
 }
 
-// Damage spoils one file of n, which is down.
+// Damage kills n and spoils one of its files.
 func (n *Node) Damage() {
+	n.Kill()
 	what, err := disk.Damage(n.DataDir(), n.rig.random, func(name string) bool { return strings.Contains(name, "set-aside") })
 	n.rig.check(errors.Join(err, os.RemoveAll(n.path(UndoFolder))))
 	n.rig.Logf("%s", what)
