@@ -68,3 +68,43 @@ func TestJobBook(t *testing.T) {
 		expectBroken(t, b.Verdict, test.broken, name)
 	}
 }
+
+func TestRegister(t *testing.T) {
+	for name, test := range map[string]struct {
+		broken verdict.Promise
+		events func(*register)
+	}{
+		"old or new during a write": {"", func(g *register) { g.begin(2); g.saw("", 0, 0); g.saw("", 0, 2) }},
+		"none during a take":        {"", func(g *register) { g.begin(1); g.missed("", 0); g.counted("", 0, 1) }},
+		"stale":                     {verdict.Linearizable, func(g *register) { g.begin(2); g.reached(2); g.saw("", g.least(), 0) }},
+		"new, then old":             {verdict.Linearizable, func(g *register) { g.begin(2); g.saw("", 0, 2); g.saw("", g.least(), 0) }},
+		"gone, then back":           {verdict.Linearizable, func(g *register) { g.begin(1); g.missed("", 0); g.saw("", g.least(), 0) }},
+		"never written":             {verdict.Linearizable, func(g *register) { g.saw("", 0, 2) }},
+		"counted after its take":    {verdict.Linearizable, func(g *register) { g.begin(1); g.reached(1); g.counted("", g.least(), 1) }},
+		"none after its return":     {verdict.TrueNone, func(g *register) { g.begin(1); g.begin(2); g.reached(2); g.missed("", g.least()) }},
+	} {
+		g := &register{Verdict: verdict.New(io.Discard), name: name, gap: -1}
+		test.events(g)
+		expectBroken(t, g.Verdict, test.broken, name)
+	}
+}
+
+func TestScoreboard(t *testing.T) {
+	for name, test := range map[string]struct {
+		broken verdict.Promise
+		events func(*scoreboard)
+	}{
+		"seen before its answer": {"", func(b *scoreboard) { b.sawBest("", 5, 9); b.updated(9); b.audit(9, 1, []int64{5}) }},
+		"stale best":             {verdict.Linearizable, func(b *scoreboard) { b.sawBest("", b.standing().best, 0) }},
+		"stale count":            {verdict.Linearizable, func(b *scoreboard) { b.sawDone("", b.standing().done, 0) }},
+		"update dropped":         {verdict.Linearizable, func(b *scoreboard) { b.updated(9); b.audit(5, 1, []int64{5}) }},
+		"refused score seen":     {verdict.OneResult, func(b *scoreboard) { b.sawBest("", 5, 9); b.audit(5, 1, []int64{5}) }},
+		"refused add seen":       {verdict.OneResult, func(b *scoreboard) { b.sawDone("", 1, 2); b.audit(5, 1, []int64{5}) }},
+		"refused result stored":  {verdict.OneResult, func(b *scoreboard) { b.audit(5, 1, []int64{5, 9}) }},
+	} {
+		b := &scoreboard{Verdict: verdict.New(io.Discard), name: name}
+		b.finished(5)
+		test.events(b)
+		expectBroken(t, b.Verdict, test.broken, name)
+	}
+}

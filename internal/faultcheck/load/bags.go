@@ -30,9 +30,9 @@ type bag struct {
 func startBags(r *Run) (audit func()) {
 	var bags []*bag
 	for _, named := range []bool{false, true} {
-		add := func(kind string, clients []*client, takers int, first func(int64) any, firstPattern, lastPattern any) {
+		addBag := func(kind string, clients []*client, takers int, first func(int64) any, firstPattern, lastPattern any) {
 			name := fmt.Sprintf("%s named=%t", kind, named)
-			b := &bag{newLedger(r.Verdict, name), r, clients, named, first, shardline.Pattern{firstPattern, shardline.Int, name, lastPattern}}
+			b := &bag{newLedger(r.Verdict, name), r, withHTTP(clients), named, first, shardline.Pattern{firstPattern, shardline.Int, name, lastPattern}}
 			b.start(takers, r.OpsPerSecond/50)
 			bags = append(bags, b)
 		}
@@ -41,9 +41,9 @@ func startBags(r *Run) (audit func()) {
 		if named {
 			openTakers = 1 + openTakers/8
 		}
-		add("directed", r.plain, 4, func(int64) any { return tag }, tag, shardline.Bytes)
-		add("open", r.plain, openTakers, func(id int64) any { return id % 251 }, shardline.Int, shardline.Bytes)
-		add("keyed", r.keyed, 4, func(int64) any { return keyedItem }, keyedItem, shardline.Any)
+		addBag("directed", r.plain, 4, func(int64) any { return tag }, tag, shardline.Bytes)
+		addBag("open", r.plain, openTakers, func(id int64) any { return id % 251 }, shardline.Int, shardline.Bytes)
+		addBag("keyed", r.keyed, 4, func(int64) any { return keyedItem }, keyedItem, shardline.Any)
 	}
 	return func() {
 		for _, b := range bags {
@@ -101,8 +101,8 @@ func (b *bag) produce() {
 	id := b.open()
 	t := b.tuple(id)
 	if b.named {
-		(&named{clients: b.clients, op: "out", argument: t, do: func(ctx context.Context, c *client, id shardline.Option) (any, error) {
-			return nil, c.Out(ctx, t, id)
+		(&named{clients: b.clients, op: "out", argument: t, do: func(ctx context.Context, c *client, id string) (any, error) {
+			return nil, c.door.out(ctx, []shardline.Tuple{t}, id)
 		}}).send()
 	} else {
 		pick(b.clients).out(t)
@@ -116,14 +116,14 @@ func (b *bag) take() {
 	var s span
 	if b.named {
 		var answer any
-		answer, s = (&named{clients: b.clients, op: "in", argument: b.pattern, waits: true, do: func(ctx context.Context, c *client, id shardline.Option) (any, error) {
-			return c.InMany(ctx, b.pattern, most, id)
+		answer, s = (&named{clients: b.clients, op: "in", argument: b.pattern, waits: true, do: func(ctx context.Context, c *client, id string) (any, error) {
+			return c.door.match(ctx, "in", b.pattern, most, id)
 		}}).send()
 		tuples = answer.([]shardline.Tuple)
 	} else {
 		c := pick(b.clients)
 		s, _ = c.try(0, "in", b.pattern, func(ctx context.Context) (_ any, err error) {
-			tuples, err = c.InMany(ctx, b.pattern, most)
+			tuples, err = c.door.match(ctx, "in", b.pattern, most, "")
 			return tuples, err
 		})
 	}
@@ -150,8 +150,8 @@ func (b *bag) probeAndTake() {
 	var s span
 	if b.named {
 		var answer any
-		answer, s = (&named{clients: b.clients, op: "inp", argument: b.pattern, do: func(ctx context.Context, c *client, id shardline.Option) (any, error) {
-			return new(found).probed(c.Inp(ctx, b.pattern, id))
+		answer, s = (&named{clients: b.clients, op: "inp", argument: b.pattern, do: func(ctx context.Context, c *client, id string) (any, error) {
+			return new(found).matched(c.door.match(ctx, "inp", b.pattern, 0, id))
 		}}).send()
 		t = answer.(shardline.Tuple)
 	} else {
@@ -174,7 +174,7 @@ func (c *client) drain(p shardline.Pattern, took func(shardline.Tuple, span)) {
 	for {
 		var tuples []shardline.Tuple
 		s := c.insist("inp", p, func(ctx context.Context) (_ any, err error) {
-			tuples, err = c.InpMany(ctx, p, 1000)
+			tuples, err = c.door.match(ctx, "inp", p, 1000, "")
 			return tuples, err
 		})
 		if len(tuples) == 0 {

@@ -6,9 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,35 +15,20 @@ import (
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
 )
 
-// client is a connection whose requests are recorded.
+// client is a connection whose requests are recorded. Workloads that take either door
+// use only door, and the others the library itself.
 type client struct {
 	*shardline.Client
+	door   door
+	http   *httpNodes
 	run    *Run
 	number int
 	space  string
+	// pinned says that it cannot leave its node, so it is owed no answer.
+	pinned bool
 }
 
-// connect makes a client that lasts as long as the run. With pinnedTo, it never
-// leaves that node.
-func (r *Run) connect(ctx context.Context, number int, pinnedTo string) (*client, error) {
-	addrs, options := r.Addrs, slices.Clone(r.Options)
-	if pinnedTo != "" {
-		addrs, options = []string{pinnedTo}, append(options, shardline.WithFixedAddrs())
-	}
-	if r.Dial != nil {
-		options = append(options, shardline.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) { return r.Dial(ctx, number, addr) }))
-	}
-	c, err := shardline.Connect(ctx, addrs, options...)
-	if err != nil {
-		return nil, err
-	}
-	context.AfterFunc(r.ctx, func() { _ = c.Close() })
-	return &client{Client: c, run: r, number: number}, nil
-}
-
-func (c *client) in(space string) *client { return &client{c.Space(space), c.run, c.number, space} }
-
-// request makes one call of the library.
+// request makes one call of a door or the library.
 type request func(ctx context.Context) (answer any, err error)
 
 // span is when a request was first sent and when its answer came.
@@ -123,8 +106,37 @@ func (c *client) insist(op string, argument any, do request) span {
 	}
 }
 
+// until makes a request that may wait for a match, and is cancelled when wanted ends.
+func (c *client) until(wanted context.Context, op string, argument any, do request) span {
+	s, _ := c.try(0, op, argument, func(context.Context) (any, error) {
+		answer, err := do(wanted)
+		if wanted.Err() != nil && changedNothing(err) {
+			return answer, nil
+		}
+		return answer, err
+	})
+	return s
+}
+
+// read makes a read that need not wait for a match. Only a pinned client gives up on it.
+func (c *client) read(op string, p shardline.Pattern, do request) (_ span, answered bool) {
+	if c.pinned {
+		return c.glance(op, p, do)
+	}
+	return c.insist(op, p, do), true
+}
+
+// glance makes a read that is owed no answer.
+func (c *client) glance(op string, p shardline.Pattern, do request) (_ span, answered bool) {
+	s, err := c.try(2*time.Second, op, p, do)
+	if err == nil && c.pinned {
+		c.run.Add("reads through one fixed node", 1)
+	}
+	return s, err == nil
+}
+
 func (c *client) out(t shardline.Tuple) span {
-	return c.insist("out", t, func(ctx context.Context) (any, error) { return nil, c.Out(ctx, t) })
+	return c.insist("out", t, func(ctx context.Context) (any, error) { return nil, c.door.out(ctx, []shardline.Tuple{t}, "") })
 }
 
 // found is an answer that is a tuple, or nil for "none", kept for the caller.
@@ -137,24 +149,57 @@ func (f *found) waited(t shardline.Tuple, err error) (any, error) {
 
 func (f *found) probed(t shardline.Tuple, _ bool, err error) (any, error) { return f.waited(t, err) }
 
-func (c *client) rdp(p shardline.Pattern) (shardline.Tuple, span) {
+func (f *found) matched(tuples []shardline.Tuple, err error) (any, error) {
+	if len(tuples) == 0 {
+		return f.waited(nil, err)
+	}
+	return f.waited(tuples[0], err)
+}
+
+func (c *client) probe(op string, p shardline.Pattern) (shardline.Tuple, span) {
 	var f found
-	s := c.insist("rdp", p, func(ctx context.Context) (any, error) { return f.probed(c.Rdp(ctx, p)) })
+	s := c.insist(op, p, func(ctx context.Context) (any, error) { return f.matched(c.door.match(ctx, op, p, 0, "")) })
 	return f.Tuple, s
 }
 
-func (c *client) inp(p shardline.Pattern) (shardline.Tuple, span) {
-	var f found
-	s := c.insist("inp", p, func(ctx context.Context) (any, error) { return f.probed(c.Inp(ctx, p)) })
-	return f.Tuple, s
-}
+func (c *client) rdp(p shardline.Pattern) (shardline.Tuple, span) { return c.probe("rdp", p) }
+
+func (c *client) inp(p shardline.Pattern) (shardline.Tuple, span) { return c.probe("inp", p) }
 
 func (c *client) count(p shardline.Pattern) (counts shardline.Counts) {
 	c.insist("count", p, func(ctx context.Context) (_ any, err error) {
-		counts, err = c.Count(ctx, p)
+		counts, err = c.door.count(ctx, p)
 		return counts, err
 	})
 	return counts
+}
+
+// update makes an update that has a match, or needs none.
+func (c *client) update(u update) (now shardline.Tuple, changed bool, s span) {
+	s = c.insist(u.kind, u, func(ctx context.Context) (_ any, err error) {
+		now, changed, err = c.door.update(ctx, u, "")
+		return []any{now, changed}, err
+	})
+	return now, changed, s
+}
+
+// claimStored claims a tuple that is stored, for longer than any fault lasts.
+func (c *client) claimStored(p shardline.Pattern) (held *claim, s span) {
+	s = c.insist("claim", p, func(ctx context.Context) (_ any, err error) {
+		held, err = c.door.claim(ctx, p, terms{lease: time.Hour, detached: true})
+		return held.describe(), err
+	})
+	return held, s
+}
+
+// settle repeats a finish, release, fail or renew until it is accepted or the claim is lost.
+func (c *client) settle(op string, held *claim, e effects) (_ span, accepted bool) {
+	for {
+		s, err := c.once(op, []any{held.tuple, e.outs}, func(ctx context.Context) (any, error) { return nil, c.door.settle(ctx, op, held, e) })
+		if err == nil || errors.Is(err, shardline.ErrClaimLost) {
+			return s, err == nil
+		}
+	}
 }
 
 // briefly is a time-out short enough to race with the request.

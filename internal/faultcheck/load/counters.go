@@ -3,6 +3,9 @@ package load
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,13 +16,15 @@ import (
 // counter is one tuple that only grows. Its value lies between the additions that
 // were acknowledged and those that were begun.
 type counter struct {
-	run                 *Run
-	name                string
+	run  *Run
+	name string
+	// hot says that the tuple is also taken and put back.
+	hot                 bool
 	begun, acknowledged atomic.Int64
 }
 
 // startCounters adds to counters on many shards. One more is hot: it is also taken and
-// put back. Some readers cannot leave their node, so they meet deposed leaders.
+// put back.
 func startCounters(r *Run) (audit func()) {
 	newCounter := func(name string) *counter {
 		r.plain[0].out(shardline.Tuple{name, 0})
@@ -31,25 +36,15 @@ func startCounters(r *Run) (audit func()) {
 		r.repeat(r.OpsPerSecond/20/float64(len(counters)), counters[i].add)
 	}
 	hot := newCounter("hot")
+	hot.hot = true
 	for range 8 {
 		r.repeat(r.OpsPerSecond/400, hot.add)
 		r.repeat(r.OpsPerSecond/400, hot.takeAndPutBack)
 	}
-	for i, addr := range r.Addrs {
-		r.running.Go(func() {
-			var pinned *client
-			for ; pinned == nil; pause(r.loading, time.Second) {
-				if r.loading.Err() != nil {
-					return
-				}
-				pinned, _ = r.connect(r.loading, r.Clients+i, addr) // a node may come later
-			}
-			pinned = pinned.in(r.plain[0].space)
-			paced(r.loading, r.OpsPerSecond/10/float64(len(r.Addrs)), func() {
-				r.running.Go(func() { pick(counters).read(pinned) }) // so that reads queue up behind a frozen node
-			})
-		})
-	}
+	r.repeat(r.OpsPerSecond/10, func() {
+		r.running.Go(func() { pick(counters).read(r.anyGateway(r.plain)) }) // so that reads queue up behind a frozen node
+	})
+	r.repeat(r.OpsPerSecond/100, (&batches{run: r}).step)
 	return func() {
 		for _, k := range append(counters, hot) {
 			t, s := r.plain[0].rdp(k.pattern())
@@ -71,12 +66,16 @@ func (k *counter) check(op string, t shardline.Tuple, least int64, s span) {
 	}
 }
 
-// inTurn repeats, until it succeeds, a request that waits while the tuple is taken.
-func (k *counter) inTurn(c *client, op string, do request) span {
-	defer k.run.stalls.OweInTurn(k, func() string { return fmt.Sprintf("client %d's %s %s", c.number, op, k.name) })()
+// inTurn repeats a request until it succeeds. The tuple is the caller's until done.
+func (k *counter) inTurn(c *client, op string, do request) (s span, done func()) {
+	if !k.hot {
+		return c.insist(op, k.name, do), func() {}
+	}
+	served := k.run.stalls.OweInTurn(k, func() string { return fmt.Sprintf("client %d's %s %s", c.number, op, k.name) })
 	for {
 		if s, err := c.try(0, op, k.name, do); err == nil {
-			return s
+			served()
+			return s, served
 		}
 	}
 }
@@ -86,10 +85,9 @@ func (k *counter) add() {
 	k.begun.Add(1)
 	var f found
 	c := pick(k.run.plain)
-	add := func(ctx context.Context) (any, error) {
+	s, _ := k.inTurn(c, "add", func(ctx context.Context) (any, error) {
 		return f.probed(c.Update(ctx, shardline.Add(k.pattern(), 1, 1)))
-	}
-	s := k.inTurn(c, "add", add)
+	})
 	k.acknowledged.Add(1)
 	k.check("an add", f.Tuple, least, s)
 }
@@ -98,7 +96,8 @@ func (k *counter) takeAndPutBack() {
 	least := k.acknowledged.Load()
 	var f found
 	c := pick(k.run.plain)
-	s := k.inTurn(c, "in", func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, k.pattern())) })
+	s, done := k.inTurn(c, "in", func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, k.pattern())) })
+	defer done()
 	k.check("a take", f.Tuple, least, s)
 	k.begun.Add(1)
 	c.out(shardline.Tuple{k.name, f.Tuple[1].(int64) + 1})
@@ -108,8 +107,31 @@ func (k *counter) takeAndPutBack() {
 func (k *counter) read(c *client) {
 	least := k.acknowledged.Load()
 	var f found
-	if s, err := c.try(2*time.Second, "rdp", k.name, func(ctx context.Context) (any, error) { return f.probed(c.Rdp(ctx, k.pattern())) }); err == nil {
-		k.run.Add("reads through one fixed node", 1)
+	if s, answered := c.read("rdp", k.pattern(), func(ctx context.Context) (any, error) { return f.matched(c.door.match(ctx, "rdp", k.pattern(), 0, "")) }); answered {
 		k.check("a read", f.Tuple, least, s)
+	}
+}
+
+// batches counts a bag while an out of many tuples goes into it, which is atomic on one shard.
+type batches struct {
+	run    *Run
+	stored int64
+}
+
+func (b *batches) step() {
+	const size, most = 5, 1000
+	tuples, pattern := slices.Repeat([]shardline.Tuple{{"batch", 0}}, size), shardline.Pattern{"batch", shardline.Int}
+	c := pick(b.run.plain)
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		c.insist("out", tuples, func(ctx context.Context) (any, error) { return nil, c.OutMany(ctx, tuples) })
+	})
+	pause(b.run.ctx, rand.N(5*time.Millisecond))
+	if n := pick(b.run.plain).count(pattern).Waiting; n != b.stored && n != b.stored+size {
+		b.run.Violate(verdict.Linearizable, "batches: a count gave %d while %d tuples were added to %d", n, size, b.stored)
+	}
+	writing.Wait()
+	if b.stored += size; b.stored >= most {
+		c.drain(pattern, func(shardline.Tuple, span) { b.stored-- })
 	}
 }

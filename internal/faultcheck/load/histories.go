@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -36,19 +35,21 @@ type history struct {
 	keyed   bool
 	clients []*client
 
+	claims atomic.Int64
+
 	mu     sync.Mutex
 	events []model.Event
-	claims int64
 }
 
 func startHistories(r *Run) (audit func()) {
 	var numbers atomic.Int64
+	plain, keyed := withHTTP(r.plain), withHTTP(r.keyed)
 	const atOnce = 12
 	for range atOnce {
 		r.repeat(r.OpsPerSecond/5/(historyCallers*historySteps)/atOnce, func() {
-			h := &history{run: r, number: numbers.Add(1), keyed: oneIn(2), clients: r.plain}
+			h := &history{run: r, number: numbers.Add(1), keyed: oneIn(2), clients: plain}
 			if h.keyed {
-				h.clients = r.keyed
+				h.clients = keyed
 			}
 			h.play()
 			h.check()
@@ -134,27 +135,25 @@ func (h *history) step(c *client, withClaims bool) {
 	t := model.Tuple{Key: rand.Int64N(historyKeys), Value: rand.Int64N(historyValues)}
 	directed := model.Tuple{Key: t.Key, Value: model.Any}
 	p := pick([]model.Tuple{t, directed, directed, {Key: model.Any, Value: t.Value}, {Key: model.Any, Value: model.Any}, {Key: model.Any, Value: model.Any}})
-	type options = []shardline.Option
 	var f found
+	match := func(kind model.Kind, op string, waits bool) {
+		h.send(c, model.Op{Kind: kind, Pattern: p}, &f, waits, func(ctx context.Context, c *client, id string) (any, error) {
+			return f.matched(c.door.match(ctx, op, h.fields(p), 0, id))
+		})
+	}
 	switch choice := rand.IntN(20); {
 	case withClaims && oneIn(4):
 		h.claim(c, p)
 	case choice < 7:
-		h.send(c, model.Op{Kind: model.Out, Operand: t}, &f, false, func(ctx context.Context, c *client, o options) (any, error) {
-			return f.waited(h.fields(t), c.Out(ctx, h.fields(t), o...))
+		h.send(c, model.Op{Kind: model.Out, Operand: t}, &f, false, func(ctx context.Context, c *client, id string) (any, error) {
+			return f.waited(h.fields(t), c.door.out(ctx, []shardline.Tuple{h.fields(t)}, id))
 		})
 	case choice < 10:
-		h.send(c, model.Op{Kind: model.Take, Pattern: p}, &f, true, func(ctx context.Context, c *client, o options) (any, error) {
-			return f.waited(c.In(ctx, h.fields(p), o...))
-		})
+		match(model.Take, "in", true)
 	case choice < 13:
-		h.send(c, model.Op{Kind: model.Take, Pattern: p}, &f, false, func(ctx context.Context, c *client, o options) (any, error) {
-			return f.probed(c.Inp(ctx, h.fields(p), o...))
-		})
+		match(model.Take, "inp", false)
 	case choice < 14:
-		h.send(c, model.Op{Kind: model.Read, Pattern: p}, &f, true, func(ctx context.Context, c *client, _ options) (any, error) {
-			return f.waited(c.Rd(ctx, h.fields(p)))
-		})
+		match(model.Read, "rd", true)
 	case choice < 17:
 		got, s := c.rdp(h.fields(p))
 		h.add(c, s, h.answered(model.Op{Kind: model.Read, Pattern: p}, got))
@@ -164,25 +163,24 @@ func (h *history) step(c *client, withClaims bool) {
 		h.add(c, span{call, h.run.Now()}, model.Op{Kind: model.Count, Pattern: directed, N: n})
 	default:
 		op := model.Op{Kind: pick([]model.Kind{model.Add, model.KeepMax, model.Swap}), Pattern: directed, Operand: t, N: rand.Int64N(historyValues)}
-		update := map[model.Kind]shardline.Update{
-			model.Add:     shardline.Add(h.fields(directed), valueField, t.Value),
-			model.KeepMax: shardline.KeepMax(h.fields(directed), valueField, h.fields(t)),
-			model.Swap:    shardline.Swap(h.fields(directed), h.fields(model.Tuple{Key: t.Key, Value: op.N}), h.fields(t)),
-		}[op.Kind]
-		h.send(c, op, &f, true, func(ctx context.Context, c *client, o options) (any, error) {
-			return f.probed(c.Update(ctx, update, o...))
+		u := update{
+			kind: map[model.Kind]string{model.Add: add, model.KeepMax: keepMax, model.Swap: swap}[op.Kind], pattern: h.fields(directed),
+			field: valueField, delta: t.Value, tuple: h.fields(t), expected: h.fields(model.Tuple{Key: t.Key, Value: op.N}),
+		}
+		h.send(c, op, &f, true, func(ctx context.Context, c *client, id string) (any, error) {
+			return f.probed(c.door.update(ctx, u, id))
 		})
 	}
 }
 
 // send makes a request whose answer do leaves in f. A named one is tried up to three
 // times by different clients; it is one operation, and all its answers must agree.
-func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(context.Context, *client, []shardline.Option) (any, error)) {
+func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(context.Context, *client, string) (any, error)) {
 	tries, name := 1, string(op.Kind)
-	var options []shardline.Option
+	var id string
 	if op.Kind != model.Read && oneIn(3) {
-		id := fmt.Sprintf("history-%016x", rand.Uint64())
-		tries, name, options = 1+rand.IntN(3), name+" id="+id, append(options, shardline.WithID(id))
+		id = fmt.Sprintf("history-%016x", rand.Uint64())
+		tries, name = 1+rand.IntN(3), name+" id="+id
 	}
 	var answer *model.Op
 	whole, undecided := span{call: h.run.Now()}, false
@@ -191,7 +189,7 @@ func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(con
 		if waits || oneIn(4) {
 			patience = briefly()
 		}
-		s, err := caller.try(patience, name, []any{h.number, op}, func(ctx context.Context) (any, error) { return do(ctx, caller, options) })
+		s, err := caller.try(patience, name, []any{h.number, op}, func(ctx context.Context) (any, error) { return do(ctx, caller, id) })
 		got := h.answered(op, nil)
 		if err == nil {
 			got = h.answered(op, f.Tuple)
@@ -201,62 +199,74 @@ func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(con
 			answer, whole.end = &got, s.end
 		case err == nil && got != *answer:
 			h.run.Violate(verdict.OneAnswer, "history %d: %s gave %+v and then %+v", h.number, name, *answer, got)
-		case err != nil && (options != nil || !changedNothing(err)):
+		case err != nil && (id != "" || !changedNothing(err)):
 			undecided = true // a time-out leaves a name open
 		}
 	}
 	switch op.Unknown = true; {
 	case answer != nil:
 		h.add(c, whole, *answer)
-	case undecided && op.Kind == model.Take && options == nil:
-		// The library puts back a tuple that it wins after its caller has left.
+	case undecided && op.Kind == model.Take && id == "":
+		// A tuple that is won after its caller has left may be put back.
 		op.Kind = model.Claim
-		h.claimed(c, whole, op, 0)
+		h.expires(c, h.claimed(c, whole, op), whole.call)
 	case undecided:
 		h.add(c, whole, op)
 	}
 }
 
-// claimed adds a claim, and its expiry, which may come once its lease has passed.
-func (h *history) claimed(c *client, s span, op model.Op, lease time.Duration) (number int64) {
-	h.mu.Lock()
-	h.claims++
-	op.N = h.claims
-	h.mu.Unlock()
+func (h *history) claimed(c *client, s span, op model.Op) (number int64) {
+	op.N = h.claims.Add(1)
 	h.add(c, s, op)
-	h.add(c, span{call: s.call + lease}, model.Op{Kind: model.Release, N: op.N, Unknown: true})
 	return op.N
 }
 
+// expires adds a claim's expiry, which may come at any time from earliest on.
+func (h *history) expires(c *client, number int64, earliest time.Duration) {
+	h.add(c, span{call: earliest}, model.Op{Kind: model.Release, N: number, Unknown: true})
+}
+
+// claim holds a job for a moment, or for about its lease, with or without renewals. Any
+// client may renew or end it.
 func (h *history) claim(c *client, p model.Tuple) {
-	op := model.Op{Kind: model.Claim, Pattern: p}
-	var claim *shardline.Claim
+	const lease = limits.MinLease
+	var held *claim
 	s, err := c.try(briefly(), "claim", h.fields(p), func(ctx context.Context) (_ any, err error) {
-		claim, err = c.Claim(ctx, h.fields(p), shardline.WithLease(limits.MinLease), shardline.Detached())
-		return describeClaim(claim), err
+		held, err = c.door.claim(ctx, h.fields(p), terms{lease: lease, detached: true})
+		return held.describe(), err
 	})
-	if unknown(err) {
-		h.claimed(c, s, model.Op{Kind: model.Claim, Pattern: p, Unknown: true}, 0)
+	op := model.Op{Kind: model.Claim, Pattern: p, Unknown: unknown(err)}
+	if op.Unknown {
+		h.expires(c, h.claimed(c, s, op), s.call)
 	}
 	if err != nil {
 		return
 	}
-	op = h.answered(op, claim.Tuple)
-	end := model.Op{Kind: pick([]model.Kind{model.Finish, model.Finish, model.Release}), N: h.claimed(c, s, op, limits.MinLease), Answer: op.Answer}
-	if oneIn(5) {
-		pause(h.run.loading, limits.MinLease+rand.N(limits.MinLease/2))
-	}
-	result := model.Tuple{Key: rand.Int64N(historyKeys), Value: rand.Int64N(historyValues)}
-	s, err = c.once(string(end.Kind), claim.Tuple, func(ctx context.Context) (any, error) {
-		if end.Kind == model.Release {
-			return nil, claim.Release(ctx)
+	op = h.answered(op, held.tuple)
+	number, leaseStart := h.claimed(c, s, op), s.call
+	settle := func(kind model.Kind, e effects) (span, bool) {
+		by, held := c, held
+		if oneIn(3) {
+			by, held = pick(h.clients), held.handedOver()
 		}
-		return nil, claim.Finish(ctx, shardline.Effects{Outs: []shardline.Tuple{h.fields(result)}})
-	})
-	if end.None = errors.Is(err, shardline.ErrClaimLost); err == nil || end.None {
-		h.add(c, s, end)
+		s, accepted := by.settle(string(kind), held, e)
+		h.add(by, s, model.Op{Kind: kind, N: number, Answer: op.Answer, None: !accepted})
+		return s, accepted
 	}
-	if err == nil && end.Kind == model.Finish {
+	if oneIn(4) {
+		for range rand.IntN(3) {
+			pause(h.run.loading, lease/2+rand.N(lease*2/3))
+			if s, renewed := settle(model.Renew, effects{}); renewed {
+				leaseStart = s.call
+			}
+		}
+		pause(h.run.loading, lease/2+rand.N(lease))
+	}
+	h.expires(c, number, leaseStart+lease)
+	result := model.Tuple{Key: rand.Int64N(historyKeys), Value: rand.Int64N(historyValues)}
+	if oneIn(3) {
+		settle(model.Release, effects{})
+	} else if s, finished := settle(model.Finish, effects{outs: []shardline.Tuple{h.fields(result)}}); finished {
 		h.add(c, s, model.Op{Kind: model.Out, Operand: result})
 	}
 }

@@ -19,9 +19,9 @@ type jobBook struct {
 	// A job below next that is not here has had its result and its finish.
 	jobs map[int64]*job
 	// unpaid is how many acknowledged jobs have no result yet.
-	unpaid    int
-	results   int64
-	bestScore float64
+	unpaid                int
+	results, finishes     int64
+	bestScore, bestFinish float64
 }
 
 type job struct {
@@ -57,15 +57,18 @@ func (b *jobBook) backlog() int {
 	return b.unpaid
 }
 
-func (b *jobBook) finished(id, token int64) {
+// finished returns how many finishes have been acknowledged, and their best score.
+func (b *jobBook) finished(id, token int64) (count int64, best float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.finishes, b.bestFinish = b.finishes+1, max(b.bestFinish, score(id))
 	if j := b.jobs[id]; j == nil || j.finisher != 0 {
 		b.Violate(verdict.OneResult, "%s: job %d was finished a second time, by try %d", b.name, id, token)
 	} else {
 		j.finisher = token
-		b.settle(id, j)
+		b.compare(id, j)
 	}
+	return b.finishes, b.bestFinish
 }
 
 func (b *jobBook) refused(id, token int64) {
@@ -74,7 +77,7 @@ func (b *jobBook) refused(id, token int64) {
 	defer b.mu.Unlock()
 	if j := b.jobs[id]; j != nil {
 		j.refused = append(j.refused, token)
-		b.settle(id, j)
+		b.compare(id, j)
 	}
 }
 
@@ -92,10 +95,10 @@ func (b *jobBook) collected(id, token int64) {
 	if j.result = token; j.stored {
 		b.unpaid--
 	}
-	b.settle(id, j)
+	b.compare(id, j)
 }
 
-func (b *jobBook) settle(id int64, j *job) {
+func (b *jobBook) compare(id int64, j *job) {
 	switch {
 	case j.result == 0:
 	case slices.Contains(j.refused, j.result):

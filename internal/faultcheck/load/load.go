@@ -14,16 +14,18 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
+	"github.com/shardline/shardline/internal/session"
 )
 
 // Config says where and how hard to run.
 type Config struct {
-	Addrs   []string
-	Options []shardline.ConnectOption
+	Addrs []string
+	// Credentials is the path of a connection file, if the cluster needs one.
+	Credentials string
 	// Dial, if set, connects the client'th client.
 	Dial func(ctx context.Context, client int, addr string) (net.Conn, error)
 	// Clients is how many connections the workloads share.
@@ -37,8 +39,7 @@ type Config struct {
 	// DeepTuples is how many tuples of 1 KiB stay stored, to be found by a later field.
 	DeepTuples int
 	// Workers are commands that start worker processes, by language; see Work.
-	Workers   map[string][]string
-	WorkerEnv []string
+	Workers map[string][]string
 	// Record receives a line for each request.
 	Record io.Writer
 }
@@ -47,13 +48,15 @@ type Config struct {
 type workload func(*Run) (audit func())
 
 var workloads = map[string]workload{
-	"histories": startHistories,
-	"bags":      startBags,
-	"campaign":  startCampaigns,
-	"relay":     startRelay,
-	"counters":  startCounters,
-	"wake":      startWake,
-	"deep":      startDeep,
+	"histories":  startHistories,
+	"bags":       startBags,
+	"campaign":   startCampaigns,
+	"relay":      startRelay,
+	"counters":   startCounters,
+	"wake":       startWake,
+	"deep":       startDeep,
+	"parameters": startParameters,
+	"contests":   startContests,
 }
 
 // Workloads lists the names that Config.Workloads may hold.
@@ -64,6 +67,8 @@ type Run struct {
 	Config
 	*verdict.Verdict
 	stalls   *verdict.Stalls
+	shards   int
+	access   session.Config
 	recorder recorder
 	replays  replays
 	// ctx ends when the run is abandoned, and loading when it should wind down.
@@ -74,6 +79,8 @@ type Run struct {
 
 	// plain and keyed are the same connections, in a space of each kind.
 	plain, keyed []*client
+	// pinned has a client for each of Addrs that has answered.
+	pinned []atomic.Pointer[client]
 }
 
 // Start makes two fresh spaces and starts the workloads in them.
@@ -86,6 +93,7 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 	if err := r.open(); err != nil {
 		return nil, err
 	}
+	r.pinClients()
 	for _, name := range r.Workloads {
 		start, ok := workloads[name]
 		if !ok {
@@ -97,7 +105,10 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 	return r, nil
 }
 
-func (r *Run) open() error {
+func (r *Run) open() (err error) {
+	if r.access, err = r.access.Resolve(r.Credentials); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
 	defer cancel()
 	plain := fmt.Sprintf("check-%08x", rand.Uint32())
@@ -109,10 +120,15 @@ func (r *Run) open() error {
 		}
 		r.plain, r.keyed = append(r.plain, c.in(plain)), append(r.keyed, c.in(keyed))
 	}
+	status, err := r.plain[0].Status(ctx)
+	if err != nil {
+		return err
+	}
+	r.shards = len(status.Shards)
 	if _, err := r.plain[0].CreateSpace(ctx, plain, nil); err != nil {
 		return err
 	}
-	_, err := r.plain[0].CreateSpace(ctx, keyed, map[string]int{keyedItem: 1, keyedHistory: 1, jobTag: 1, resultTag: 1})
+	_, err = r.plain[0].CreateSpace(ctx, keyed, map[string]int{keyedItem: 1, keyedHistory: 1, jobTag: 1, resultTag: 1})
 	return err
 }
 

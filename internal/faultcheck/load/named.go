@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"sync"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
 )
 
@@ -18,7 +17,7 @@ type named struct {
 	argument any
 	// waits says that the request may wait for a match, so no answer is owed.
 	waits bool
-	do    func(ctx context.Context, c *client, id shardline.Option) (answer any, err error)
+	do    func(ctx context.Context, c *client, id string) (answer any, err error)
 
 	id     string
 	answer any
@@ -52,7 +51,7 @@ func (n *named) resolve(waits bool) (answer any) {
 		c := pick(n.clients)
 		op := n.op + " id=" + n.id
 		do := func(ctx context.Context) (_ any, err error) {
-			answer, err = n.do(ctx, c, shardline.WithID(n.id))
+			answer, err = n.do(ctx, c, n.id)
 			return answer, err
 		}
 		var err error

@@ -28,14 +28,14 @@ func Work(ctx context.Context, space string, report io.Writer) error {
 		return err
 	}
 	for {
-		claim, err := c.Claim(ctx, anyJob, shardline.WithLease(lease), shardline.WithTries(1000), shardline.WithMaxAge(lease))
+		claim, err := c.Claim(ctx, anyJob, shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithMaxAge(lease))
 		if err != nil {
 			return err
 		}
 		id, token := claim.Tuple[1].(int64), newToken()
 		pause(ctx, rand.N(100*time.Millisecond))
 		outcome := "finished"
-		if err := claim.Finish(ctx, effects(id, token)); errors.Is(err, shardline.ErrClaimLost) {
+		if err := claim.Finish(ctx, jobEffects(id, token).forLibrary()); errors.Is(err, shardline.ErrClaimLost) {
 			outcome = "lost"
 		} else if err != nil {
 			return err
@@ -52,7 +52,10 @@ func (c *campaign) abuseWorker(language string) {
 	r := c.run
 	command := r.Workers[language]
 	worker := exec.Command(command[0], append(slices.Clone(command[1:]), c.clients[0].space)...)
-	worker.Env = slices.Concat(os.Environ(), r.WorkerEnv, []string{"SHARDLINE_ADDR=" + strings.Join(r.Addrs, ",")})
+	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(r.Addrs, ","))
+	if r.Credentials != "" {
+		worker.Env = append(worker.Env, "SHARDLINE_CREDENTIALS="+r.Credentials)
+	}
 	var complaint bytes.Buffer
 	worker.Stderr = &complaint
 	report, err := worker.StdoutPipe()

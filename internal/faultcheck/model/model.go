@@ -31,6 +31,7 @@ const (
 	Claim   Kind = "claim"    // holds a match under the number N
 	Finish  Kind = "finish"   // ends claim N; its effects are Outs of their own
 	Release Kind = "release"  // ends claim N and frees its tuple, as expiry does too
+	Renew   Kind = "renew"    // sees that claim N stands
 )
 
 // Op is one request and its answer.
@@ -55,7 +56,7 @@ type entry struct {
 func step(s []entry, op Op) (next [][]entry) {
 	var targets []int
 	for i, e := range s {
-		if op.Kind == Finish || op.Kind == Release {
+		if op.Kind == Finish || op.Kind == Release || op.Kind == Renew {
 			if e.claim == op.N {
 				targets = append(targets, i)
 			}
@@ -75,7 +76,7 @@ func step(s []entry, op Op) (next [][]entry) {
 	for _, i := range targets {
 		after := entry{Tuple: s[i].Tuple}
 		switch {
-		case op.Kind == Claim:
+		case op.Kind == Claim, op.Kind == Renew:
 			after.claim = op.N
 		case op.Kind == Add:
 			after.Value += op.Operand.Value

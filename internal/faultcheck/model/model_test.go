@@ -33,6 +33,8 @@ func TestModelTellsRightFromWrong(t *testing.T) {
 		"claim expires":             {true, []Op{out(a), claim, expiry, none, take(a), {Kind: Finish, N: 1, None: true}}},
 		"late finish":               {false, []Op{out(a), claim, expiry, take(a), finish}},
 		"claim lost with no expiry": {false, []Op{out(a), claim, {Kind: Finish, N: 1, None: true}}},
+		"renewed":                   {true, []Op{out(a), claim, {Kind: Renew, N: 1, Answer: a}, none, finish}},
+		"renewed after its expiry":  {false, []Op{out(a), claim, expiry, take(a), {Kind: Renew, N: 1, Answer: a}}},
 		"added once":                {true, []Op{out(a), add(6), add(11)}},
 		"added twice":               {false, []Op{out(a), add(11)}},
 		"miscounted":                {false, []Op{out(a), out(b), {Kind: Count, Pattern: all, N: 1}}},

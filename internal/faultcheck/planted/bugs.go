@@ -88,6 +88,65 @@ var Bugs = []Bug{
 		faults: "failovers", breaks: repeated,
 	},
 	{
+		Name: "read-joins-an-earlier-one",
+		edits: []edit{
+			{"internal/gateway/reads.go", "if r == nil || ", "if r == nil || r.waiting == 0 || "},
+			{"internal/gateway/reads.go", "clear(g.readsByPattern)", ""},
+			{"internal/gateway/reads.go", "answered(a *command.Answer) {", "answered(a *command.Answer) {\ndefer func() { r.waiting = 0 }()"},
+		},
+		faults: "delay,slow-links", breaks: falseNone,
+	},
+	{
+		Name: "gateway-remembers-the-best",
+		edits: []edit{
+			{"internal/gateway/task.go", "func (t *task) startReading() {", `
+			var bestSent = map[string]float64{}
+
+			func (t *task) dropWorseScores() {
+				for i, u := range t.Updates {
+					if fields := tuple.Fields(u.Operand, nil); u.Kind == wire.KeepMax && fields[u.Field].Kind == tuple.Float {
+						if score := fields[u.Field].Value().(float64); score < bestSent[string(u.Pattern)] && len(u.Initial) > 0 {
+							t.Updates[i].Operand = u.Initial
+						} else {
+							bestSent[string(u.Pattern)] = score
+						}
+					}
+				}
+			}
+
+			func (t *task) startReading() {`},
+			{"internal/gateway/task.go", "import (", "import (\n\"github.com/shardline/shardline/internal/tuple\""},
+			{"internal/gateway/task.go", "update.Parcels = t.parcels", "update.Parcels = t.parcels\nt.dropWorseScores()"},
+		},
+		faults: "", breaks: []verdict.Promise{verdict.Linearizable},
+	},
+	{
+		Name:   "finish-acknowledged-before-delivery",
+		edits:  []edit{{"internal/leader/couriers.go", "c.arrived < outcome.Receipts[0].Position {", "false {"}},
+		faults: "", breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
+	},
+	{
+		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
+		Name: "results-sent-before-the-finish-commits",
+		edits: []edit{{"internal/leader/takes.go", "func (l *leader) proposeFinish(c *call) {", `func (l *leader) proposeFinish(c *call) {
+			for ; len(c.Letters) > 0 && l.machine.Claim(c.Claim) != nil && !l.machine.Claim(c.Claim).Timer.Expiring; c.Letters = c.Letters[1:] {
+				out := &command.Command{Kind: command.Out, Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: c.Stamp, Parcels: make([]command.Parcel, 1)}
+				_, _ = out.Parcels[0].UnmarshalMsg(c.Letters[0].Parcel)
+				l.host.links.Call(c.Letters[0].Shard, out, func(*command.Answer) {})
+			}`}},
+		faults: "", breaks: []verdict.Promise{verdict.OneResult},
+	},
+	{
+		Name:   "renewal-ignored",
+		edits:  []edit{{"internal/leader/leader.go", "l.renew(c.Claim)", ""}},
+		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
+	},
+	{
+		Name:   "http-ignores-ids",
+		edits:  []edit{{"internal/httpapi/requests.go", `m.decode("id", &r.Name, "a string") && r.Name == ""`, `m.decode("id", new(string), "a string") && false`}},
+		faults: "drop-replies", breaks: repeated,
+	},
+	{
 		Name:   "older-disk-trusted",
 		edits:  []edit{{"internal/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, uint8(h.log.Trust()))", ""}},
 		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),

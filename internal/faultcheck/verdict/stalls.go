@@ -26,10 +26,15 @@ type Stalls struct {
 }
 
 type debt struct {
-	since    time.Duration
-	queue    any
-	describe func() string
+	// since is when it was sent, or when a request ahead of it in its queue last had its turn.
+	sent, since time.Duration
+	queue       any
+	describe    func() string
 }
+
+// overtaking is how much later than another a request may be sent and still reach the
+// leader first. It is more than any delay that a fault gives to the links on its way.
+const overtaking = 500 * time.Millisecond
 
 // NewStalls reports stalls past bound to v, once Watch runs.
 func NewStalls(v *Verdict, bound time.Duration) *Stalls {
@@ -39,10 +44,12 @@ func NewStalls(v *Verdict, bound time.Duration) *Stalls {
 // Owe notes that the cluster owes an answer until paid is called.
 func (s *Stalls) Owe(describe func() string) (paid func()) { return s.OweInTurn(nil, describe) }
 
-// OweInTurn is Owe for requests that wait for one tuple. While one of them has it, the
-// others have no match, so each answer in the queue starts their time anew.
-func (s *Stalls) OweInTurn(queue any, describe func() string) (paid func()) {
-	d := &debt{s.verdict.Now(), queue, describe}
+// OweInTurn is Owe for requests that wait for one tuple, and are served in order. Call
+// served on the answer, and again when the tuple is back. Each call starts the time anew
+// for the requests that may rightly be behind this one, and not for those that it jumped.
+// A fault may put a queue in any order.
+func (s *Stalls) OweInTurn(queue any, describe func() string) (served func()) {
+	d := &debt{s.verdict.Now(), s.verdict.Now(), queue, describe}
 	s.locked(func() { s.owed[d] = struct{}{} })
 	return func() {
 		s.locked(func() {
@@ -50,7 +57,7 @@ func (s *Stalls) OweInTurn(queue any, describe func() string) (paid func()) {
 				return
 			}
 			for other := range s.owed {
-				if other.queue == queue {
+				if other.queue == queue && d.sent <= max(other.sent, s.disturbed)+overtaking {
 					other.since = s.verdict.Now()
 				}
 			}

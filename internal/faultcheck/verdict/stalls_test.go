@@ -21,8 +21,17 @@ func TestStalls(t *testing.T) {
 		"new fault":    {false, func(s *Stalls) { s.Owe(work); time.Sleep(most); s.Disturb() }},
 		"outage":       {false, func(s *Stalls) { s.Owe(work); s.Outage(); time.Sleep(most) }},
 		"outage ended": {true, func(s *Stalls) { s.Owe(work); s.Outage(); s.Disturb(); time.Sleep(most) }},
-		"queue moves":  {false, func(s *Stalls) { s.OweInTurn(1, work); time.Sleep(most); s.OweInTurn(1, work)() }},
-		"other queue":  {true, func(s *Stalls) { s.OweInTurn(1, work); time.Sleep(most); s.OweInTurn(2, work)() }},
+		"queue moves":  {false, func(s *Stalls) { ahead := s.OweInTurn(1, work); s.OweInTurn(1, work); time.Sleep(most); ahead() }},
+		"other queue":  {true, func(s *Stalls) { ahead := s.OweInTurn(2, work); s.OweInTurn(1, work); time.Sleep(most); ahead() }},
+		"starved":      {true, func(s *Stalls) { s.OweInTurn(1, work); time.Sleep(most); s.OweInTurn(1, work)() }},
+		"reordered by a fault": {false, func(s *Stalls) {
+			s.OweInTurn(1, work)
+			time.Sleep(most)
+			later := s.OweInTurn(1, work)
+			s.Disturb()
+			time.Sleep(most)
+			later()
+		}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			v := New(io.Discard)

@@ -23,6 +23,7 @@ const (
 	TrueNone     Promise = "no-false-none"
 	Intact       Promise = "nothing-invented"
 	OneResult    Promise = "one-result-per-job"
+	FullLease    Promise = "full-lease"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"
