@@ -162,7 +162,7 @@ func status(s *shell) {
 	s.untilPrints(`Nothing matches ("typed", ?int) in `+s.space+`, because the tuples there are ("typed", ?float)`, "status")
 	waiter.kill()
 	worker := s.start("work", `("typed", ?int)`, "--until-done", "--", "true")
-	worker.exits(0)
+	worker.exits(1)
 	require.Contains(s, worker.stderr.String(), `the tuples there are ("typed", ?float)`)
 	require.Contains(s, s.ok("status", "--space", "absent"), "3 of 3 nodes are up")
 
