@@ -115,7 +115,7 @@ func serveBags(x *exchange) error {
 	}
 	locate := func(space uint64, pattern []byte) (located, bool) {
 		name, exists := names[space]
-		return located{name, tupleJSON(pattern), notation.Text(pattern)}, exists
+		return located{name, notation.AppendJSON(nil, pattern), notation.Text(pattern)}, exists
 	}
 	reply := struct {
 		admin.Bags

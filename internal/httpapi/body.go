@@ -14,6 +14,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/notation"
@@ -41,6 +43,7 @@ func (x *exchange) readBody(parse func(*members)) error {
 		case <-time.After(limits.HTTPTransfer):
 			return fault.New(fault.Overloaded, "%d other large bodies are being read", limits.HTTPUploads)
 		}
+		body.Grow(max(0, int(x.r.ContentLength)-smallBodyBytes) + bytes.MinRead)
 		_, err = body.ReadFrom(http.MaxBytesReader(x.w, x.r.Body, limits.HTTPBodyBytes-smallBodyBytes))
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
@@ -70,7 +73,7 @@ type members struct {
 // or wrongly cased key through.
 func parseObject(text []byte, parse func(*members)) error {
 	m := members{values: map[string]json.RawMessage{}}
-	if err := m.split(json.NewDecoder(bytes.NewReader(text))); err != nil {
+	if err := m.split(text); err != nil {
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
@@ -85,34 +88,42 @@ func parseObject(text []byte, parse func(*members)) error {
 	return m.err
 }
 
-func (m *members) split(decoder *json.Decoder) error {
-	if open, err := decoder.Token(); err != nil {
+// newDecoder reads text without copying it. Keys and strings are checked where they are used.
+func newDecoder(text []byte) *jsontext.Decoder {
+	return jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+}
+
+func (m *members) split(text []byte) error {
+	decoder := newDecoder(text)
+	if open, err := decoder.ReadToken(); err != nil {
 		return err
-	} else if open != json.Delim('{') {
+	} else if open.Kind() != '{' {
 		return errors.New("expected an object")
 	}
-	for decoder.More() {
-		token, err := decoder.Token()
+	for decoder.PeekKind() != '}' {
+		token, err := decoder.ReadToken()
 		if err != nil {
 			return err
 		}
-		key, _ := token.(string)
+		key := token.String()
 		if _, repeated := m.values[key]; repeated {
 			return fmt.Errorf("the key %.40q is repeated", key)
 		}
 		if len(m.values) == maxMembers {
 			return fmt.Errorf("an object has more than %d keys", maxMembers)
 		}
-		var value json.RawMessage
-		if err := decoder.Decode(&value); err != nil {
+		value, err := decoder.ReadValue()
+		if err != nil {
 			return err
 		}
-		m.values[key] = value
+		// The decoder's own slice is good only until its next call.
+		end := int(decoder.InputOffset())
+		m.values[key] = text[end-len(value) : end : end]
 	}
-	if _, err := decoder.Token(); err != nil {
+	if _, err := decoder.ReadToken(); err != nil {
 		return err
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
 		return errors.New("something follows the object")
 	}
 	return nil
@@ -201,14 +212,13 @@ func (m *members) each(key string, visit func(item []byte) error) {
 	if raw == nil {
 		return
 	}
-	decoder := json.NewDecoder(bytes.NewReader(raw))
-	if open, _ := decoder.Token(); open != json.Delim('[') {
+	decoder := newDecoder(raw)
+	if open, _ := decoder.ReadToken(); open.Kind() != '[' {
 		m.fail(key, fmt.Errorf("expected an array, not %.40s", raw))
 		return
 	}
-	var item json.RawMessage
-	for i := 0; decoder.More(); i++ {
-		err := decoder.Decode(&item)
+	for i := 0; decoder.PeekKind() != ']'; i++ {
+		item, err := decoder.ReadValue()
 		if err == nil {
 			err = visit(item)
 		}

@@ -106,3 +106,11 @@ func decode[T any](t *testing.T, text string) (value T) {
 	require.NoError(t, json.Unmarshal([]byte(text), &value), text)
 	return value
 }
+
+// job is a claimed or parked job in a reply.
+type job struct {
+	Claim    string
+	Tuple    json.RawMessage
+	Failures uint32
+	Error    string
+}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
@@ -20,7 +21,7 @@ import (
 type operation struct {
 	op    wire.Op
 	read  readers
-	reply func(*wire.Request, *wire.Reply) any
+	reply func(*wire.Request, *wire.Reply) json.RawMessage
 }
 
 type readers []func(*members, *wire.Request)

@@ -142,6 +142,7 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 		{"out", `{"tuple":["job",2],"id":7}`, "id: expected a string"},
 		{"out", "{\"tuple\":[\"job\",2],\"id\":\"\xff\"}", "UTF-8"},
 		{"out", `{"tuples":[["job",2],["job",null]]}`, "tuples[1]: field 1"},
+		{"out", `{"tuple":["job",2],"id":"\ud800"}`, "id: it holds half of a surrogate pair"},
 		{"out", `{"tuples":{}}`, "expected an array"},
 		{"out", `{"tuple":["job",{"any":"int"}]}`, "wildcard"},
 		{"out", `{"tuple":["job",9223372036854775808]}`, "64-bit"},

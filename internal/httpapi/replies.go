@@ -3,6 +3,8 @@ package httpapi
 import (
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/claimid"
 	"github.com/shardline/shardline/internal/notation"
@@ -10,88 +12,91 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// Each function here turns a reply into the value of an HTTP body.
+// Each function here prints a reply as an HTTP body. json.Marshal would read every
+// printed tuple again, which takes longer than printing it.
 
-func replyEmpty(*wire.Request, *wire.Reply) any { return json.RawMessage("{}") }
+func replyEmpty(*wire.Request, *wire.Reply) json.RawMessage { return []byte("{}") }
 
 // replyTuples has "tuples" if the request had "max", and "tuple" otherwise.
-func replyTuples(request *wire.Request, reply *wire.Reply) any {
-	var body json.RawMessage
+func replyTuples(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	switch {
 	case request.Max > 0:
-		body = appendTuples([]byte(`{"tuples":`), reply.Tuples)
+		return append(appendTuples(begin(reply, `{"tuples":`), reply.Tuples), '}')
 	case len(reply.Tuples) > 0:
-		body = notation.AppendJSON([]byte(`{"tuple":`), reply.Tuples)
+		return append(notation.AppendJSON(begin(reply, `{"tuple":`), reply.Tuples), '}')
 	default:
-		body = []byte(`{"tuple":null`)
+		return []byte(`{"tuple":null}`)
 	}
-	return append(body, '}')
 }
 
-func replyUpdate(_ *wire.Request, reply *wire.Reply) any {
-	return object{"tuple": tupleJSON(reply.Tuples), "changed": reply.Changed}
+func replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	body := fmt.Appendf(begin(reply, ""), `{"changed":%t,"tuple":`, reply.Changed)
+	return append(notation.AppendJSON(body, reply.Tuples), '}')
 }
 
-func replyClaims(request *wire.Request, reply *wire.Reply) any {
-	claims := jobsOf(reply)
-	for i, id := range reply.Claims {
-		claims[i].Claim = claimid.Handle{Space: request.Space, Claim: id}.String()
-	}
+func replyClaims(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	if request.Max == 0 {
-		return claims[0]
+		return appendJobs(begin(reply, ""), request.Space, reply)
 	}
-	return object{"claims": claims}
+	return append(appendJobs(begin(reply, `{"claims":[`), request.Space, reply), "]}"...)
 }
 
-func replyFail(_ *wire.Request, reply *wire.Reply) any { return object{"parked": reply.Changed} }
-
-func replyCounts(_ *wire.Request, reply *wire.Reply) any {
-	return struct {
-		Waiting uint64 `json:"waiting"`
-		Claimed uint64 `json:"claimed"`
-		Parked  uint64 `json:"parked"`
-	}{reply.Count, reply.Claimed, reply.Parked}
+func replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"parked":%t}`, reply.Changed)
 }
 
-func replyPage(_ *wire.Request, reply *wire.Reply) any {
-	return object{"tuples": appendTuples(nil, reply.Tuples), "cursor": cursorOf(reply)}
+func replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d}`, reply.Count, reply.Claimed, reply.Parked)
 }
 
-func replyParked(_ *wire.Request, reply *wire.Reply) any {
-	return object{"jobs": jobsOf(reply), "cursor": cursorOf(reply)}
+func replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(appendTuples(append(beginPage(reply), `"tuples":`...), reply.Tuples), '}')
 }
 
-func replyRequeued(_ *wire.Request, reply *wire.Reply) any { return object{"requeued": reply.Count} }
-
-type job struct {
-	Claim    string          `json:"claim,omitempty"`
-	Tuple    json.RawMessage `json:"tuple"`
-	Failures uint32          `json:"failures"`
-	Error    string          `json:"error,omitempty"`
+func replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(appendJobs(append(beginPage(reply), `"jobs":[`...), request.Space, reply), "]}"...)
 }
 
-func jobsOf(reply *wire.Reply) []job {
-	jobs := make([]job, 0, reply.Count)
-	for batch := reply.Tuples; len(batch) > 0; _, batch = tuple.Cut(batch) {
-		jobs = append(jobs, job{Tuple: tupleJSON(batch)})
-	}
-	for _, note := range reply.Notes {
-		jobs[note.Index].Failures, jobs[note.Index].Error = note.Failures, note.Error
-	}
-	return jobs
+func replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"requeued":%d}`, reply.Count)
 }
 
-// cursorOf is nil after the last page.
-func cursorOf(reply *wire.Reply) any {
+// begin starts a body with room for the reply's tuples, whose JSON is seldom over half as long again.
+func begin(reply *wire.Reply, opening string) []byte {
+	return slices.Grow([]byte(opening), len(reply.Tuples)*3/2+64)
+}
+
+// beginPage gives the cursor, which is null after the last page.
+func beginPage(reply *wire.Reply) []byte {
 	if len(reply.Cursor) == 0 {
-		return nil
+		return begin(reply, `{"cursor":null,`)
 	}
-	return base64.RawURLEncoding.EncodeToString(reply.Cursor)
+	return begin(reply, `{"cursor":"`+base64.RawURLEncoding.EncodeToString(reply.Cursor)+`",`)
 }
 
-func tupleJSON(batch []byte) json.RawMessage { return notation.AppendJSON(nil, batch) }
+// appendJobs appends an object for each tuple, with commas between them.
+func appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
+	notes := map[int]wire.Note{}
+	for _, note := range reply.Notes {
+		notes[int(note.Index)] = note
+	}
+	for i, batch := 0, reply.Tuples; len(batch) > 0; i++ {
+		if dst = append(dst, '{'); len(reply.Claims) > 0 {
+			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: space, Claim: reply.Claims[i]})
+		}
+		dst = notation.AppendJSON(append(dst, `"tuple":`...), batch)
+		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
+			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
+		}
+		dst = append(dst, '}')
+		if _, batch = tuple.Cut(batch); len(batch) > 0 {
+			dst = append(dst, ',')
+		}
+	}
+	return dst
+}
 
-func appendTuples(dst, batch []byte) json.RawMessage {
+func appendTuples(dst, batch []byte) []byte {
 	dst = append(dst, '[')
 	for len(batch) > 0 {
 		dst = notation.AppendJSON(dst, batch)

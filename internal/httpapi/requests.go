@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/shardline/shardline/internal/claimid"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
@@ -18,8 +20,14 @@ import (
 // Each function here fills in part of a request from a body.
 
 func readID(m *members, r *wire.Request) {
-	if m.decode("id", &r.Name, "a string") && r.Name == "" {
+	if !m.decode("id", &r.Name, "a string") {
+		return
+	}
+	if r.Name == "" {
 		m.fail("id", errors.New("it is empty; leave it out for a request with no ID"))
+	} else if !jsontext.Value(m.raw("id")).IsValid() {
+		// Any such half is decoded as U+FFFD, which would make two IDs one.
+		m.fail("id", errors.New("it holds half of a surrogate pair"))
 	}
 }
 
@@ -46,7 +54,7 @@ func requireTuples(m *members, _ *wire.Request) {
 }
 
 func readTuples(m *members, r *wire.Request) {
-	r.Tuples = m.tuple("tuple")
+	r.Tuples = slices.Grow(m.tuple("tuple"), min(len(m.raw("tuples")), limits.RequestBytes))
 	m.each("tuples", func(item []byte) (err error) {
 		if r.Tuples, err = notation.ParseJSONTuple(r.Tuples, item); len(r.Tuples) > limits.RequestBytes {
 			return fault.New(fault.TooLarge, "one request's tuples may take %d bytes once encoded", limits.RequestBytes)
