@@ -135,12 +135,22 @@ func (c *Claim) finish(ctx context.Context, request *wire.Request, effects *Effe
 // counted. If no next job comes before ctx ends, or claiming one fails, the result
 // is nil, nil. A call of [Client.Claim] then gives the reason.
 func (c *Claim) FinishAndClaim(ctx context.Context, effects Effects) (next *Claim, finishErr error) {
+	return c.finishAndClaim(ctx, effects, true)
+}
+
+// FinishAndTryClaim is FinishAndClaim that never waits for a job. It returns nil, nil
+// if this job's shard had no other free.
+func (c *Claim) FinishAndTryClaim(ctx context.Context, effects Effects) (next *Claim, finishErr error) {
+	return c.finishAndClaim(ctx, effects, false)
+}
+
+func (c *Claim) finishAndClaim(ctx context.Context, effects Effects, wait bool) (*Claim, error) {
 	terms := c.terms
 	if terms.pattern == nil {
 		return nil, fault.New(fault.Invalid, "a resumed claim has no pattern to claim by; use Finish")
 	}
 	reply, err := c.finish(ctx, &wire.Request{Op: wire.OpFinish, Pattern: terms.pattern, Lease: terms.lease}, &effects, nil)
-	if err != nil {
+	if err != nil || !wait && len(reply.Claims) == 0 {
 		return nil, err
 	}
 	return terms.next(ctx, &reply), nil

@@ -107,7 +107,9 @@ func (w *worker) serve(claiming, working context.Context, slot int) error {
 		switch {
 		case err == nil:
 			w.count(&w.running, 1)
-			err = w.do(working, ending, claim, slot)
+			for claim != nil {
+				claim, err = w.do(working, ending, claim, slot)
+			}
 			w.count(&w.running, -1)
 		case claiming.Err() != nil:
 			return nil
@@ -115,10 +117,7 @@ func (w *worker) serve(claiming, working context.Context, slot int) error {
 			err = nil
 			pace.Sleep(claiming, retryPause)
 		}
-		if errors.Is(err, shardline.ErrClaimLost) {
-			w.count(&w.totals.Lost, 1)
-			w.logf(claim, "its lease ran out, so it was given to another worker")
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -131,38 +130,54 @@ func passing(err error) bool {
 }
 
 // do runs a job until working ends, and ends its claim by the time that ending does.
-func (w *worker) do(working, ending context.Context, claim *shardline.Claim, slot int) error {
+// It returns the next job, if the finish claimed one.
+func (w *worker) do(working, ending context.Context, claim *shardline.Claim, slot int) (next *shardline.Claim, err error) {
 	effects, err := w.run(working, claim, slot)
 	if err == nil {
-		err = w.finish(working, ending, claim, effects)
+		next, err = w.finish(working, ending, claim, effects)
 	}
-	failure, failed := errors.AsType[*jobFailure](err)
-	switch {
-	case err == nil:
+	if err == nil {
 		w.count(&w.totals.Finished, 1)
-		return nil
-	case errors.Is(err, shardline.ErrClaimLost), errors.Is(err, shardline.ErrOutcomeUnknown):
-		return err
+		return next, nil
+	}
+	if err = w.giveUp(working, ending, claim, err); errors.Is(err, shardline.ErrClaimLost) {
+		w.count(&w.totals.Lost, 1)
+		w.logf(claim, "its lease ran out, so it was given to another worker")
+		return nil, nil
+	}
+	return nil, err
+}
+
+// giveUp ends the claim of a job that cause kept from finishing.
+func (w *worker) giveUp(working, ending context.Context, claim *shardline.Claim, cause error) error {
+	switch failure, failed := errors.AsType[*jobFailure](cause); {
+	case errors.Is(cause, shardline.ErrClaimLost), errors.Is(cause, shardline.ErrOutcomeUnknown):
+		return cause
 	case failed && working.Err() == nil:
 		return w.fail(ending, claim, failure)
 	}
-	if releaseErr := claim.Release(ending); releaseErr != nil {
-		return releaseErr
+	if err := claim.Release(ending); err != nil {
+		return err
 	}
 	if w.count(&w.totals.Released, 1); working.Err() != nil {
 		return nil
 	}
-	return err
+	return cause
 }
 
 // finish keeps a job's results while the cluster has no room for them.
-func (w *worker) finish(working, ending context.Context, claim *shardline.Claim, effects shardline.Effects) error {
+func (w *worker) finish(working, ending context.Context, claim *shardline.Claim, effects shardline.Effects) (next *shardline.Claim, err error) {
 	for tries := 0; ; tries++ {
-		switch err := claim.Finish(ending, effects); {
+		if working.Err() == nil {
+			next, err = claim.FinishAndTryClaim(ending, effects)
+		} else {
+			err = claim.Finish(ending, effects)
+		}
+		switch {
 		case errors.Is(err, shardline.ErrInvalid), errors.Is(err, shardline.ErrTooLarge), errors.Is(err, shardline.ErrOverflow):
-			return &jobFailure{cause: "its results were refused: " + err.Error()}
+			return nil, &jobFailure{cause: "its results were refused: " + err.Error()}
 		case !passing(err) || working.Err() != nil:
-			return err
+			return next, err
 		case tries == 0:
 			w.logf(claim, "waiting to write its results: %v", err)
 		}
