@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/wire"
 )
 
 func newOutCommand() *cobra.Command {
@@ -20,18 +20,19 @@ func newOutCommand() *cobra.Command {
 	}
 	flags, id := addClientFlags(cmd), addIDFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		var tuples []shardline.Tuple
-		err := eachTupleText(cmd, args, func(text []byte) error {
-			t, err := parseTuple(text)
-			tuples = append(tuples, t)
+		var batch []byte
+		err := eachTupleText(cmd, args, func(text []byte) (err error) {
+			batch, err = appendParsed(batch, text)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
-			if err := client.OutMany(ctx, tuples, shardline.WithID(*id)); err != nil {
-				return err
+		return flags.withCaller(cmd, flags.bounded, func(ctx context.Context, call caller) error {
+			if len(batch) > 0 {
+				if _, err := call(ctx, wire.Request{Op: wire.OpOut, Tuples: batch, Name: *id}); err != nil {
+					return err
+				}
 			}
 			return flags.report(cmd, struct{}{}, "")
 		})

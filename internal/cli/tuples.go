@@ -57,11 +57,19 @@ func parsePattern(text string) (*tuple.Pattern, error) {
 }
 
 func parseTuple(text []byte) (shardline.Tuple, error) {
-	encoded, err := notation.ParseTuple(nil, text)
+	encoded, err := appendParsed(nil, text)
+	if err != nil {
+		return nil, err
+	}
+	return valuesOf(encoded), nil
+}
+
+func appendParsed(batch, text []byte) ([]byte, error) {
+	batch, err := notation.ParseTuple(batch, text)
 	if err != nil {
 		return nil, fmt.Errorf("bad tuple: %w", err)
 	}
-	return valuesOf(encoded), nil
+	return batch, nil
 }
 
 // valuesOf decodes a checked tuple or pattern for the library.
@@ -119,11 +127,12 @@ func (f *clientFlags) appendTuple(dst, batch []byte) []byte {
 	return notation.AppendText(dst, batch)
 }
 
-// printTuples prints one tuple on each line.
-func (f *clientFlags) printTuples(cmd *cobra.Command, tuples ...shardline.Tuple) error {
-	out := bufio.NewWriter(cmd.OutOrStdout())
-	for _, t := range tuples {
-		_, _ = out.Write(append(f.appendTuple(nil, encodeChecked(t)), '\n')) // Flush reports it
+// printTuples prints a checked batch, one tuple on each line.
+func (f *clientFlags) printTuples(cmd *cobra.Command, batch []byte) error {
+	out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
+	for line := make([]byte, 0, min(2*len(batch), 2*limits.TupleBytes)); len(batch) > 0; _, batch = tuple.Cut(batch) {
+		line = append(f.appendTuple(line[:0], batch), '\n')
+		_, _ = out.Write(line) // Flush reports it
 	}
 	return out.Flush()
 }
