@@ -33,6 +33,10 @@ type NodeRef struct {
 	Addr string `json:"addr"`
 }
 
+// DropPrefix and a space's ID are the key of a Setting that lasts while the space is being
+// dropped or emptied. Its value is the command.
+const DropPrefix = "drop/"
+
 // Setting is a replicated, cluster-wide value, such as a token's record.
 type Setting struct {
 	Key   string `json:"key"`

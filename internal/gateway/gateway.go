@@ -6,6 +6,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type Gateway struct {
 	env     env.Env
 	links   *link.Links
 	cluster Cluster
+	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
+	maxStuckBytes int
 
 	clients list.List
 	hunts   map[queryKey]*hunt
@@ -44,6 +47,7 @@ type Gateway struct {
 	reads          []*sharedRead
 	readsByPattern map[string]*sharedRead
 	holds          holds
+	resumingDrop   bool
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
@@ -64,10 +68,11 @@ type Stats struct {
 	Errors   uint64
 }
 
-// New returns a gateway with no clients.
-func New(e env.Env, links *link.Links, c Cluster) *Gateway {
+// New returns a gateway with no clients. Writes that wait for silent shards may use a
+// quarter of memoryBytes, which is 1 GiB if it is zero.
+func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	return &Gateway{
-		env: e, links: links, cluster: c,
+		env: e, links: links, cluster: c, maxStuckBytes: int(cmp.Or(memoryBytes, 1<<30) / 4),
 		hunts: map[queryKey]*hunt{}, probes: map[queryKey]*probeQueue{},
 		readsByPattern: map[string]*sharedRead{}, holds: newHolds(), timers: map[uint64][]func(){},
 	}
@@ -202,6 +207,7 @@ func (g *Gateway) Tick() {
 		run()
 	}
 	g.renewHolds()
+	g.resumeDrops()
 	g.moveStuckClients()
 }
 

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"encoding/json"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/wire"
@@ -62,32 +60,6 @@ func (t *task) afterSync(next func()) {
 			t.after(catalogPatience, func() { t.afterSync(next) })
 		default:
 			next()
-		}
-	})
-}
-
-// dropSpace has every shard log the drop before the catalog forgets the space. If it
-// is interrupted, the space is still listed and can be dropped again.
-func (t *task) dropSpace() {
-	var target admin.Space
-	if err := json.Unmarshal(t.Body, &target); err != nil {
-		t.fail(err)
-		return
-	}
-	t.afterSync(func() {
-		view := t.gateway.cluster.View()
-		if _, exists := view.SpaceByID(target.ID); !exists {
-			t.askCatalog()
-			return
-		}
-		pending := view.Shards
-		drop := &command.Command{Kind: command.Drop, Space: target.ID}
-		for shard := range view.Shards {
-			t.call(shard, drop, func(*command.Answer) {
-				if pending--; pending == 0 {
-					t.askCatalog()
-				}
-			})
 		}
 	})
 }

@@ -2,15 +2,11 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/wire"
 )
-
-// stuckBytes bounds the tuples that a gateway holds for shards that do not answer.
-const stuckBytes = 256 << 20
 
 func (t *task) out() {
 	if t.refuseIfStuck() {
@@ -48,11 +44,11 @@ func (t *task) out() {
 // outcome is not known.
 func (t *task) refuseIfStuck() bool {
 	links := t.gateway.links
-	if links.StuckBytes() < stuckBytes {
+	if links.StuckBytes() < t.gateway.maxStuckBytes {
 		return false
 	}
-	silent := t.Op == wire.OpFinish && links.Silence(t.Claim.Shard) > time.Second ||
-		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.Silence(p.Shard) > time.Second })
+	silent := t.Op == wire.OpFinish && links.IsStuck(t.Claim.Shard) ||
+		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.IsStuck(p.Shard) })
 	if silent {
 		t.fail(fault.New(fault.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer"))
 	}

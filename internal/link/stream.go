@@ -89,6 +89,12 @@ func (l *Links) RestartedWithin(d time.Duration) bool {
 	return l.restartedAt != 0 && l.env.Now()-l.restartedAt < d
 }
 
+// Leads reports whether this node is thought to lead a shard.
+func (l *Links) Leads(shard uint32) bool {
+	leader, ok := l.router.Leader(shard)
+	return ok && leader == l.router.Self()
+}
+
 // LeaderChanged moves a shard's stream to its new leader.
 func (l *Links) LeaderChanged(shard uint32) {
 	if int(shard) >= len(l.streams) || l.streams[shard] == nil {

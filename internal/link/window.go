@@ -7,6 +7,9 @@ func (l *Links) Backlog() int64 { return l.backlog.Load() }
 // StuckBytes is the bytes of tuples held for shards that do not answer.
 func (l *Links) StuckBytes() int { return l.stuckBytes }
 
+// IsStuck reports whether a shard is one of those.
+func (l *Links) IsStuck(shard uint32) bool { return l.stream(shard).isStuck }
+
 func (l *Links) account(s *stream, bytes int) {
 	s.bytes += bytes
 	if s.isStuck {

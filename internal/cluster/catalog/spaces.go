@@ -4,6 +4,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/fault"
@@ -72,6 +73,7 @@ func (s *State) addSpace(space Space) Space {
 // dropSpace retires an ID. With keepName, and for the default space, the name
 // and keys go on under a new ID.
 func (s *State) dropSpace(id uint64, keepName bool) (Space, *fault.Error) {
+	s.deleteSetting(admin.DropPrefix + strconv.FormatUint(id, 10))
 	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == id })
 	if i < 0 {
 		if id == 0 || id > s.LastSpace {
