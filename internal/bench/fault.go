@@ -19,10 +19,12 @@ const (
 	Freeze = "freeze"
 )
 
-// Fault strikes the leader of the busiest shard of a run's own cluster.
+// Fault strikes the leader of the busiest shard.
 type Fault struct {
-	// Kind is Kill, Freeze, or empty for no fault.
+	// Kind is empty for no fault. Kill and Freeze work on a run's own cluster.
 	Kind string
+	// Inflict, if set, is what a Kind of the caller's own does to the node at addr.
+	Inflict func(addr string) (mend func())
 	// At is the time into the run. 0 is a third of it.
 	At time.Duration
 	// For is how long the node stays away. 0 is for good.
@@ -35,9 +37,9 @@ func (f Fault) check(c *Config) error {
 		return invalid("--fault-at and --restart-after need --kill-leader or --freeze-leader")
 	case f.Kind == "":
 		return nil
-	case c.Cluster == nil:
+	case c.Cluster == nil && f.Inflict == nil:
 		return invalid("a benchmark kills or freezes only nodes that it started, so leave out --addr")
-	case c.Cluster.Nodes < 3 || c.Cluster.Replicas == 1:
+	case c.Cluster != nil && (c.Cluster.Nodes < 3 || c.Cluster.Replicas == 1):
 		return invalid("a cluster needs 3 nodes and 3 replicas to survive a fault")
 	case f.At < 0 || f.For < 0 || cmp.Or(f.At, c.Duration/3)+f.For >= c.Duration:
 		return invalid("the fault and the restart must come within --duration")
@@ -67,18 +69,24 @@ func (b *bench) strike(ctx context.Context, p *phase) error {
 		return fmt.Errorf("finding the busiest leader: %w", err)
 	}
 	b.logf("%.1f s: %s %s, the busiest leader", time.Since(p.start).Seconds(), f.Kind, b.Addrs[node])
-	if f.Kind == Kill {
-		b.cluster.Kill(node)
-	} else {
-		err = b.cluster.Signal(node, syscall.SIGSTOP)
-	}
+	mend, err := b.inflict(ctx, node)
 	if err != nil || f.For == 0 || !pace.Sleep(ctx, f.For) {
 		return err
 	}
 	b.logf("%.1f s: %s returns", time.Since(p.start).Seconds(), b.Addrs[node])
 	p.nodeBack.Store(int64(time.Since(p.start)))
-	if f.Kind == Kill {
-		return b.cluster.Restart(ctx, node)
+	return mend()
+}
+
+func (b *bench) inflict(ctx context.Context, node int) (mend func() error, err error) {
+	switch f := b.Fault; {
+	case f.Inflict != nil:
+		undo := f.Inflict(b.Addrs[node])
+		return func() error { undo(); return nil }, nil
+	case f.Kind == Kill:
+		b.cluster.Kill(node)
+		return func() error { return b.cluster.Restart(ctx, node) }, nil
+	default:
+		return func() error { return b.cluster.Signal(node, syscall.SIGCONT) }, b.cluster.Signal(node, syscall.SIGSTOP)
 	}
-	return b.cluster.Signal(node, syscall.SIGCONT)
 }
