@@ -59,14 +59,14 @@ type tokenUse struct {
 func newClients(l *loop, credentials *credentials) *clients {
 	cs := &clients{
 		loop: l, gateway: l.node.Gateway(), cluster: l.node.Cluster(), credentials: credentials,
-		inbox:       newInbox[clientEvent](clientInboxItems, clientInboxBytes, l.wakeFront),
+		inbox:       newInbox[clientEvent](clientInboxItems, clientInboxBytes, func() { l.frontRunner().wake() }),
 		largeFrames: semaphore.NewWeighted(l.config.largeFrameBytes()),
 		all:         map[*client]struct{}{},
 		tokens:      map[string]*tokenUse{},
 		stats:       clientStats{refusals: map[string]uint64{}},
 	}
 	cs.unsent.Limit = l.config.unsentBytes()
-	cs.pacer = pacer{sharers: map[*byte]int{}, timer: time.AfterFunc(pacerPoll, l.wakeFront)}
+	cs.pacer = pacer{sharers: map[*byte]int{}, timer: time.AfterFunc(pacerPoll, func() { l.frontRunner().wake() })}
 	for range parallelism() {
 		cs.writers = append(cs.writers, socket.NewWriter(&cs.unsent))
 	}
@@ -80,7 +80,10 @@ func (cs *clients) newClient(conn *visitor) *client {
 	return &client{clients: cs, conn: conn}
 }
 
-func (cs *clients) post(f func()) { cs.inbox.put(0, clientEvent{run: f}) }
+func (cs *clients) post(f func()) {
+	cs.inbox.put(0, clientEvent{run: f})
+	cs.loop.frontRunner().wake()
+}
 
 // unreserve gives back the room of a frame, if it was large enough to need any.
 func (cs *clients) unreserve(frameSize int) {

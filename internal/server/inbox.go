@@ -5,7 +5,8 @@ import "sync"
 // A put of up to smallPut bytes, such as a heartbeat, does not wait behind bulky ones.
 const smallPut = 1 << 10
 
-// inbox is a queue into the loop. Its producers wait while it is full.
+// inbox is a queue into the loop. Its producers ask for a turn after putting, and wait
+// while it is full.
 type inbox[T any] struct {
 	maxItems, maxBytes int
 	wake               func()
@@ -29,16 +30,13 @@ func newInbox[T any](maxItems, maxBytes int, wake func()) *inbox[T] {
 func (q *inbox[T]) put(bytes int, items ...T) {
 	q.mu.Lock()
 	for len(q.items) >= q.maxItems || q.bytes >= q.maxBytes && bytes > smallPut {
+		q.wake()
 		q.emptied.Wait()
 	}
-	first := len(q.items) == 0
 	if !q.closed {
 		q.items, q.bytes = append(q.items, items...), q.bytes+bytes
 	}
 	q.mu.Unlock()
-	if first {
-		q.wake()
-	}
 }
 
 // take empties the inbox. The result is valid until the next call.

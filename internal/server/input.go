@@ -51,6 +51,7 @@ func (in *intake) flush() {
 		in.clients.inbox.put(in.bytes, in.events...)
 		clear(in.events)
 		in.events, in.bytes = in.events[:0], 0
+		in.clients.loop.frontRunner().lend()
 	}
 }
 

@@ -36,7 +36,7 @@ type nodeEvent struct {
 	run  func()
 }
 
-// loop is the goroutine that runs a node's core, and is that core's env.Env. See
+// loop runs a node's core, one turn at a time, and is that core's env.Env. See
 // turns.go for the part that a busy node runs beside it.
 //
 // A turn hands the core everything that is ready and calls Flush. What the core sent
@@ -50,7 +50,7 @@ type loop struct {
 	clients *clients
 	front   frontLoop
 
-	wake    chan struct{}
+	runner  *runner
 	events  *inbox[nodeEvent]
 	tickDue atomic.Bool
 	work    sync.WaitGroup
@@ -72,9 +72,9 @@ type loop struct {
 func newLoop(config *Config, memory vfs.FS) *loop {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // never fails
-	l := &loop{config: config, memory: memory, wake: make(chan struct{}, 1), stopped: make(chan struct{}), started: time.Now(), random: mathrand.NewChaCha8(seed)}
-	l.events = newInbox[nodeEvent](peerInboxItems, peerInboxBytes, func() { signal(l.wake) })
-	l.front.wake = make(chan struct{}, 1)
+	l := &loop{config: config, memory: memory, stopped: make(chan struct{}), started: time.Now(), random: mathrand.NewChaCha8(seed)}
+	l.events = newInbox[nodeEvent](peerInboxItems, peerInboxBytes, func() { l.runner.wake() })
+	l.runner, l.front.runner = newRunner(l.timedTurn), newRunner(l.frontTurn)
 	return l
 }
 
@@ -84,22 +84,24 @@ func (l *loop) run() error {
 	l.ticker, l.ticksAtOnce = time.NewTicker(env.TickInterval), 1
 	defer l.ticker.Stop()
 	go l.tickUntilStopped()
-	go l.runFront()
+	go l.front.runner.serve(l.front.done.Load)
 	defer l.stopFront()
-	for more := true; !l.stopping; {
-		if !more {
-			<-l.wake
-		}
-		began := l.readClock()
-		more = l.turn()
-		if err := l.node.Err(); err != nil {
-			return err
-		}
-		took := time.Since(l.started) - began
-		l.turns.Observe(took)
-		l.front.busy.Add(int64(took))
+	l.runner.serve(l.ended)
+	return l.node.Err()
+}
+
+func (l *loop) ended() bool { return l.stopping || l.node.Err() != nil }
+
+func (l *loop) timedTurn() (more bool) {
+	if l.ended() {
+		return true
 	}
-	return nil
+	began := l.readClock()
+	more = l.turn()
+	took := time.Since(l.started) - began
+	l.turns.Observe(took)
+	l.front.busy.Add(int64(took))
+	return more || l.ended()
 }
 
 func (l *loop) turn() (more bool) {
@@ -163,7 +165,7 @@ func (l *loop) tickUntilStopped() {
 		select {
 		case <-l.ticker.C:
 			l.tickDue.Store(true)
-			signal(l.wake)
+			l.runner.lend()
 		case <-l.stopped:
 			return
 		}
@@ -203,12 +205,18 @@ func (l *loop) resign(ctx context.Context) error {
 func (l *loop) stop() { l.Post(func() { l.stopping = true }) }
 
 // Post implements peer.Host. It must not be called on the loop.
-func (l *loop) Post(f func()) { l.events.put(0, nodeEvent{run: f}) }
+func (l *loop) Post(f func()) {
+	l.events.put(0, nodeEvent{run: f})
+	l.runner.wake()
+}
 
 // Deliver implements peer.Host.
 func (l *loop) Deliver(from string, msg []byte) {
 	l.events.put(len(msg), nodeEvent{from: from, msg: msg})
 }
+
+// Delivered implements peer.Host.
+func (l *loop) Delivered() { l.runner.lend() }
 
 // PeerClosed implements peer.Host.
 func (l *loop) PeerClosed(addr string) { l.node.PeerClosed(addr) }
@@ -227,7 +235,8 @@ func (l *loop) Go(work, done func()) {
 	l.work.Go(func() {
 		work()
 		if done != nil {
-			l.Post(done)
+			l.events.put(0, nodeEvent{run: done})
+			l.runner.lend()
 		}
 	})
 }

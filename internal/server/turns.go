@@ -19,22 +19,21 @@ const splitAbove, joinBelow = 75, 55
 type frontLoop struct {
 	// turn is held by whoever runs the front.
 	turn     sync.Mutex
-	wake     chan struct{}
+	runner   *runner
 	split    atomic.Bool
 	ticksDue atomic.Int32
 	// busy is the time that both halves have worked since weighedAt.
 	busy      atomic.Int64
 	weighedAt time.Duration
-	done      bool // guarded by turn
+	done      atomic.Bool
 }
 
-// wakeFront is called when the front has something to do.
-func (l *loop) wakeFront() {
+// frontRunner is where to ask for a turn when the front has something to do.
+func (l *loop) frontRunner() *runner {
 	if l.front.split.Load() {
-		signal(l.front.wake)
-	} else {
-		signal(l.wake)
+		return l.front.runner
 	}
+	return l.runner
 }
 
 // weighLoad splits or joins the halves. It is called on the loop, before a turn.
@@ -69,10 +68,10 @@ func (l *loop) flushBack() (more bool) {
 	if l.node.Err() != nil {
 		return false
 	}
-	if mailed {
-		signal(l.front.wake)
-	}
 	l.peers.Release()
+	if mailed {
+		l.front.runner.wake()
+	}
 	l.pace(false)
 	return more
 }
@@ -84,37 +83,26 @@ func (l *loop) serveClients() {
 	l.clients.handleEvents()
 }
 
-func (l *loop) runFront() {
-	for {
-		select {
-		case <-l.front.wake:
-			l.frontTurn()
-		case <-l.stopped:
-			return
-		}
-	}
-}
-
-func (l *loop) frontTurn() {
+func (l *loop) frontTurn() (more bool) {
 	l.front.turn.Lock()
 	defer l.front.turn.Unlock()
-	if l.front.done {
-		return
+	if l.front.done.Load() {
+		return true
 	}
 	began := l.readClock()
 	l.serveClients()
 	if l.node.FlushFront() {
-		signal(l.wake)
+		l.runner.wake()
 	}
-	if l.clients.release() {
-		l.wakeFront()
-	}
+	more = l.clients.release()
 	l.front.busy.Add(int64(time.Since(l.started) - began))
+	return more
 }
 
 // stopFront returns once the front has taken its last turn.
 func (l *loop) stopFront() {
 	l.front.turn.Lock()
 	defer l.front.turn.Unlock()
-	l.front.done = true
+	l.front.done.Store(true)
+	l.front.runner.wake()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/pace"
+	"github.com/shardline/shardline/internal/tcpio"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -116,6 +117,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 	if err != nil {
 		return nil, nil, err
 	}
+	raw = tcpio.Wrap(raw)
 	conn := &connection{addr: addr, raw: raw, socket: raw}
 	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
 	if config := s.config.TLS; config != nil {

@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,8 @@ func (m *Mesh) Serve(conn net.Conn) {
 	}
 	from := route{hello.Addr, hello.Lane}
 	m.host.Post(func() { m.arrived(from, conn) })
-	reader := bufio.NewReaderSize(newReceipter(conn), readBufferBytes)
+	source := &deliverySource{Reader: newReceipter(conn), host: m.host}
+	reader := bufio.NewReaderSize(source, readBufferBytes)
 	for {
 		msg, err := readFrame(reader, MaxMessage)
 		if err != nil || msg == nil {
@@ -39,7 +41,23 @@ func (m *Mesh) Serve(conn net.Conn) {
 			return
 		}
 		m.host.Deliver(from.addr, msg)
+		source.delivered = true
 	}
+}
+
+// deliverySource calls Host.Delivered between the last Deliver and the next read.
+type deliverySource struct {
+	io.Reader
+	host      Host
+	delivered bool
+}
+
+func (s *deliverySource) Read(p []byte) (int, error) {
+	if s.delivered {
+		s.delivered = false
+		s.host.Delivered()
+	}
+	return s.Reader.Read(p)
 }
 
 func (m *Mesh) arrived(from route, conn net.Conn) {

@@ -40,8 +40,10 @@ const (
 type Host interface {
 	// Post runs f on the loop. Any goroutine may call it.
 	Post(f func())
-	// Deliver hands a message to the loop. It is called off the loop and may wait.
+	// Deliver queues a message for the loop. It is called off the loop and may wait.
 	Deliver(fromAddr string, msg []byte)
+	// Delivered follows a run of Delivers, before their reader waits for more.
+	Delivered()
 	// PeerClosed is called on the loop when a Fast connection breaks or is refused.
 	PeerClosed(addr string)
 }

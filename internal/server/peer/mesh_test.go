@@ -50,6 +50,7 @@ func newTestNode(t *testing.T) *testNode {
 }
 
 func (n *testNode) Post(f func())                   { n.posted <- f }
+func (n *testNode) Delivered()                      {}
 func (n *testNode) Deliver(from string, msg []byte) { n.delivered <- delivery{from, msg} }
 func (n *testNode) PeerClosed(addr string)          { n.closed = append(n.closed, addr) }
 

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/tcpio"
 )
 
 // roundEvents is how many connections are read between two calls of afterRound.
@@ -120,9 +122,9 @@ func (p *Poller) read(c *polled) bool {
 	if t.closed.Load() {
 		return false
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(c.fd), uintptr(unsafe.Pointer(&p.wire)), ReadBytes, 0, 0, 0)
+	n, errno := tcpio.Receive(uintptr(c.fd), p.wire[:])
 	if errno != 0 || n == 0 {
-		return errno == unix.EAGAIN || errno == unix.EINTR
+		return errno == unix.EAGAIN
 	}
 	if c.conn.secure == nil {
 		c.handler.Received(p.wire[:n])
@@ -184,11 +186,8 @@ func (c *polled) watch(on bool) {
 }
 
 func (c *polled) write(p []byte) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0
-	}
-	return int(n)
+	n, _ := tcpio.Send(uintptr(c.fd), p)
+	return n
 }
 
 func (c *polled) shutdown(how int) { _ = unix.Shutdown(c.fd, how) }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/shardline/shardline/internal/tcpio"
 )
 
 // A backlog must shrink by chunkBytes every stallTime, or every crowdedStallTime
@@ -53,7 +55,7 @@ type transport struct {
 }
 
 func (t *transport) init(conn net.Conn) {
-	t.Conn, t.resumed.L = conn, &t.mu
+	t.Conn, t.resumed.L = tcpio.Wrap(conn), &t.mu
 	if socket, ok := conn.(syscall.Conn); ok {
 		t.raw, _ = socket.SyscallConn() // without it, every write takes the slow path
 	}
@@ -113,9 +115,9 @@ func (t *transport) writeNow(p []byte) int {
 	}
 	n := 0
 	if t.raw != nil {
-		_ = t.raw.Control(func(fd uintptr) { n, _ = syscall.Write(int(fd), p) })
+		_ = t.raw.Control(func(fd uintptr) { n, _ = tcpio.Send(fd, p) })
 	}
-	return max(n, 0)
+	return n
 }
 
 func (t *transport) countBacklog(bytes int) {
