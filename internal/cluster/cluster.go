@@ -73,11 +73,26 @@ func (c *Cluster) View() *View { return c.view.Load() }
 // Self returns this node's ID.
 func (c *Cluster) Self() NodeID { return c.me.ID }
 
-// Send hands a copy of payload to another node's App, best effort.
-func (c *Cluster) Send(to NodeID, payload []byte) {
-	c.stirredAt = c.awake
-	c.transmit(to, env.Fast, append(c.seal(kindApp, to, len(payload)), payload...))
+// Packet is a payload for another node's App, with room for its envelope.
+type Packet []byte
+
+// NewPacket copies payload. It may be called off the loop.
+func NewPacket(payload []byte) Packet {
+	return append(make(Packet, envelopeBytes, envelopeBytes+len(payload)), payload...)
 }
+
+// Payload may be changed until the packet is sent.
+func (p Packet) Payload() []byte { return p[envelopeBytes:] }
+
+// SendPacket hands p to another node's App, best effort.
+func (c *Cluster) SendPacket(to NodeID, p Packet) {
+	c.stirredAt = c.awake
+	envelope{kindApp, c.me.Cluster, c.me.ID, to}.appendTo(p[:0])
+	c.transmit(to, env.Fast, p)
+}
+
+// Witness speaks for the local replica of a shard, if there is one.
+func (c *Cluster) Witness(shard uint32) consensus.Witness { return c.host.Witness(shard) }
 
 type message interface {
 	msgp.Marshaler

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/link"
 	"github.com/shardline/shardline/internal/store"
@@ -77,16 +78,16 @@ func (l *leader) leaveOffice() {
 }
 
 // Serve is where every call enters.
-func (l *leader) Serve(ticket link.Ticket, encoded []byte) (rest []byte, err error) {
+func (l *leader) Serve(ticket link.Ticket, witness consensus.Witness, encoded []byte) (rest []byte, err error) {
 	l.served++
 	c := &call{leader: l, ticket: ticket, arrival: l.served}
 	if rest, err = c.UnmarshalMsg(encoded); err == nil {
-		l.route(c)
+		l.route(c, witness)
 	}
 	return rest, err
 }
 
-func (l *leader) route(c *call) {
+func (l *leader) route(c *call, witness consensus.Witness) {
 	switch c.Kind {
 	case command.Out:
 		c.DiskFull = l.host.diskFull(l.shard)
@@ -115,16 +116,16 @@ func (l *leader) route(c *call) {
 		if c.Patience == command.Wait {
 			c.ticket.Await(c)
 		}
-		l.afterBarrier(c)
+		l.confirm(c, witness)
 	case command.Mark:
 		c.ticket.Await(c)
 		c.Token = l.host.env.Random() | 1
 		l.propose(c)
 	case command.Hold:
 		l.hold(c)
-		l.afterBarrier(c)
+		l.confirm(c, witness)
 	case command.Recheck, command.Count, command.Scan, command.Home, command.Inspect:
-		l.afterBarrier(c)
+		l.confirm(c, witness)
 	default:
 		c.answer(command.Refuse(fault.New(fault.Version, "this node does not know command %d", c.Kind)))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/machine"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -131,6 +132,16 @@ type barrier struct {
 
 // barriersInFlight makes batches of reads grow with the load.
 const barriersInFlight = 4
+
+// confirm serves a read that has just arrived, as soon as that is safe.
+func (l *leader) confirm(c *call, witness consensus.Witness) {
+	if l.raft.ConfirmedBy(witness) {
+		l.host.Stats.Reads++
+		l.serveConfirmed(c)
+	} else {
+		l.afterBarrier(c)
+	}
+}
 
 func (l *leader) afterBarrier(c *call) {
 	l.barrier.unsent = append(l.barrier.unsent, c)

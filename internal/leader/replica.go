@@ -33,7 +33,7 @@ type Host struct {
 
 // Stats are counters since the node started.
 type Stats struct {
-	Commands, Entries, Reads, Inserts, WakeUps, HandOffs, Expired uint64
+	Commands, Entries, Reads, Inserts, WakeUps, Expired uint64
 }
 
 // NewHost returns a host with no replicas. diskFull tells when to refuse writes.

@@ -169,7 +169,6 @@ func (l *leader) handOff(space uint64, area wire.Area, parcel *command.Parcel) {
 	}
 	c.unpark()
 	l.countWakeUp(c)
-	l.host.Stats.HandOffs++
 	c.Pick = &command.Pick{Signature: bag.Signature(), From: l.store.Bag(bag).Tail, Secret: l.secretFor(c)}
 	l.propose(c)
 }

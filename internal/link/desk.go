@@ -10,6 +10,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -20,7 +21,8 @@ const sessionTimeout = 5 * lastPing / 2
 type Server interface {
 	// Serve takes the call whose command starts encoded, and returns what follows that.
 	// It may keep the bytes, and must answer unless the desk closes first.
-	Serve(ticket Ticket, encoded []byte) (rest []byte, err error)
+	// witness was made after the call began.
+	Serve(ticket Ticket, witness consensus.Witness, encoded []byte) (rest []byte, err error)
 }
 
 // Waiter is a call that can be withdrawn.
@@ -117,13 +119,13 @@ func (l *Links) receiveCalls(from route, h *header, items []byte) {
 		if h.Flags&isPing != 0 {
 			s.markDirty()
 		}
-		if err := s.serve(items); err != nil {
+		if err := s.serve(h.Witness, items); err != nil {
 			s.close()
 		}
 	}
 }
 
-func (s *session) serve(items []byte) error {
+func (s *session) serve(witness consensus.Witness, items []byte) error {
 	for len(items) > 0 {
 		call, rest, err := msgp.ReadUint64Bytes(items)
 		if err != nil {
@@ -136,7 +138,7 @@ func (s *session) serve(items []byte) error {
 			}
 			continue
 		}
-		if items, err = s.desk.server.Serve(Ticket{s, call}, rest); err != nil {
+		if items, err = s.desk.server.Serve(Ticket{s, call}, witness, rest); err != nil {
 			return err
 		}
 	}

@@ -12,10 +12,11 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/env"
 )
 
-// Router finds leaders and reaches nodes. *cluster.Cluster is one.
+// Router finds leaders and reaches nodes.
 type Router interface {
 	Self() cluster.NodeID
 	Send(to cluster.NodeID, payload []byte)
@@ -125,9 +126,19 @@ type header struct {
 	Stamp   uint64
 	// Far is the other end of a relayed batch: its target, or once relayed its sender.
 	Far cluster.NodeID
+	// Witness was made after every call of the batch began.
+	Witness consensus.Witness
 }
 
-const headerBytes = 45
+const headerBytes = 61
+
+// AddWitness has a batch of calls carry the word of the sending node's replica of their shard.
+func AddWitness(batch []byte, witness func(shard uint32) consensus.Witness) {
+	if h := readHeader(batch); h.Flags&isAnswer == 0 {
+		h.Witness = witness(h.Shard)
+		h.put(batch)
+	}
+}
 
 // buffer is a batch being filled, with room for its header.
 type buffer []byte
@@ -164,12 +175,15 @@ func (l *Links) send(to route, h header, b buffer) buffer {
 
 func (h *header) put(b []byte) {
 	b = binary.BigEndian.AppendUint32(append(b[:0], byte(h.Flags)), h.Shard)
-	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp, uint64(h.Far)} {
+	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp, uint64(h.Far), h.Witness.Replica, h.Witness.Term} {
 		b = binary.BigEndian.AppendUint64(b, word)
 	}
 }
 
 func readHeader(b []byte) header {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[5+8*i:]) }
-	return header{flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3), cluster.NodeID(word(4))}
+	return header{
+		flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3), cluster.NodeID(word(4)),
+		consensus.Witness{Replica: word(5), Term: word(6)},
+	}
 }

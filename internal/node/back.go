@@ -46,12 +46,12 @@ func (b *back) work() (more bool) {
 	return true
 }
 
-// Send is the cluster's, but for what goes to this node's own gateway.
+// Send makes the back a link.Router. What it sends to its own node is for the gateway.
 func (b *back) Send(to cluster.NodeID, payload []byte) {
 	if to == b.Self() {
 		b.Deliver(to, bytes.Clone(payload))
 	} else {
-		b.Cluster.Send(to, payload)
+		b.SendPacket(to, cluster.NewPacket(payload))
 	}
 }
 

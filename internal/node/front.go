@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -58,12 +57,15 @@ func (f *front) Neighbour() cluster.NodeID { return 0 }
 func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard) }) }
 
 func (f *front) Send(to cluster.NodeID, payload []byte) {
-	batch := bytes.Clone(payload)
-	if to == f.Self() {
-		f.post(func() { f.back.links.Receive(to, batch) })
-	} else {
-		f.post(func() { f.cluster.Send(to, batch) })
-	}
+	packet := cluster.NewPacket(payload)
+	f.post(func() {
+		if batch := packet.Payload(); to == f.Self() {
+			f.back.links.Receive(to, batch)
+		} else {
+			link.AddWitness(batch, f.cluster.Witness)
+			f.cluster.SendPacket(to, packet)
+		}
+	})
 }
 
 func (f *front) Sync(done func(error)) {
