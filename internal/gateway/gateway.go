@@ -46,6 +46,7 @@ type Gateway struct {
 	// reads are the directed reads that have yet to be sent, in order of arrival and by pattern.
 	reads          []*sharedRead
 	readsByPattern map[string]*sharedRead
+	contests       contests
 	holds          holds
 	resumingDrop   bool
 	// timers maps a count of ticks to what is due then.
@@ -74,7 +75,8 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	return &Gateway{
 		env: e, links: links, cluster: c, maxStuckBytes: int(cmp.Or(memoryBytes, 1<<30) / 4),
 		hunts: map[queryKey]*hunt{}, probes: map[queryKey]*probeQueue{},
-		readsByPattern: map[string]*sharedRead{}, holds: newHolds(), timers: map[uint64][]func(){},
+		readsByPattern: map[string]*sharedRead{}, contests: contests{byPattern: map[contestKey]*contest{}},
+		holds: newHolds(), timers: map[uint64][]func(){},
 	}
 }
 
@@ -198,6 +200,12 @@ func (g *Gateway) Sync(done func(error)) { g.cluster.Sync(done) }
 // any goroutine.
 func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
 
+// Flush ends the gateway's turn.
+func (g *Gateway) Flush() {
+	g.flushReads()
+	g.flushContests()
+}
+
 // Tick runs the gateway's timers.
 func (g *Gateway) Tick() {
 	g.ticks++
@@ -206,6 +214,7 @@ func (g *Gateway) Tick() {
 	for _, run := range due {
 		run()
 	}
+	g.tickContests()
 	g.renewHolds()
 	g.resumeDrops()
 	g.moveStuckClients()

@@ -29,7 +29,9 @@ type Request struct {
 	parcels  []command.Parcel
 	// letters are a finish's parcels for shards other than its claim's.
 	letters []command.Letter
-	digest  uint64
+	// challenge is a keep-best for another shard, which becomes a letter only if it may win.
+	challenge *command.Parcel
+	digest    uint64
 }
 
 // Prepare checks and routes r. It is pure, and does the work that grows with the

@@ -41,8 +41,7 @@ func (r *sharedRead) leave(g *Gateway) {
 	}
 }
 
-// Flush ends the gateway's turn.
-func (g *Gateway) Flush() {
+func (g *Gateway) flushReads() {
 	if len(g.reads) == 0 {
 		return
 	}

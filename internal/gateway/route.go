@@ -122,13 +122,22 @@ func (p *Request) routeUpdates() error {
 	return nil
 }
 
+// sealLetters turns a finish's parcels for other shards into letters, but for one challenge.
 func (p *Request) sealLetters() {
-	p.letters = make([]command.Letter, 0, len(p.parcels))
-	p.parcels = slices.DeleteFunc(p.parcels, func(parcel command.Parcel) bool {
-		if parcel.Shard == p.Claim.Shard {
-			return false
+	local := p.parcels[:0]
+	for i := range p.parcels {
+		switch parcel := &p.parcels[i]; {
+		case parcel.Shard == p.Claim.Shard:
+			local = append(local, *parcel)
+		case isChallenge(parcel) && i == len(p.parcels)-1:
+			p.challenge = parcel
+		default:
+			p.seal(parcel)
 		}
-		p.letters = append(p.letters, command.Letter{Shard: parcel.Shard, Space: p.Space, Parcel: wire.Append(nil, &parcel)})
-		return true
-	})
+	}
+	p.parcels = local
+}
+
+func (p *Request) seal(parcel *command.Parcel) {
+	p.letters = append(p.letters, command.Letter{Shard: parcel.Shard, Space: p.Space, Parcel: wire.Append(nil, parcel)})
 }

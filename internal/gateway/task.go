@@ -48,7 +48,11 @@ func (t *task) start() {
 	case wire.OpOut:
 		t.out()
 	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpRenew:
-		t.settleClaim()
+		if t.challenge != nil {
+			t.enterContest()
+		} else {
+			t.settleClaim()
+		}
 	case wire.OpUpdate:
 		update := t.identify(command.Update)
 		update.Parcels = t.parcels

@@ -73,41 +73,40 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	return command.Outcome{Status: command.Done, Tuples: next, Count: 1, Changed: changed || !found}
 }
 
-// unbeaten is the last keep-best that changed nothing, and the value that it lost to. It
+// unbeaten is the last keep-best that changed nothing, and the tuple that it lost to. It
 // holds until the next tuple is stored or removed, which clears its pattern.
 type unbeaten struct {
 	space  uint64
 	update wire.Update
-	holder tuple.Field
+	holder []byte
 }
 
 // applyEffect is update for a finish, whose outcome nobody sees. Nearly every job's
 // keep-best loses to the same tuple, so that is not looked up again.
 func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 	last := &m.unbeaten
-	if u.Kind == last.update.Kind && u.Field == last.update.Field && space == last.space && bytes.Equal(u.Pattern, last.update.Pattern) {
-		if m.fields = tuple.Fields(u.Operand, m.fields); !beats(&m.fields[u.Field], &last.holder, u.Kind == wire.KeepMax) {
-			return
-		}
+	if u.Kind == last.update.Kind && u.Field == last.update.Field && space == last.space && bytes.Equal(u.Pattern, last.update.Pattern) &&
+		!command.Replaces(u, last.holder) {
+		return
 	}
 	if outcome := m.update(space, u, m.sighted(space, u), clampOverflow); !outcome.Changed {
-		*last = unbeaten{space, *u, tuple.Fields(outcome.Tuples, m.fields)[u.Field]}
+		*last = unbeaten{space, *u, outcome.Tuples}
 	}
 }
 
 // evaluate returns the tuple that u makes of current: a new slice if it changed,
 // and current otherwise.
 func (m *Machine) evaluate(u *wire.Update, current []byte) (next []byte, changed, overflowed bool) {
-	m.fields = tuple.Fields(current, m.fields)
-	var scratch [8]tuple.Field
 	switch u.Kind {
 	case wire.Add:
+		var scratch [1]tuple.Field
+		m.fields = tuple.Fields(current, m.fields)
 		overflowed = add(&m.fields[u.Field], &tuple.Fields(u.Operand, scratch[:])[0])
 		return tuple.AppendFields(make([]byte, 0, len(current)+8), m.fields), true, overflowed
 	case wire.Swap:
 		changed = tuple.MustParsePattern(u.Expected).Matches(current)
 	default:
-		changed = beats(&tuple.Fields(u.Operand, scratch[:])[u.Field], &m.fields[u.Field], u.Kind == wire.KeepMax)
+		changed = command.Replaces(u, current)
 	}
 	if changed {
 		return bytes.Clone(u.Operand), true, false
@@ -138,16 +137,6 @@ func add(field, delta *tuple.Field) (overflowed bool) {
 	}
 	field.Bits = uint64(sum)
 	return overflowed
-}
-
-// beats reports whether challenger is strictly better. Any number beats NaN.
-func beats(challenger, holder *tuple.Field, higher bool) bool {
-	if holder.Kind == tuple.Int {
-		a, b := int64(challenger.Bits), int64(holder.Bits)
-		return higher && a > b || !higher && a < b
-	}
-	a, b := challenger.Float(), holder.Float()
-	return higher && a > b || !higher && a < b || math.IsNaN(b) && !math.IsNaN(a)
 }
 
 // target is a decoded pattern, with its bag if it has just one.
