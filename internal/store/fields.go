@@ -78,6 +78,55 @@ func skipFields(b []byte, at, count int) int {
 	return at
 }
 
+// layout is where the fields of the last tuple began. Its neighbours mostly have the same,
+// and checking that takes a processor far less time than following one size to the next.
+type layout struct {
+	header byte // zero if the layout is unknown
+	fields int
+	size   int
+	starts [8]uint8
+	sizes  [8]int8
+	// misses is how many layouts in a row were of no use.
+	misses int
+}
+
+// tupleSize is the function of that name, for the tuples of one block.
+func (l *layout) tupleSize(b []byte) int {
+	const patience = 8
+	if l.header != 0 && len(b) >= l.size && b[0] == l.header {
+		var differs int8
+		for i := range l.fields {
+			differs |= fieldSizes[b[l.starts[i%8]]] ^ l.sizes[i%8]
+		}
+		if differs == 0 {
+			l.misses = 0
+			return l.size
+		}
+	}
+	size := tupleSize(b)
+	if l.misses++; l.misses <= patience {
+		l.learn(b, size)
+	} else {
+		l.header = 0
+	}
+	return size
+}
+
+// learn takes the layout of a small tuple whose fields' first bytes give their sizes.
+func (l *layout) learn(b []byte, size int) {
+	arity, at := tupleHeader(b)
+	if l.header = 0; size < 0 || size > math.MaxUint8 || at != 1 || arity > len(l.starts) {
+		return
+	}
+	for i := range arity {
+		if l.starts[i], l.sizes[i] = uint8(at), fieldSizes[b[at]]; l.sizes[i] <= 0 {
+			return
+		}
+		at += int(l.sizes[i])
+	}
+	l.header, l.fields, l.size = b[0], arity, size
+}
+
 // hasher hashes the bound fields of tuples, so that fields that match hash alike.
 type hasher struct {
 	fields []tuple.Field

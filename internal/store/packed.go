@@ -101,9 +101,9 @@ func decodePacked(end uint64, value []byte) (packed, error) {
 		}
 	}
 	p.data = d.rest
-	start := 0
+	start, like := 0, layout{}
 	for i := range p.starts {
-		size := tupleSize(p.data[start:])
+		size := like.tupleSize(p.data[start:])
 		if size < 0 || start > math.MaxUint16 {
 			return packed{}, damaged("a block's tuples")
 		}

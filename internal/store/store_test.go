@@ -34,11 +34,17 @@ func TestTupleSizeKnowsEveryEncoding(t *testing.T) {
 	for _, size := range []int{0, 31, 32, 255, 256, 65535, 65536} {
 		fields = append(fields, msgp.AppendString(nil, strings.Repeat("s", size)), msgp.AppendBytes(nil, make([]byte, size)))
 	}
+	var like layout
 	for _, field := range fields {
 		for _, header := range [][]byte{{0x92}, {0xdc, 0, 2}, {0xdd, 0, 0, 0, 2}} {
 			encoded := slices.Concat(header, field, field)
 			require.Equal(t, len(encoded), tupleSize(append(encoded, 0x91, 1)))
 			require.Equal(t, -1, tupleSize(encoded[:len(encoded)-1]))
+			for range 2 {
+				like.misses = 0
+				require.Equal(t, len(encoded), like.tupleSize(append(encoded, make([]byte, 300)...)))
+			}
+			require.Equal(t, -1, like.tupleSize(encoded[:len(encoded)-1]))
 			require.False(t, newSieve(tuple.MustParsePattern(encoded)).rejects(encoded))
 			var h hasher
 			require.Equal(t, h.ofFields(tuple.Fields(encoded, nil), 2), h.ofTuple(encoded, 2))
