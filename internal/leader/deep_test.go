@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -117,4 +118,30 @@ func TestEffectsOnALargeBagAreNotSearchedForAtApply(t *testing.T) {
 	for key, want := range map[int64]int64{present: 2, present + 1: 1, absent: 102} {
 		require.Equal(t, []item{{"a", key, want}}, r.probe(key))
 	}
+}
+
+func TestADrainYieldsOnlyWhileTuplesAreWritten(t *testing.T) {
+	t.Parallel()
+	r := newDeepRig(t)
+	const pages, tick = 40, 20 * time.Millisecond
+	// scan returns how many ticks it took to get the answers of many scans at once.
+	scan := func() (ticks int) {
+		var last *command.Answer
+		for range pages {
+			last = r.send(command.Command{Kind: command.Scan, Pattern: query{"a", -1}.pattern(), Max: 48_000})
+			r.settle()
+		}
+		for ; last.Outcome.Status == command.Undecided; ticks++ {
+			r.do(r.request(outOf(slices.Repeat([]item{{"b", 0, 0}}, 100)...)))
+			r.pass(tick, tick)
+		}
+		require.EqualValues(t, 48_000, last.Outcome.Count)
+		return ticks
+	}
+	require.Zero(t, scan())
+	r.do(r.request(outOf(slices.Repeat([]item{{"b", 0, 0}}, 1000)...)))
+	r.pass(10*tick, tick)
+	require.InDelta(t, pages, scan(), 5, "each page is a tick's worth")
+	r.pass(time.Second, tick)
+	require.Zero(t, scan())
 }

@@ -144,7 +144,9 @@ func (l *leader) applied(c *call, outcome *command.Outcome) {
 	case len(outcome.Receipts) > 0:
 		l.awaitDelivery(c, *outcome)
 	case c.Kind == command.Take && c.Patience == command.Once:
-		c.ticket.Answer(&command.Answer{Outcome: *outcome, Stocked: l.stocked(c)})
+		l.answerPaced(c, &command.Answer{Outcome: *outcome, Stocked: l.stocked(c)})
+	case c.Kind == command.Take:
+		l.answerPaced(c, &command.Answer{Outcome: *outcome})
 	case c.Kind == command.Mark: // its entry has confirmed the leader
 		c.Kind = command.Watch
 		l.serveConfirmed(c)

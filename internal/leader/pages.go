@@ -102,7 +102,7 @@ func (l *leader) answerPage(c *call, answer *command.Answer) {
 	if l.machine.Dropped(c.Space) {
 		c.answer(command.SpaceDropped())
 	} else {
-		c.ticket.Answer(answer)
+		l.answerPaced(c, answer)
 	}
 }
 

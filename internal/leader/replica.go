@@ -27,6 +27,7 @@ type Host struct {
 	buffers [][]byte
 	// slowTakersUntil is explained with offerTime.
 	slowTakersUntil time.Duration
+	pacer           pacer
 	// Stats counts what all of this node's leaders have done.
 	Stats Stats
 }
@@ -58,6 +59,7 @@ func (h *Host) Load(shard uint32) uint64 {
 
 // Tick runs the leaders' timers.
 func (h *Host) Tick() {
+	h.pacer.tick(h.env.Now(), h.Stats.Inserts)
 	for _, l := range h.leaders {
 		l.tick()
 	}
