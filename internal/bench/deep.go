@@ -85,6 +85,7 @@ func (d Deep) run(ctx context.Context, b *bench) (err error) {
 		{"loading jobs", r.loadJobs},
 		{"running the campaign on a full cluster", r.runFull},
 		{"looking results up", r.lookUp},
+		{"looking results up beside the campaign", r.lookUpBeside},
 		{"exporting", r.export},
 		{"making named requests", r.useNames},
 		{"writing signatures", r.useSignatures},
@@ -226,6 +227,11 @@ func (r *deepRun) checkCount(ctx context.Context, p shardline.Pattern, want int6
 // drainAll takes and checks every result beside the campaign, and then every job.
 // Comparing the first results with the last shows whether earlier takes slow later ones.
 func (r *deepRun) drainAll(ctx context.Context) error {
+	// The restart and the rebuilding have moved leaders, which changes the rate too.
+	before, err := r.campaignBeside(ctx, "before_drain", r.wait)
+	if err != nil {
+		return err
+	}
 	c, total := r.campaign, r.resultCount()
 	workDone := make(chan struct{})
 	group, draining := errgroup.WithContext(ctx)
@@ -240,6 +246,7 @@ func (r *deepRun) drainAll(ctx context.Context) error {
 			return err
 		})
 		r.report.setRatio("draining_to_full_rate", rate, r.fullRate)
+		r.report.setRatio("draining_to_before_rate", rate, before)
 		return err
 	})
 	if err := group.Wait(); err != nil {

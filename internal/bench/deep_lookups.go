@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -69,6 +70,23 @@ func (r *deepRun) lookUp(ctx context.Context) error {
 		r.report.setPercentiles(name, &times)
 	}
 	return nil
+}
+
+// lookUpBeside shows whether probes that wait for the disk hold up the campaign.
+func (r *deepRun) lookUpBeside(ctx context.Context) error {
+	_, err := r.campaignBeside(ctx, "probing", func(ctx context.Context) error {
+		var probes atomic.Int64
+		start := time.Now()
+		err := inStreams(ctx, deepStreams, 0, func(ctx context.Context, _, _ int64) (err error) {
+			for ; err == nil && time.Since(start) < r.Duration; probes.Add(1) {
+				err = r.probe(ctx, r.firstPiled+rand.Int64N(r.piled), true)
+			}
+			return err
+		})
+		r.report.setRate("probes", probes.Load(), time.Since(start))
+		return err
+	})
+	return err
 }
 
 // useNames makes named outs, and then repeats a sample, which must add nothing.
