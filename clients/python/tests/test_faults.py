@@ -70,6 +70,18 @@ def test_a_job_claimed_ahead_goes_back_when_the_loop_dawdles(space, proxy, behin
     assert next(loop).failures == 0
 
 
+def test_an_explicit_finish_in_a_loop_claims_ahead_unless_it_is_named(space, proxy, behind_proxy):
+    space.out_many(("job", i) for i in range(100))
+    claimed_ahead = {True: 0, False: 0}
+    for job in behind_proxy.jobs("job", int, until_done=True):
+        named = job.tuple[1] % 2 == 0
+        job.out("result", job.tuple[1])
+        job.finish(id=f"finish {job.tuple[1]}" if named else None)
+        claimed_ahead[named] += "pattern" in proxy.await_request(_wire.FINISH)
+    assert claimed_ahead[False] > claimed_ahead[True] == 0
+    assert sorted(space.scan("result", int)) == [("result", i) for i in range(100)]
+
+
 def test_until_done_outwaits_a_job_that_another_worker_holds(space, proxy, behind_proxy):
     def work():
         return [job.finish() for job in behind_proxy.jobs("job", int, until_done=True)]

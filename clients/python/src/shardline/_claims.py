@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 
 from . import _operations, _wire
 from ._call import Call, ignore
-from ._fields import Tuple, as_fields, encode_pattern, encode_tuple
+from ._fields import Tuple, encode_pattern, encode_tuple
 from ._log import warn
 from ._operations import Fields, new_call
 from ._wire import ClaimID, Message
@@ -103,16 +103,12 @@ class BaseJob:
 
     def out(self, *fields: object) -> None:
         """Add a tuple to write when the job is finished."""
-        self._check_open()
-        encoded = encode_tuple(fields)
-        if len(self._outs) + len(encoded) > _wire.MAX_REQUEST_BYTES:
-            raise TooLarge(f"one job's results may take {_wire.MAX_REQUEST_BYTES} bytes")
-        self._outs += encoded
+        self._add(encode_tuple(fields))
 
     def out_many(self, tuples: Iterable[Fields]) -> None:
         """Add several tuples to write when the job is finished."""
         for fields in tuples:
-            self.out(*as_fields(fields))
+            self._add(encode_tuple(fields))
 
     def update(self, change: Update) -> None:
         """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""
@@ -124,6 +120,12 @@ class BaseJob:
             raise TooLarge(f"one job may have {_wire.MAX_UPDATES} updates")
         self._updates.append(message)
 
+    def _add(self, encoded: bytes) -> None:
+        self._check_open()
+        if len(self._outs) + len(encoded) > _wire.MAX_REQUEST_BYTES:
+            raise TooLarge(f"one job's results may take {_wire.MAX_REQUEST_BYTES} bytes")
+        self._outs += encoded
+
     def _check_open(self) -> None:
         if self._ended:
             raise ClaimLost("the job has already ended")
@@ -133,6 +135,8 @@ class BaseJob:
 
     def _note_end(self, reply: Message) -> bool:
         self._ended = True
+        if self._loop is not None:
+            self._loop.job_ended_at = time.monotonic()
         return bool(reply.get("changed"))
 
     def _finish(self, name: str | None) -> Call[bool]:
@@ -141,7 +145,10 @@ class BaseJob:
             request["tuples"] = bytes(self._outs)
         if self._updates:
             request["updates"] = list(self._updates)
-        return new_call(None, request, self._note_end, name)
+        call = new_call(None, request, self._note_end, name)
+        if self._loop is not None and name is None:  # a name must be repeated with the same request
+            self._loop.claim_next_with(self._claimed, call)
+        return call
 
     def _release(self, name: str | None) -> Call[bool]:
         return new_call(None, self._request(_wire.RELEASE), self._note_end, name)
@@ -161,12 +168,6 @@ class BaseJob:
         """A forked child that leaves its parent's `with` block must not end the job."""
         return not self._ended and self._pid == os.getpid()
 
-    def _finish_block(self) -> Call[bool]:
-        call = self._finish(None)
-        if self._loop is not None:
-            self._loop.claim_next_with(self._claimed, call)
-        return call
-
     def _abort_block(self, error: BaseException) -> Call[bool]:
         if _is_jobs_fault(error):
             return self._fail(f"{type(error).__name__}: {error}", None)
@@ -176,10 +177,7 @@ class BaseJob:
 
     def _leave_block(self, error: BaseException | None) -> bool:
         """Return whether the loop goes on despite error."""
-        if self._loop is None:
-            return False
-        self._loop.block_ended_at = time.monotonic()
-        if not (self._loop.keep_going and _is_jobs_fault(error)):
+        if self._loop is None or not (self._loop.keep_going and _is_jobs_fault(error)):
             return False
         warn(f"job {self.tuple!r:.200} failed", error)
         return True
@@ -203,7 +201,7 @@ class JobLoop:
         keep_going: bool,
     ) -> None:
         self.keep_going = keep_going
-        self.block_ended_at: float | None = None
+        self.job_ended_at: float | None = None
         self.remaining = -1 if limit is None else _operations.positive("limit", limit, 1 << 63)
         self._space, self._pattern, self._terms = space, encode_pattern(pattern), terms
         self._until_done = until_done
@@ -220,7 +218,7 @@ class JobLoop:
 
     def resume(self) -> list[Claimed]:
         """Note that the loop wants a job, and return the one that a finish claimed, if any."""
-        ended_at, self.block_ended_at = self.block_ended_at, None
+        ended_at, self.job_ended_at = self.job_ended_at, None
         self._prompt = ended_at is not None and time.monotonic() - ended_at < _PROMPT_SECONDS
         self._current = None
         if self._pid != os.getpid():
@@ -246,6 +244,7 @@ class JobLoop:
 
     def claim_next_with(self, claimed: Claimed, finish: Call[Any]) -> None:
         if self._prompt and claimed is self._current and self.remaining != 0:
+            self._current = None  # a finish that is tried again must not claim a second job
             finish.request["pattern"], finish.request["lease"] = self._pattern, self._terms
             finish.spare = self._spare
 

@@ -267,7 +267,7 @@ class Job(BaseJob):
     ) -> bool:
         if error is None and self._ends_here():
             try:
-                await self._run(self._finish_block())
+                await self._run(self._finish(None))
             except ShardlineError as failure:
                 if not await self.__aexit__(None, failure, None):
                     raise

@@ -300,7 +300,7 @@ class Job(BaseJob):
     def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> bool:
         if error is None and self._ends_here():
             try:
-                self._run(self._finish_block())
+                self._run(self._finish(None))
             except ShardlineError as failure:
                 if not self.__exit__(None, failure, None):
                     raise
