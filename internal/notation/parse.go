@@ -285,13 +285,18 @@ func (p *parser) key() ([]byte, error) {
 	return key, err
 }
 
+// inWord is a table because the digits and letters of long hex values defeat branch prediction.
+var inWord = func() (table [256]bool) {
+	for c := range byte(128) {
+		table[c] = c-'0' <= 9 || (c|0x20)-'a' <= 25 || c == '.' || c == '-' || c == '+' || c == '_'
+	}
+	return table
+}()
+
 func (p *parser) word() []byte {
 	start := p.at
-	for ; p.at < len(p.text); p.at++ {
-		c := p.text[p.at]
-		if c-'0' > 9 && (c|0x20)-'a' > 25 && c != '.' && c != '-' && c != '+' && c != '_' {
-			break
-		}
+	for p.at < len(p.text) && inWord[p.text[p.at]] {
+		p.at++
 	}
 	return p.text[start:p.at]
 }
