@@ -43,6 +43,9 @@ type checkpoints struct {
 	// ended is the tick at which the last one ended, and logBytes the log written when it began.
 	ended    int
 	logBytes uint64
+	// early is by how many percent the next one comes before it must. Nodes with equal loads
+	// would otherwise all write at once, and leave no majority with a free disk.
+	early int
 }
 
 func (c *checkpoints) noteApplied(tick int) {
@@ -63,9 +66,9 @@ func (h *Host) checkpointDue() bool {
 	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):
 		return true
 	default:
-		limit := h.config.CheckpointBytes
+		limit, ticks := h.config.CheckpointBytes/100*int64(100-c.early), checkpointTicks*(100-c.early)/100
 		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.config.UnsavedBytes ||
-			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= checkpointTicks)
+			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= ticks)
 	}
 }
 
@@ -92,6 +95,7 @@ func (h *Host) checkpointIfDue() {
 	}
 	c := &h.checkpoints
 	c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
+	c.early = int(h.env.Random() % 40)
 	if len(replicas) == 0 {
 		c.failing = false
 		return
