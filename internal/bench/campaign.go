@@ -18,7 +18,7 @@ import (
 // finishes with 22 results and a keep-best update. A loader keeps the bag from
 // running dry, and collectors take and check the results.
 type Campaign struct {
-	// Jobs is how many to load before the start.
+	// Jobs is how many to load before the start, for each part.
 	Jobs int64
 	// Collectors is how many take results during the run. With 0 they are checked afterwards.
 	Collectors int
@@ -32,7 +32,7 @@ const (
 	// tupleOpsPerJob counts a claim, a read, a finish, the results, and the update as a
 	// take and an out. Loading the job and collecting its results bring that to 50.
 	tupleOpsPerJob = 3 + screen.Poses + 2
-	// stockedJobs is the most that the loader keeps waiting: a second's worth.
+	// stockedJobs is the most that the loader keeps waiting for each part: a second's worth.
 	stockedJobs    = 200_000
 	stockInterval  = 50 * time.Millisecond
 	lateCollectors = 4
@@ -75,7 +75,7 @@ type campaignRun struct {
 func (c Campaign) run(ctx context.Context, b *bench) error {
 	r := &campaignRun{Campaign: c, bench: b}
 	r.Separate = r.Separate || b.Rate > 0
-	r.Jobs = max(r.Jobs, 4*int64(b.Workers*max(c.Parts, 1)))
+	r.Jobs = max(r.Jobs, 4*int64(b.Workers)) * r.parts()
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (r *campaignRun) prepare(ctx context.Context) error {
 
 // load adds count jobs, in a few streams so that it keeps up when replies are slow.
 func (r *campaignRun) load(ctx context.Context, count int64) error {
-	streams := min(8, 1+count/5000)
+	streams := min(8*r.parts(), 1+count/5000)
 	var group errgroup.Group
 	for i := range streams {
 		group.Go(func() error {
@@ -138,7 +138,7 @@ func (r *campaignRun) keepStocked(ctx context.Context, workDone <-chan struct{})
 		case <-time.After(stockInterval):
 		}
 		counts, err := r.control.Count(ctx, screen.JobPattern)
-		if missing := min(r.Jobs, stockedJobs) - counts.Waiting; err == nil && missing > 0 {
+		if missing := min(r.Jobs, stockedJobs*r.parts()) - counts.Waiting; err == nil && missing > 0 {
 			err = r.load(ctx, missing)
 		}
 		if err != nil {

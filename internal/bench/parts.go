@@ -35,6 +35,8 @@ type share struct {
 	Take, Read, Finish                 *hdrhistogram.Snapshot
 }
 
+func (c Campaign) parts() int64 { return int64(max(c.Parts, 1)) }
+
 // barrier returns once every part has reached it.
 func (r *campaignRun) barrier(ctx context.Context, name string) error {
 	if r.Parts <= 1 {
