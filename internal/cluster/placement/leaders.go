@@ -26,6 +26,8 @@ type Handover struct {
 const (
 	// BusyLoad is where a shard starts to be placed by its load and not by counting.
 	BusyLoad = 500
+	// standsOut is how many times the background load a busy shard must also carry.
+	standsOut = 4
 	// tolerance is the share of a node's load by which a move must help. Loads
 	// wobble by less, so they do not send a leader to and fro.
 	tolerance = 0.25
@@ -47,10 +49,11 @@ func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard
 	slices.SortStableFunc(movable, func(a, b uint32) int { return cmp.Compare(shards[b].Load, shards[a].Load) })
 
 	var handovers []Handover
+	busy := max(BusyLoad, standsOut*background(shards[:s.Shards]))
 	for _, g := range movable {
 		shard, from := shards[g], shards[g].Leader
 		weight, ceiling := count, count[from]-2
-		if shard.Load >= BusyLoad {
+		if shard.Load >= busy {
 			if slices.ContainsFunc(s.Groups[g].Voters, func(id uint64) bool { return load[id]*(1-tolerance) > load[from] }) {
 				continue
 			}
@@ -70,4 +73,19 @@ func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard
 		handovers = append(handovers, Handover{g, from, to})
 	}
 	return handovers
+}
+
+// background is the load that seven shards in eight carry at least. A keyed bag loads them
+// all, and its claims go to the shards led where its workers are. Such load would not
+// follow a leader that moved, so those shards are placed by counting.
+func background(shards []Shard) float64 {
+	loads := make([]float64, len(shards))
+	for i, shard := range shards {
+		loads[i] = shard.Load
+	}
+	slices.Sort(loads)
+	if eighth := len(loads) / 8; eighth > 0 {
+		return loads[eighth]
+	}
+	return 0 // too few shards to tell
 }

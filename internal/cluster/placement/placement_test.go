@@ -123,3 +123,15 @@ func TestLeaderStaysIfItsNodeIsNotTheBottleneck(t *testing.T) {
 	shards[0].Load = 3000
 	assert.Equal(t, []Handover{{Group: 2, From: 2, To: 3}}, MoveLeaders(s, healthy, shards))
 }
+
+func TestShardsOfAKeyedBagArePlacedByCounting(t *testing.T) {
+	all := members(3, 3)
+	s := catalog.New(1, all, Initial(all, 13, 3))
+	shards := make([]Shard, 13)
+	for g := range 12 {
+		shards[g] = Shard{Leader: uint64(g%3 + 1), Load: []float64{3000, 1000, 1000}[g%3]}
+	}
+	assert.Empty(t, MoveLeaders(s, healthy, shards))
+	shards[0].Load = 5000
+	assert.Len(t, MoveLeaders(s, healthy, shards), 1, "one that stands out still moves")
+}
