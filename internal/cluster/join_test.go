@@ -198,5 +198,5 @@ func TestEveryNodeMovesToANewAddress(t *testing.T) {
 	r.whole(5 * time.Second)
 	assert.EqualValues(t, 2, r.count(1))
 	r.Run(time.Second)
-	assert.ElementsMatch(t, []string{addr(10), addr(11), addr(12)}, r.nodes[0].View().Addrs())
+	assert.ElementsMatch(t, []string{addr(10), addr(11), addr(12)}, r.nodes[0].View().Gateways())
 }

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"sync"
+
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster/catalog"
 	"github.com/shardline/shardline/internal/fault"
@@ -18,14 +20,17 @@ type View struct {
 	state  *catalog.State
 	byName map[string]admin.Space
 	byID   map[uint64]admin.Space
+	// gateways is worked out when the first client comes.
+	gateways func() *gateways
 }
 
 // NewView indexes a version of the catalog.
 func NewView(state *catalog.State) *View {
 	v := &View{
 		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, Restoring: restoring(state), state: state,
-		byName: make(map[string]admin.Space, len(state.Spaces)),
-		byID:   make(map[uint64]admin.Space, len(state.Spaces)),
+		byName:   make(map[string]admin.Space, len(state.Spaces)),
+		byID:     make(map[uint64]admin.Space, len(state.Spaces)),
+		gateways: sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
 	}
 	for _, space := range state.Spaces {
 		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
@@ -70,26 +75,6 @@ func (v *View) Settings() []admin.Setting {
 		settings[i] = admin.Setting(setting)
 	}
 	return settings
-}
-
-// sharedGateways bounds the nodes that clients are told of. Open takes link their
-// gateway to every leader, so clients that spread over all nodes would link all to all.
-const sharedGateways = 32
-
-// Addrs returns, in a new slice, the addresses of the members that clients should use.
-// Every node gives the same ones, and those that hold no replicas first.
-func (v *View) Addrs() (addrs []string) {
-	for _, gatewayOnly := range []bool{true, false} {
-		for _, member := range v.state.Members {
-			if len(addrs) == sharedGateways {
-				return addrs
-			}
-			if member.State == catalog.Active && member.GatewayOnly == gatewayOnly {
-				addrs = append(addrs, member.Addr)
-			}
-		}
-	}
-	return addrs
 }
 
 // Replicas returns, in a new slice, the nodes that hold a shard.

@@ -222,8 +222,9 @@ type Receipt struct {
 // Answer is a leader's reply to a Command.
 type Answer struct {
 	Outcome Outcome `msg:"o"`
-	// Stocked says that another Take of the pattern would probably succeed here.
-	Stocked bool `msg:"s,omitempty"`
+	// Stock is about how many more matches are free here. It comes with a Take or a
+	// Finish whose Patience is Once.
+	Stock uint64 `msg:"s,omitempty"`
 	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
 	SameTuples bool     `msg:"r,omitempty"`
 	Token      uint64   `msg:"t,omitempty"`

@@ -14,7 +14,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(9)
 	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
-	if z.Stocked == false {
+	if z.Stock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
@@ -61,7 +61,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x2) == 0 { // if not omitted
 			// string "s"
 			o = append(o, 0xa1, 0x73)
-			o = msgp.AppendBool(o, z.Stocked)
+			o = msgp.AppendUint64(o, z.Stock)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "r"
@@ -130,9 +130,9 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "s":
-			z.Stocked, bts, err = msgp.ReadBoolBytes(bts)
+			z.Stock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Stocked")
+				err = msgp.WrapError(err, "Stock")
 				return
 			}
 		case "r":
@@ -204,7 +204,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body)
+	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body)
 	return
 }
 

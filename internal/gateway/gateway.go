@@ -27,6 +27,7 @@ type Conn interface {
 
 // Cluster is what a gateway needs of the cluster. *cluster.Cluster is one.
 type Cluster interface {
+	Self() cluster.NodeID
 	View() *cluster.View
 	Sync(done func(error))
 	Admin(command string, body []byte, done func(reply []byte, err error))
@@ -40,9 +41,10 @@ type Gateway struct {
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
 
-	clients list.List
-	hunts   map[queryKey]*hunt
-	probes  map[queryKey]*probeQueue
+	clients  list.List
+	hunts    map[queryKey]*hunt
+	probes   map[queryKey]*probeQueue
+	supplies map[queryKey]*supply
 	// reads are the directed reads that have yet to be sent, in order of arrival and by pattern.
 	reads          []*sharedRead
 	readsByPattern map[string]*sharedRead
@@ -74,7 +76,7 @@ type Stats struct {
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	return &Gateway{
 		env: e, links: links, cluster: c, maxStuckBytes: int(cmp.Or(memoryBytes, 1<<30) / 4),
-		hunts: map[queryKey]*hunt{}, probes: map[queryKey]*probeQueue{},
+		hunts: map[queryKey]*hunt{}, probes: map[queryKey]*probeQueue{}, supplies: map[queryKey]*supply{},
 		readsByPattern: map[string]*sharedRead{}, contests: contests{byPattern: map[contestKey]*contest{}},
 		holds: newHolds(), timers: map[uint64][]func(){},
 	}
@@ -117,11 +119,22 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 			g.holds.add(claim, c, 0)
 		}
 	}
-	addrs := view.Addrs()
-	if extra := len(addrs) - sharedAddrs; extra > 0 {
-		addrs = addrs[g.env.Random()%uint64(extra+1):][:sharedAddrs]
+	return c, wire.Welcome{
+		Version: wire.Version, Cluster: view.ClusterID, Stamp: g.links.Clock.Now(),
+		Addrs: g.sample(view.Gateways()), Redirect: view.Redirects(g.cluster.Self()),
 	}
-	return c, wire.Welcome{Version: wire.Version, Cluster: view.ClusterID, Stamp: g.links.Clock.Now(), Addrs: addrs}
+}
+
+// sample returns up to sharedAddrs addresses that follow each other in a ring.
+func (g *Gateway) sample(addrs []string) []string {
+	if len(addrs) <= sharedAddrs {
+		return addrs
+	}
+	some, first := make([]string, sharedAddrs), int(g.env.Random()%uint64(len(addrs)))
+	for i := range some {
+		some[i] = addrs[(first+i)%len(addrs)]
+	}
+	return some
 }
 
 // Handle starts a request, or takes in a repeat of one that is running.

@@ -23,14 +23,36 @@ func (t *task) startOpenTake() {
 	if t.Op == wire.OpRequeue {
 		t.Area = wire.Parked
 	}
-	switch {
+	switch t.supply = t.gateway.supplyFor(t); {
 	case t.Name != "":
 		t.callHome(t.namedCommand(command.Home), nil)
+	case t.supply != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
+		t.startClaim()
 	case t.Attempt != nil:
 		t.commit(*t.Attempt)
 	default:
 		t.awaitOffer()
 	}
+}
+
+// startClaim makes a claim's first attempt. That of a fresh request may be passed over,
+// because no other gateway has been asked to make it, or will be once the client has
+// accepted an offer from this one.
+func (t *task) startClaim() {
+	scout := t.supply.scouts()
+	if t.Attempt != nil {
+		if !scout && t.supply.spend(t.Attempt.Shard, t.Max) {
+			t.commit(*t.Attempt)
+			return
+		}
+		t.attempt = t.Attempt.Number
+	}
+	if k := t.supply.choose(); k != nil && !scout && t.supply.spend(k.shard, t.Max) {
+		t.onCancel = (*task).timeOut
+		t.accept(k.shard, 0)
+		return
+	}
+	t.awaitOffer()
 }
 
 // awaitOffer is the one state with no undecided attempt.
@@ -90,16 +112,30 @@ func (t *task) commit(attempt wire.Attempt) {
 		take.Client = 0
 	}
 	t.call(attempt.Shard, take, func(a *command.Answer) {
+		if t.supply != nil {
+			t.supply.hear(attempt.Shard, a.Stock)
+		}
 		if a.Outcome.Status == command.Missed {
 			t.awaitOffer()
 			return
 		}
 		reply := t.replyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
-		if a.Stocked && t.Name == "" {
-			reply.Hint = &wire.Attempt{Number: 1, Shard: attempt.Shard}
-		}
+		reply.Hint = t.hint(attempt.Shard, a.Stock)
 		t.reply(reply)
 	})
+}
+
+// hint suggests the first attempt of the client's next take, after one on this shard.
+func (t *task) hint(shard uint32, stock uint64) *wire.Attempt {
+	if t.supply != nil {
+		if k := t.supply.after(shard); k != nil {
+			return &wire.Attempt{Number: 1, Shard: k.shard}
+		}
+	}
+	if stock == 0 || t.Name != "" {
+		return nil
+	}
+	return &wire.Attempt{Number: 1, Shard: shard}
 }
 
 func (t *task) namedCommand(kind command.Kind) *command.Command {

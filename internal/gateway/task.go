@@ -25,6 +25,8 @@ type task struct {
 	place *list.Element
 	probe *probe
 	read  *sharedRead
+	// supply is set for an unnamed open claim.
+	supply *supply
 	// offered is the attempt that the client has yet to accept.
 	offered *wire.Attempt
 	// attempt is the number of an open take's last attempt.

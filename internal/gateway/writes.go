@@ -66,13 +66,27 @@ func (t *task) settleClaim() {
 	claim := *t.Claim
 	c := t.identify(claimCommands[t.Op])
 	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
-	if t.pattern != nil && (!t.directed || t.shards[0] == claim.Shard) {
+	if t.supply = t.gateway.supplyFor(t); t.claimsNext() {
 		c.Pattern, c.Lease = t.Pattern, t.lease()
+		if t.supply != nil {
+			c.Patience = command.Once // asks for the stock
+		}
 	}
 	t.call(claim.Shard, c, func(a *command.Answer) {
+		if c.Patience == command.Once {
+			t.supply.hear(claim.Shard, a.Stock)
+		}
 		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
 			t.gateway.holds.remove(claim)
 		}
 		t.conclude(claim.Shard, &a.Outcome)
 	})
+}
+
+// claimsNext reports whether a finish is to claim the next job on its own shard.
+func (t *task) claimsNext() bool {
+	if t.supply != nil {
+		return t.supply.keepsWorker(t.Claim.Shard)
+	}
+	return t.pattern != nil && (!t.directed || t.shards[0] == t.Claim.Shard)
 }

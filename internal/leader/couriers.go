@@ -28,6 +28,7 @@ type courier struct {
 type pendingFinish struct {
 	ticket  link.Ticket
 	outcome command.Outcome
+	stock   uint64
 }
 
 type couriers struct {
@@ -74,11 +75,11 @@ func (l *leader) markDue(c *courier) {
 }
 
 // awaitDelivery answers a finish, or its retry, once all its effects are stored.
-func (l *leader) awaitDelivery(c *call, outcome command.Outcome) {
+func (l *leader) awaitDelivery(c *call, outcome command.Outcome, stock uint64) {
 	for _, receipt := range outcome.Receipts {
 		l.markDue(l.courier(receipt.Shard))
 	}
-	l.followReceipts(&pendingFinish{c.ticket, outcome})
+	l.followReceipts(&pendingFinish{c.ticket, outcome, stock})
 }
 
 func (l *leader) followReceipts(finish *pendingFinish) {
@@ -88,7 +89,7 @@ func (l *leader) followReceipts(finish *pendingFinish) {
 			return
 		}
 	}
-	finish.ticket.Answer(&command.Answer{Outcome: finish.outcome})
+	finish.ticket.Answer(&command.Answer{Outcome: finish.outcome, Stock: finish.stock})
 }
 
 // dispatch sends the letters that have been posted since the last turn.

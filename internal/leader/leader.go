@@ -133,7 +133,8 @@ func (l *leader) route(c *call, witness consensus.Witness) {
 
 // applied is where every logged call leaves.
 func (l *leader) applied(c *call, outcome *command.Outcome) {
-	l.release(c.held)
+	held := c.held
+	l.release(held)
 	c.held = nil
 	if outcome.Status == command.Undecided && (c.Kind == command.Take || c.Kind == command.Update) {
 		l.enqueue(c)
@@ -142,11 +143,11 @@ func (l *leader) applied(c *call, outcome *command.Outcome) {
 	l.answerTwins(c)
 	switch {
 	case len(outcome.Receipts) > 0:
-		l.awaitDelivery(c, *outcome)
-	case c.Kind == command.Take && c.Patience == command.Once:
-		l.answerPaced(c, &command.Answer{Outcome: *outcome, Stocked: l.stocked(c)})
+		l.awaitDelivery(c, *outcome, l.stock(c, held))
 	case c.Kind == command.Take:
-		l.answerPaced(c, &command.Answer{Outcome: *outcome})
+		l.answerPaced(c, &command.Answer{Outcome: *outcome, Stock: l.stock(c, held)})
+	case c.Kind == command.Finish:
+		c.ticket.Answer(&command.Answer{Outcome: *outcome, Stock: l.stock(c, held)})
 	case c.Kind == command.Mark: // its entry has confirmed the leader
 		c.Kind = command.Watch
 		l.serveConfirmed(c)

@@ -187,13 +187,17 @@ func (l *leader) proposeFinish(c *call) {
 	l.propose(c)
 }
 
-// stocked guesses whether another take like c would find a match.
-func (l *leader) stocked(c *call) bool {
-	if c.Pick == nil || c.group == nil || c.group.takers.Len() > 0 || c.group.free.exhausted() {
-		return false
+// stock guesses how many more takes like c, which was granted held, would find a match.
+func (l *leader) stock(c *call, held *reservation) uint64 {
+	if c.Patience != command.Once || held == nil || held.group.takers.Len() > 0 || held.group.free.exhausted() {
+		return 0
 	}
-	bag := c.group.bag
-	return bag == "" || l.store.Bag(bag).Live > uint64(len(l.reservations.marks[bag]))
+	live := l.store.Bag(held.bag).Live
+	free := live - min(live, uint64(len(l.reservations.marks[held.bag])))
+	if held.group.bag == "" {
+		return max(free, 1) // other bags may match too
+	}
+	return free
 }
 
 // closeWith logs that a queued take ends without a tuple, since a late copy of it

@@ -97,6 +97,26 @@ func TestHintIsUsedOnceByTheSameTakeInTime(t *testing.T) {
 	})
 }
 
+func TestOnlyAClaimsFirstCopyIsFresh(t *testing.T) {
+	hint, claim := &wire.Attempt{Number: 1, Shard: 4}, take
+	claim.Op = wire.OpClaim
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		done := begin(t.Context(), s, claim)
+		n.reply(n.expect(wire.OpClaim), wire.Reply{Hint: hint})
+		require.NoError(t, (<-done).err)
+		time.Sleep(time.Minute)
+		done = begin(t.Context(), s, claim)
+		first := n.expect(wire.OpClaim)
+		require.Equal(t, hint, first.Attempt)
+		require.True(t, first.Fresh)
+		n.crash()
+		n, first.Fresh = <-all.accepted, false
+		require.Equal(t, first, n.expect(wire.OpClaim))
+		n.reply(first, wire.Reply{})
+		require.NoError(t, (<-done).err)
+	})
+}
+
 // giveUp starts a request and lets its context end. It returns the Cancel.
 func giveUp(t *testing.T, s *Session, n *node, request wire.Request) (*wire.Request, <-chan outcome) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)

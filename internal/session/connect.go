@@ -27,16 +27,22 @@ const (
 	maxHandshake = 16 * time.Second
 	// learnedAddrs bounds the addresses kept beside the given ones.
 	learnedAddrs = 16
+	// redirectTries is how many of the nodes that a redirect names are tried.
+	redirectTries = 4
 	// unauthorizedRounds is how often a token that once worked is refused before the
 	// session ends. One refusal may come from a node that is still catching up.
 	unauthorizedRounds = 5
 )
 
+var errRedirected = errors.New("the node named others to use")
+
 // connect tries the nodes in turn until one accepts, with a growing pause between
-// rounds. It gives up when ctx ends or trying again cannot help.
+// rounds. It gives up when ctx ends or trying again cannot help. It follows one
+// redirect, so the next node that answers is used even if those named are out of reach.
 func (s *Session) connect(ctx context.Context) (*connection, error) {
 	handshake, pause := minHandshake, time.Duration(0)
 	var last error
+	mayRedirect := !s.config.FixedAddrs
 	for round := 0; ctx.Err() == nil; round++ {
 		s.mu.Lock()
 		nodes, first := len(s.addrs), s.stop == nil
@@ -44,7 +50,11 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 		var refusal error
 		refusals := 0
 		for i := 0; i < nodes && ctx.Err() == nil; i++ {
-			conn, err := s.tryNext(ctx, handshake)
+			conn, err := s.tryNext(ctx, handshake, mayRedirect)
+			if errors.Is(err, errRedirected) {
+				mayRedirect = false
+				conn, err = s.tryNext(ctx, handshake, false)
+			}
 			switch {
 			case err == nil:
 				return conn, nil
@@ -76,7 +86,7 @@ func refused(err error) bool {
 
 // tryNext connects to the node that was tried longest ago, and sends it every
 // outstanding request.
-func (s *Session) tryNext(ctx context.Context, timeout time.Duration) (*connection, error) {
+func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirect bool) (*connection, error) {
 	s.mu.Lock()
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
@@ -94,7 +104,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration) (*connecti
 	defer s.unlockAndFlushLater()
 	if err == nil {
 		if err = ctx.Err(); err == nil { // under the lock, so that shutDown cannot miss conn
-			err = s.adopt(conn, welcome)
+			err = s.adopt(conn, welcome, mayRedirect)
 		}
 		if err != nil {
 			_ = conn.raw.Close()
@@ -165,10 +175,14 @@ func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 	return &welcome, nil
 }
 
-// adopt makes conn the session's connection.
-func (s *Session) adopt(conn *connection, welcome *wire.Welcome) error {
+// adopt makes conn the session's connection, or follows its redirect.
+func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect bool) error {
 	if s.cluster != 0 && welcome.Cluster != s.cluster {
 		return fault.New(fault.Invalid, "the node belongs to cluster %x, but this client began with cluster %x", welcome.Cluster, s.cluster)
+	}
+	if welcome.Redirect && mayRedirect {
+		s.prefer(welcome.Addrs)
+		return errRedirected
 	}
 	at := now()
 	s.conn, s.cluster, s.unreachable = conn, welcome.Cluster, nil
@@ -199,6 +213,14 @@ func (s *Session) learn(addrs []string) {
 		}
 		s.addrs = slices.Insert(s.addrs, rand.N(len(s.addrs)), addr)
 	}
+}
+
+// prefer makes some of addrs the next to try. They are few, because the client may be
+// unable to reach any.
+func (s *Session) prefer(addrs []string) {
+	addrs = addrs[:min(len(addrs), redirectTries)]
+	s.learn(addrs)
+	s.addrs = slices.Concat(addrs, slices.DeleteFunc(s.addrs, func(a string) bool { return slices.Contains(addrs, a) }))
 }
 
 func nextBackoff(pause time.Duration) time.Duration { return min(max(2*pause, minBackoff), maxBackoff) }

@@ -132,6 +132,26 @@ func TestLearnedAddresses(t *testing.T) {
 	}
 }
 
+func TestRedirectIsFollowedIfItCanBe(t *testing.T) {
+	for name, test := range map[string]struct {
+		fixed, gatewaysUp bool
+		want              string
+	}{"followed": {false, true, "g1:1"}, "fixed": {true, true, "a:1"}, "out of reach": {false, false, "a:1"}} {
+		inBubble(t, func(t *testing.T, all *nodes) {
+			all.answer(func(addr string) *wire.Welcome {
+				if addr != "a:1" && !test.gatewaysUp {
+					return nil
+				}
+				return &wire.Welcome{Cluster: testCluster, Addrs: []string{"g1:1", "g2:1"}, Redirect: addr == "a:1"}
+			})
+			s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial, FixedAddrs: test.fixed})
+			require.NoError(t, err, name)
+			require.Equal(t, test.want, s.Addr(), name)
+			require.NoError(t, s.Close())
+		})
+	}
+}
+
 func TestClientsSpreadOverTheAddresses(t *testing.T) {
 	inBubble(t, func(t *testing.T, all *nodes) {
 		clients := map[string]int{}

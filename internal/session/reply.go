@@ -131,7 +131,8 @@ func (s *Session) sendAnew(c *call) {
 	})
 }
 
-// hint is the latest Reply.Hint, good for one take.
+// hint is the latest Reply.Hint, good for one take. The node judges a claim's hint, so
+// that one may be of any age.
 type hint struct {
 	attempt *wire.Attempt
 	space   uint64
@@ -146,8 +147,8 @@ func (h *hint) keep(r *wire.Request, attempt *wire.Attempt, at time.Duration) {
 
 // use returns r's first attempt, or nil.
 func (h *hint) use(r *wire.Request, at time.Duration) *wire.Attempt {
-	takes := r.Op == wire.OpIn || r.Op == wire.OpInp || r.Op == wire.OpClaim
-	if h.attempt == nil || !takes || r.Name != "" || at > h.until ||
+	usable := r.Op == wire.OpClaim || (r.Op == wire.OpIn || r.Op == wire.OpInp) && at <= h.until
+	if h.attempt == nil || !usable || r.Name != "" ||
 		r.Space != h.space || r.Area != h.area || !bytes.Equal(r.Pattern, h.pattern) {
 		return nil
 	}

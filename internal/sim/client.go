@@ -181,13 +181,14 @@ func (c *client) send(call *call) {
 	}
 	if r := &call.request; !call.sent {
 		call.sent, r.Stamp = true, c.nextStamp()
-		takes := r.Op == wire.OpIn || r.Op == wire.OpInp || r.Op == wire.OpClaim
-		if c.hint != nil && takes && r.Name == "" && c.s.Now()-c.hintAt < wire.HintMillis*time.Millisecond && c.hintFor == hintKey(r) {
-			r.Attempt, c.hint = c.hint, nil
+		usable := r.Op == wire.OpClaim || (r.Op == wire.OpIn || r.Op == wire.OpInp) && c.s.Now()-c.hintAt < wire.HintMillis*time.Millisecond
+		if c.hint != nil && usable && r.Name == "" && c.hintFor == hintKey(r) {
+			r.Attempt, r.Fresh, c.hint = c.hint, r.Op == wire.OpClaim, nil
 			c.s.counts["hints used"]++
 		}
 	}
 	c.conn.write(&call.request)
+	call.request.Fresh = false
 }
 
 func (c *client) receive(reply *wire.Reply) {

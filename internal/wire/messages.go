@@ -32,6 +32,9 @@ type Welcome struct {
 	Stamp uint64 `msg:"stamp,omitempty"`
 	// Addrs are some other nodes that the client may use.
 	Addrs []string `msg:"addrs,omitempty"`
+	// Redirect asks the client to connect to one of Addrs instead, as a large cluster
+	// serves its clients through few nodes. A client that cannot is served here.
+	Redirect bool `msg:"redirect,omitempty"`
 }
 
 // Op is an operation.
@@ -80,7 +83,7 @@ const (
 //
 // A request occupies its slot until a final reply, and Seq grows with each request
 // in a slot. After reconnecting, a client sends every unanswered request again,
-// unchanged.
+// unchanged but for Fresh.
 type Request struct {
 	Op   Op     `msg:"op"`
 	Slot uint32 `msg:"slot"`
@@ -107,6 +110,9 @@ type Request struct {
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
+	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
+	// any age. The node may make an Offer instead of that attempt.
+	Fresh bool `msg:"fresh,omitempty"`
 	// Cancel is set on a repeat of a request that the caller has given up. The reply
 	// is the request's result if that won the race, and the code "timeout" if the
 	// request is now sure to change nothing. Once it is set, offers are ignored.
@@ -180,7 +186,7 @@ type Reply struct {
 	// knows another node reconnects there; the request stays alive here otherwise.
 	Move bool `msg:"move,omitempty"`
 	// Hint may be the first Attempt of an unnamed take with the same space and
-	// pattern that is sent within HintMillis. It saves a round trip.
+	// pattern that is sent within HintMillis. It saves a round trip. See also Request.Fresh.
 	Hint    *Attempt  `msg:"hint,omitempty"`
 	Stamp   uint64    `msg:"stamp,omitempty"`
 	Space   uint64    `msg:"space,omitempty"`

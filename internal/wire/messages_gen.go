@@ -1012,8 +1012,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1071,9 +1071,13 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Cancel == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1190,6 +1194,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "fresh"
+			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
+			o = msgp.AppendBool(o, z.Fresh)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -1411,6 +1420,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "fresh":
+			z.Fresh, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fresh")
+				return
+			}
 		case "cancel":
 			z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1453,7 +1468,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 7 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize
 	return
 }
 
@@ -1617,8 +1632,8 @@ func (z UpdateKind) Msgsize() (s int) {
 func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1639,6 +1654,10 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1675,6 +1694,11 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0001 := range z.Addrs {
 				o = msgp.AppendString(o, z.Addrs[za0001])
 			}
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "redirect"
+			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
+			o = msgp.AppendBool(o, z.Redirect)
 		}
 	}
 	return
@@ -1747,6 +1771,12 @@ func (z *Welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "redirect":
+			z.Redirect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Redirect")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1765,5 +1795,6 @@ func (z *Welcome) Msgsize() (s int) {
 	for za0001 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
 	}
+	s += 9 + msgp.BoolSize
 	return
 }

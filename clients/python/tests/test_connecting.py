@@ -43,6 +43,34 @@ def test_a_token_is_never_sent_in_the_clear():
     assert b"secret" not in hello
 
 
+@pytest.mark.parametrize("gateway_up", [True, False])
+def test_a_redirect_is_followed_if_it_can_be(gateway_up):
+    def greet(listener, welcome):
+        with listener.accept()[0] as connection:
+            connection.recv(4096)
+            connection.sendall(_wire.frame(welcome))
+
+    def address(listener):
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as given,
+        socket.socket() as gateway,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        gateway.bind(("127.0.0.1", 0))
+        redirect = {"cluster": 1, "redirect": True, "addrs": [address(gateway)]}
+        pool.submit(greet, given, redirect)
+        if gateway_up:
+            gateway.listen()
+            pool.submit(greet, gateway, {"cluster": 1})
+        else:
+            pool.submit(greet, given, redirect)
+        sock, _ = Dialer(find_target(address(given), None, None)).open(address(given), {})
+        with sock:
+            assert sock.getpeername() == (gateway if gateway_up else given).getsockname()
+
+
 def test_an_unreachable_node_is_named():
     with socket.socket() as not_listening:
         not_listening.bind(("127.0.0.1", 0))

@@ -172,6 +172,19 @@ def test_a_hint_serves_one_unnamed_take_while_it_is_fresh(script):
     assert attempt_after_hint(0.01, name="n") == [None, None]
 
 
+def test_only_the_first_copy_of_a_claim_says_that_its_hint_is_fresh(script):
+    def claim():
+        script.submit(_operations.match("default", _wire.CLAIM, PATTERN, None))
+        return script.sent_one()
+
+    script.reply(claim(), tuples=JOB, count=1, hint=(1, 3, 0))
+    script.jump(0.2)
+    first = claim()
+    assert (first["attempt"], first.pop("fresh")) == ((1, 3, 0), True)
+    script.reconnect()
+    assert script.sent_one() == first
+
+
 def test_a_reply_to_an_earlier_request_in_the_slot_is_ignored(script):
     script.submit(_operations.match("default", _wire.RD, PATTERN), timeout=0.1)
     read = script.sent_one()

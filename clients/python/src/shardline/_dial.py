@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import socket
 from collections.abc import Sequence
@@ -15,6 +16,7 @@ if TYPE_CHECKING:
 DEFAULT_ADDRESS = "127.0.0.1:7400"
 # Every node's certificate carries this name, whatever its address.
 _CERTIFICATE_NAME = "shardline"
+_REDIRECT_TRIES = 4
 # A node gets this long for each step of connecting, doubling with each one that fails to.
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
@@ -92,6 +94,16 @@ class Dialer:
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
+        sock, welcome = self._open(address, hello)
+        if not welcome.get("redirect"):
+            return sock, welcome
+        sock.close()
+        for gateway in welcome.get("addrs", ())[:_REDIRECT_TRIES]:
+            with contextlib.suppress(OSError, errors.Refused):
+                return self._open(gateway, hello)
+        return self._open(address, hello)  # it serves a client that can reach no other
+
+    def _open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         try:
             connection = self._greet(address, hello)
         except TimeoutError:

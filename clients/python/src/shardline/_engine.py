@@ -216,10 +216,13 @@ class Engine:
             request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
             if self._hints and request["op"] in _wire.TAKES and "name" not in request:
                 hint, expiry = self._hints.pop(_hint_key(request), (None, 0.0))
-                if self.clock.real < expiry:
+                if hint is not None and request["op"] == _wire.CLAIM:  # the node judges its age
+                    request["attempt"], request["fresh"] = hint, True
+                elif self.clock.real < expiry:
                     request["attempt"] = hint
             call.sent = True
             self._send(call)
+            request.pop("fresh", None)
 
     def _send(self, call: Call[Any]) -> None:
         if self.stream is not None:
