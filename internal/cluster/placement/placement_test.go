@@ -133,5 +133,5 @@ func TestShardsOfAKeyedBagArePlacedByCounting(t *testing.T) {
 	}
 	assert.Empty(t, MoveLeaders(s, healthy, shards))
 	shards[0].Load = 5000
-	assert.Len(t, MoveLeaders(s, healthy, shards), 1, "one that stands out still moves")
+	assert.Contains(t, MoveLeaders(s, healthy, shards), Handover{Group: 0, From: 1, To: 2}, "one that stands out still moves")
 }
