@@ -10,6 +10,7 @@ import (
 // has until its end. Otherwise its bag is nearly empty, and claims take other paths.
 type glut struct {
 	context.Context
+	stock int
 	// jobTime slows the workers to the loaders' pace, so that the stock lasts.
 	jobTime time.Duration
 }
@@ -17,12 +18,13 @@ type glut struct {
 func (c *campaign) raiseGluts(jobTime time.Duration) {
 	const lean, plenty, jobsPerShard = 12 * time.Second, 12 * time.Second, 64
 	r := c.run
+	stock := min(jobsPerShard*r.shards, maxBacklog/2)
 	for pause(r.loading, rand.N(lean)); r.loading.Err() == nil; pause(r.loading, lean) {
-		if !c.load(min(jobsPerShard*r.shards, maxBacklog/2)) {
+		if lacking := stock - c.backlog(); lacking > 0 && !c.load(lacking) {
 			continue
 		}
 		lasts, end := context.WithTimeout(r.loading, plenty)
-		c.glut.Store(&glut{lasts, jobTime})
+		c.glut.Store(&glut{lasts, stock, jobTime})
 		c.Add("gluts of jobs", 1)
 		<-lasts.Done()
 		end()
@@ -30,7 +32,7 @@ func (c *campaign) raiseGluts(jobTime time.Duration) {
 }
 
 func (c *campaign) dawdleInGlut() {
-	if g := c.glut.Load(); g != nil {
+	if g := c.glut.Load(); g != nil && c.backlog() < g.stock {
 		pause(g, rand.N(2*g.jobTime+1))
 	}
 }
