@@ -21,10 +21,12 @@ type parameter struct {
 	// A tuple is its prefix and its version.
 	prefix shardline.Tuple
 	open   shardline.Pattern
+	// spent is a claim that has been finished, or nil.
+	spent *claim
 }
 
 func startParameters(r *Run) (audit func()) {
-	const parameters, requestsPerStep = 12, 8
+	const parameters, requestsPerStep = 12, 10
 	for i := range parameters {
 		name := fmt.Sprint("parameter-", i)
 		p := &parameter{register: &register{Verdict: r.Verdict, name: name, gap: -1}, run: r}
@@ -50,7 +52,7 @@ func (p *parameter) step() {
 			p.Violate(verdict.Linearizable, "%s: its only writer's %s during %v gave %v, not version %d", p.name, op, s, t, version)
 		}
 	}
-	switch rand.IntN(4) {
+	switch rand.IntN(5) {
 	case 0:
 		p.change(version+1, func() { t, s := c.inp(directed); expect("take", t, version, s) })
 		p.change(version+2, func() { c.out(p.with(version + 2)) })
@@ -61,14 +63,40 @@ func (p *parameter) step() {
 			held, s = c.claimStored(directed)
 			expect("claim", held.tuple, version, s)
 		})
-		p.change(version+2, func() {
-			if s, accepted := c.settle("finish", held, effects{outs: []shardline.Tuple{p.with(version + 2)}}); !accepted {
-				p.Violate(verdict.FullLease, "%s: a finish during %v found its claim lost", p.name, s)
-			}
+		p.change(version+2, func() { p.finish(c, held, effects{outs: []shardline.Tuple{p.with(version + 2)}}) })
+	case 2:
+		// The update would lose to the version that is taken. An equal finish, which is sure to
+		// be refused, makes c's gateway look at that version just before.
+		job := shardline.Tuple{p.name + "-job"}
+		c.out(job)
+		held, _ := c.claimStored(shardline.Pattern(job))
+		create := effects{updates: []update{{kind: keepMin, pattern: directed, field: field, tuple: p.with(version + 2), initial: p.with(version + 2)}}}
+		p.change(version+1, func() {
+			p.finishAgain(c, create)
+			t, s := pick(p.clients).inp(directed)
+			expect("take", t, version, s)
 		})
+		p.change(version+2, func() { p.finish(c, held, create) })
 	default:
 		u := update{kind: pick([]string{add, keepMax, swap}), pattern: directed, field: field, delta: 2, tuple: p.with(version + 2), expected: p.with(version)}
 		p.change(version+2, func() { t, _, s := c.update(u); expect(u.kind, t, version+2, s) })
+	}
+}
+
+func (p *parameter) finish(c *client, held *claim, e effects) {
+	if s, accepted := c.settle("finish", held, e); !accepted {
+		p.Violate(verdict.FullLease, "%s: a finish during %v found its claim lost", p.name, s)
+	}
+	p.spent = held.handedOver()
+}
+
+func (p *parameter) finishAgain(c *client, e effects) {
+	if spent := p.spent; spent != nil {
+		p.run.running.Go(func() {
+			if s, accepted := c.settle("finish", spent, e); accepted {
+				p.Violate(verdict.OneResult, "%s: a claim was finished a second time during %v", p.name, s)
+			}
+		})
 	}
 }
 

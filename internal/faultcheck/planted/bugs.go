@@ -99,26 +99,16 @@ var Bugs = []Bug{
 	{
 		Name: "gateway-remembers-the-best",
 		edits: []edit{
-			{"internal/gateway/task.go", "func (t *task) startReading() {", `
-			var bestSent = map[string]float64{}
-
-			func (t *task) dropWorseScores() {
-				for i, u := range t.Updates {
-					if fields := tuple.Fields(u.Operand, nil); u.Kind == wire.KeepMax && fields[u.Field].Kind == tuple.Float {
-						if score := fields[u.Field].Value().(float64); score < bestSent[string(u.Pattern)] && len(u.Initial) > 0 {
-							t.Updates[i].Operand = u.Initial
-						} else {
-							bestSent[string(u.Pattern)] = score
-						}
-					}
-				}
-			}
-
-			func (t *task) startReading() {`},
-			{"internal/gateway/task.go", "import (", "import (\n\"github.com/shardline/shardline/internal/tuple\""},
-			{"internal/gateway/task.go", "update.Parcels = t.parcels", "update.Parcels = t.parcels\nt.dropWorseScores()"},
+			{"internal/gateway/contests.go", "t.leaveContest(a.Outcome.Tuples)", "c.holder = slices.Clone(a.Outcome.Tuples)\nt.leaveContest(c.holder)"},
+			{"internal/gateway/contests.go", "type contest struct {", "type contest struct {\nholder []byte"},
+			{"internal/gateway/contests.go", "c.waiting = append(c.waiting, t)", "if c.holder != nil {\nt.leaveContest(c.holder)\nreturn\n}\nc.waiting = append(c.waiting, t)"},
 		},
-		faults: "", breaks: []verdict.Promise{verdict.Linearizable},
+		faults: "", breaks: falseNone,
+	},
+	{
+		Name:   "finish-joins-an-earlier-read",
+		edits:  []edit{{"internal/gateway/contests.go", "c.waiting = append(c.waiting, t)", "if len(c.heats) > 0 {\nc.heats[0].finishes = append(c.heats[0].finishes, t)\nreturn\n}\nc.waiting = append(c.waiting, t)"}},
+		faults: "delay,slow-links", breaks: falseNone,
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
