@@ -133,7 +133,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name:   "http-ignores-ids",
-		edits:  []edit{{"internal/httpapi/requests.go", `m.decode("id", &r.Name, "a string") && r.Name == ""`, `m.decode("id", new(string), "a string") && false`}},
+		edits:  []edit{{"internal/httpapi/requests.go", `if r.Name == "" {`, `if r.Name = ""; false {`}},
 		faults: "drop-replies", breaks: repeated,
 	},
 	{
