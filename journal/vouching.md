@@ -1,7 +1,7 @@
 # Disks that come back wrong
 
 **Problem.** A replica restored from a backup has forgotten votes and acknowledgements that others still count on. After a reboot
-nothing tells that case from an honest disk. `internal/consensus/vouch.go` has the rule, and `models/vouch.pml` checks it.
+nothing tells that case from an honest disk. `internal/consensus/vouch.go` has the rule, and `models/vouch.pml` and `vouch_members.pml` check it.
 
 **What changed from the first design.**
 
@@ -14,7 +14,7 @@ nothing tells that case from an honest disk. `internal/consensus/vouch.go` has t
 - *Raft never lowers its record of what a follower has.* Heartbeats now carry that index and its term. A follower that lacks the entry says so,
   and the leader starts a new term. Checking only the index is wrong: the old disk may hold different entries there, and would commit them.
 
-Spin passes 3 replicas with 3 terms (874,011 states) and 4 terms (8,518,410), 4 replicas (1,322,632) and 5 (5,535,816), and fails all seven broken
+Spin passed this first rule for 3 replicas with 3 terms (874,011 states) and 4 terms (8,518,410), 4 replicas (1,322,632) and 5 (5,535,816), and failed all seven broken
 variants. Its first report against the real rule was the model's own mistake: it demanded that a leader hold entries committed in later terms.
 
 **Bugs found** by `TestChaos`, which mixes restores with moves, power cuts and partitions. All were wedges; no seed gave a wrong answer. The first
@@ -37,14 +37,57 @@ and checked for quiet at the instant of a periodic heartbeat.
 **Planted bugs.** Ten one-line changes were tried against the package's tests, among them acknowledging before the sync, no vouching, no floor, and confirming
 a read before its index is applied. Nine were caught. Leaving out the fence was not, so it got a test of its own.
 
-**Limits.** The rule covers one bad disk per group at a time. A sole voter has nobody to ask, and trusts its disk after a reboot.
-
 ## A voter that asked nobody alive
 
 Simulation seed 30179, one of 1,200 in the last independent check, left a rebooted voter unvouched for ever. The voters that it knew had been
 removed, and the leader was only a learner in its old membership, and learners are not asked. Its group went on with two replicas of three.
 
-**This is not fixed.** My fix, b621a95, asked learners but left their logs out of the floor. I thought that left the rule unchanged. Independent
-review showed that it loses committed data: a smaller membership arrives without the entries that the larger one committed (`learner_test.go`). It
-was reverted. Counting learners' logs is safe, but after a power cut a learner's uncommitted entries could set a floor that no voter reaches, which
-would stop the whole group. The likely answer is a floor at the learner's commit index, and it needs the Spin model first.
+The first fix, b621a95, asked learners but left their logs out of the floor. It lost committed data: a smaller membership arrived without the
+entries that the larger one had committed (`learner_test.go`). It was reverted.
+
+| Option | Why not, or why |
+|---|---|
+| Count a learner's whole log | Safe, but after a power cut its uncommitted entries may set a floor that no voter reaches, which stops the group |
+| Rejoin under a new identity | Needs a working group to remove and add the replica, and the replica cannot tell a group that has moved from one that is down |
+| Take the learner's membership, and wait until the best voter's log holds it | Built first. Spin refuted it: see *Half of four* |
+| **A learner answers with its last committed entry** | Chosen. A sound voter has that entry, so the floor can be reached, and it is at or past the membership that it tells of |
+
+Why it is safe. Whoever tells of a membership raises the floor to it, in the same answer, and nothing is kept from an answer that no longer
+counts. No commit depends on the uncommitted entries of a replica that takes itself for a learner: commands wait until a promotion is applied,
+so the first entry that counts on it also tells it that it votes.
+
+The same wedge had a second door: a leader outside the known membership was ignored if its term was below the waiting replica's. It is now asked.
+
+## What Spin found once the members could change
+
+The first two were in the old rule too. Neither had shown in any seed.
+
+- *Half of four.* Two of three voters commit a promotion, by way of a new leader's empty entry. One of them forgets and the other is silent. The
+  remaining two overlap every majority of the four, but not that one, and a committed entry is overwritten (`HALF`). Short of all answers, a replica
+  now needs a majority of them. For odd sizes that is the same number.
+- *A removed voter* that has not heard of its removal may hold a forgotten vote, and is not asked. A replica that learns of a newer membership
+  than it had applied now fences (`NO_FENCE` in `vouch_members.pml`). A deposed leader runs again at once, so that costs one election and no timer.
+- *Left as it is:* when three voters become two, the removed one may be the only sound witness of a leader's empty entry (`SHRINK` with two terms).
+  A cluster shrinks like that only for a lost node, so this takes two bad disks of three.
+
+## Two bad disks of five
+
+The first rule counted any answer, and so assumed that all other disks were sound. Answers now say whether their sender is in doubt.
+
+- *A silent voter cannot be made up for by one in doubt* (`ANY_ANSWERS`). The silent one and the two bad disks may be a commit's whole majority.
+  A replica stays in doubt until it has reached its floor, not just heard its answers (`EARLY_TRUST`).
+- *Hearing from everyone is not enough* (`ONE_ROUND`). The witness answers, then gets the entry; the leader commits it, is rolled back, and then
+  answers. So among four voters or more, an answer in doubt calls for the fence. Three voters pay nothing.
+- Lowering a floor follows the same rule, fence included. It used to give up wherever a fence was needed.
+
+**The price.** Four of five used to return by themselves after a power cut. Now they wait for the fifth or the operator, as two of three always did.
+No rule can avoid it: four honest disks look just like two that were behind and two that were rolled back to the same point.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| 4 of 3,000 chaos seeds: a healthy voter deleted itself | Mine, never landed. I asked the learners of uncommitted changes too. One on a dead branch had a higher ID than the node's real replica, which took that as proof of its removal | Ask only committed IDs |
+| Chaos seed 419: two voters had no leader for up to 30 s | A follower had missed its leader's removal. That node was still reachable, so the follower ignored every pre-vote | It asks its leader whenever it ignores one |
+
+Ten one-line changes that each undo one of these rules are all caught by a scripted test. Four were missed at first.
+
+**Limits.** A sole voter has nobody to ask, and trusts its disk after a reboot.

@@ -10,7 +10,7 @@ trap 'rm -rf "$work"' EXIT
 cp "$(dirname "$0")/$model.pml" "$work"
 cd "$work"
 spin "$@" -a "$model.pml" || exit 2
-gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=7500 -o pan pan.c || exit 2
+gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=${MEMORY_MB:-7500} -o pan pan.c || exit 2
 ./pan -E -n -m1000000 -w26 >result || true
 cat result
 if [ -f "$model.pml.trail" ]; then

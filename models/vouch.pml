@@ -1,17 +1,20 @@
 /*
- * Vouching: one Raft group in which replica 0's disk goes back in time.
- * internal/consensus/vouch.go is the code.
+ * Vouching: one Raft group in which the disks of the first BAD replicas go back in time,
+ * each once and at any moment. internal/consensus/vouch.go is the code.
  *
  * Each leader appends one entry, so a log is a set of terms, kept as bits, and the
  * larger highest bit is the more up to date. A vote or an acknowledgement is handed to
  * its holder at once, but the holder acts on its majority at any later time, which
- * covers delay. A message that is lost is a step that is not taken. Answers to
- * replica 0 come one at a time, with anything else happening in between.
+ * covers delay. Votes that a candidate forgets reach it again if it runs for the same term.
+ * A message that is lost is a step that is not taken. Answers come one at a time, with
+ * anything else happening in between. A replica may fence although it need not, as it
+ * does when a sound disk has been rebooted.
  *
- * Checked: no term has two leaders, and every leader has every entry that is
- * committed in an earlier term, whenever that happens.
+ * Checked: no term has two leaders, every leader has every entry that is committed in an
+ * earlier term, whenever that happens, and no majority would back a log that lacks one.
  *
- * Sizes:  N replicas (3), of which the first RUNNERS (all) run for leader, in terms up to T (3).
+ * Sizes:  N replicas (3), with BAD (1) bad disks. Those in the bit set RUNNERS (all) run for
+ *         leader, in terms up to T (3).
  *         EMPTY restores only the empty disk, and not a backup from any moment.
  * Broken: NO_VOUCH     the replica rejoins at once
  *         FEW_ANSWERS  it needs one answer fewer
@@ -20,23 +23,27 @@
  *         NO_FLOOR     it backs candidates by its own log alone
  *         NO_FENCE     (N=5) one round of answers is enough, though a voter is silent
  *         LOOSE_TERMS  (N=5) a replica may run without a majority having reached the term before
- * REACH asserts that the restored replica never helps to commit again, and must fail.
+ *         ANY_ANSWERS  (BAD=2) answers in doubt make up for a silent voter
+ *         ONE_ROUND    (BAD=2) no fence if all have answered, though one is in doubt
+ *         EARLY_TRUST  (BAD=2) a replica answers as sound before it has reached its floor
+ * REACH asserts that the restored replicas never all help to commit again, and must fail.
  */
 #ifndef N
 #define N 3
+#endif
+#ifndef BAD
+#define BAD 1
 #endif
 #ifndef T
 #define T 3
 #endif
 #ifndef RUNNERS
-#define RUNNERS N
+#define RUNNERS 31
 #endif
 #ifdef FEW_ANSWERS
-#define ENOUGH ((N + 1) / 2 - 1)
-#define ALL (N - 2)
+#define ENOUGH (N / 2)
 #else
-#define ENOUGH ((N + 1) / 2)
-#define ALL (N - 1)
+#define ENOUGH (N / 2 + 1)
 #endif
 
 #define BIT(i) (1 << (i))
@@ -44,58 +51,77 @@
 #define MAJORITY(s) (COUNT(s) > N / 2)
 #define LAST(l) ((l) >= 16 -> 4 : ((l) >= 8 -> 3 : ((l) >= 4 -> 2 : ((l) >= 2 -> 1 : 0))))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
-#define TAKES_PART(i) ((i) != 0 || !doubting)
-#define FLOOR(i) ((i) == 0 -> floor : 0)
+#define TAKES_PART(i) (!(asking & BIT(i)))
+
+#if defined(ANY_ANSWERS)
+#define SOUND(i) true
+#elif defined(EARLY_TRUST)
+#define SOUND(i) TAKES_PART(i)
+#else
+#define SOUND(i) (TAKES_PART(i) && floor[i] == 0)
+#endif
 
 #define FOLLOWER 0
 #define CANDIDATE 1
 #define LEADER 2
 
 byte term[N], log[N], role[N];
-bit voted[N];
-byte held[N];          /* the votes of a candidate, or the acknowledgements of a leader */
+byte held[N];            /* the votes of a candidate, or the acknowledgements of a leader */
+byte floor[N];           /* zero once it is reached */
+byte voted, restored, asking; /* sets of replicas */
 
-byte backupTerm, backupLog;
-bit backupVoted, restored, doubting;
-byte forgottenTerm;    /* replica 0's term before the restore: its old pre-votes may still arrive */
-byte answered, heardTerm, fence, floor;
+byte backupTerm[BAD], backupLog[BAD], backupVoted;
+byte forgottenTerm[N];   /* the term before the restore: old pre-votes may still arrive */
+byte forgottenVotes[N];
+byte answered[BAD], sound[BAD], heardTerm[BAD], fence[BAD];
 
 byte leaderLog[T + 1], committed[T + 1]; /* by term, for the assertions */
 
-hidden byte k, set;
+hidden byte k, j, set;
 
 inline raise(i, t) {
   if
-  :: term[i] < t -> term[i] = t; voted[i] = 0; role[i] = FOLLOWER; held[i] = 0
+  :: term[i] < t -> term[i] = t; voted = voted & ~BIT(i); role[i] = FOLLOWER; held[i] = 0
   :: else
   fi
 }
 
-inline checkLeaders() {
+inline check() {
   set = 0;
   for (k : 1 .. T) {
     assert(leaderLog[k] == 0 || (set & ~leaderLog[k]) == 0);
     set = set | committed[k]
   }
-  skip
+  k = LAST(set);
+  set = 0;
+  for (j : 0 .. N - 1) {
+    set = set | (TAKES_PART(j) && LAST(log[j]) < k && floor[j] < k -> BIT(j) : 0)
+  }
+  assert(!MAJORITY(set))
+}
+
+inline clear_at_floor(i) {
+  floor[i] = (LAST(log[i]) >= floor[i] -> 0 : floor[i])
 }
 
 /* What replica c does by itself. */
 #define OWN(c) \
-  :: d_step { c < RUNNERS && TAKES_PART(c) && term[c] < T && LAST(log[c]) >= FLOOR(c) -> run_for_leader(c) } \
+  :: d_step { (RUNNERS & BIT(c)) && TAKES_PART(c) && term[c] < T && floor[c] == 0 -> run_for_leader(c) } \
   :: d_step { role[c] == CANDIDATE && MAJORITY(held[c]) -> win(c) } \
   :: d_step { role[c] == LEADER && MAJORITY(held[c]) -> commit(c) }
 
 inline run_for_leader(c) {
   set = 0;
   for (k : 0 .. N - 1) {
-    set = set | (term[k] >= term[c] || k == 0 && forgottenTerm >= term[c] -> BIT(k) : 0)
+    set = set | (MAX(term[k], forgottenTerm[k]) >= term[c] -> BIT(k) : 0)
   }
 #ifdef LOOSE_TERMS
   set = 31;
 #endif
   if
-  :: MAJORITY(set) -> term[c]++; voted[c] = 1; role[c] = CANDIDATE; held[c] = BIT(c)
+  :: MAJORITY(set) ->
+     term[c]++; voted = voted | BIT(c); role[c] = CANDIDATE;
+     held[c] = BIT(c) | (term[c] == forgottenTerm[c] -> forgottenVotes[c] : 0)
   :: else
   fi
 }
@@ -105,71 +131,109 @@ inline win(c) {
   role[c] = LEADER; held[c] = BIT(c);
   log[c] = log[c] | BIT(term[c]);
   leaderLog[term[c]] = log[c];
-  checkLeaders()
+  check()
 }
 
 inline commit(c) {
   committed[term[c]] = log[c];
-  checkLeaders();
+  check();
 #ifdef REACH
-  assert(!(restored && (held[c] & 1) && term[c] > forgottenTerm && forgottenTerm > 0))
+  for (k : 0 .. BAD - 1) {
+    if
+    :: (held[c] & BIT(k)) && term[c] > forgottenTerm[k] && forgottenTerm[k] > 0
+    :: else -> break
+    fi
+  }
+  assert(k < BAD)
 #endif
 }
 
 /* What replica i does on a message from c. */
 #define HEAR(i, c) \
   :: d_step { i != c && TAKES_PART(i) && term[i] < term[c] -> raise(i, term[c]) } \
-  :: d_step { i != c && TAKES_PART(i) && role[c] == CANDIDATE && term[i] == term[c] && !voted[i] && \
-              LAST(log[c]) >= LAST(log[i]) && LAST(log[c]) >= FLOOR(i) -> \
-              voted[i] = 1; held[c] = held[c] | BIT(i) } \
+  :: d_step { i != c && TAKES_PART(i) && role[c] == CANDIDATE && term[i] == term[c] && !(voted & BIT(i)) && \
+              LAST(log[c]) >= LAST(log[i]) && LAST(log[c]) >= floor[i] -> \
+              voted = voted | BIT(i); held[c] = held[c] | BIT(i) } \
   :: d_step { i != c && TAKES_PART(i) && role[c] == LEADER && term[i] == term[c] -> \
-              role[i] = FOLLOWER; held[i] = 0; log[i] = log[c]; held[c] = held[c] | BIT(i) }
+              role[i] = FOLLOWER; held[i] = 0; log[i] = log[c]; held[c] = held[c] | BIT(i); clear_at_floor(i) }
 
-#define ANSWER(i) \
-  :: d_step { doubting && !(answered & BIT(i)) -> raise(i, fence); answered = answered | BIT(i); \
-              heardTerm = MAX(heardTerm, term[i]); floor = MAX(floor, LAST(log[i])) }
+/* Replica i answers b. */
+#define ANSWER(b, i) \
+  :: d_step { b != i && !TAKES_PART(b) && !(answered[b] & BIT(i)) -> \
+              raise(i, fence[b]); answered[b] = answered[b] | BIT(i); sound[b] = sound[b] + SOUND(i); \
+              heardTerm[b] = MAX(heardTerm[b], term[i]); floor[b] = MAX(floor[b], LAST(log[i])) }
 
-#define REPLICA(i) OWN(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2)
+#define ANSWERED(b) (sound[b] >= ENOUGH || COUNT(answered[b]) == N - 1)
+#if defined(NO_FENCE) || defined(FEW_ANSWERS)
+#define NEEDS_FENCE(b) false
+#elif defined(ONE_ROUND)
+#define NEEDS_FENCE(b) (COUNT(answered[b]) < N - 1)
+#else
+#define NEEDS_FENCE(b) (sound[b] < N - 1)
+#endif
+
+#ifdef EMPTY
+#define BACK_UP(b)
+#else
+#define BACK_UP(b) \
+  :: d_step { !(restored & BIT(b)) -> \
+              backupTerm[b] = term[b]; backupLog[b] = log[b]; backupVoted = backupVoted & ~BIT(b) | voted & BIT(b) }
+#endif
+
+#define DISK(b) BACK_UP(b) \
+  :: d_step { !(restored & BIT(b)) -> restore(b) } \
+  :: d_step { !TAKES_PART(b) && ANSWERED(b) && fence[b] == 0 -> start_fence(b) } \
+  :: d_step { !TAKES_PART(b) && ANSWERED(b) && (fence[b] > 0 || !NEEDS_FENCE(b)) -> rejoin(b) }
+
+inline restore(b) {
+  restored = restored | BIT(b);
+  forgottenTerm[b] = term[b]; forgottenVotes[b] = (role[b] == CANDIDATE -> held[b] : 0);
+  term[b] = backupTerm[b]; log[b] = backupLog[b]; role[b] = FOLLOWER; held[b] = 0;
+  voted = voted & ~BIT(b) | backupVoted & BIT(b);
+  backupTerm[b] = 0; backupLog[b] = 0; backupVoted = backupVoted & ~BIT(b);
+#ifndef NO_VOUCH
+  asking = asking | BIT(b)
+#endif
+}
+
+inline start_fence(b) {
+  fence[b] = MAX(heardTerm[b], term[b]) + 1;
+  answered[b] = 0; sound[b] = 0; heardTerm[b] = 0; floor[b] = 0
+}
+
+inline rejoin(b) {
+#ifndef NO_TERM
+  raise(b, heardTerm[b]);
+#endif
+#ifndef FREE_VOTE
+  voted = voted | BIT(b);
+#endif
+#ifdef NO_FLOOR
+  floor[b] = 0;
+#endif
+  asking = asking & ~BIT(b); answered[b] = 0; sound[b] = 0; heardTerm[b] = 0; fence[b] = 0;
+  clear_at_floor(b);
+  check()
+}
+
+#if BAD > 1
+#define ANSWERS(i) ANSWER(0, i) ANSWER(1, i)
+#else
+#define ANSWERS(i) ANSWER(0, i)
+#endif
+#define REPLICA(i) OWN(i) ANSWERS(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2)
 
 active proctype group() {
   do
-  REPLICA(0) REPLICA(1) REPLICA(2) ANSWER(1) ANSWER(2)
+  REPLICA(0) REPLICA(1) REPLICA(2) DISK(0)
+#if BAD > 1
+  DISK(1)
+#endif
 #if N > 3
-  REPLICA(3) ANSWER(3) HEAR(0, 3) HEAR(1, 3) HEAR(2, 3)
+  REPLICA(3) HEAR(0, 3) HEAR(1, 3) HEAR(2, 3)
 #endif
 #if N > 4
-  REPLICA(4) ANSWER(4) HEAR(0, 4) HEAR(1, 4) HEAR(2, 4) HEAR(3, 4) HEAR(4, 3)
+  REPLICA(4) HEAR(0, 4) HEAR(1, 4) HEAR(2, 4) HEAR(3, 4) HEAR(4, 3)
 #endif
-#ifndef EMPTY
-  :: d_step { !restored -> backupTerm = term[0]; backupVoted = voted[0]; backupLog = log[0] }
-#endif
-  :: d_step { !restored ->
-       restored = 1; forgottenTerm = term[0];
-       term[0] = backupTerm; voted[0] = backupVoted; log[0] = backupLog; role[0] = FOLLOWER; held[0] = 0;
-       heardTerm = term[0]; backupTerm = 0; backupVoted = 0; backupLog = 0;
-#ifndef NO_VOUCH
-       doubting = 1
-#endif
-     }
-#ifdef NO_FENCE
-#define VOUCHED (COUNT(answered) >= ENOUGH)
-#else
-#define VOUCHED (COUNT(answered) >= (fence > 0 -> ENOUGH : ALL))
-  :: d_step { doubting && fence == 0 && COUNT(answered) >= ENOUGH && !VOUCHED ->
-       fence = heardTerm + 1; answered = 0; floor = 0
-     }
-#endif
-  :: d_step { doubting && VOUCHED ->
-#ifndef NO_TERM
-       raise(0, heardTerm);
-#endif
-#ifndef FREE_VOTE
-       voted[0] = 1;
-#endif
-#ifdef NO_FLOOR
-       floor = 0;
-#endif
-       doubting = 0; answered = 0; heardTerm = 0; fence = 0
-     }
   od
 }

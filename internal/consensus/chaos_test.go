@@ -31,9 +31,13 @@ type chaos struct {
 	*world
 	// targets says where each group's voters should be.
 	targets [][]*node
-	// backup is of victim's disk. Disks go wrong on one node at a time.
-	victim *node
-	backup *vfs.MemFS
+	// victims are the minority whose disks may go wrong until all are repaired.
+	victims []*victim
+}
+
+type victim struct {
+	*node
+	copied *vfs.MemFS
 }
 
 func runChaos(t *testing.T, seed uint64) *world {
@@ -48,8 +52,10 @@ func runChaos(t *testing.T, seed uint64) *world {
 		loads = append(loads, c.startLoad(group, 10*ms<<(3*group), 600))
 	}
 	for range 3 {
-		c.victim = c.pick()
-		c.backup = nil
+		c.victims = nil
+		for _, slot := range c.random.Perm(len(c.nodes))[:(voters-1)/2] {
+			c.victims = append(c.victims, &victim{node: c.nodes[slot]})
+		}
 		for range 12 {
 			c.strike()
 			for range c.random.IntN(12) {
@@ -58,10 +64,12 @@ func runChaos(t *testing.T, seed uint64) *world {
 			}
 		}
 		c.recover()
-		if voters >= 3 && c.random.IntN(3) == 0 {
-			c.victim.kill()
-			c.victim.wipe()
-			c.victim.start()
+		if c.random.IntN(3) == 0 {
+			for _, v := range c.victims {
+				v.kill()
+				v.wipe()
+				v.start()
+			}
 			c.recover()
 		}
 	}
@@ -120,20 +128,17 @@ func (c *chaos) strike() {
 	}
 }
 
+// rollBack copies or restores the disks of some victims, most often of all at once.
 func (c *chaos) rollBack() {
-	n := c.victim
-	if len(c.targets[0]) < 3 {
-		return // A group this small, or one on its way to another node, has no replica to spare.
+	for _, v := range c.victims {
+		switch {
+		case len(c.victims) > 1 && c.random.IntN(4) == 0:
+		case v.copied == nil:
+			v.copied = v.backup()
+		default:
+			v.restore(v.copied.CrashClone(vfs.CrashCloneCfg{}), c.random.IntN(2) == 0)
+		}
 	}
-	if c.backup == nil {
-		c.backup = n.backup()
-		return
-	}
-	if n.kill(); c.random.IntN(2) == 0 {
-		n.memory = vfs.NewMem()
-	}
-	n.disk = c.backup.CrashClone(vfs.CrashCloneCfg{})
-	n.start()
 }
 
 func (c *chaos) cure() {
@@ -162,7 +167,7 @@ func (c *chaos) recover() {
 	})
 }
 
-// whole reports whether every replica is repaired, so that another disk may go wrong.
+// whole reports whether every replica is repaired, so that other disks may go wrong.
 func (c *chaos) whole() bool {
 	for group, target := range c.targets {
 		for _, n := range target {

@@ -207,7 +207,11 @@ func (r *replica) admitPreVote(from NodeID, m *message, theirs entryID) bool {
 	if m.term <= r.state.Term {
 		return true // Raft's refusal tells the sender the term.
 	}
-	if _, member := r.members.On(from); r.leader != 0 || member && r.host.unreachable[from] {
+	if r.leader != 0 {
+		r.speakUp() // The leader's replica may be gone from a node that is still there.
+		return false
+	}
+	if _, member := r.members.On(from); member && r.host.unreachable[from] {
 		return false
 	}
 	// Vouching's rule: nobody runs for a term until a majority has reached the one before.

@@ -19,6 +19,11 @@ func (m Membership) byID(id uint64) (Member, bool) {
 	return Member{}, false
 }
 
+func (m Membership) votes(id uint64) bool {
+	member, ok := m.byID(id)
+	return ok && !member.Learner
+}
+
 func (m Membership) countVoters(match func(Member) bool) (n int) {
 	for _, member := range m.Members {
 		if !member.Learner && match(member) {

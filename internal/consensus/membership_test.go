@@ -91,6 +91,20 @@ func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
 	w.until("the remade replica to go", time.Second, w.settled)
 }
 
+func TestAFollowerThatMissedItsLeadersRemovalVotesAgain(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	gone, heir, unaware := w.nodes[0], w.nodes[1], w.nodes[2]
+	w.run(time.Second)
+	w.drop = func(_, to *node, _ *message) bool { return to == unaware }
+	require.NoError(t, gone.host.Transfer(0, heir.id))
+	w.until("the transfer", time.Second, func() bool { return w.leader(0) == heir })
+	require.NoError(t, heir.host.Remove(0, gone.id))
+	w.until("the removal", time.Second, func() bool { return len(gone.machines) == 0 })
+	w.until("the leader to give up", 3*time.Second, func() bool { return w.leader(0) == nil })
+	w.drop = nil
+	w.until("a leader", 2*time.Second, w.settled)
+}
+
 func TestPruneNeedsProof(t *testing.T) {
 	w := newWorld(t, 1, 4, 3, 1)
 	first, _ := w.nodes[0].host.Status(0)

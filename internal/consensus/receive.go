@@ -91,7 +91,9 @@ func (r *replica) receive(from NodeID, m *message) {
 func (r *replica) meet(stranger Member, m *message) {
 	leads := m.kind == pb.MsgApp || m.kind == pb.MsgHeartbeat || m.kind == msgOffer
 	runs := m.kind == pb.MsgVote || m.kind == pb.MsgPreVote
-	if r.stranger == stranger || m.term < r.state.Term || !leads && !runs {
+	// A replica that awaits vouching cannot tell anyone of its higher term, so it asks them all the same.
+	stale := m.term < r.state.Term && r.vouching == nil
+	if r.stranger == stranger || stale || !leads && !runs {
 		return
 	}
 	if runs && r.leader != 0 && r.leader == r.stranger.ID {

@@ -5,33 +5,39 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/shardline/shardline/internal/wal"
 )
 
 // Raft assumes that a disk never goes back in time. One that does makes its replica
 // forget votes and acknowledgements that others still count on. So unless the log's
 // mirror shows that only the process was restarted, a replica does not start Raft until
-// its peers have told it the most that it can have promised (models/vouch.pml):
+// its peers have told it the most that it can have promised (models/vouch.pml). Other
+// disks may have gone back too, as long as every majority keeps a sound one.
 //
-//   - If every other voter answers, then whoever holds a forgotten vote or
-//     acknowledgement has answered, with a term and a log that cover it.
-//   - Otherwise it needs enough answers to overlap every majority that it was part of.
-//     A silent voter may still hold a forgotten promise and be completing its majority,
-//     in a term at most one above the highest answered, because nobody runs for a term
-//     until a majority has reached the one before. So the replica has the others move to
-//     that term, the fence, and asks again. Whatever that voter completes is then in an answer.
+// It needs a sound disk's answer from every majority that it was part of. So either all
+// other voters answer, which is how a whole cluster returns after a power cut, or a majority
+// that are not in doubt themselves. Half would not do: it misses what the membership before committed.
+//
+// Whoever holds a forgotten promise may still be completing its majority, after the rest
+// have answered. Its own answer covers that, unless it is silent, has been removed, or has
+// since forgotten too. Its term is then at most one above the highest answered, because nobody
+// runs for a term until a majority has reached the one before. So the replica has the others
+// move to that term, the fence, and asks again. Whatever was completed is then in an answer.
 //
 // It then starts in the highest term answered, with that term's vote spent. Until
 // its own log is as up to date as the best one answered, the floor, it does not run for
-// leader and backs no candidate below the floor. Replicas in doubt answer too, which
-// is how a whole cluster returns after a power cut. The rule holds as long as no other
-// disk of the group has gone back in time meanwhile.
+// leader and backs no candidate below the floor.
 //
-// An old disk may also hold an old membership, so answers carry theirs. The rule must be
-// met for the newest one known to be committed, and for any later one in somebody's log.
-// A node that has never had its replica, or has forgotten it, gives an empty answer. That
-// counts only when all have answered, since it cannot be fenced.
-// A sole voter has nobody to ask. It trusts its disk unless the mirror says it is older.
+// An old disk may also hold an old membership, so answers carry theirs, and learners are
+// asked too (models/vouch_members.pml). The rule must be met for the newest one known to be
+// committed, and for any later one in somebody's log. Whoever tells of a membership
+// also raises the floor to it, which stands for all that earlier voters committed.
+//
+// A node that has never had its replica, or has forgotten it, gives an empty answer, which
+// counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the
+// mirror says it is older.
 
 // A replica's doubt is kept in the log until it has reached its floor, so that a
 // restart does not end it.
@@ -47,6 +53,8 @@ const (
 	// fenceTicks is how long to wait for a silent voter on a reachable node, since a
 	// fence costs an election.
 	fenceTicks = 50
+	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
+	oneBadDiskVoters = 3
 )
 
 type vouching struct {
@@ -60,12 +68,13 @@ type vouching struct {
 }
 
 type answer struct {
-	term        uint64
+	term uint64
+	// sound is set if the sender has its replica and is not in doubt.
+	sound bool
+	// last is a voter's last entry, or a learner's last committed one.
 	last        entryID
 	memberships []Membership
 }
-
-func (a answer) empty() bool { return a.term == 0 }
 
 // Unvouched counts the replicas that hold back because the disk may be older. It
 // is briefly above zero after a reboot and for new replicas. If it stays so, another
@@ -129,7 +138,7 @@ func (v *vouching) startRound(fence uint64) {
 }
 
 // ask repeats the question, also to those that have answered: they may since have
-// learnt of a newer membership. So may a leader that is in none of the known ones.
+// learnt of a newer membership. So may a learner, or a leader that is in none of the known ones.
 func (v *vouching) ask() {
 	r := v.r
 	v.wait = askTicks << min(v.tries, maxBackoff)
@@ -140,19 +149,14 @@ func (v *vouching) ask() {
 	}
 	asked := []uint64{0, r.id}
 	for _, m := range members {
-		if !m.Learner && !slices.Contains(asked, m.ID) {
+		// A node that is asked for a replica deletes any earlier one, so the ID must be committed.
+		committed := !m.Learner || m.ID <= v.memberships[0].Index
+		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
 			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
 		}
 	}
 }
-
-func (v *vouching) answered(m Member) bool {
-	_, ok := v.answers[m.ID]
-	return ok
-}
-
-func (v *vouching) answeredInFull(m Member) bool { return !v.answers[m.ID].empty() }
 
 func (v *vouching) tick() {
 	v.ticks++
@@ -165,16 +169,27 @@ func (v *vouching) tick() {
 // answer tells a replica in doubt how far this one has got. It waits until that is
 // durable, so that no floor is set by entries that a crash could take back.
 func (r *replica) answer(to NodeID, ask *message) {
-	r.raiseTerm(ask.term)
+	r.advance()
+	deposed := ask.term > r.state.Term && r.role != raft.StateFollower
+	if r.raiseTerm(ask.term); deposed {
+		r.campaign()
+	}
 	if l := r.leadership; l != nil {
 		if f := l.follower(ask.from); f != nil {
 			f.applied = 0
 			l.beatSoon()
 		}
 	}
-	reply, last := ask.reply(msgAnswer), r.log.last()
-	reply.term, reply.logTerm, reply.index = r.state.Term, last.term, last.index
-	reply.body, _ = json.Marshal(r.knownMemberships()) // It holds only numbers and booleans.
+	reply, known := ask.reply(msgAnswer), r.knownMemberships()
+	reply.term, reply.flag = r.state.Term, r.state.Doubt == trusted
+	last := r.log.last()
+	if !r.members.votes(r.id) && !known[0].votes(r.id) {
+		// A learner cannot run for leader, so nobody might ever reach its uncommitted entries. No
+		// commit counts on them either: it hears of its promotion with the first entry that does.
+		last = entryID{r.log.term(r.state.Commit), r.state.Commit}
+	}
+	reply.logTerm, reply.index = last.term, last.index
+	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
 	r.host.whenDurable(r.written, func() { r.host.send(to, reply) })
 }
 
@@ -182,8 +197,8 @@ func (v *vouching) receive(m *message) {
 	if m.token != v.token {
 		return
 	}
-	a := answer{term: m.term, last: entryID{m.logTerm, m.index}}
-	if !a.empty() && json.Unmarshal(m.body, &a.memberships) != nil {
+	a := answer{term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}}
+	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}
 	v.answers[m.from] = a
@@ -199,70 +214,98 @@ func (v *vouching) receive(m *message) {
 	v.decide()
 }
 
+// accounts returns this replica's account of itself, and then the answers.
+func (v *vouching) accounts() []answer {
+	r := v.r
+	accounts := []answer{{term: r.state.Term, last: r.log.last(), memberships: r.knownMemberships()}}
+	for _, id := range slices.Sorted(maps.Keys(v.answers)) {
+		accounts = append(accounts, v.answers[id])
+	}
+	return accounts
+}
+
 // gatherMemberships finds the newest committed membership, and those that may yet
 // follow it. Changes in a log that lacks the newest one can never be committed.
+// What earlier answers told is dropped, since they no longer count towards the floor.
 func (v *vouching) gatherMemberships() {
-	logs := [][]Membership{v.r.knownMemberships()}
-	for _, id := range slices.Sorted(maps.Keys(v.answers)) {
-		logs = append(logs, v.answers[id].memberships)
-	}
-	newest := v.memberships[0]
-	for _, known := range logs {
-		if len(known) > 0 && known[0].Index > newest.Index {
-			newest = known[0]
+	accounts := v.accounts()
+	newest := accounts[0].memberships[0]
+	for _, a := range accounts {
+		if len(a.memberships) > 0 && a.memberships[0].Index > newest.Index {
+			newest = a.memberships[0]
 		}
 	}
 	v.memberships = []Membership{newest}
-	for _, known := range logs {
-		if i := slices.IndexFunc(known, func(m Membership) bool {
+	for _, a := range accounts {
+		if i := slices.IndexFunc(a.memberships, func(m Membership) bool {
 			return m.Index == newest.Index && slices.Equal(m.Members, newest.Members)
 		}); i >= 0 {
-			v.memberships = append(v.memberships, known[i+1:]...)
+			v.memberships = append(v.memberships, a.memberships[i+1:]...)
 		}
 	}
 }
 
-func (v *vouching) decide() {
+// silent reports whether m is another replica that has not answered.
+func (v *vouching) silent(m Member) bool {
+	_, answered := v.answers[m.ID]
+	return !answered && m.ID != v.r.id
+}
+
+// weigh reports whether the answers are enough for one membership, and whether they
+// count only after a fence.
+func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	r := v.r
-	needsFence, mayAnswer := false, false
-	for _, membership := range v.memberships {
-		self, isMember := membership.byID(r.id)
-		votes := isMember && !self.Learner
-		voters := membership.voters()
-		switch {
-		case votes && voters == 1:
-			if r.state.Doubt == doubtOlder {
-				return
-			}
-		case votes && membership.countVoters(v.answered) == voters-1:
-		case membership.countVoters(v.answeredInFull) < (voters+1)/2:
-			return
-		case votes:
-			needsFence = true
-			mayAnswer = mayAnswer || 0 < membership.countVoters(func(m Member) bool {
-				return m.ID != r.id && !v.answered(m) && !r.host.unreachable[m.Node]
-			})
-		}
+	voters, silent := membership.voters(), membership.countVoters(v.silent)
+	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
+	enough = silent == 0 || sound > voters/2
+	switch {
+	case !membership.votes(r.id):
+		return enough, false
+	case voters == 1:
+		return r.state.Doubt != doubtOlder, false
 	}
-	term, floor := r.state.Term, r.log.last()
-	for _, a := range v.answers {
+	mayHaveForgotten := voters > oneBadDiskVoters && sound < voters-1
+	mayBeRemoved := v.memberships[0].Index > r.members.Index
+	return enough, silent > 0 || mayHaveForgotten || mayBeRemoved
+}
+
+// expectsMore reports whether a voter on a reachable node has yet to answer.
+func (v *vouching) expectsMore() bool {
+	return slices.ContainsFunc(v.memberships, func(membership Membership) bool {
+		return membership.countVoters(func(m Member) bool { return v.silent(m) && !v.r.host.unreachable[m.Node] }) > 0
+	})
+}
+
+func (v *vouching) decide() {
+	r, unfenced := v.r, false
+	for _, membership := range v.memberships {
+		enough, needsFence := v.weigh(membership)
+		if !enough {
+			return
+		}
+		unfenced = unfenced || needsFence && v.fence == 0
+	}
+	term, floor := v.fence, entryID{}
+	for _, a := range v.accounts() {
 		if term = max(term, a.term); a.last.compare(floor) > 0 {
 			floor = a.last
 		}
 	}
-	if v == r.recheck {
-		if !needsFence && floor.compare(r.floor) < 0 {
-			r.floor = floor
-			r.saveState()
-		}
-		return
-	}
-	if needsFence && v.fence == 0 {
-		if !mayAnswer || v.ticks >= fenceTicks {
+	switch {
+	case v == r.recheck && floor.compare(r.floor) >= 0:
+	case unfenced:
+		if v == r.recheck || !v.expectsMore() || v.ticks >= fenceTicks {
 			v.startRound(term + 1)
 		}
-		return
+	case v == r.recheck:
+		r.floor = floor
+		r.saveState()
+	default:
+		r.endVouching(term, floor)
 	}
+}
+
+func (r *replica) endVouching(term uint64, floor entryID) {
 	if term > r.state.Term || r.state.Vote == 0 {
 		r.state.Term, r.state.Vote = term, r.id
 	}

@@ -77,17 +77,88 @@ func TestAWholeClusterReturnsAfterAPowerCut(t *testing.T) {
 	}
 }
 
-func TestFourOfFiveReturnAfterAPowerCut(t *testing.T) {
+// Nothing tells them from four of which two have gone back in time.
+func TestFourOfFiveWaitAfterAPowerCutForTheFifthOrTheOperator(t *testing.T) {
+	for name, remedy := range map[string]func(w *world){
+		"the fifth": func(w *world) { w.nodes[0].start() },
+		"the operator": func(w *world) {
+			for _, n := range w.nodes[1:4] {
+				n.host.Vouch()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 5, 5, 2)
+			w.write(0, 5, 100)
+			for _, n := range w.nodes {
+				n.cutPower()
+			}
+			for _, n := range w.nodes[1:] {
+				n.start()
+			}
+			w.run(3 * time.Second)
+			require.Nil(t, w.leader(0))
+			remedy(w)
+			w.until("leaders", 2*time.Second, w.settled)
+			w.write(0, 1, 100)
+			require.Equal(t, 6, w.ledgers[0].commands())
+		})
+	}
+}
+
+func TestOneOfFiveRejoinsAfterARebootWhileAnotherIsDown(t *testing.T) {
 	w := newWorld(t, 1, 5, 5, 2)
 	w.write(0, 5, 100)
-	for _, n := range w.nodes {
-		n.cutPower()
-	}
-	for _, n := range w.nodes[1:] {
-		n.start()
-	}
-	w.until("leaders", 2*time.Second, w.settled)
-	w.write(0, 1, 100)
+	w.nodes[0].kill()
+	w.nodes[1].cutPower()
+	w.nodes[1].start()
+	w.until("the repair", 2*time.Second, w.settled)
+}
+
+func TestTwoOlderDisksOfFiveWaitForTheOnlyWitness(t *testing.T) {
+	eachWayBack(t, func(t *testing.T, rebooted bool) {
+		w := newWorld(t, 1, 5, 5, 1)
+		witness, first, second := w.nodes[0], w.nodes[1], w.nodes[2]
+		firstBackup, secondBackup := first.backup(), second.backup()
+		w.isolate(w.nodes[3])
+		w.isolate(w.nodes[4])
+		w.write(0, 5, 100)
+		witness.kill()
+		first.restore(firstBackup, rebooted)
+		second.restore(secondBackup, rebooted)
+		w.heal()
+		w.run(5 * time.Second)
+		require.Nil(t, w.leader(0))
+
+		witness.start()
+		w.until("the repair", 2*time.Second, w.settled)
+		require.Equal(t, 5, first.machines[0].count)
+	})
+}
+
+// Everyone answers, but the witness before it has the command, and the leader after it has forgotten.
+func TestACommitBetweenTwoAnswersSurvivesTwoOlderDisks(t *testing.T) {
+	w := newWorld(t, 1, 5, 5, 1)
+	leader, older, witness := w.nodes[0], w.nodes[1], w.nodes[2]
+	leaderBackup, olderBackup := leader.backup(), older.backup()
+	w.drop = func(from, to *node, m *message) bool { return from == leader && to != older && m.kind == pb.MsgApp }
+	w.offerLoad(0, 100)
+	w.run(10 * ms)
+
+	w.drop = func(from, _ *node, m *message) bool { return from == leader && m.kind != pb.MsgHeartbeat }
+	older.restore(olderBackup, true)
+	w.until("three answers", time.Second, func() bool { return len(older.host.replicas[0].vouching.answers) == 3 })
+	w.drop = func(from, to *node, _ *message) bool { return from == leader && to != witness || to == older }
+	w.until("the commit", 500*ms, func() bool { return w.ledgers[0].commands() == 1 })
+
+	witness.kill()
+	leader.restore(leaderBackup, true)
+	w.drop = nil
+	w.run(5 * time.Second)
+	require.Nil(t, w.leader(0))
+	witness.start()
+	w.until("the repair", 2*time.Second, w.settled)
+	require.Equal(t, 1, older.machines[0].count)
 }
 
 // With Raft's defaults the older replica would help the one that missed the

@@ -12,9 +12,9 @@ import (
 type nemesis struct {
 	// active counts the faults that have not been undone.
 	active int
-	// lost is the server whose disk was harmed. The promises allow one between two
-	// times that the cluster is whole.
-	lost *server
+	// lost are the servers whose disks were harmed. The promises allow a minority of the
+	// replicas between two times that the cluster is whole.
+	lost []*server
 }
 
 // A mishap strikes victim, or others of its own choice, and undoes itself before it returns.
@@ -70,7 +70,7 @@ var passingFaults = []mishap{
 var lastingFaults = []mishap{
 	{"wiped disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.Disk.Wipe) }},
 	{"older disk", (*simulation).rollBack},
-	{"older disk, worst case", (*simulation).rollBackTheOnlyWitness},
+	{"older disk, worst case", (*simulation).rollBackAllButOneWitness},
 	{"damaged disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.damage) }},
 	{"machine lost", func(s *simulation, t *world.Task, v *server) {
 		s.harm(t, v, func() {
@@ -91,7 +91,7 @@ var lastingFaults = []mishap{
 	{"node retired", (*simulation).retire},
 	{"new address", func(s *simulation, t *world.Task, v *server) {
 		// An operator lists a wiped node under its old address until it has rejoined.
-		if !v.leaving && v != s.nemesis.lost {
+		if !v.leaving && !v.lost() {
 			v.outage(t, func() {
 				v.Kill()
 				v.formerAddrs = append(v.formerAddrs, v.Addr())
@@ -177,16 +177,23 @@ func (s *simulation) crashInAWrite(t *world.Task, v *server) {
 	v.outage(t, func() {})
 }
 
-func (s *simulation) blackout(t *world.Task, _ *server) {
-	pending := len(s.servers)
-	for _, v := range s.servers {
+// together strikes several servers at once, and returns when all is undone.
+func (s *simulation) together(t *world.Task, victims []*server, strike func(*world.Task, *server)) {
+	pending := len(victims)
+	for _, v := range victims {
 		s.Spawn(func(t *world.Task) {
-			t.Sleep(0, time.Millisecond)
-			v.outage(t, v.powerOff)
+			strike(t, v)
 			pending--
 		})
 	}
 	t.Await(forever, func() bool { return pending == 0 })
+}
+
+func (s *simulation) blackout(t *world.Task, _ *server) {
+	s.together(t, s.servers, func(t *world.Task, v *server) {
+		t.Sleep(0, time.Millisecond)
+		v.outage(t, v.powerOff)
+	})
 }
 
 func (*simulation) restartGently(t *world.Task, v *server) {
@@ -246,7 +253,7 @@ func (s *simulation) troubleClients(t *world.Task, _ *server) {
 
 // retire drains and removes a server, and adds another if the rest would be too few.
 func (s *simulation) retire(_ *world.Task, v *server) {
-	if v.leaving || v == s.nemesis.lost || v.node == nil || v.node.Cluster().View() == nil {
+	if v.leaving || v.lost() || v.node == nil || v.node.Cluster().View() == nil {
 		return
 	}
 	v.leaving = true

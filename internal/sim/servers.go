@@ -49,7 +49,7 @@ type server struct {
 
 // found starts the cluster, in some runs under faults.
 func (s *simulation) found(t *world.Task) {
-	replicas := world.Pick(s.World, 1, 3, 3, 3, 3, 3, 3, 3, 5)
+	replicas := world.Pick(s.World, 1, 3, 3, 3, 3, 3, 3, 5, 5)
 	s.shape = shape{
 		replicas: replicas, nodes: replicas + world.Pick(s.World, 0, 0, 1, 2), gateways: world.Pick(s.World, 0, 0, 1),
 		shards: world.Pick(s.World, 1, 2, 4, 4, 8, 16), keyed: s.Chance(0.5),
@@ -203,9 +203,9 @@ func (s *simulation) mend(t *world.Task) {
 		if s.whole(t, &status) {
 			return s.Now()-troubledAt >= steadyTime
 		}
-		if s.nemesis.lost != nil && s.Now() >= nextVisit {
+		if len(s.nemesis.lost) > 0 && s.Now() >= nextVisit {
 			nextVisit = s.Now() + operatorsDelay
-			s.followAdvice(t, &status, s.nemesis.lost)
+			s.followAdvice(t, &status)
 		}
 		troubledAt = s.Now()
 		return false
@@ -215,18 +215,18 @@ func (s *simulation) mend(t *world.Task) {
 }
 
 // followAdvice is the operator, who is needed only after a disk was lost: to vouch for
-// the sound ones, and to remove the lost node if it is listed under an old address.
-func (s *simulation) followAdvice(t *world.Task, status *admin.Status, lost *server) {
+// the sound ones, and to remove a lost node if it is listed under an old address.
+func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
 	if strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
 		s.counts["vouches"]++
 		for _, v := range s.servers {
-			if v != lost {
+			if !v.lost() {
 				v.ask(t, admin.VouchNode, nil, nil)
 			}
 		}
 	}
 	for _, listed := range status.Nodes {
-		if slices.Contains(lost.formerAddrs, listed.Addr) {
+		if slices.ContainsFunc(s.nemesis.lost, func(v *server) bool { return slices.Contains(v.formerAddrs, listed.Addr) }) {
 			world.Pick(s.World, s.members()...).ask(t, admin.RemoveNode, admin.NodeRef{Addr: listed.Addr}, nil)
 		}
 	}
