@@ -26,7 +26,7 @@
  *         ANY_ANSWERS  (BAD=2) answers in doubt make up for a silent voter
  *         ONE_ROUND    (BAD=2) no fence if all have answered, though one is in doubt
  *         EARLY_TRUST  (BAD=2) a replica answers as sound before it has reached its floor
- * REACH asserts that the restored replicas never all help to commit again, and must fail.
+ * REACH asserts that a restored replica never gets past its floor, and must fail.
  */
 #ifndef N
 #define N 3
@@ -71,17 +71,23 @@ byte floor[N];           /* zero once it is reached */
 byte voted, restored, asking; /* sets of replicas */
 
 byte backupTerm[BAD], backupLog[BAD], backupVoted;
-byte forgottenTerm[N];   /* the term before the restore: old pre-votes may still arrive */
-byte forgottenVotes[N];
+byte forgottenTerm[N], forgottenVotes[N]; /* of a candidate, until it has passed that term */
+byte preVotes[N];        /* the restored replicas whose old grants for the next term may still arrive */
 byte answered[BAD], sound[BAD], heardTerm[BAD], fence[BAD];
 
 byte leaderLog[T + 1], committed[T + 1]; /* by term, for the assertions */
 
 hidden byte k, j, set;
 
+inline enter_term(i) {
+  preVotes[i] = 0;
+  forgottenTerm[i] = (term[i] < forgottenTerm[i] -> forgottenTerm[i] : 0);
+  forgottenVotes[i] = (forgottenTerm[i] -> forgottenVotes[i] : 0)
+}
+
 inline raise(i, t) {
   if
-  :: term[i] < t -> term[i] = t; voted = voted & ~BIT(i); role[i] = FOLLOWER; held[i] = 0
+  :: term[i] < t -> term[i] = t; voted = voted & ~BIT(i); role[i] = FOLLOWER; held[i] = 0; enter_term(i)
   :: else
   fi
 }
@@ -101,6 +107,9 @@ inline check() {
 }
 
 inline clear_at_floor(i) {
+#ifdef REACH
+  assert(floor[i] == 0 || LAST(log[i]) <= floor[i]);
+#endif
   floor[i] = (LAST(log[i]) >= floor[i] -> 0 : floor[i])
 }
 
@@ -111,9 +120,9 @@ inline clear_at_floor(i) {
   :: d_step { role[c] == LEADER && MAJORITY(held[c]) -> commit(c) }
 
 inline run_for_leader(c) {
-  set = 0;
+  set = preVotes[c];
   for (k : 0 .. N - 1) {
-    set = set | (MAX(term[k], forgottenTerm[k]) >= term[c] -> BIT(k) : 0)
+    set = set | (term[k] >= term[c] -> BIT(k) : 0)
   }
 #ifdef LOOSE_TERMS
   set = 31;
@@ -121,7 +130,8 @@ inline run_for_leader(c) {
   if
   :: MAJORITY(set) ->
      term[c]++; voted = voted | BIT(c); role[c] = CANDIDATE;
-     held[c] = BIT(c) | (term[c] == forgottenTerm[c] -> forgottenVotes[c] : 0)
+     held[c] = BIT(c) | (term[c] == forgottenTerm[c] -> forgottenVotes[c] : 0);
+     enter_term(c)
   :: else
   fi
 }
@@ -136,16 +146,7 @@ inline win(c) {
 
 inline commit(c) {
   committed[term[c]] = log[c];
-  check();
-#ifdef REACH
-  for (k : 0 .. BAD - 1) {
-    if
-    :: (held[c] & BIT(k)) && term[c] > forgottenTerm[k] && forgottenTerm[k] > 0
-    :: else -> break
-    fi
-  }
-  assert(k < BAD)
-#endif
+  check()
 }
 
 /* What replica i does on a message from c. */
@@ -187,7 +188,12 @@ inline commit(c) {
 
 inline restore(b) {
   restored = restored | BIT(b);
-  forgottenTerm[b] = term[b]; forgottenVotes[b] = (role[b] == CANDIDATE -> held[b] : 0);
+  for (k : 0 .. N - 1) {
+    preVotes[k] = preVotes[k] | ((RUNNERS & BIT(k)) && 0 < term[k] && term[k] < T && term[k] <= term[b] -> BIT(b) : 0)
+  }
+  preVotes[b] = 0;
+  forgottenVotes[b] = (role[b] == CANDIDATE -> held[b] & ~BIT(b) : 0);
+  forgottenTerm[b] = (forgottenVotes[b] -> term[b] : 0);
   term[b] = backupTerm[b]; log[b] = backupLog[b]; role[b] = FOLLOWER; held[b] = 0;
   voted = voted & ~BIT(b) | backupVoted & BIT(b);
   backupTerm[b] = 0; backupLog[b] = 0; backupVoted = backupVoted & ~BIT(b);
@@ -198,6 +204,7 @@ inline restore(b) {
 
 inline start_fence(b) {
   fence[b] = MAX(heardTerm[b], term[b]) + 1;
+  fence[b] = (fence[b] > T -> T + 1 : fence[b]); /* all terms past T are alike */
   answered[b] = 0; sound[b] = 0; heardTerm[b] = 0; floor[b] = 0
 }
 

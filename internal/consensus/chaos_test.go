@@ -11,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var chaosSeeds = flag.Uint64("seeds", 24, "how many seeds TestChaos runs")
+var (
+	chaosSeeds = flag.Uint64("seeds", 24, "how many seeds TestChaos runs")
+	firstSeed  = flag.Uint64("first", 0, "the first of them")
+)
 
 func TestChaos(t *testing.T) {
-	for seed := range *chaosSeeds {
+	for seed := *firstSeed; seed < *firstSeed+*chaosSeeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runChaos(t, seed)
@@ -91,7 +94,7 @@ func (c *chaos) strike() {
 	if leader := c.leader(0); leader != nil && c.random.IntN(2) == 0 {
 		n = leader
 	}
-	switch c.random.IntN(16) {
+	switch c.random.IntN(17) {
 	case 0:
 		n.kill()
 	case 1:
@@ -123,6 +126,8 @@ func (c *chaos) strike() {
 			n.cutPower()
 		}
 		c.cure()
+	case 13:
+		c.rollBackAllButOneWitness()
 	default:
 		c.cure()
 	}
@@ -139,6 +144,30 @@ func (c *chaos) rollBack() {
 			v.restore(v.copied.CrashClone(vfs.CrashCloneCfg{}), c.random.IntN(2) == 0)
 		}
 	}
+}
+
+// rollBackAllButOneWitness lets the victims and a leader commit alone. Then the leader
+// stops, the victims forget, and only nodes that saw nothing are there to ask.
+func (c *chaos) rollBackAllButOneWitness() {
+	c.cure()
+	c.run(c.upTo(time.Second))
+	witness := c.leader(0)
+	if witness == nil {
+		return
+	}
+	for _, n := range c.nodes {
+		if n != witness && !slices.ContainsFunc(c.victims, func(v *victim) bool { return v.node == n }) {
+			c.isolate(n)
+		}
+	}
+	for _, v := range c.victims {
+		v.copied = v.backup()
+	}
+	c.run(c.upTo(100 * ms))
+	witness.kill()
+	c.rollBack()
+	c.heal()
+	c.run(c.upTo(2 * time.Second))
 }
 
 func (c *chaos) cure() {
