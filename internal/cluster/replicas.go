@@ -11,7 +11,11 @@ import (
 	"github.com/shardline/shardline/internal/store"
 )
 
-const loadSampleGap = time.Second
+const (
+	loadSampleGap = time.Second
+	// leastTerm lets a leader that must go first serve the calls that waited for its election.
+	leastTerm = 2 * time.Second
+)
 
 // replicas is the groups that this node leads, and its work on them.
 type replicas struct {
@@ -257,7 +261,9 @@ func (r *replica) dismiss(node NodeID, successors []uint64) {
 		_ = r.c.host.Remove(r.group, node)
 		return
 	}
-	r.handOver(successors, 0)
+	if r.c.awake-r.since >= leastTerm {
+		r.handOver(successors, 0)
+	}
 }
 
 // handOver starts a transfer to the first of successors, from offset on, that can

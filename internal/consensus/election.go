@@ -17,6 +17,9 @@ const (
 	preVoteTicks = 4
 	voteTicks    = 15
 	maxBackoff   = 3
+	// ballotTicks is the wait, never doubled, of a candidate and its voters while nothing has gone
+	// wrong. Votes wait for disks, and trying again too soon would depose the winner.
+	ballotTicks = 75
 	// firstLeaderTicks is the head start of a new group's first member.
 	firstLeaderTicks = 75
 	// contestedTries is how often a replica insists on its rank. After that it may
@@ -35,6 +38,20 @@ func (r *replica) backOff(ticks int) {
 	ticks <<= min(max(r.election.tries-2, 0), maxBackoff)
 	r.election.wait = ticks + int(r.host.env.Random()%uint64(ticks))
 	r.keepTicking()
+}
+
+// awaitBallot gives a round of votes its time.
+func (r *replica) awaitBallot() {
+	r.election.wait = ballotTicks + int(r.host.env.Random()%voteTicks)
+	r.keepTicking()
+}
+
+// doubtBallot shortens that time, because votes are split or may have been lost.
+func (r *replica) doubtBallot() {
+	if wait := r.election.wait; r.role == raft.StateCandidate {
+		r.backOff(voteTicks)
+		r.election.wait = min(r.election.wait, wait)
+	}
 }
 
 // awaitFirstLeader is called when Raft starts. A leader, if there is one, answers the hello.
@@ -75,8 +92,9 @@ func (r *replica) tellOthers(m message) {
 // roleChanged follows a change of Raft's role, term or leader.
 func (r *replica) roleChanged() {
 	if l := r.leadership; l != nil && (r.role != raft.StateLeader || l.term != r.state.Term) {
-		r.endLeadership()
-		r.backOff(voteTicks)
+		if r.endLeadership(); !r.election.yielded {
+			r.backOff(voteTicks)
+		}
 	}
 	switch {
 	case r.role == raft.StateLeader:
@@ -85,7 +103,7 @@ func (r *replica) roleChanged() {
 			r.beginLeadership()
 		}
 	case r.role == raft.StateCandidate:
-		r.backOff(voteTicks)
+		r.awaitBallot()
 	case r.leader != 0 && !r.host.unreachable[r.leaderNode()]:
 		r.election = election{}
 	case r.election.wait == 0:
@@ -154,7 +172,9 @@ func (r *replica) peerChanged(node NodeID, id uint64, lost bool) {
 		r.leadership.peerChanged(id)
 	case lost && r.leaderNode() == node:
 		r.loseLeader()
-	case r.leader == 0 && r.role != raft.StateCandidate && r.log.lastIndex() > firstIndex:
+	case r.role == raft.StateCandidate:
+		r.doubtBallot()
+	case r.leader == 0 && r.log.lastIndex() > firstIndex:
 		r.election.tries = 0
 		r.backOff(1)
 	case r.leader == 0 && r.id == 1:
@@ -179,6 +199,9 @@ func (r *replica) admitElectionMessage(from NodeID, m *message) bool {
 		// Vouching's rule: a grant counts only for the term that it was given for.
 		return m.flag || !r.election.yielded && m.term == r.state.Term+1
 	case pb.MsgVoteResp:
+		if m.flag && m.term == r.state.Term {
+			r.doubtBallot()
+		}
 		return true
 	}
 	if r.leadership != nil && m.kind == pb.MsgPreVote {
@@ -198,7 +221,7 @@ func (r *replica) admitElectionMessage(from NodeID, m *message) bool {
 	}
 	if m.term >= r.state.Term && theirs.compare(r.log.last()) >= 0 && r.role != raft.StateCandidate {
 		r.election.yielded = true
-		r.backOff(voteTicks)
+		r.awaitBallot()
 	}
 	return true
 }

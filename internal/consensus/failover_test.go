@@ -141,6 +141,24 @@ func TestSlowDisksCauseNoElection(t *testing.T) {
 	require.EqualValues(t, 1, w.elections())
 }
 
+func TestAHandoverTakesOneTermThoughVotesAreSlow(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWorld(t, seed, 3, 3, 1)
+		old, heir := w.leader(0), w.follower(0)
+		term := old.machines[0].term
+		w.run(time.Second)
+		for _, n := range w.nodes {
+			if n != heir {
+				n.syncTime = time.Second
+			}
+		}
+		require.NoError(t, old.host.Transfer(0, heir.id))
+		w.run(5 * time.Second)
+		require.Same(t, heir, w.leader(0))
+		require.Equal(t, term+1, heir.machines[0].term)
+	}
+}
+
 func TestElectionsFinishOnSlowDisks(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 4)
 	for _, n := range w.nodes {
