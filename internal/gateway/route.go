@@ -47,6 +47,11 @@ func (p *Request) routeTuples() error {
 			router.add(runShard, last, run)
 			run, runShard, runStart = command.Run{}, shard, start
 		}
+		if run.Count > 0 {
+			var alike int
+			alike, rest = tuple.SkipAlike(p.Tuples[start:], p.placement.KeyField(fields), rest, limits.RequestTuples-1-index)
+			index, run.Count = index+alike, run.Count+uint32(alike)
+		}
 		end := len(p.Tuples) - len(rest)
 		run.Count, run.Tuples = run.Count+1, p.Tuples[runStart:end:end]
 		current, last = last, current
