@@ -11,6 +11,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -78,7 +79,8 @@ type Packet []byte
 
 // NewPacket copies payload. It may be called off the loop.
 func NewPacket(payload []byte) Packet {
-	return append(make(Packet, envelopeBytes, envelopeBytes+len(payload)), payload...)
+	var envelope [envelopeBytes]byte
+	return bytes.Join([][]byte{envelope[:], payload}, nil) // which clears no memory first
 }
 
 // Payload may be changed until the packet is sent.

@@ -22,7 +22,7 @@ func (c *Command) ParcelBytes() (size int) {
 		}
 	}
 	for i := range c.Letters {
-		size += len(c.Letters[i].Parcel)
+		size += c.Letters[i].Size()
 	}
 	return size
 }

@@ -4,9 +4,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// What one Flush applies, so that a replica that catches up holds up nothing else.
+// What one Flush applies, so that neither a busy group nor a replica that catches up
+// holds back the turn's messages for long.
 const (
-	applyBytesPerFlush = 2 << 20
+	applyBytesPerFlush = 256 << 10
 	// applyEntryCost is counted for each entry besides its data.
 	applyEntryCost = 1 << 10
 )

@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/tuple"
-	"github.com/shardline/shardline/internal/wire"
 )
 
 // routeTuples checks the batch and splits it into runs of one signature and shard.
@@ -144,5 +143,5 @@ func (p *Request) sealLetters() {
 }
 
 func (p *Request) seal(parcel *command.Parcel) {
-	p.letters = append(p.letters, command.Letter{Shard: parcel.Shard, Space: p.Space, Parcel: wire.Append(nil, parcel)})
+	p.letters = append(p.letters, command.Seal(p.Space, parcel))
 }

@@ -205,7 +205,7 @@ func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
 		g.present.add(bag, from)
 		if g.readers.Len() > 0 {
 			match, _ = tuple.Cut(match)
-			l.answerReaders(g, match)
+			l.answerReaders(g, slices.Clone(match))
 		}
 		if g.takers.Len() > 0 {
 			l.wake(g)

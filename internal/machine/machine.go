@@ -40,7 +40,7 @@ type Machine struct {
 	prefetched uint64
 	unbeaten   unbeaten
 	sightings  sightings
-	opened     command.Parcel
+	opener     command.Opener
 	encoded    []byte
 	targets    map[string]*target
 	fields     []tuple.Field

@@ -44,13 +44,18 @@ func (m *Machine) deliver(c *command.Command) uint64 {
 		}
 		received++
 		if letter := &c.Letters[i]; !m.Dropped(letter.Space) {
-			m.opened.Reset()
-			decode(letter.Parcel, &m.opened)
-			m.storeParcel(letter.Space, wire.Waiting, &m.opened)
+			m.storeParcel(letter.Space, wire.Waiting, m.open(letter))
 		}
 	}
 	m.ledger.received[c.Shard] = received
 	return received
+}
+
+// open returns a parcel that is valid until the next call.
+func (m *Machine) open(letter *command.Letter) *command.Parcel {
+	parcel, err := m.opener.Open(letter)
+	mustDecode(err)
+	return parcel
 }
 
 func (m *Machine) trimOutbox(shard uint32, through uint64) {
@@ -83,7 +88,7 @@ func (m *Machine) Letters(shard uint32, after uint64, maxBytes int) []command.Le
 	unsent := box.letters[after-box.delivered:]
 	count := 0
 	for count < len(unsent) {
-		if maxBytes -= len(unsent[count].Letter.Parcel); maxBytes < 0 && count > 0 {
+		if maxBytes -= unsent[count].Letter.Size(); maxBytes < 0 && count > 0 {
 			break
 		}
 		count++

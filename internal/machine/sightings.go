@@ -38,10 +38,10 @@ func (m *Machine) Unsighted(c *command.Command, visit func(space uint64, pattern
 		check(c.Space, &c.Parcels[i])
 	}
 	if c.Kind == command.Deliver {
-		for _, letter := range c.Letters {
-			m.opened.Reset()
-			decode(letter.Parcel, &m.opened)
-			check(letter.Space, &m.opened)
+		for i := range c.Letters {
+			if letter := &c.Letters[i]; !letter.IsPacked() {
+				check(letter.Space, m.open(letter))
+			}
 		}
 	}
 }

@@ -39,8 +39,8 @@ func (b *back) work() (more bool) {
 		if b.host.Flush() {
 			more = b.Flush()
 		}
-		if !b.links.Flush() {
-			return more || b.host.Busy()
+		if again := b.links.Flush(); more || !again {
+			return more || again || b.host.Busy()
 		}
 	}
 	return true

@@ -23,9 +23,10 @@ type frontLoop struct {
 	split    atomic.Bool
 	ticksDue atomic.Int32
 	// busy is the time that both halves have worked since weighedAt.
-	busy      atomic.Int64
-	weighedAt time.Duration
-	done      atomic.Bool
+	busy        atomic.Int64
+	weighedAt   time.Duration
+	lastPercent int64
+	done        atomic.Bool
 }
 
 // frontRunner is where to ask for a turn when the front has something to do.
@@ -39,7 +40,9 @@ func (l *loop) frontRunner() *runner {
 // weighLoad splits or joins the halves. It is called on the loop, before a turn.
 func (l *loop) weighLoad() {
 	f, now := &l.front, l.Now()
-	percent := f.busy.Swap(0) * 100 / max(int64(now-f.weighedAt), 1)
+	// Load comes in waves, so it is forgotten slowly.
+	percent := max(f.busy.Swap(0)*100/max(int64(now-f.weighedAt), 1), f.lastPercent-f.lastPercent/8-1)
+	f.lastPercent = percent
 	f.weighedAt = now
 	if f.split.Load() {
 		f.split.Store(percent >= joinBelow)

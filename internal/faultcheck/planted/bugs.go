@@ -121,7 +121,8 @@ var Bugs = []Bug{
 		edits: []edit{{"internal/leader/takes.go", "func (l *leader) proposeFinish(c *call) {", `func (l *leader) proposeFinish(c *call) {
 			for ; len(c.Letters) > 0 && l.machine.Claim(c.Claim) != nil && !l.machine.Claim(c.Claim).Timer.Expiring; c.Letters = c.Letters[1:] {
 				out := &command.Command{Kind: command.Out, Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: c.Stamp, Parcels: make([]command.Parcel, 1)}
-				_, _ = out.Parcels[0].UnmarshalMsg(c.Letters[0].Parcel)
+				opened, _ := new(command.Opener).Open(&c.Letters[0])
+				out.Parcels[0] = *opened
 				l.host.links.Call(c.Letters[0].Shard, out, func(*command.Answer) {})
 			}`}},
 		faults: "", breaks: []verdict.Promise{verdict.OneResult},
