@@ -108,10 +108,8 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
-	for batch := range slices.Chunk(calls, 32) {
-		for _, c := range batch {
-			l.machine.Prefetch(&c.Command)
-		}
+	for batch := range slices.Chunk(calls, machine.PrefetchCommands) {
+		l.machine.Prefetch(len(batch), func(i int) *command.Command { return &batch[i].Command })
 		for _, c := range batch {
 			outcome := l.machine.Execute(&c.Command)
 			l.applied(c, &outcome)

@@ -39,10 +39,10 @@ type Timer struct {
 }
 
 // Claim returns a claim in force, or nil.
-func (m *Machine) Claim(secret uint64) *Claim { return m.claims[secret] }
+func (m *Machine) Claim(secret uint64) *Claim { return m.claims.get(secret) }
 
 // Claims yields the claims in force, in no fixed order.
-func (m *Machine) Claims() iter.Seq[*Claim] { return maps.Values(m.claims) }
+func (m *Machine) Claims() iter.Seq[*Claim] { return m.claims.values() }
 
 // Finished yields how many jobs were finished from each bag, in no fixed order.
 func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
@@ -50,7 +50,7 @@ func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m
 // InProgress reports whether a matching job is claimed, or finished with effects
 // still on their way.
 func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
-	for _, claim := range m.claims {
+	for claim := range m.claims.values() {
 		if claim.Bag.Space() == space && pattern.Matches(claim.Tuple) {
 			return true
 		}
@@ -73,7 +73,7 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 		m.addClaim(claim)
 	}
 	for _, note := range haul.Notes {
-		m.claims[haul.Secret+uint64(note.Index)].Note = wire.Note{Failures: note.Failures, Error: note.Error}
+		m.claims.get(haul.Secret + uint64(note.Index)).Note = wire.Note{Failures: note.Failures, Error: note.Error}
 	}
 }
 
@@ -91,11 +91,11 @@ func (m *Machine) addClaim(claim *Claim) {
 		m.claimed[claim.Bag] = claim.tally
 	}
 	*claim.tally++
-	m.claims[claim.Secret] = claim
+	m.claims.put(claim.Secret, claim)
 }
 
 func (m *Machine) removeClaim(claim *Claim) {
-	delete(m.claims, claim.Secret)
+	m.claims.delete(claim.Secret)
 	if *claim.tally--; *claim.tally == 0 {
 		delete(m.claimed, claim.Bag)
 	}
@@ -106,7 +106,7 @@ func (m *Machine) removeClaim(claim *Claim) {
 
 // settleClaim runs a Finish, Release, Fail or Renew.
 func (m *Machine) settleClaim(c *command.Command) command.Outcome {
-	claim := m.claims[c.Claim]
+	claim := m.claims.get(c.Claim)
 	if claim == nil || claim.Bag.Space() != c.Space {
 		return command.Refuse(fault.New(fault.ClaimLost,
 			"the claim has run out or was already ended; its job may have gone to another worker"))
@@ -148,7 +148,7 @@ func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
 
 func (m *Machine) expire(secrets []uint64) {
 	for _, secret := range secrets {
-		if claim := m.claims[secret]; claim != nil {
+		if claim := m.claims.get(secret); claim != nil {
 			m.fail(claim, "the claim ran out: its worker died, was cut off or took too long")
 		}
 	}

@@ -5,6 +5,7 @@ package machine
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tinylib/msgp/msgp"
@@ -26,9 +27,9 @@ type Machine struct {
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
 
 	ledger   ledger
-	slots    map[slotID]*slotRecord
+	slots    table[slotID, slotRecord]
 	unsaved  []*slotRecord
-	claims   map[uint64]*Claim
+	claims   table[uint64, Claim]
 	claimed  map[store.BagKey]*uint64
 	outboxes map[uint32]*outbox
 	marks    []*mark // oldest first
@@ -51,8 +52,8 @@ func Open(shard uint32, s *store.Shard) *Machine {
 	m := &Machine{
 		shard:    shard,
 		store:    s,
-		slots:    map[slotID]*slotRecord{},
-		claims:   map[uint64]*Claim{},
+		slots:    newTable[slotID, slotRecord](slotID.hash),
+		claims:   newTable[uint64, Claim](scramble),
 		claimed:  map[store.BagKey]*uint64{},
 		outboxes: map[uint32]*outbox{},
 		targets:  map[string]*target{},
@@ -73,9 +74,7 @@ func (m *Machine) Apply(entry []byte) {
 		for ; count < len(decoded) && len(rest) > 0; count++ {
 			rest = decodeOver(&decoded[count], rest)
 		}
-		for i := range count {
-			m.Prefetch(&decoded[i])
-		}
+		m.Prefetch(count, func(i int) *command.Command { return &decoded[i] })
 		for i := range count {
 			m.Execute(&decoded[i])
 		}
@@ -84,7 +83,7 @@ func (m *Machine) Apply(entry []byte) {
 
 // decodedCommands is reused from entry to entry. The machine keeps nothing of a command
 // but the entry's bytes that it points to.
-type decodedCommands [32]command.Command
+type decodedCommands [PrefetchCommands]command.Command
 
 var scratch = sync.Pool{New: func() any { return new(decodedCommands) }}
 
@@ -211,7 +210,7 @@ func (m *Machine) drop(space uint64) {
 		return
 	}
 	m.ledger.dropped[space] = true
-	for _, claim := range m.claims {
+	for _, claim := range slices.Collect(m.claims.values()) {
 		if claim.Bag.Space() == space {
 			m.removeClaim(claim)
 		}

@@ -47,7 +47,7 @@ func (m *Machine) Save() {
 		}
 	}
 	m.unsaved = nil
-	for _, claim := range m.claims {
+	for claim := range m.claims.values() {
 		if !claim.saved {
 			claim.saved = true
 			record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
@@ -85,7 +85,7 @@ func (m *Machine) load() {
 	m.store.Records(noSpace, slotPrefix, func(_ string, value []byte) {
 		record := &slotRecord{}
 		decode(value, record)
-		m.slots[slotID{record.Client, uint64(record.Slot)}] = record
+		m.slots.put(record.id(), record)
 	})
 	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
 		var record claimRecord

@@ -1,6 +1,8 @@
 package machine
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/limits"
@@ -19,8 +21,12 @@ import (
 
 type slotID struct {
 	client uint64
-	slot   uint64 // no padding, so that maps hash it as plain memory
+	slot   uint32
 }
+
+func slotOf(c *command.Command) slotID { return slotID{c.Client, c.Slot} }
+func (r *slotRecord) id() slotID       { return slotID{r.Client, r.Slot} }
+func (id slotID) hash() uint64         { return scramble(scramble(id.client) + uint64(id.slot)) }
 
 // Decided returns the outcome that c has without being run, which is Undecided if
 // there is none. Any other outcome is final, even on a replica that lags.
@@ -43,7 +49,7 @@ func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
 	if c.Client == 0 {
 		return command.Outcome{}, nil
 	}
-	record := m.slots[slotID{c.Client, uint64(c.Slot)}]
+	record := m.slots.get(slotOf(c))
 	switch {
 	case record == nil && c.Name == "" && c.Stamp <= m.ledger.floor && m.ledger.floor > 0,
 		record != nil && c.Seq < record.Seq:
@@ -59,19 +65,6 @@ func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
 		return command.Outcome{}, record
 	}
 	return record.Outcome, record
-}
-
-// Prefetch reads the records that c will need. With thousands of clients each is a cache
-// miss, and the processor overlaps misses only if they come close together.
-func (m *Machine) Prefetch(c *command.Command) {
-	if record := m.slots[slotID{c.Client, uint64(c.Slot)}]; record != nil {
-		m.prefetched += record.Seq + record.Outcome.Secret + uint64(record.Outcome.Shard)
-	}
-	if c.Claim != 0 {
-		if claim := m.claims[c.Claim]; claim != nil {
-			m.prefetched += uint64(len(claim.Bag))
-		}
-	}
 }
 
 // runOnce runs a request unless it has an outcome, and records the new one.
@@ -101,7 +94,7 @@ func closesName(outcome *command.Outcome) bool {
 func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *command.Outcome) {
 	if record == nil {
 		record = &slotRecord{Client: c.Client, Slot: c.Slot}
-		m.slots[slotID{c.Client, uint64(c.Slot)}] = record
+		m.slots.put(slotOf(c), record)
 	}
 	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
 	record.Stamp = max(record.Stamp, c.Stamp)
@@ -115,10 +108,10 @@ func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *co
 // Crowded reports whether the slots that the shard remembers take too much memory.
 func (m *Machine) Crowded() bool {
 	bytes := 0
-	for _, record := range m.slots {
+	for record := range m.slots.values() {
 		bytes += record.Outcome.Msgsize()
 	}
-	return len(m.slots) > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
+	return m.slots.count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
 }
 
 // Floor is the stamp up to which unrecorded requests are refused.
@@ -126,7 +119,7 @@ func (m *Machine) Floor() uint64 { return m.ledger.floor }
 
 // Forgets reports whether a Forget with this stamp would drop a record.
 func (m *Machine) Forgets(before uint64) bool {
-	for _, record := range m.slots {
+	for record := range m.slots.values() {
 		if record.Seen < before {
 			return true
 		}
@@ -135,11 +128,11 @@ func (m *Machine) Forgets(before uint64) bool {
 }
 
 func (m *Machine) forget(before uint64) {
-	for id, record := range m.slots {
+	for _, record := range slices.Collect(m.slots.values()) {
 		if record.Seen < before {
 			m.ledger.floor = max(m.ledger.floor, record.Stamp, 1)
 			record.unsaved = false
-			delete(m.slots, id)
+			m.slots.delete(record.id())
 			m.store.Delete(noSpace, record.key())
 		}
 	}

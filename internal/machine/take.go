@@ -15,7 +15,7 @@ import (
 // take removes what the leader picked. With nothing left to remove, a take that
 // may wait stays undecided, and the leader tries again.
 func (m *Machine) take(c *command.Command) command.Outcome {
-	if c.Lease != nil && len(m.claims) >= limits.ShardClaims {
+	if c.Lease != nil && m.claims.count >= limits.ShardClaims {
 		return command.Refuse(fault.New(fault.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}

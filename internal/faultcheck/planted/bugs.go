@@ -79,7 +79,7 @@ var Bugs = []Bug{
 	},
 	{
 		Name:   "late-finish-accepted",
-		edits:  []edit{{"internal/machine/claims.go", "claim := m.claims[c.Claim]\n", "claim := m.claims[c.Claim]\nif claim == nil && c.Kind == command.Finish {\nclaim = &Claim{Bag: store.NewBagKey(c.Space, 0, nil), tally: new(uint64)}\n}\n"}},
+		edits:  []edit{{"internal/machine/claims.go", "claim := m.claims.get(c.Claim)\n", "claim := m.claims.get(c.Claim)\nif claim == nil && c.Kind == command.Finish {\nclaim = &Claim{Bag: store.NewBagKey(c.Space, 0, nil), tally: new(uint64)}\n}\n"}},
 		faults: "", breaks: repeated,
 	},
 	{

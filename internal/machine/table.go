@@ -1,0 +1,99 @@
+package machine
+
+import (
+	"hash/maphash"
+	"iter"
+)
+
+// table is a hash table with linear probing. With thousands of clients, every look-up
+// misses the cache twice. A Go map takes those misses one after another, but here the place
+// of a key follows from its hash alone, so the misses of a batch can overlap: see peek.
+type table[K comparable, V any] struct {
+	cells []cell[K, V] // a power of two, at most half of them in use
+	count int
+	hash  func(K) uint64
+}
+
+type cell[K comparable, V any] struct {
+	key   K
+	value *V // nil if the cell is free
+}
+
+// tableSeed keeps clients, who choose their own IDs, from making them collide.
+var tableSeed = maphash.Comparable(maphash.MakeSeed(), 0) | 1
+
+// scramble is the hash of a number.
+func scramble(n uint64) uint64 {
+	n *= tableSeed
+	return (n ^ n>>32) * 0x9e3779b97f4a7c15 >> 24
+}
+
+const leastCells = 8
+
+func newTable[K comparable, V any](hash func(K) uint64) table[K, V] {
+	return table[K, V]{cells: make([]cell[K, V], leastCells), hash: hash}
+}
+
+func (t *table[K, V]) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
+
+// peek returns, without a branch, what is probably the value of the key with this hash.
+func (t *table[K, V]) peek(hash uint64) *V { return t.cells[t.wrap(hash)].value }
+
+// find returns the place of a key, or the free one where it belongs.
+func (t *table[K, V]) find(key K) uint64 {
+	i := t.wrap(t.hash(key))
+	for t.cells[i].value != nil && t.cells[i].key != key {
+		i = t.wrap(i + 1)
+	}
+	return i
+}
+
+func (t *table[K, V]) get(key K) *V { return t.cells[t.find(key)].value }
+
+func (t *table[K, V]) put(key K, value *V) {
+	i := t.find(key)
+	if t.cells[i].value == nil {
+		t.count++
+	}
+	if t.cells[i] = (cell[K, V]{key, value}); 2*t.count > len(t.cells) {
+		t.resize(2 * len(t.cells))
+	}
+}
+
+func (t *table[K, V]) delete(key K) {
+	hole := t.find(key)
+	if t.cells[hole].value == nil {
+		return
+	}
+	// Move back each later key that the hole would cut off from its own place.
+	for i := t.wrap(hole + 1); t.cells[i].value != nil; i = t.wrap(i + 1) {
+		if t.wrap(i-t.hash(t.cells[i].key)) >= t.wrap(i-hole) {
+			t.cells[hole], hole = t.cells[i], i
+		}
+	}
+	t.cells[hole] = cell[K, V]{}
+	if t.count--; 16*t.count < len(t.cells) && len(t.cells) > 64*leastCells {
+		t.resize(len(t.cells) / 2)
+	}
+}
+
+func (t *table[K, V]) resize(size int) {
+	old := t.cells
+	t.cells = make([]cell[K, V], size)
+	for _, c := range old {
+		if c.value != nil {
+			t.cells[t.find(c.key)] = c
+		}
+	}
+}
+
+// values yields in no fixed order. The table must not change meanwhile.
+func (t *table[K, V]) values() iter.Seq[*V] {
+	return func(yield func(*V) bool) {
+		for _, c := range t.cells {
+			if c.value != nil && !yield(c.value) {
+				return
+			}
+		}
+	}
+}
