@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -75,15 +74,17 @@ func (r *deepRun) lookUp(ctx context.Context) error {
 // lookUpBeside shows whether probes that wait for the disk hold up the campaign.
 func (r *deepRun) lookUpBeside(ctx context.Context) error {
 	_, err := r.campaignBeside(ctx, "probing", func(ctx context.Context) error {
-		var probes atomic.Int64
+		var times latency
 		start := time.Now()
 		err := inStreams(ctx, deepStreams, 0, func(ctx context.Context, _, _ int64) (err error) {
-			for ; err == nil && time.Since(start) < r.Duration; probes.Add(1) {
+			for began := start; err == nil && began.Sub(start) < r.Duration; began = time.Now() {
 				err = r.probe(ctx, r.firstPiled+rand.Int64N(r.piled), true)
+				times.record(0, time.Since(began))
 			}
 			return err
 		})
-		r.report.setRate("probes", probes.Load(), time.Since(start))
+		r.report.setRate("probes", times.merged().TotalCount(), time.Since(start))
+		r.report.setPercentiles("probe_beside", &times)
 		return err
 	})
 	return err
