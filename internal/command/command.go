@@ -52,6 +52,9 @@ const (
 	Mark
 	// Acknowledge drops the tuples from the record of the take called Name, whose caller has them.
 	Acknowledge
+	// Index has the other replicas keep an index that the leader uses, so that the next leader
+	// has it. Pattern is the bag's signature, and Position has a bit for each field.
+	Index
 )
 
 // Commands that a leader answers without logging them.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/store"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -144,4 +145,23 @@ func TestADrainYieldsOnlyWhileTuplesAreWritten(t *testing.T) {
 	require.InDelta(t, pages, scan(), 5, "each page is a tick's worth")
 	r.pass(time.Second, tick)
 	require.Zero(t, scan())
+}
+
+func TestTheNextLeaderHasTheIndex(t *testing.T) {
+	t.Parallel()
+	old, next := newDeepRig(t), newDeepRig(t)
+	for range 2 {
+		require.Empty(t, old.probe(deepTuples))
+		old.pass(time.Second/2, 20*time.Millisecond)
+	}
+	next.replica.Follow()
+	for _, entry := range old.log {
+		next.replica.Apply(0, entry)
+	}
+	next.pass(time.Second/2, 20*time.Millisecond)
+	next.replica.Lead(2)
+	budget := 1000
+	_, done := next.shard.Find(store.NewBagKey(space, wire.Waiting, tuple.AppendSignature(nil, tuple.Fields(encode("a", 0, 0), nil))),
+		tuple.MustParsePattern(query{"a", deepTuples}.pattern()), 0, &budget, nil)
+	require.True(t, done, "a scan would cost %d", deepTuples)
 }

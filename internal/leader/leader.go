@@ -63,7 +63,7 @@ func takeOffice(r *replica) *leader {
 	l.desk = r.host.links.OpenDesk(r.shard, l)
 	r.host.leaders = append(r.host.leaders, l)
 	r.host.links.Clock.Observe(r.machine.Floor())
-	r.machine.OnInsert = l.inserted
+	r.machine.OnInsert, r.store.OnIndexUsed = l.inserted, l.shareIndex
 	l.startUpkeep()
 	l.startCouriers()
 	return l
@@ -71,7 +71,7 @@ func takeOffice(r *replica) *leader {
 
 func (l *leader) leaveOffice() {
 	l.deposed = true
-	l.machine.OnInsert = nil
+	l.machine.OnInsert, l.store.OnIndexUsed = nil, nil
 	l.stopCouriers()
 	l.desk.Close()
 	l.host.leaders = slices.DeleteFunc(l.host.leaders, func(other *leader) bool { return other == l })

@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/store"
 	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
@@ -38,6 +39,10 @@ func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (st
 		return q.bag, after < q.bag
 	}
 	return r.NextBag(s, q.space, q.area, q.pattern, after)
+}
+
+func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
+	l.proposeOwn(&command.Command{Kind: command.Index, Space: bag.Space(), Area: bag.Area(), Pattern: bag.Signature(), Position: fields})
 }
 
 // search is the places where a query may still find something. It can be put down

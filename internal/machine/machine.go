@@ -130,6 +130,8 @@ func (m *Machine) Execute(c *command.Command) command.Outcome {
 		m.drop(c.Space)
 	case command.Mark:
 		m.addMark(c)
+	case command.Index:
+		m.store.WantIndex(m.bag(c.Space, c.Area, c.Pattern), c.Position)
 	case command.Acknowledge:
 		return m.acknowledge(c)
 	case command.Advance:

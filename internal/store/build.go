@@ -38,7 +38,11 @@ func (c *coarseIndex) extend() {
 	if c.size() > 8*4*int64(e.tuning.spillPostings) && c.covered < b.durableEnd {
 		return // wait for the disk to take what there is
 	}
-	pieces := c.nextPieces(e.tuning.indexCores - e.indexBuilds)
+	cores := e.tuning.indexCores - e.indexBuilds
+	if c.unhurried {
+		cores = 1
+	}
+	pieces := c.nextPieces(cores)
 	if len(pieces) == 0 {
 		return
 	}

@@ -51,6 +51,7 @@ type coarseIndex struct {
 	tuples                    uint64 // indexed, on disk and in memory
 	storedTuples              uint64
 	written                   bool // the disk may hold some of it
+	unhurried                 bool // no search here has asked for it yet
 	building, spilling        bool
 	merging                   int       // while building, how many of the last segments may be replaced
 	stride                    uint64    // the numbers that one piece of building is expected to cover

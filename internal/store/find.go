@@ -1,10 +1,6 @@
 package store
 
-import (
-	"slices"
-
-	"github.com/shardline/shardline/internal/tuple"
-)
+import "github.com/shardline/shardline/internal/tuple"
 
 // coldReadCost is the budget that one read from disk uses up.
 const coldReadCost = 256
@@ -109,9 +105,8 @@ func (f *search) scanBlock(blk *block, end uint64, visit visitor) {
 // rest, and counts what the scan wasted towards building the index.
 func (f *search) runIndexed(visit visitor) {
 	b, bound := f.bag, f.pattern.Bound&^1
-	var x *index
-	if i := slices.IndexFunc(b.indexes, func(x *index) bool { return x.bound == bound }); i >= 0 {
-		x = b.indexes[i]
+	x := b.index(bound)
+	if x != nil {
 		x.search(f, visit)
 	}
 	start := f.next

@@ -14,6 +14,7 @@ type index struct {
 	bound    uint64 // the fields, without the first
 	wasted   uint64
 	lastUsed time.Duration
+	shareAt  time.Duration
 	used     bool // since the evictor last passed
 	released bool
 	charge   charge
@@ -79,8 +80,49 @@ func (x *index) search(f *search, visit visitor) {
 		x.exact.search(hash, f, visit)
 		x.account()
 	case x.coarse != nil:
+		x.coarse.unhurried = false
 		x.coarse.search(hash, f, visit)
+		x.share()
 	}
+}
+
+// shareEvery is well within an unused index's life.
+const shareEvery = time.Minute
+
+// share tells of an index that is in use and has caught up with its bag.
+func (x *index) share() {
+	b, c := x.bag, x.coarse
+	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && c.covered+c.stride >= b.durableEnd {
+		x.shareAt = x.lastUsed + shareEvery
+		tell(b.key, x.bound)
+	}
+}
+
+// WantIndex keeps, or builds on one core, an index that OnIndexUsed has named on another replica.
+func (s *Shard) WantIndex(k BagKey, fields uint64) {
+	b := s.liveBag(k)
+	if b == nil || b.live <= s.engine.tuning.smallBagTuples {
+		return
+	}
+	x := b.index(fields)
+	if x == nil {
+		if len(b.indexes) == indexesPerBag {
+			return
+		}
+		x = b.addIndex(fields)
+	}
+	if x.lastUsed = s.engine.env.Now(); x.coarse == nil {
+		x.exact, x.coarse = nil, newCoarseIndex(x, b.head, b.head)
+		x.coarse.unhurried = true
+	}
+}
+
+// index returns the index of these fields, or nil.
+func (b *bag) index(bound uint64) *index {
+	if i := slices.IndexFunc(b.indexes, func(x *index) bool { return x.bound == bound }); i >= 0 {
+		return b.indexes[i]
+	}
+	return nil
 }
 
 // outgrown reports that the contents no longer suit the bag: its size has

@@ -70,6 +70,9 @@ func (w *world) operate(g int) {
 		require.Equal(w.t, m.nextBag(space, k.Area(), p, after), next)
 		require.Equal(w.t, next != "", found)
 		w.checkTally(g, k)
+		if w.IntN(20) == 0 && shape < 2 {
+			s.WantIndex(k, pick[uint64](w, 2, 4))
+		}
 		// What is fetched here meets whatever happens next.
 		needs := s.Needs()
 		needs.Tuples(k, from, from+w.Uint64N(100))

@@ -9,6 +9,10 @@ import (
 
 // Shard is one Raft group's state. Its methods are called on the loop.
 type Shard struct {
+	// OnIndexUsed, if set, is told now and then of each large bag's index that searches use.
+	// It must not change the shard.
+	OnIndexUsed func(k BagKey, fields uint64)
+
 	engine   *Engine
 	home     home
 	header   []byte
