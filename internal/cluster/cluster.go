@@ -30,6 +30,9 @@ import (
 // smallCluster is the most members with which idle traffic is too little to matter.
 const smallCluster = 32
 
+// largeCluster is the most members that may all link to each other.
+const largeCluster = 128
+
 // Cluster is one node's part of a cluster. All methods but View are for the loop.
 type Cluster struct {
 	env    env.Env

@@ -12,8 +12,8 @@ import (
 // link all to all. A large cluster therefore has few gateways, and its other nodes send
 // clients to those.
 const (
-	// gatewayLinks bounds gateways times members. Up to 128 members, all are gateways.
-	gatewayLinks  = 128 * 128
+	// gatewayLinks bounds gateways times members.
+	gatewayLinks  = largeCluster * largeCluster
 	leastGateways = 32
 )
 

@@ -193,9 +193,9 @@ func (c *Cluster) rewatch() {
 }
 
 func (c *Cluster) heartbeatGap() time.Duration {
-	least := heartbeatGap
+	least := heartbeatGap * c.View().Patience()
 	if len(c.state.Members) > smallCluster && c.Quiet() {
-		least = quietHeartbeatGap
+		least = max(least, quietHeartbeatGap)
 	}
 	return max(least, heartbeatGapPerPeer*time.Duration(len(c.peers.watched)))
 }

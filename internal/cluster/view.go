@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"sync"
+	"time"
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster/catalog"
@@ -75,6 +76,16 @@ func (v *View) Settings() []admin.Setting {
 		settings[i] = admin.Setting(setting)
 	}
 	return settings
+}
+
+// Patience multiplies the silences after which a node acts. In a cluster of hundreds, a
+// burst of open requests can delay every message, and all nodes acting on that at once
+// would add to it.
+func (v *View) Patience() time.Duration {
+	if v != nil && len(v.state.Members) > largeCluster {
+		return 4
+	}
+	return 1
 }
 
 // Replicas returns, in a new slice, the nodes that hold a shard.

@@ -253,6 +253,7 @@ func (g *Gateway) moveStuckClients() {
 	if now-time.Duration(g.heardAt.Load()) > isolatedAfter {
 		patience = isolatedAfter / 2
 	}
+	patience *= g.cluster.View().Patience()
 	if now-g.movedAt < moveEvery || g.links.LongestSilence() < patience {
 		return
 	}

@@ -68,6 +68,10 @@ type stream struct {
 	isBusy, isDirty, isStuck bool
 }
 
+func (l *Links) patience() time.Duration { return l.router.View().Patience() }
+
+func (l *Links) firstPing() time.Duration { return firstPing * l.patience() }
+
 // Silence is how long a shard has left this node without a reply.
 func (l *Links) Silence(shard uint32) time.Duration {
 	if s := l.stream(shard); s.waiting {
@@ -147,7 +151,7 @@ func (l *Links) greet(s *stream) {
 		s.leader, s.routedAt = route{party: party{node: leader}}, l.env.Now()
 	}
 	s.epoch, s.sent, s.heard = l.env.Random()|1, 0, 0
-	s.ping, s.pingEvery = true, firstPing
+	s.ping, s.pingEvery = true, l.firstPing()
 	l.markDirty(s)
 }
 
@@ -164,8 +168,8 @@ func (l *Links) write(s *stream, call *Call) {
 	} else {
 		s.out = wire.Append(s.out, call.command)
 	}
-	if s.pingEvery != firstPing || len(s.calls) == 1 {
-		s.pingEvery, s.pingAt = firstPing, l.env.Now()+firstPing
+	if first := l.firstPing(); s.pingEvery != first || len(s.calls) == 1 {
+		s.pingEvery, s.pingAt = first, l.env.Now()+first
 	}
 	if len(s.out) >= batchBytes {
 		l.sendCalls(s)
@@ -211,7 +215,7 @@ func (l *Links) Tick() {
 	for _, s := range l.busy {
 		silence := l.Silence(s.shard)
 		l.setStuck(s, silence >= stuckAfter)
-		if silence >= suspectAfter {
+		if silence >= suspectAfter*l.patience() {
 			l.router.Refresh(s.shard)
 		}
 		if s.epoch != 0 {
@@ -224,7 +228,7 @@ func (l *Links) Tick() {
 			if !s.waiting {
 				s.pingEvery = min(2*s.pingEvery, lastPing)
 			} else {
-				s.pingEvery = firstPing
+				s.pingEvery = l.firstPing()
 			}
 			s.ping = true
 			l.expectReply(s)
