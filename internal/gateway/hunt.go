@@ -12,8 +12,8 @@ import (
 
 // A hunt gets reservations for all of one gateway's takers of one open pattern.
 //
-// Every candidate shard either has an unanswered Reserve from the hunt, or is listed
-// as stocked because its last one succeeded. So no match goes unnoticed. While
+// Every candidate shard either has an unanswered Reserve from the hunt, or is about to
+// get its first, or is listed as stocked because its last one succeeded. So no match goes unnoticed. While
 // takers outnumber the fresh asks, stocked shards are asked again. A dry shard keeps
 // one ask waiting however many takers there are, which is why one out wakes one.
 
@@ -46,9 +46,11 @@ type hunt struct {
 	asks    list.List
 	fresh   int
 	stocked []*source
-	usedAt  time.Duration
-	ticking bool
-	closed  bool
+	// firstAsks reaches the shards that have not been asked yet.
+	firstAsks *fan
+	usedAt    time.Duration
+	ticking   bool
+	closed    bool
 }
 
 // source is one candidate shard.
@@ -76,9 +78,8 @@ func (g *Gateway) huntFor(t *task) *hunt {
 	}
 	h = &hunt{gateway: g, key: key, reserve: &command.Command{Kind: command.Reserve, Space: t.Space, Area: t.Area, Pattern: t.Pattern}}
 	g.hunts[key] = h
-	for _, shard := range t.shards {
-		h.ask(&source{shard: shard, window: 1})
-	}
+	shards := t.shards
+	h.firstAsks = g.fanOut(len(shards), func(i int) { h.ask(&source{shard: shards[i], window: 1}) })
 	return h
 }
 
@@ -173,6 +174,9 @@ func (h *hunt) answered(a *ask, answer *command.Answer) {
 		}
 		return
 	}
+	if h.takers.Len() > 0 {
+		h.firstAsks.advance()
+	}
 	h.pump()
 }
 
@@ -235,6 +239,7 @@ func (h *hunt) tick() {
 
 func (h *hunt) close() {
 	h.closed = true
+	h.firstAsks.stop()
 	delete(h.gateway.hunts, h.key)
 	for place := h.asks.Front(); place != nil; place = place.Next() {
 		h.gateway.links.Withdraw(place.Value.(*ask).call, nil)

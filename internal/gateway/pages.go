@@ -17,10 +17,11 @@ func (t *task) pageCommand(kind command.Kind, cursor []byte) *command.Command {
 	}
 }
 
-// count pages through all candidate shards at once.
+// count pages through many candidate shards at once.
 func (t *task) count() {
 	var total wire.Reply
 	pending := len(t.shards)
+	var shards *fan
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
 		t.call(shard, t.pageCommand(command.Count, cursor), func(a *command.Answer) {
@@ -34,12 +35,15 @@ func (t *task) count() {
 				t.reply(&total)
 			default:
 				pending--
+				shards.advance()
 			}
 		})
 	}
-	for _, shard := range t.shards {
-		page(shard, nil)
-	}
+	shards = t.gateway.fanOut(len(t.shards), func(i int) {
+		if !t.ended {
+			page(t.shards[i], nil)
+		}
+	})
 }
 
 // scan goes through the candidate shards in order. A client's cursor is a shard, then

@@ -47,6 +47,7 @@ type probe struct {
 	members []probeMember
 	// left counts the members that still wait.
 	left    int
+	fan     *fan
 	calls   []*link.Call
 	tokens  []uint64
 	pending int
@@ -113,8 +114,8 @@ func (p *probe) roundOne() {
 	if p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled {
 		watch.Kind = command.Mark
 	}
-	for i, shard := range p.shards {
-		p.calls = append(p.calls, p.gateway.links.Call(shard, watch, func(a *command.Answer) {
+	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
+		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
 			if a.Outcome.Status != command.Dry {
 				p.finish(&a.Outcome)
 				return
@@ -123,12 +124,13 @@ func (p *probe) roundOne() {
 			// it started with, so a later one cannot confirm it.
 			first := p.tokens[i] == 0
 			if p.tokens[i] = a.Token; first {
+				p.fan.advance()
 				if p.pending--; p.pending == 0 && p.key.mode != probeUntilMatch {
 					p.roundTwo()
 				}
 			}
 		}))
-	}
+	})
 }
 
 func (p *probe) roundTwo() {
@@ -138,19 +140,22 @@ func (p *probe) roundTwo() {
 		return
 	}
 	pending := len(p.shards)
-	for i, shard := range p.shards {
+	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
 		recheck := &command.Command{Kind: command.Recheck, Space: p.key.space, Token: p.tokens[i]}
-		p.calls = append(p.calls, p.gateway.links.Call(shard, recheck, func(a *command.Answer) {
-			if a.Outcome.Status != command.None {
+		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
+			if p.fan.advance(); a.Outcome.Status != command.None {
 				p.roundOne()
 			} else if pending--; pending == 0 {
 				p.finish(none)
 			}
 		}))
-	}
+	})
 }
 
 func (p *probe) withdraw() {
+	if p.fan != nil {
+		p.fan.stop()
+	}
 	for _, call := range p.calls {
 		p.gateway.links.Withdraw(call, nil)
 	}

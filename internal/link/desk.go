@@ -79,7 +79,7 @@ func (d *Desk) Close() {
 func (d *Desk) DropSilent() {
 	var silent []*session
 	for _, s := range d.sessions {
-		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout {
+		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout*d.links.patience() {
 			silent = append(silent, s)
 		}
 	}

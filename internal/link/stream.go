@@ -226,7 +226,7 @@ func (l *Links) Tick() {
 			l.greet(s)
 		case l.env.Now() >= s.pingAt:
 			if !s.waiting {
-				s.pingEvery = min(2*s.pingEvery, lastPing)
+				s.pingEvery = min(2*s.pingEvery, lastPing*l.patience())
 			} else {
 				s.pingEvery = l.firstPing()
 			}
