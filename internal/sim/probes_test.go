@@ -89,3 +89,19 @@ func TestSlowTakersWinContestedTuples(t *testing.T) {
 		task.Sleep(20*time.Second, 20*time.Second)
 	}}.run(t)
 }
+
+func TestOpenRequestsReachEveryOneOfManyShards(t *testing.T) {
+	t.Parallel()
+	const jobs = 20
+	var counted, read, taken uint64
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		c, pattern := s.stockKeyedBag(task, 200, jobs), encode("job", tuple.Int)
+		counted = c.must(task, wire.Request{Op: wire.OpCount, Pattern: pattern}).Count
+		for range jobs + 1 {
+			read += c.must(task, wire.Request{Op: wire.OpRdp, Pattern: pattern}).Count
+			taken += c.must(task, wire.Request{Op: wire.OpInp, Pattern: pattern}).Count
+		}
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{jobs, jobs, jobs}, []uint64{counted, read, taken})
+}
