@@ -77,3 +77,46 @@ All 13 planted bugs were caught, twelve of them within 17 s.
 - **The short form failed once on liveness,** pinned to two cores that a benchmark was using too; plain outs took up to a
   second for the rest of that run. Its two clusters side by side used 2.8 cores, so below four cores they now take turns,
   at the same rates and bounds.
+
+## Sharpening it for shared reads and HTTP
+
+Gateways were about to share reads and drop losing keep-bests, so the promises were listed again and compared with what the
+check did. It lacked these:
+
+| Gap | Now | Planted bug, and the time into the run at which it was caught |
+|---|---|---|
+| Reads through a fixed node were only `rdp`s of counters that are never taken | `parameters` | `read-joins-an-earlier-one`, 2 s |
+| The best score was read once, after the load, and never fell | `contests`, `parameters` | `gateway-remembers-the-best`, 1 s; `finish-joins-an-earlier-read`, 16 s |
+| Nothing read a finish's updates right after its answer | `contests`, `campaign` | `finish-acknowledged-before-delivery`, 1 s |
+| No finish was refused while its claim still looked good to the leader | A rival's release | `results-sent-before-the-finish-commits`, 1 s |
+| `wait` ran once, after the last fault | `contests` | `wait-ignores-deliveries`, 5 s |
+| No request went through HTTP, and no claim was renewed | A quarter of the callers | `http-ignores-ids`, 1 s; `renewal-ignored`, 6 s |
+| The bag of jobs was always nearly empty, so claims never took the path for a stocked shard | Gluts | |
+| One bad disk at a time, even with five replicas | `two-disks` | The vouching of the time lost data in its first trap with two older disks (seed 1576893756); `second-older-disk-vouches`, 51 s |
+
+**Stale reads need aim, not volume.** A gateway that lets a read join one already sent is wrong only if a write ends between
+two equal reads on that gateway. So each write has such a read just before and just after it. One writer and versions that only grow
+make the rule two comparisons, where Porcupine would have had to search through dozens of concurrent reads.
+
+**A result before its commit hides behind the retry.** The library resends the finish to the next leader, where it commits with
+the same result. So a rival tries to make it fail, by releasing the claim as soon as it sees the result.
+
+**The first `contests` could not see a stale best.** Its rounds end before the best tuple is taken, so no shared read is ever in
+flight across a take. This was noticed by reading the gateway's code when it landed. `parameters` now sends a finish that is sure to be
+refused, takes the tuple, and sends the real one through the same gateway.
+
+**Two rules were too lax.** Any answer in the queue for a hot tuple restarted everybody's 5 s, and adds to counters that are never taken
+counted as such a queue. Now only a request that may rightly be ahead does. Half a second of overtaking is allowed, because a link
+may be 400 ms slow; so a starved request shows after 5.5 s and the turns ahead of it. And power cuts were spared in every repair. They are now spared only as far as the exception in the guarantees
+goes: with a disk gone for good, none of three may reboot, and one of five.
+
+**Gluts first piled up.** Each added its stock to the last, and on three cores a run then took 40 s to wind down. They now top it up.
+
+## Fuzzing
+
+Each of 16 fuzzers ran for 125 s on one core, nine of them new. One failed.
+
+6. **A scan with a bad cursor crashed its node,** for any client that may read. `FuzzCursor` found it after 115 s. A cursor holds a signature,
+   whose first byte is its arity. For 255, `1+s[0]` wrapped to 0 as a byte, and the empty shape was then indexed.
+
+The calls between nodes are decoded by generated code, and have no fuzzer of their own.

@@ -17,7 +17,8 @@ import (
 )
 
 // TestShortForm runs each fault once, under every workload, at rates that 2 cores
-// can carry. Two clusters share the faults. SHARDLINE_PYTHON adds Python workers.
+// can carry. Two clusters share the faults, and a third has those that differ with five
+// replicas. SHARDLINE_PYTHON adds Python workers.
 func TestShortForm(t *testing.T) {
 	binaries := t.TempDir()
 	node, err := Build(t.Context(), binaries, NodeProgram)
@@ -28,22 +29,26 @@ func TestShortForm(t *testing.T) {
 	if python := os.Getenv("SHARDLINE_PYTHON"); python != "" {
 		workers["Python"] = load.PythonWorker(python)
 	}
-	const clusters, coresPerCluster = 2, 2
-	faults := make([][]string, clusters)
-	for i, name := range rig.Faults() {
-		faults[i%clusters] = append(faults[i%clusters], name)
+	type cluster struct {
+		nodes, shards, replicas int
+		faults                  []string
 	}
-	for i := range clusters {
+	clusters := []cluster{{4, 16, 3, nil}, {4, 16, 3, nil}, {5, 8, 5, []string{"two-disks", "two-disks", "replace"}}}
+	for i, name := range rig.Faults() {
+		clusters[i%2].faults = append(clusters[i%2].faults, name)
+	}
+	for i, c := range clusters {
 		t.Run("", func(t *testing.T) {
-			if runtime.GOMAXPROCS(0) >= coresPerCluster*clusters {
+			const coresPerCluster = 2
+			if runtime.GOMAXPROCS(0) >= coresPerCluster*max(2, i+1) {
 				t.Parallel()
 			}
 			dir, err := os.MkdirTemp("", "faultcheck-")
 			require.NoError(t, err)
 			v, err := Run(t.Context(), Options{
-				Dir: dir, Faults: faults[i], MaxStall: verdict.Bound,
+				Dir: dir, Faults: c.faults, MaxStall: verdict.Bound,
 				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers},
-				Rig:  rig.Config{Binary: node, Nodes: 4, Shards: 16, Replicas: 3, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second},
+				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second},
 			}, t.Output())
 			require.NoError(t, err)
 			require.Empty(t, v.Broken(), "the evidence is in %s", dir)

@@ -32,7 +32,7 @@ type contest struct {
 const contestEntries = 6
 
 func startContests(r *Run) (audit func()) {
-	const contests, requestsPerRound = 8, 60
+	const contests, requestsPerRound = 8, 64
 	for i := range contests {
 		name := fmt.Sprint("contest-", i)
 		c := &contest{run: r, clients: withHTTP(r.plain), name: name, kind: keepMax, sign: 1, jobTag: name + "-job", resultTag: name + "-result"}
@@ -127,6 +127,7 @@ func (c *contest) finish(entrant *client, rank int64) {
 	} else {
 		rivals.Go(func() { released = c.releaseOnSight(finishing, held.handedOver(), rank) })
 	}
+	rivals.Go(func() { c.awaitJob(finishing, job, rank) })
 	pause(c.run.ctx, rand.N(4*time.Millisecond))
 	done := update{kind: add, pattern: c.anyDone(), field: 1, delta: 1, initial: shardline.Tuple{c.anyDone()[0], 0}}
 	s, accepted := entrant.settle("finish", held, effects{[]shardline.Tuple{c.result(rank)}, []update{done, c.keepBest(rank)}})
@@ -156,6 +157,23 @@ func (c *contest) releaseOnSight(finishing context.Context, held *claim, rank in
 		c.Violate(verdict.OneResult, "%s: %v was seen, and then its claim was released during %v", c.scoreboard.name, f.Tuple, s)
 	}
 	return released
+}
+
+// awaitJob checks that a wait for a claimed job lasts until its result is stored.
+func (c *contest) awaitJob(finishing context.Context, job shardline.Tuple, rank int64) {
+	waiter, returned := pick(c.clients[:c.run.Clients]), false
+	waiter.until(finishing, "wait", job, func(ctx context.Context) (any, error) {
+		err := waiter.Wait(ctx, shardline.Pattern(job))
+		returned = err == nil
+		return nil, err
+	})
+	if !returned {
+		return
+	}
+	c.run.Add("waits that raced a finish", 1)
+	if t, what, answered := c.look(shardline.Pattern(c.result(rank)), false); answered && t == nil {
+		c.Violate(verdict.OneResult, "%s: a wait for %v returned, and then %s found none", c.scoreboard.name, job, what)
+	}
 }
 
 // look reads the tuple that matches p through any gateway, directed or open. If it must be

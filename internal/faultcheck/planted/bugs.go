@@ -128,6 +128,11 @@ var Bugs = []Bug{
 		faults: "", breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
+		Name:   "wait-ignores-deliveries",
+		edits:  []edit{{"internal/machine/claims.go", "posted.Letter.Space == space && ", "false && "}},
+		faults: "delay,slow-links", breaks: []verdict.Promise{verdict.OneResult},
+	},
+	{
 		Name:   "renewal-ignored",
 		edits:  []edit{{"internal/leader/leader.go", "l.renew(c.Claim)", ""}},
 		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
@@ -141,5 +146,10 @@ var Bugs = []Bug{
 		Name:   "older-disk-trusted",
 		edits:  []edit{{"internal/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, uint8(h.log.Trust()))", ""}},
 		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+	},
+	{
+		Name:   "second-older-disk-vouches",
+		edits:  []edit{{"internal/consensus/vouch.go", "return v.answers[m.ID].sound })", "return v.answers[m.ID].term > 0 })"}},
+		faults: "two-disks", flags: []string{"--replicas=5", "--shards=16"}, breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
 	},
 }

@@ -24,6 +24,8 @@ type Bug struct {
 	edits []edit
 	// faults are those that matter to the bug. Leaving out the rest only saves time.
 	faults string
+	// flags are further flags of the check.
+	flags []string
 	// breaks are the promises of which one must be reported. Any other failure, such as
 	// a node that does not start, would prove nothing.
 	breaks []verdict.Promise
@@ -48,7 +50,7 @@ func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error
 		return "", err
 	}
 	args := []string{"--node-binary", node, "--dir", filepath.Join(dir, "run"), "--faults", b.faults, "--duration=2m", "--jobs=300"}
-	output, err := exec.CommandContext(ctx, check, args...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, check, append(args, b.flags...)...).CombinedOutput()
 	for line := range strings.Lines(string(output)) {
 		if slices.ContainsFunc(b.breaks, func(p verdict.Promise) bool { return strings.Contains(line, "BROKEN "+string(p)+":") }) {
 			return strings.TrimSpace(line), nil
