@@ -55,6 +55,7 @@ func FuzzRequest(f *testing.F) {
 // A client's cursor reaches a shard if it can be read and its pattern admits it.
 func FuzzCursor(f *testing.F) {
 	pattern := fuzzSeed(f, tuple.Any, tuple.Int)
+	f.Add(pattern, command.NewCursor(wire.Waiting, 0, append([]byte{255}, make([]byte, 300)...)))
 	f.Add(pattern, command.NewCursor(wire.Waiting, 3, tuple.AppendSignature(nil, tuple.Fields(fuzzSeed(f, "job", 1), nil))))
 	f.Fuzz(func(t *testing.T, pattern, cursor []byte) {
 		area, from, signature, ok := command.ReadCursor(cursor)
