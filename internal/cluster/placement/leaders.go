@@ -26,6 +26,9 @@ type Handover struct {
 const (
 	// BusyLoad is where a shard starts to be placed by its load and not by counting.
 	BusyLoad = 500
+	// crowdedLoad is the least that a node must carry for a busy leader to leave it. Below
+	// that its loop has time to spare, and a move would only cost a pause.
+	crowdedLoad = 20_000
 	// standsOut is how many times the background load a busy shard must also carry.
 	standsOut = 4
 	// tolerance is the share of a node's load by which a move must help. Loads
@@ -54,7 +57,8 @@ func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard
 		shard, from := shards[g], shards[g].Leader
 		weight, ceiling := count, count[from]-2
 		if shard.Load >= busy {
-			if slices.ContainsFunc(s.Groups[g].Voters, func(id uint64) bool { return load[id]*(1-tolerance) > load[from] }) {
+			busier := func(id uint64) bool { return load[id]*(1-tolerance) > load[from] }
+			if load[from] < crowdedLoad || slices.ContainsFunc(s.Groups[g].Voters, busier) {
 				continue
 			}
 			weight, ceiling = load, min(load[from]*(1-tolerance)-shard.Load/2, load[from]-shard.Load*(1+tolerance))

@@ -118,10 +118,16 @@ func TestLeadersSettleUnderWobblingLoad(t *testing.T) {
 func TestLeaderStaysIfItsNodeIsNotTheBottleneck(t *testing.T) {
 	all := members(3, 3)
 	s := catalog.New(1, all, Initial(all, 5, 3))
-	shards := []Shard{{Leader: 1, Load: 8000}, {Leader: 2, Load: 3800}, {Leader: 2, Load: 510}, {Leader: 3, Load: 1000}, {}}
+	shards := []Shard{{Leader: 1, Load: 80_000}, {Leader: 2, Load: 38_000}, {Leader: 2, Load: 5100}, {Leader: 3, Load: 10_000}, {}}
 	assert.Empty(t, MoveLeaders(s, healthy, shards))
-	shards[0].Load = 3000
+	shards[0].Load = 30_000
 	assert.Equal(t, []Handover{{Group: 2, From: 2, To: 3}}, MoveLeaders(s, healthy, shards))
+}
+
+func TestLeadersStayOnANodeWithTimeToSpare(t *testing.T) {
+	all := members(3, 3)
+	s := catalog.New(1, all, Initial(all, 5, 3))
+	assert.Empty(t, MoveLeaders(s, healthy, []Shard{{Leader: 1, Load: 8000}, {Leader: 1, Load: 4000}, {Leader: 1, Load: 2000}, {Leader: 2}, {}}))
 }
 
 func TestShardsOfAKeyedBagArePlacedByCounting(t *testing.T) {
@@ -129,9 +135,9 @@ func TestShardsOfAKeyedBagArePlacedByCounting(t *testing.T) {
 	s := catalog.New(1, all, Initial(all, 13, 3))
 	shards := make([]Shard, 13)
 	for g := range 12 {
-		shards[g] = Shard{Leader: uint64(g%3 + 1), Load: []float64{3000, 1000, 1000}[g%3]}
+		shards[g] = Shard{Leader: uint64(g%3 + 1), Load: []float64{30_000, 10_000, 10_000}[g%3]}
 	}
 	assert.Empty(t, MoveLeaders(s, healthy, shards))
-	shards[0].Load = 5000
+	shards[0].Load = 50_000
 	assert.Contains(t, MoveLeaders(s, healthy, shards), Handover{Group: 0, From: 1, To: 2}, "one that stands out still moves")
 }
