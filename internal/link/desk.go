@@ -55,10 +55,25 @@ type Ticket struct {
 	call    uint64
 }
 
+// greeting is a stream's first batch, which holds no call. One that comes between this
+// node's election and its first commit waits for the desk, since a caller that is turned
+// away tries again only at its next tick.
+type greeting struct {
+	from   route
+	header header
+}
+
+// maxEarly bounds the greetings that wait for one desk.
+const maxEarly = 256
+
 // OpenDesk passes a shard's calls to server until the desk is closed.
 func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
 	d := &Desk{links: l, shard: shard, server: server, sessions: map[party]*session{}}
 	l.desks[shard] = d
+	for _, early := range l.early[shard] {
+		l.receiveCalls(early.from, &early.header, nil)
+	}
+	delete(l.early, shard)
 	return d
 }
 
@@ -100,7 +115,11 @@ func (l *Links) reset(to route, shard uint32, epoch uint64) {
 func (l *Links) receiveCalls(from route, h *header, items []byte) {
 	d := l.desks[h.Shard]
 	if d == nil {
-		l.reset(from, h.Shard, h.Epoch)
+		if leader, _ := l.router.Leader(h.Shard); leader == l.router.Self() && h.Seq == 1 && len(l.early[h.Shard]) < maxEarly {
+			l.early[h.Shard] = append(l.early[h.Shard], greeting{from, *h})
+		} else {
+			l.reset(from, h.Shard, h.Epoch)
+		}
 		return
 	}
 	s := d.sessions[from.party]

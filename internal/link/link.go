@@ -37,6 +37,7 @@ type Links struct {
 
 	callers
 	desks    map[uint32]*Desk
+	early    map[uint32][]greeting
 	sessions []*session // those with something to send
 	// local holds batches that this node has sent to itself.
 	local [][]byte
@@ -44,7 +45,7 @@ type Links struct {
 
 // New returns the links of a node's shard leaders.
 func New(e env.Env, router Router) *Links {
-	return &Links{env: e, router: router, Clock: newClock(e), desks: map[uint32]*Desk{}}
+	return &Links{env: e, router: router, Clock: newClock(e), desks: map[uint32]*Desk{}, early: map[uint32][]greeting{}}
 }
 
 // NewForGateway returns the links of a node's gateway, which only makes calls. What

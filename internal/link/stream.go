@@ -101,6 +101,9 @@ func (l *Links) Leads(shard uint32) bool {
 
 // LeaderChanged moves a shard's stream to its new leader.
 func (l *Links) LeaderChanged(shard uint32) {
+	if leader, _ := l.router.Leader(shard); leader != l.router.Self() {
+		delete(l.early, shard)
+	}
 	if int(shard) >= len(l.streams) || l.streams[shard] == nil {
 		return
 	}
