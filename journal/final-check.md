@@ -78,3 +78,4 @@ The guarantees also speak of a minority of disks being rolled back, which is two
   processes, and the faults came in another order, so this clears nothing.
 - With `make test` held to two cores, the scenario in which 6,000 clients return timed out. The Makefile had counted all the machine's cores and ran
   eight packages at once. It now counts the cores that it may use. The test is unchanged, and passed in 17 s with its package alone on those two cores.
+- The three stalls are taken up in [Three stalls over five seconds](long-stalls.md).

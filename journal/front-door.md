@@ -79,8 +79,35 @@ reason, because the node closed with input unread. It now reads on for up to a s
 **A full node could not be watched.** At its connection limit it refused `/metrics` and `/healthz` too. Found by reading the
 code; they are now exempt.
 
-## Still weak
+## One large tuple for a crowd
 
-One 1 MB tuple that wakes 6,000 blocked readers is 6 GB of answers at once. Every reader got it and no node passed 1.2 GB, but
-it took 37 s, about 1,400 elections and 22,000 reconnections. Answers are not paced, between nodes or to clients: past an eighth
-of its memory in unread replies, a node hangs up and the library asks again.
+One 1 MB tuple that woke 6,000 blocked readers took 37 s, about 1,400 elections and 22,000 reconnections on a crowded machine. The link already
+sent the tuple once to each gateway. But the gateway copied it for every reader in one turn, and past an eighth of its memory it hung up on the
+rest, who all asked again. Those late readers cost the leader a copy each, and the link could not see that the copies were equal.
+
+Large replies now wait in a queue that holds their tuples once (`server/pacer.go`), and go to the sockets uncopied, 8 MiB ahead at most. Small
+replies pass, so clients' pings are answered and they stay. The leader keeps its last read until the next entry.
+
+`go test ./internal/server -run '^$' -bench LargeTuple -benchtime 1x`, with nodes and readers together on 4 cores:
+
+| 6,000 readers | Before (one run) | After (four runs) |
+|---|---|---|
+| Blocked first | 8.4 s, 87 elections, 15,828 hang-ups | 3.7, 3.6, 1.7, 1.8 s; no election or hang-up |
+| Coming after the tuple | 4.2 s, 13 elections, 5,961 hang-ups | 2.5, 2.1, 2.1, 1.9 s; no election or hang-up |
+
+## Admission does not keep the rate at sixteen times the load
+
+I took the fall at 245,760 outstanding `out`s for queueing, and counted each write as larger than it is, so that a gateway admits fewer.
+`-bench Outstanding` on the same 4 cores, alternating, as a share of the rate with 15,360:
+
+| Writes that a gateway admits | Share kept |
+|---|---|
+| About 130,000, as built | 73, 74, 82% |
+| About 15,000 | 77, 71, 76% |
+| About 4,000 | 58, 73, 71% |
+
+A control settled it. With only 15,420 outstanding, but spread in turn over the same 245,760 request slots, 61, 66 and 82% were kept, beside 77, 81 and
+86% with all of them outstanding. The cost is a shard's record for each slot, which misses the cache and is saved by every checkpoint. Admission cannot
+shrink that, so it stayed as it was. The variants were edits of one constant, and were not committed.
+
+Writes for shards that do not answer had a fixed bound of 256 MiB, which is twice the smallest node. It is now an eighth of `--memory`.

@@ -78,3 +78,10 @@ with no election, so clients now learn of 32 fixed nodes only. Neither change ha
 I first fenced membership changes with a term in the catalog, so that a leader with an old view could not re-add a deleted
 replica. The Raft host names replicas by the log index that added them, which makes that merely wasteful, so the fence went. A
 new leader only waits for fresh news of the catalog before it steers.
+
+## An interrupted drop
+
+A drop that lost its client and its node left a space that was listed but refused on some shards, until someone ran it again. Forgetting the space
+first would have let a node with an old catalog go on serving it. So the drop is now first noted in the catalog, as an ordinary setting, which needs no
+new format. The node that leads shard 0 finishes any note that it finds; if every node did, a shard that is down would link all of them to every leader.
+`sim.TestAnInterruptedDropEndsByItself` kills both at twenty moments of a drop.

@@ -1,0 +1,67 @@
+# Three stalls over five seconds
+
+[The final check](final-check.md) left three failures unexplained: open probes over slow links just after a node came back empty, 177 requests
+after a power cut during a drain, and open probes after a one-way cut on starved cores. Their records were gone.
+
+Real processes did not repeat them. Three focused runs of `faultcheck` on the old code, of 3 to 4 minutes on two cores, one of them beside six
+busy loops, had longest stalls of 1.7, 2.0 and 3.0 s. What the three failures share is moving leaders and slow rounds, and the simulation can set both.
+It showed three causes. Each is enough to break the bound in one of those situations, but I cannot prove which of them struck in which run.
+
+All times below are simulated, on five nodes and 64 shards unless they say otherwise.
+
+## A probe started again whenever any leader moved
+
+A "none" needs all 64 watches alive at one instant, and a watch ends with its leader. A node that has returned or joined is handed leaders for
+seconds, and a one-way cut moves a fifth of them. If moves come faster than two slow rounds, no probe ends until they stop, and then all end
+together. That fits the first failure, where many ended in the same 3 ms.
+
+| Option | Why not |
+|---|---|
+| Repeat only round two | Halves the window, but some shard is still always between leaders. |
+| Move leaders only in short bursts | Slows every drain, and does nothing for elections. |
+| Every replica keeps its recent inserts, or a time for each shape | The first copies on the hot path. The second fails whenever any tuple of that shape is written. |
+| The old leader hands its watches over | Covers only planned moves, and not the gap before the new leader hears of them. |
+| **Log the watch, but only while leaders move** | Chosen. Only this one was built. |
+
+A logged watch leaves a mark on every replica, which a matching insert erases, so any later leader can confirm it. Marks are not saved or
+compared between replicas: a missing one only costs another try. The leader draws a new token each time it logs one. With a token from the
+gateway, a replica that had dropped the mark could have set it again later, and vouched for a time that it never saw. `models/probe.pml` already
+lets a watch outlive anything. A quiet cluster logs nothing, and an insert pays one length check.
+
+| Longest open `rdp` | Before | After |
+|---|---:|---:|
+| Round trips of 120 ms, four nodes join in turn (`TestOpenProbesEndWhileLeadersKeepMoving`) | 5.6 s | 1.8 s |
+| Round trips of 200 ms, one node joins; two seeds | 3.2, 7.1 | 3.2, 3.1 |
+| The same with a one-way cut | 5.9, 3.8 | 3.6, 3.8 |
+| Two slow links as in `slow-links`, and a one-way cut | 3.7, 1.8 | 3.0, 1.1 |
+
+A named `inp` makes two more calls, and still took 5.3 s in one of the runs with 200 ms round trips. My first suspect had been the relay
+changing its route again and again. A trace of one run showed a single change of route.
+
+## A slow taker lost every offer
+
+An offer's reservation lasted half a second. A named take needs four round trips from there to its commit. Past 125 ms each, the tuple had always
+been offered to the next taker, and the commit missed. An `inp` can then neither win nor say "none". If all takers are that slow, one tuple goes
+round them for ever, which breaks the fourth promise outright.
+
+A commit whose offer ran out now takes back the newest offer of its pattern, so somebody always wins. It also makes that node's offers last 2 s for the
+next 10 s, so the slow win against the quick too. Always waiting 2 s would hide a dead gateway's offers for that long.
+
+With 200 ms round trips and 120 blocked rivals, the longest named `inp` fell from 11.4 to 2.7 s (`TestSlowTakersWinContestedTuples`).
+
+## Voters gave up before their votes had arrived
+
+I raised storms during a drain, half of them ending in a power cut on all nodes, and timed a write to all 32 shards from the last restart.
+With messages of up to 30 ms and disks of up to 50, the worst of 600 seeds took 3.1 s. That one was a backlog of writes to bags that were on disk.
+With 80 and 150 ms, as on a crowded machine, a few shards went without a leader for much longer while the rest worked, as in the second failure.
+
+I expected the back-off, which grows to 4.8 s. The trace showed the opposite. A vote waits for two disks, but those who had voted tried again after
+0.3 to 0.6 s, and deposed the winner. A handover then took several terms, and if the draining node won one, it began the next handover at once.
+
+| 400 seeds | Over 3 s | Over 4 s | Worst |
+|---|---:|---:|---:|
+| Before | 44 | 10 | 11.8 s |
+| A round of votes gets 1.5 s, or less once it is split or a node comes or goes | 24 | 4 | 4.4 s |
+| Also, a leader that must go serves for 2 s first | 20 | 0 | 3.5 s |
+
+`TestAHandoverTakesOneTermThoughVotesAreSlow` holds the first change. The second has no test of its own.
