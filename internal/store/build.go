@@ -57,7 +57,7 @@ func (c *coarseIndex) extend() {
 			}
 			c.building = false
 			e.indexBuilds -= len(pieces)
-			if c.current() && c.addPieces(pieces) {
+			if c.current() && c.addPieces(pieces) && !c.unhurried {
 				e.buildIndexes()
 			}
 			resumeAll(&c.waiting)

@@ -98,7 +98,7 @@ func (x *index) share() {
 	}
 }
 
-// WantIndex keeps, or builds on one core, an index that OnIndexUsed has named on another replica.
+// WantIndex keeps, or builds a piece at each tick, an index that OnIndexUsed has named on another replica.
 func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	b := s.liveBag(k)
 	if b == nil || b.live <= s.engine.tuning.smallBagTuples {
