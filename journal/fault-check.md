@@ -23,7 +23,7 @@ Checking only after healing would have missed bugs 1, 2, 4 and 5.
 
 ## Bugs found
 
-All five are in liveness. No run has shown a wrong answer.
+The first five are in liveness. Bugs 6 and 7 are in the later sections.
 
 1. **A finish hung for as long as a partial partition lasted.** On three nodes with one link cut, 35 requests had no
    answer for 5 s, although every shard had a majority. Outbox parcels went only from leader to leader, and sending the
@@ -112,11 +112,17 @@ goes: with a disk gone for good, none of three may reboot, and one of five.
 
 **Gluts first piled up.** Each added its stock to the last, and on three cores a run then took 40 s to wind down. They now top it up.
 
+6. **A shard lost its leader for good while a dead node of three was replaced,** with no power cut. `replace` had never run in a storm before.
+   On 96 shards (seed 3724615512), open probes stopped ending, and one node stayed `unvouched`. Restarting the saved folders with a
+   build that prints its vouching showed why. A new replica starts in doubt, and this one had been made a voter before it reached its floor.
+   Its process was then killed, so it had to be vouched for again, as one of four voters of which one was dead. That needs three sound
+   ones, and there were two. The rule before two older disks were covered needed two. Another 15 such storms passed. [Vouching](vouching.md) owns the rule.
+
 ## Fuzzing
 
 Each of 16 fuzzers ran for 125 s on one core, nine of them new. One failed.
 
-6. **A scan with a bad cursor crashed its node,** for any client that may read. `FuzzCursor` found it after 115 s. A cursor holds a signature,
-   whose first byte is its arity. For 255, `1+s[0]` wrapped to 0 as a byte, and the empty shape was then indexed.
+7. **A scan with a bad cursor crashed its node,** for any client that may read. `FuzzCursor` found it after 115 s. A cursor holds a signature,
+   whose first byte is its arity. For 255, `1+s[0]` wrapped to 0 as a byte, and the empty shape was then indexed. Fix: such a cursor is refused.
 
 The calls between nodes are decoded by generated code, and have no fuzzer of their own.
