@@ -56,6 +56,5 @@ func tuneRuntime(memoryBytes int64) (done func()) {
 	// second. These pages make it look larger, and are never touched.
 	ballast := make([]byte, memoryBytes/16)
 	runtime.MemProfileRate = 8 << 20 // the default costs a busy node 1.5% of its time
-	preferHugePages(memoryBytes / 2)
 	return func() { runtime.KeepAlive(ballast) }
 }
