@@ -138,3 +138,46 @@ def test_a_space_can_be_passed_to_a_process_pool(space, method):
     with multiprocessing.get_context(method).Pool(3) as pool:
         pool.map(work, [space] * 6)
     assert sorted(space.scan("result", int)) == [("result", i) for i in range(200)]
+
+
+def test_a_sigterm_that_does_not_interrupt_the_main_thread_still_ends_the_process(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        import signal, threading
+        job = space.claim("job", int, lease=3600)
+        threading.Timer(0.2, signal.raise_signal, [signal.SIGTERM]).start()
+        threading.Event().wait()
+    """)
+    assert worker.wait(10) == -signal.SIGTERM
+    assert space.claim("job", int, timeout=5).failures == 0
+
+
+def test_an_event_loop_keeps_its_signal_handlers(spawn):
+    worker = spawn("""
+        import asyncio, os, signal, sys
+        async def main():
+            heard = asyncio.Event()
+            asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, heard.set)
+            await shardline.aio.connect()
+            signal.raise_signal(signal.SIGUSR1)
+            await asyncio.wait_for(heard.wait(), 10)
+        if os.fork() == 0:  # so that this connection is the process's first
+            asyncio.run(main())
+        else:
+            sys.exit(os.wait()[1] != 0)
+    """)
+    assert worker.wait(30) == 0
+
+
+def test_sigterm_ends_a_child_that_has_just_been_forked_and_spares_its_parent(spawn):
+    worker = spawn("""
+        import os, signal, time
+        for _ in range(50):
+            if (child := os.fork()) == 0:
+                time.sleep(5)
+                os._exit(0)
+            os.kill(child, signal.SIGTERM)
+            assert os.waitpid(child, 0)[1] == signal.SIGTERM
+        time.sleep(0.3)
+    """)
+    assert worker.wait(30) == 0

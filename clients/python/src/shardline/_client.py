@@ -4,13 +4,13 @@ from __future__ import annotations
 
 import atexit
 import os
-import signal
 import threading
 import weakref
 from typing import Any
 
 from ._dial import Target
 from ._link import Link
+from ._sigterm import Sigterm
 from .errors import Closed
 
 _links: weakref.WeakSet[Link] = weakref.WeakSet()
@@ -40,7 +40,7 @@ class Client:
                 _clients.add(self)
                 # Not at exit, where it would run before the program's own exit handlers.
                 weakref.finalize(self, self._link.begin_close).atexit = False
-                _handle_sigterm()
+                _sigterm.take_over()
             return self._link
 
     def close(self) -> None:
@@ -72,18 +72,7 @@ def _close_all() -> None:
         link.join()
 
 
-def _handle_sigterm() -> None:
-    """Take over SIGTERM only from the default action, which the handler then carries out."""
-    on_main_thread = threading.current_thread() is threading.main_thread()
-    if on_main_thread and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, _on_sigterm)
-
-
-def _on_sigterm(_number: int, _frame: object) -> None:
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    _close_all()
-    signal.raise_signal(signal.SIGTERM)
-    os._exit(128 + signal.SIGTERM)  # process 1 of a container ignores the default action
+_sigterm = Sigterm(_close_all)
 
 
 def _after_fork_in_child() -> None:
@@ -95,8 +84,11 @@ def _after_fork_in_child() -> None:
     _links.clear()
     for client in list(_clients):
         client._link = None
-    if signal.getsignal(signal.SIGTERM) is _on_sigterm:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _sigterm.after_fork_in_child()
 
 
-os.register_at_fork(after_in_child=_after_fork_in_child)
+os.register_at_fork(
+    before=_sigterm.before_fork,
+    after_in_parent=_sigterm.after_fork,
+    after_in_child=_after_fork_in_child,
+)
