@@ -34,6 +34,47 @@ Two ways to cheapen the hand-off were tried, in five alternating runs of the cam
 
 Encoding a job's requests takes about 60 µs of that. The rest is mostly system calls and switches.
 
+The question came back after the rehearsal, so a local edit let the caller run the engine with no thread and no care for
+interrupts. A job of one read and a finish with 22 results, in three alternating runs on two shared CPUs:
+
+| | Client CPU per job, µs | Sleeps per job | Time per job, µs |
+|---|--:|--:|--:|
+| Through the thread | 535, 571, 339 | 6.0 to 6.5 | 1,600, 1,960, 1,813 |
+| The caller drives the socket, unsafely | 384, 277, 236 | 1.7 to 2.0 | 1,762, 1,502, 1,311 |
+| Through the thread, with a cheaper `job.out_many` | 610, 253, 260 | 5.9 to 6.5 | 1,886, 1,155, 1,203 |
+
+The machine's noise is as large as the differences. Against a bare socket, a read costs 130 to 175 µs more. So the hand-offs
+are about 0.3 ms of a job, where 1% of the rehearsal's job is 13 ms. A safe form was designed and not built: the thread lends
+an idle socket, takes it back by force from a caller that is stuck in a signal handler, and the two then race to decide the
+call. That is lock-free reasoning at the one place that keeps a take from happening twice, for 0.02% of a worker's time.
+
+## Leaving a silent node
+
+The rehearsal stalled for 1.36 s because the timers added up to 1.25 s. They were long to cover the client's own short pauses,
+which the clock does not notice. `_watchdog.py` makes pauses harmless instead: a node's time starts only once the ping is
+written, and it is left only after a look at the socket that began when that time was over. The timers are now 0.2, 0.4 and 0.02 s.
+As in Go, patience grows to three times a slow pong, doubles after leaving a node, and is forgotten after 7 s; before, it stayed doubled for
+a connection's life. A new connection waits 0.5 s for each step, doubling, where it could wait 5 s for a frozen node.
+
+`clients/python/bench/failover.py` freezes the node of 20 workers, with TLS. The longest wait in each of nine freezes, alternating:
+
+| Before | After |
+|---|---|
+| 1,319 to 1,428 ms | 697 to 757 ms |
+
+With 150 workers it was 1,096 to 1,121 ms, probably because all their handshakes and the nodes shared two CPUs.
+Forty clients left no node in 20 s while their interpreter lock was held for 30 ms to 1.5 s at a time, nor beside 2,000 Go
+workers that saturated those CPUs and had a p99 of 336 ms.
+
+Slow pings fall on the same 100 ms beat of the calendar as Go's. With 6,000 blocked clients (`clients/python/bench/idle.py`), the busiest
+of three nodes used 5.4, 4.6 and 4.6% of a core before, and 3.1, 3.9 and 4.1% after. The clients shared the nodes' CPUs, which blurs the beat.
+
+## One definition for both APIs
+
+The two APIs repeat each method's parameters and one line. Commit c79a642 defined the 18 methods that make one request once,
+and derived both forms through `ParamSpec`. The types checked, but it took 637 lines against 603, `help` gave the result of `take`
+as `Call[Tuple]`, and the loops in `jobs`, `scan` and `with job:` still had to be written twice. It was removed. A test keeps the parameters equal.
+
 ## Against redis-py
 
 `clients/python/bench/compare.py`, three replicas each, medians of three alternating rounds:
@@ -67,6 +108,12 @@ releases the job if it is not collected within 100 ms. Closing the generator rel
   out, and a stack dump gave the cause. Each waiter now has its own lock, and a test raises the
   signal at that exact point. Afterwards 120 workers (plain, threaded and asyncio) were sent SIGTERM
   or SIGINT at random moments: none left a claim, counted a try or lost a job.
+- **SIGTERM could be lost.** The failover benchmark hung in `Pool.terminate`. A stack dump showed a worker still waiting for the
+  pool's lock, with the handler installed and never run. Python only notes a signal, and runs the handler between the main thread's
+  bytecodes, so one that goes to another thread or comes as a wait begins can be missed; the default action, which the client
+  had replaced, cannot. A thread now hears of it through `set_wakeup_fd` and interrupts the wait with SIGURG. The first fix sent SIGTERM again,
+  and would have killed a parent whose new child was terminated, since they share the pipe. Thinking about that found a second
+  loss: a child forgets a signal that arrives as it is forked, so SIGTERM is now blocked across a fork. Each has a test that failed before.
 - **An early `move` was dropped.** To keep a client from hopping between nodes, the engine ignored a
   `move` in a connection's first second, and so relied on the node to repeat it. A scripted test showed
   it. The move is now put off instead.

@@ -103,3 +103,16 @@ that tested the final code.
 All in the rehearsal itself. A local run failed because it was checked less than a lease after the kill, with the dead workers' jobs still
 claimed; its README now says to leave that time. A repeated result and a job taken from the bag, both planted, were each reported. On a
 machine starved of CPU, two checks of 90 million jobs were stopped after about five minutes, so the scan now shows its progress.
+
+## Changes for a second run
+
+The Python client now leaves a silent node after 0.62 s ([its journal](python-client.md)).
+
+Half the workers had claimed in a request of their own, which the documented loop does not. Now one in 19 does, to time claims.
+Encoding the results, which had been counted as work, now counts as lost, and the report splits the loss by request. The read stays: its
+key comes with the job, and it is one of the 49 operations. At the first run's latencies a finish and a read still come to about 17 ms, or 1.3%, of
+which the client's CPU is about 0.5 ms. So the target needs a faster finish or read from the servers. A loop could start the next job
+before its finish is confirmed, but `with job:` would then no longer mean that the results are stored, so that was not built.
+
+`check` reads the bag through `shardline export` and a process pool: 5 million jobs in 2.3 s on two CPUs. A job with a wrong molecule, planted,
+was reported. `practice.sh` passed with 50 workers and a frozen node, with a longest wait of 0.68 s.
