@@ -19,8 +19,9 @@ import (
 const (
 	// heatsInFlight makes heats grow with the load.
 	heatsInFlight = 2
-	// contestPatience is how long finishes wait for the read before they go on whole.
-	contestPatience = 100 * time.Millisecond
+	// contestPatience is how long finishes wait for the read before they go on whole. It
+	// outlasts a busy cluster's reads, since whole finishes would only make them slower.
+	contestPatience = 400 * time.Millisecond
 )
 
 type contestKey struct {
