@@ -47,6 +47,16 @@ was sent, and rightly refused, during the last scan. All five pass on that commi
 On later code, 3,000 new seeds failed twice, both times because a simulated client kept dialling machines that had been removed. After
 that was mended, 600 more passed, and 60 of them were replayed exactly. The 10,000 were not run again.
 
+## Two bad disks
+
+With five replicas, now two runs in nine, two disks may be harmed before the cluster is whole again. One fault rolls back all but one witness of a commit.
+Seeds 40001 to 40600, 41001 to 43500, 50001 to 51800 and 60001 to 62200 harmed a second disk 1,130 times. With [answers in doubt](vouching.md) counted
+as sound, 2 of 400 seeds fail.
+
+Of those 7,100 seeds, 60421 failed. A wiped node had rejoined and become the catalog's sixth voter when all lost power and a second disk was wiped. That wait
+needs the operator, and `status` named the node. But the simulated operator never vouched for a node that had been harmed. It now does once the node has
+started afresh, and still never for a folder that was restored from a copy.
+
 ## Can it fail?
 
 Nine bugs were planted, one at a time, with `go test -overlay`.

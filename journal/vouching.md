@@ -88,6 +88,17 @@ No rule can avoid it: four honest disks look just like two that were behind and 
 | 4 of 3,000 chaos seeds: a healthy voter deleted itself | Mine, never landed. I asked the learners of uncommitted changes too. One on a dead branch had a higher ID than the node's real replica, which took that as proof of its removal | Ask only committed IDs |
 | Chaos seed 419: two voters had no leader for up to 30 s | A follower had missed its leader's removal. That node was still reachable, so the follower ignored every pre-vote | It asks its leader whenever it ignores one |
 
-Ten one-line changes that each undo one of these rules are all caught by a scripted test. Four were missed at first.
+Ten one-line changes that each undo one of these rules are all caught by a scripted test. Four were missed at first. With answers in doubt
+counted as sound, 12 of 100 chaos seeds fail. The rule itself passed 7,000.
+
+| Search (`models/run.sh`, some with `MEMORY_MB=45000`) | States |
+|---|---:|
+| `vouch_members`, with a backup from any moment | 58,670,142 |
+| `vouch -DN=5 -DT=2 -DBAD=2 -DEMPTY -DRUNNERS=6`: one bad and one sound replica run | 116,899,460 |
+| The same with `-DRUNNERS=3`: both bad ones run | 110,679,580 |
+
+The second first showed two leaders in one term, after 230 million states. I did not keep that trail. The model let a forgotten term grant a pre-vote
+that nobody had asked for before the restore, and that allows such a run. With grants only to replicas that could have asked, it holds. Not modelled: a
+pre-vote's request and grant that both stay in flight while their two replicas are restored and vouched for, one after the other.
 
 **Limits.** A sole voter has nobody to ask, and trusts its disk after a reboot.

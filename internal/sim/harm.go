@@ -19,6 +19,7 @@ func (s *simulation) harm(t *world.Task, v *server, tamper func()) {
 		return
 	}
 	s.nemesis.lost, v.harmed = append(s.nemesis.lost, v), true
+	v.mayBeOlder, v.restored = true, false
 	s.counts["disks harmed"]++
 	if len(s.nemesis.lost) > 1 {
 		s.counts["second disks harmed"]++
@@ -37,7 +38,7 @@ func (s *simulation) rollBack(t *world.Task, v *server) {
 	}
 	s.harm(t, v, func() {
 		v.Disk.Restore(v.backup)
-		v.backup = nil
+		v.backup, v.restored = nil, true
 	})
 }
 

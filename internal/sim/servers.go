@@ -42,7 +42,9 @@ type server struct {
 	leaving, gone bool
 	// harmed is set once its disk has been tampered with. No other node may change its identity.
 	harmed bool
-	backup *vfs.MemFS
+	// Of a lost disk: mayBeOlder is set until the node has started afresh, and restored if it is a copy.
+	mayBeOlder, restored bool
+	backup               *vfs.MemFS
 	// formerAddrs are where it was before it moved.
 	formerAddrs []string
 }
@@ -112,6 +114,7 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	if id := n.Cluster().Self(); v.id != 0 && id != v.id {
 		s.counts["new identities"]++
 		s.require(v.harmed, "a node with a sound disk gave up its data", v.Addr)
+		v.mayBeOlder = v.mayBeOlder && v.restored // A copy may be of an earlier identity.
 	}
 	v.node, v.id = n, n.Cluster().Self()
 	e.(*world.Life).OnEnd(func(bool) { v.countStats() })
@@ -220,7 +223,7 @@ func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
 	if strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
 		s.counts["vouches"]++
 		for _, v := range s.servers {
-			if !v.lost() {
+			if !v.lost() || !v.mayBeOlder {
 				v.ask(t, admin.VouchNode, nil, nil)
 			}
 		}
