@@ -26,6 +26,17 @@ type gateways struct {
 // Gateways returns the addresses of the members that clients should use. Every node gives the same ones.
 func (v *View) Gateways() []string { return v.gateways().addrs }
 
+// SomeGateways returns as many of them as a client is told of at once.
+func (v *View) SomeGateways(random uint64) []string {
+	const told = 8
+	all := v.Gateways()
+	some := make([]string, min(len(all), told))
+	for i := range some {
+		some[i] = all[(int(random>>33)+i)%len(all)]
+	}
+	return some
+}
+
 // Redirects reports whether a node should send its clients to the Gateways.
 func (v *View) Redirects(node NodeID) bool { return v.gateways().spared[node] }
 

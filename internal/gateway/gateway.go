@@ -91,9 +91,6 @@ type Client struct {
 	tasks   []*task       // by slot
 }
 
-// sharedAddrs is how many nodes a Welcome names.
-const sharedAddrs = 8
-
 // Connect admits a client. If it is refused, the Welcome has a Code and there is no Client.
 func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) {
 	view := g.cluster.View()
@@ -121,20 +118,8 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 	}
 	return c, wire.Welcome{
 		Version: wire.Version, Cluster: view.ClusterID, Stamp: g.links.Clock.Now(),
-		Addrs: g.sample(view.Gateways()), Redirect: view.Redirects(g.cluster.Self()),
+		Addrs: view.SomeGateways(g.env.Random()), Redirect: view.Redirects(g.cluster.Self()),
 	}
-}
-
-// sample returns up to sharedAddrs addresses that follow each other in a ring.
-func (g *Gateway) sample(addrs []string) []string {
-	if len(addrs) <= sharedAddrs {
-		return addrs
-	}
-	some, first := make([]string, sharedAddrs), int(g.env.Random()%uint64(len(addrs)))
-	for i := range some {
-		some[i] = addrs[(first+i)%len(addrs)]
-	}
-	return some
 }
 
 // Handle starts a request, or takes in a repeat of one that is running.

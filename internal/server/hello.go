@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/shardline/shardline/internal/auth"
@@ -21,6 +22,9 @@ var errNotJoined = fault.New(fault.Unavailable, "this node has not joined a clus
 func (d *door) serveClient(v *visitor, refusal *fault.Error) {
 	hello, err := d.readHello(v)
 	switch {
+	case refusal != nil && refusal.Code == fault.Overloaded && err == nil:
+		turnAway(v, d.referral(refusal, hello))
+		return
 	case refusal != nil:
 		err = refusal
 	case err != nil:
@@ -30,7 +34,7 @@ func (d *door) serveClient(v *visitor, refusal *fault.Error) {
 		_, err = d.authenticate(hello.Token)
 	}
 	if err != nil {
-		turnAway(v, err)
+		turnAway(v, refused(err))
 		return
 	}
 	v.known()
@@ -61,13 +65,29 @@ func (d *door) serveClient(v *visitor, refusal *fault.Error) {
 
 // turnAway waits a moment for the client to hang up first. Closing with input unread
 // would reset the connection, and the client might never see why.
-func turnAway(v *visitor, cause error) {
+func turnAway(v *visitor, welcome wire.Welcome) {
 	defer v.leave()
-	welcome, stream := refused(cause), v.Stream()
+	stream := v.Stream()
 	_ = stream.SetDeadline(time.Now().Add(time.Second)) // the client may be gone
 	if _, err := stream.Write(wire.AppendFrame(nil, &welcome)); err == nil {
 		_, _ = io.Copy(io.Discard, stream)
 	}
+}
+
+// referral refuses a client for want of room, and names other nodes. It may not have
+// heard of those that were added since it last connected.
+func (d *door) referral(refusal error, hello *wire.Hello) wire.Welcome {
+	welcome, view := refused(refusal), d.loop.node.Cluster().View()
+	if view == nil {
+		return welcome
+	}
+	if d.credentials.required() {
+		if _, err := d.credentials.Load().Authenticate(hello.Token, view); err != nil {
+			return welcome
+		}
+	}
+	welcome.Cluster, welcome.Addrs = view.ClusterID, view.SomeGateways(rand.Uint64())
+	return welcome
 }
 
 func refused(err error) wire.Welcome {

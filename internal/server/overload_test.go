@@ -232,6 +232,7 @@ func TestClientsCannotUseUpTheNodesFiles(t *testing.T) {
 		if welcome := f.dial(0, nil).greet(hello("", id)).welcome; welcome.Code != "" {
 			require.EqualValues(t, fault.Overloaded, welcome.Code)
 			require.Contains(t, welcome.Message, "open files")
+			require.Equal(t, f.Addrs(), welcome.Addrs)
 			break
 		}
 	}

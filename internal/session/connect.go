@@ -109,6 +109,8 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		if err != nil {
 			_ = conn.raw.Close()
 		}
+	} else if welcome != nil && !s.config.FixedAddrs && (s.cluster == 0 || s.cluster == welcome.Cluster) {
+		s.learn(welcome.Addrs) // a full node names others
 	}
 	if err != nil {
 		s.unreachable = fmt.Errorf("%s: %w", addr, err)
@@ -117,7 +119,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	return conn, nil
 }
 
-// open dials addr and exchanges greetings.
+// open dials addr and exchanges greetings. A refusal comes with its Welcome.
 func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*connection, *wire.Welcome, error) {
 	dial := s.config.Dial
 	if dial == nil {
@@ -144,7 +146,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 	}
 	if err != nil {
 		_ = raw.Close()
-		return nil, nil, err
+		return nil, welcome, err
 	}
 	return conn, welcome, nil
 }
@@ -170,7 +172,7 @@ func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 	case err != nil:
 		return nil, fault.New(fault.Unavailable, "no Shardline greeting (a node with TLS needs a connection file): %v", err)
 	case welcome.Code != "":
-		return nil, &fault.Error{Code: fault.Code(welcome.Code), Message: welcome.Message}
+		return &welcome, &fault.Error{Code: fault.Code(welcome.Code), Message: welcome.Message}
 	}
 	return &welcome, nil
 }

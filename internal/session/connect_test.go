@@ -152,6 +152,21 @@ func TestRedirectIsFollowedIfItCanBe(t *testing.T) {
 	}
 }
 
+func TestAFullNodeNamesOthers(t *testing.T) {
+	inBubble(t, func(t *testing.T, all *nodes) {
+		all.answer(func(addr string) *wire.Welcome {
+			if addr == "a:1" {
+				return &wire.Welcome{Code: string(fault.Overloaded), Cluster: testCluster, Addrs: []string{"b:1"}}
+			}
+			return &wire.Welcome{Cluster: testCluster}
+		})
+		s, err := Dial(t.Context(), Config{Addrs: []string{"a:1"}, Dial: all.dial})
+		require.NoError(t, err)
+		require.Equal(t, "b:1", s.Addr())
+		require.NoError(t, s.Close())
+	})
+}
+
 func TestClientsSpreadOverTheAddresses(t *testing.T) {
 	inBubble(t, func(t *testing.T, all *nodes) {
 		clients := map[string]int{}

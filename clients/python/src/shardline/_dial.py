@@ -130,7 +130,6 @@ class Dialer:
                 raise errors.Unauthorized(message) from None
             raise
         self._last = address
-        self.addresses = list(dict.fromkeys((*self._target.addresses, *welcome.get("addrs", ()))))
         sock.setblocking(False)
         return sock, welcome
 
@@ -155,6 +154,8 @@ class Dialer:
 
     def _accept(self, welcome: _wire.Message) -> None:
         code, message = welcome.get("code"), welcome.get("message", "")
+        if self._cluster in (None, welcome.get("cluster")) and "addrs" in welcome:
+            self.addresses = list(dict.fromkeys((*self._target.addresses, *welcome["addrs"])))
         if code in ("unauthorized", "forbidden", "version"):
             raise errors.from_code(code, message)
         if code:
