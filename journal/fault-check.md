@@ -116,7 +116,9 @@ goes: with a disk gone for good, none of three may reboot, and one of five.
    On 96 shards (seed 3724615512), open probes stopped ending, and one node stayed `unvouched`. Restarting the saved folders with a
    build that prints its vouching showed why. A new replica starts in doubt, and this one had been made a voter before it reached its floor.
    Its process was then killed, so it had to be vouched for again, as one of four voters of which one was dead. That needs three sound
-   ones, and there were two. The rule before two older disks were covered needed two. Another 15 such storms passed. [Vouching](vouching.md) owns the rule.
+   ones, and there were two. The rule before two older disks were covered needed two. Another 15 such storms passed. A heartbeat's response now says whether a restart
+   would find its sender in doubt, and such a replica is neither promoted nor handed a leadership
+   (`consensus.TestALearnerIsPromotedOnlyOnceItsDoubtHasEndedOnDisk`, which fails without that).
 
 ## Fuzzing
 

@@ -43,6 +43,9 @@ type follower struct {
 	silent int
 	// owed is set until the last heartbeat is answered.
 	owed bool
+	// doubtful is set while a restart would have it vouched for. It must not become a voter
+	// then: with a dead voter beside it, too few sound ones would be left to do that.
+	doubtful bool
 	// stuckUntil is the tick until which its disk counts as stuck.
 	stuckUntil int
 	// held is an append without entries. The next append makes it needless, so it
@@ -188,6 +191,7 @@ func (l *leadership) heard(m *message) {
 		}
 		return
 	}
+	f.doubtful = m.token == inDoubt
 	if f.applied, f.owed, f.stuckUntil = m.index, false, 0; m.flag {
 		f.stuckUntil = r.host.ticks + recoveryTicks
 	}
@@ -262,7 +266,7 @@ func (l *leadership) quiet() bool {
 	last := r.log.lastIndex()
 	return r.applied.index == last && l.reads.idle() && l.transfer.to == 0 && r.allHave == l.allHave() &&
 		!slices.ContainsFunc(l.followers, func(f *follower) bool {
-			return !r.host.unreachable[f.Node] && (f.applied < last || f.owed)
+			return !r.host.unreachable[f.Node] && (f.applied < last || f.owed || f.doubtful)
 		})
 }
 
@@ -284,7 +288,7 @@ func (l *leadership) answers(f *follower) bool {
 }
 
 func (l *leadership) caughtUp(f *follower) bool {
-	return l.answers(f) && l.r.host.ticks >= f.stuckUntil && f.match > 0 && f.applied >= l.commits[0]
+	return l.answers(f) && !f.doubtful && l.r.host.ticks >= f.stuckUntil && f.match > 0 && f.applied >= l.commits[0]
 }
 
 func (l *leadership) busy() bool { return l.transfer.to != 0 || len(l.r.log.changes) > 0 }

@@ -161,3 +161,30 @@ func TestReadsDoNotHangWhenTheLeaderBecomesTheSoleVoter(t *testing.T) {
 	m.read()
 	w.until("a read", time.Second, func() bool { return m.confirmed == m.ticket })
 }
+
+// A fourth voter that is in doubt after a restart needs three sound answers, which a group
+// with a dead member does not have.
+func TestALearnerIsPromotedOnlyOnceItsDoubtHasEndedOnDisk(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	leader, dead, spare := w.nodes[0], w.nodes[2], w.nodes[3]
+	dead.kill()
+	spare.kill()
+	spare.start() // It may now have forgotten a replica, so its new ones start in doubt.
+	w.run(100 * ms)
+	w.startLoad(0, ms/2, 100)
+	// The learner gets its snapshot, but not the entries that its floor includes.
+	w.drop = func(_, to *node, m *message) bool { return to == spare && m.kind == pb.MsgApp && len(m.entries) > 0 }
+	require.NoError(t, leader.host.AddLearner(0, spare.id))
+	leader.flush()
+	for range 100 {
+		w.run(2 * ms)
+		require.Error(t, leader.host.Promote(0, spare.id))
+	}
+	require.Equal(t, 1, spare.host.Unvouched())
+
+	w.drop = nil
+	w.until("the promotion", time.Second, func() bool { return leader.host.Promote(0, spare.id) == nil })
+	spare.kill()
+	spare.start()
+	require.Zero(t, spare.host.Unvouched())
+}

@@ -44,10 +44,13 @@ const (
 	msgPong
 )
 
+const inDoubt = 1
+
 // message is a Raft message or one of the above. Raft's heartbeats carry more than usual:
 //
 //	heartbeat: index and logTerm are the follower's last acknowledged entry
-//	response:  index is the follower's applied index, and flag says that its disk is stuck
+//	response:  index is the follower's applied index, flag says that its disk is stuck,
+//	           and token is inDoubt if a restart would find it in doubt
 //
 // token is the reject hint in an append's response, and the index up to which every
 // member has the log in appends and heartbeats.

@@ -61,6 +61,8 @@ type replica struct {
 	vouching, recheck *vouching
 	// floor is how up to date a candidate must be; see vouch.go.
 	floor entryID
+	// trustWritten is the log batch that ended its last doubt.
+	trustWritten uint64
 
 	// leading is the term of the Machine's Lead, or zero after Follow.
 	leading  uint64
@@ -235,10 +237,13 @@ func (r *replica) writeEntries(entries []*pb.Entry) {
 }
 
 func (r *replica) saveState() {
+	doubt := r.state.Doubt
 	r.clearDoubtAtFloor()
 	r.state.Last = r.log.lastIndex()
 	r.host.log.SetState(r.group, r.state)
-	r.written = r.host.log.Sequence()
+	if r.written = r.host.log.Sequence(); r.state.Doubt != doubt {
+		r.trustWritten = r.written
+	}
 }
 
 // afterSync runs do once all that the replica has written is durable, unless Raft
@@ -271,6 +276,9 @@ func (r *replica) route(m *pb.Message) {
 	case pb.MsgHeartbeatResp:
 		response := fromRaft(r.group, m)
 		response.index, response.flag = r.applied.index, r.host.Stuck()
+		if r.state.Doubt != trusted || r.trustWritten > r.host.delivered {
+			response.token = inDoubt
+		}
 		r.send(response)
 	default:
 		r.send(fromRaft(r.group, m))
