@@ -7,7 +7,7 @@ import (
 // What one Flush applies, so that neither a busy group nor a replica that catches up
 // holds back the turn's messages for long.
 const (
-	applyBytesPerFlush = 256 << 10
+	applyBytesPerFlush = 64 << 10
 	// applyEntryCost is counted for each entry besides its data.
 	applyEntryCost = 1 << 10
 )

@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// entryBytes is the size past which the next command starts a new entry.
-	entryBytes = 256 << 10
+	// entryBytes is the size past which the next command starts a new entry. Small entries
+	// let replicas sync one while the leader applies another.
+	entryBytes = 64 << 10
 	// An entry that is not full waits while openEntries are in flight, which makes
 	// batches grow with the load. A full one waits for fullEntries.
-	openEntries = 8
-	fullEntries = 16
+	openEntries = 32
+	fullEntries = 64
 	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
 	justCommitted = 2 * time.Millisecond
 )
@@ -83,8 +84,8 @@ func (l *leader) flushLog() (proposed bool) {
 	return proposed
 }
 
-// spareBuffers is how many entries' buffers a node keeps for reuse.
-const spareBuffers = 8
+// A node keeps this many entries' buffers, up to this size, for reuse.
+const spareBuffers, spareBufferBytes = 16, 1 << 20
 
 func (h *Host) takeBuffer() (buffer []byte) {
 	if last := len(h.buffers) - 1; last >= 0 {
@@ -94,7 +95,7 @@ func (h *Host) takeBuffer() (buffer []byte) {
 }
 
 func (h *Host) returnBuffer(buffer []byte) {
-	if len(h.buffers) < spareBuffers && cap(buffer) <= 4*entryBytes {
+	if len(h.buffers) < spareBuffers && cap(buffer) <= spareBufferBytes {
 		h.buffers = append(h.buffers, buffer[:0])
 	}
 }

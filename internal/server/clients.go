@@ -67,7 +67,7 @@ func newClients(l *loop, credentials *credentials) *clients {
 	}
 	cs.unsent.Limit = l.config.unsentBytes()
 	cs.pacer = pacer{sharers: map[*byte]int{}, timer: time.AfterFunc(pacerPoll, func() { l.frontRunner().wake() })}
-	for range parallelism() {
+	for range socketWorkers() {
 		cs.writers = append(cs.writers, socket.NewWriter(&cs.unsent))
 	}
 	return cs

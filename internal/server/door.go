@@ -52,8 +52,12 @@ type door struct {
 	largeHellos                      *semaphore.Weighted
 }
 
-// parallelism is how many goroutines share a kind of socket work.
+// parallelism is how many handshakes of a kind may run at once.
 func parallelism() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
+
+// socketWorkers is how many goroutines read clients, and how many write to them. Two keep up
+// with a busy loop. More take its processor, unless there are many to spare.
+func socketWorkers() int { return min(parallelism(), max(runtime.GOMAXPROCS(0)/8, 2)) }
 
 func openDoor(s *server) (*door, error) {
 	var files syscall.Rlimit
@@ -68,7 +72,7 @@ func openDoor(s *server) (*door, error) {
 		server: s, maxClients: clients, maxConns: clients + spare/2,
 		clientHandshakes: semaphore.NewWeighted(n), peerHandshakes: semaphore.NewWeighted(n), largeHellos: semaphore.NewWeighted(n),
 	}
-	for range n {
+	for range socketWorkers() {
 		r := &reader{intake: intake{clients: s.loop.clients}}
 		var err error
 		if r.poller, err = socket.NewPoller(r.intake.flush); err != nil {
