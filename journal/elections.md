@@ -17,7 +17,22 @@ A leader with a stuck disk still answers heartbeats, so no failure detector sees
 killed and at most 600 ms when it is frozen, cut off either way or has a stuck or full disk. Its return causes no election. With real
 processes, 2,000 jobs/s and a load average near 80, one run each: the longest client stall was 129 ms killed and 733 ms frozen.
 
-**Bugs found.**
+**Every kind of loss, on real processes.** `go run ./bench/failover` on 049817f: 4,000 jobs/s from 1,000 workers, with the nodes, the proxies and the
+load on the same 4 cores of a busy machine. Its disks are the fault check's, which do not really sync. Each row is 20 trials, and gives any worker's longest wait in ms.
+
+| The busiest leader is | Least | Worst | Worst after its return |
+|---|---:|---:|---:|
+| Killed | 48 | 106 | 71 |
+| Frozen | 684 | 770 | 72 |
+| Cut off from everyone | 680 | 729 | 60 |
+| Cut off from its peers only | 573 | 946 | 62 |
+| Left with a stuck disk | 27 | 553 | 50 |
+| Left alone (6 trials) | 23 | 38 | 30 |
+
+A leader cut off from its peers only is the closest to a second. It still answers pings, so its clients stay until it sends them away, which it
+considers every 200 ms. Two trials with a stuck disk took 27 and 303 ms, and the rest over 500; I did not trace whether those two hit a leader that writes.
+
+**Bugs found.** See also [voters that gave up too soon](long-stalls.md).
 
 - *Followers waited for ever on a leader that had restarted.* Seeded runs ended with no leader. A follower that had itself just started
   heard from the leader's old process, and never saw the boot ID change. A hello or a vouching question from one's own leader now ends the

@@ -65,3 +65,15 @@ I expected the back-off, which grows to 4.8 s. The trace showed the opposite. A 
 | Also, a leader that must go serves for 2 s first | 20 | 0 | 3.5 s |
 
 `TestAHandoverTakesOneTermThoughVotesAreSlow` holds the first change. The second has no test of its own.
+
+## Afterwards, on real processes
+
+Both runs were on f39cb78, for 6 minutes, each on two cores beside three busy loops. That left about half of the 200 jobs a second that were offered.
+
+| Faults | Seed | Dealt | Longest stall | Result |
+|---|---|---:|---:|---|
+| `slow-links,empty-folder,one-way`; five replicas, `--hold 3s` | 1042110179 | 52 | 3.4 s | passed |
+| `power-all,add-and-drain,one-way,failovers`; three nodes, `--deep 50000` | 2893534670 | 55 | 4.7 s | passed |
+
+The margin is thin on such a machine, and the real runs show no gain: beside six busy loops, with the first two fixes only, one run reached 4.2 s
+where the old code had reached 3.0. The longest requests in those records spanned storms. The evidence for the fixes is the simulation's.
