@@ -11,6 +11,9 @@
 // and results are the same on every replica. Block boundaries, caches and
 // indexes are local, and change only how long an answer takes.
 //
+// A Shard's own methods wait for the disk. To keep the loop free, search through a
+// Reader, and fetch the Needs of changes before making them.
+//
 // # Stored format
 //
 // Numbers in keys are big-endian: group has 4 bytes, partition 2 and the others

@@ -114,6 +114,7 @@ func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	if x.lastUsed = s.engine.env.Now(); x.coarse == nil {
 		x.exact, x.coarse = nil, newCoarseIndex(x, b.head, b.head)
 		x.coarse.unhurried = true
+		x.account()
 	}
 }
 
