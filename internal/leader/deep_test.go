@@ -158,7 +158,7 @@ func TestTheNextLeaderHasTheIndex(t *testing.T) {
 	for _, entry := range old.log {
 		next.replica.Apply(0, entry)
 	}
-	next.pass(time.Second/2, 20*time.Millisecond)
+	next.pass(2*time.Second, 20*time.Millisecond) // a follower indexes 2,048 of these tuples at each tick
 	next.replica.Lead(2)
 	budget := 1000
 	_, done := next.shard.Find(store.NewBagKey(space, wire.Waiting, tuple.AppendSignature(nil, tuple.Fields(encode("a", 0, 0), nil))),
