@@ -62,6 +62,24 @@ number or a string is encoded, its last byte is the same, and comparing that byt
 | 100 million | 0.27 B a result | 134 / 560 µs | 23 / 82 µs |
 | 20 million, every ID different | 6.5 B a result | 138 / 428 µs | 51 / 161 µs |
 
+## The first answer
+
+A first probe scanned on the loop at about 60 ns a tuple, racing a build on one core that read the same blocks. Now:
+
+- A search that comes to the end of what is covered waits for the next round of the build, and the loop is free.
+- A round is one piece for each of three quarters of the cores. Pieces are cut by sequence number, at the width that the last one managed.
+- A tuple that begins like the one before, up to its last indexed field, is skipped with one comparison.
+- Postings are sorted by radix.
+
+With three nodes on 4 CPUs and 30 million results, the first probe took 2.2, 1.6 and 1.7 s before and 0.69, 0.73 and 0.76 s after. The index
+was complete after 2.1 to 2.9 s before, and now is when that probe ends. A parallel scan without the index was not built: most of either's time
+is decoding blocks, and the index needs them decoded anyway.
+
+In two runs, probes stood still for about 5 s soon after a campaign began, which is as long as a build took there. The likely cause is that the
+shard's leader moved. Leaders did move at that point of other runs, but I never saw both at once. The leader now logs, once a minute, each
+large index that it uses, and the other replicas build it a piece at each tick. At first they built on a whole core each, which on those
+shared CPUs raised the next seconds' p99 to between 5 and 15 ms.
+
 ## Bugs found
 
 - **A full disk leaked indexes.** The write that deletes an expired index failed, and was not tried again before a restart.
@@ -69,6 +87,6 @@ number or a string is encoded, its last byte is the same, and comparing that byt
 
 ## Known weak points
 
-- An index is local to a replica, so a new leader builds its own, and scans until it has.
+- A replica that has just been rebuilt, or has not finished its own copy, has to build the index if it becomes the leader.
 - A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
   every ID were different. The latter was not measured.

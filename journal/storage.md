@@ -135,4 +135,4 @@ The page cache was not capped. 2 billion results were not stored, for lack of di
 - A disk that fills during Pebble's manifest write stops the engine. Nothing saved is lost.
 - More than about 17,000 bags that all keep changing make checkpoints follow one another without a pause.
 - A snapshot being sent keeps the node's files of that moment on disk, those of other shards too.
-- Counting across a million signatures visits each, at 7 µs.
+- Counting by a later field across a million signatures visits each, at 7 µs. A plain count reads only their records.
