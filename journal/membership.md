@@ -85,3 +85,15 @@ A drop that lost its client and its node left a space that was listed but refuse
 first would have let a node with an old catalog go on serving it. So the drop is now first noted in the catalog, as an ordinary setting, which needs no
 new format. The node that leads shard 0 finishes any note that it finds; if every node did, a shard that is down would link all of them to every leader.
 `sim.TestAnInterruptedDropEndsByItself` kills both at twenty moments of a drop.
+
+## A folder that returns while it is being replaced
+
+A server test that empties a folder, and then puts the old one back, began to hang in about one run of ten. It had always raced with the end of the
+replacement, and now sometimes lost. A replaced member is forgotten only once its successor holds all its replicas. With the successor gone and the old
+folder back at their common address, that never happened: the node ran, but `status` called it down, and its shards stayed short of a replica. With
+`--replicas 1` the old folder is the only copy, so making it start afresh was no answer. The catalog's leader now gives it its place back after 2 s
+of reports with no word from the successor.
+
+A scripted test stops the successor at every 15 ms of its first 600. Without the fix 71 of its 80 cases fail, and with it three still did. In those, the
+successor had been promoted before the old member was seen to be down. Two of four voters then had one address, so one machine's loss stopped the shard.
+A replaced member is now removed as soon as its successor has spoken. The server test now waits for the replacement to end, as it had meant to.

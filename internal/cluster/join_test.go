@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -113,6 +114,34 @@ func TestFolderOfAReplacedIdentityRejoins(t *testing.T) {
 	r.Run(time.Second)
 	r.whole(5 * time.Second)
 	assert.EqualValues(t, 1, n.counters[0].value)
+}
+
+// The empty folder's node is stopped at every stage of taking over.
+func TestFolderThatReturnsWhileItIsBeingReplacedGetsItsPlaceBack(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		for stage := time.Duration(0); stage < 600*time.Millisecond; stage += 15 * time.Millisecond {
+			t.Run(fmt.Sprint(replicas, stage), func(t *testing.T) {
+				r := found(t, 3, cluster.Config{Shards: 6, Replicas: replicas})
+				for shard := range uint32(6) {
+					r.count(shard)
+				}
+				n := r.nodes[2]
+				n.PowerOff()
+				old := n.Disk.Backup()
+				n.Disk.Wipe()
+				n.Start()
+				r.Run(stage)
+				n.PowerOff()
+				n.Disk.Restore(old)
+				n.Start()
+				r.Run(5 * time.Second)
+				require.Len(t, r.whole(10*time.Second).Nodes, 3)
+				for shard := range uint32(6) {
+					require.EqualValues(t, 2, r.count(shard))
+				}
+			})
+		}
+	}
 }
 
 func TestFolderFromBeforeAReplacedIdentityJoinedRejoins(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	entryBytes = 1 << 20
 	// In a large cluster, versions are made and pushed less often.
 	proposalGapPerMember, pushGapPerMember = 100 * time.Microsecond, time.Millisecond
+	reinstateAfter                         = 2 * time.Second
 	ticketLife                             = 5 * time.Second
 )
 
@@ -61,7 +62,9 @@ type read struct {
 type attendee struct {
 	boot               uint64
 	heard, steadySince time.Duration
-	diskFull           bool
+	// backSince is its first report as a replaced member since its successor was last heard.
+	backSince time.Duration
+	diskFull  bool
 	// version and cursor are as far as it has been told.
 	version uint64
 	cursor  cursor
@@ -150,7 +153,25 @@ func (o *office) hear(from NodeID, m *report) {
 	if listed, addr := c.state.Member(uint64(from)), c.addrOf(from); listed.Addr != addr || listed.Zone != m.Zone {
 		o.enqueue(petition{change: catalog.Change{Kind: catalog.Relocate, Member: &catalog.Member{ID: listed.ID, Addr: addr, Zone: m.Zone}}})
 	}
+	o.considerReinstating(from, a)
 	o.tell(from, a)
+}
+
+// considerReinstating handles a folder that is back at its address before an empty one had
+// taken over from it. The successor can then never finish, and this one has the data.
+func (o *office) considerReinstating(id NodeID, a *attendee) {
+	c, member := o.c, o.c.state.Member(uint64(id))
+	successor := c.state.MemberAt(member.Addr)
+	if member.State != catalog.Replaced || successor == nil || NodeID(successor.ID) == c.me.ID {
+		a.backSince = 0
+		return
+	}
+	// One report may be a straggler from its former life.
+	if a.backSince <= c.peer(NodeID(successor.ID)).heard {
+		a.backSince = c.awake
+	} else if c.awake-a.backSince >= reinstateAfter {
+		o.enqueue(petition{change: catalog.Change{Kind: catalog.Reinstate, Member: &catalog.Member{ID: member.ID}}})
+	}
 }
 
 func (o *office) isUp(id NodeID) bool {

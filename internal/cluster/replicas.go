@@ -246,7 +246,9 @@ const (
 func (c *Cluster) worth(member consensus.Member) int {
 	listed := c.state.Member(uint64(member.Node))
 	switch down := c.isDown(member.Node); {
-	case member.Learner || down && (listed == nil || listed.State == catalog.Replaced):
+	case member.Learner || down && listed == nil:
+		return worthless
+	case listed != nil && listed.State == catalog.Replaced && (down || c.displaced(listed)):
 		return worthless
 	case down:
 		return unreachable
@@ -254,6 +256,16 @@ func (c *Cluster) worth(member consensus.Member) int {
 		return useful
 	}
 	return leading
+}
+
+// displaced reports whether a replaced member's successor has spoken since it last did. They
+// share an address, so if both were voters, losing one machine would lose two votes of four.
+func (c *Cluster) displaced(member *catalog.Member) bool {
+	successor := c.state.MemberAt(member.Addr)
+	if successor == nil || NodeID(member.ID) == c.me.ID {
+		return false
+	}
+	return NodeID(successor.ID) == c.me.ID || c.peer(NodeID(successor.ID)).heard > c.peer(NodeID(member.ID)).heard
 }
 
 func (r *replica) dismiss(node NodeID, successors []uint64) {

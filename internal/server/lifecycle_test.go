@@ -152,6 +152,7 @@ func TestAnEmptiedFolderRejoinsAndSoDoesTheOneItReplaced(t *testing.T) {
 	require.NoError(t, os.Rename(f.DataDir(0), first))
 	require.NoError(t, f.Restart(f.ctx, 0))
 	rejoined()
+	f.eventually(func() bool { return strings.Contains(f.log(1), "has left the cluster for good") })
 
 	f.Kill(0)
 	require.NoError(t, os.RemoveAll(f.DataDir(0)))

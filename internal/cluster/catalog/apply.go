@@ -40,6 +40,8 @@ func (s *State) apply(c *Change) (result Result) {
 		if member := s.Member(c.Member.ID); member != nil {
 			member.Addr, member.Zone = c.Member.Addr, c.Member.Zone
 		}
+	case Reinstate:
+		s.reinstate(s.Member(c.Member.ID))
 	case Drain:
 		result.Err = s.retire(c.Member.Addr, Draining)
 	case Remove:
@@ -90,6 +92,17 @@ func (s *State) join(member Member) *fault.Error {
 	}
 	s.Members = slices.Insert(s.Members, at, member)
 	return nil
+}
+
+func (s *State) reinstate(member *Member) {
+	if member == nil || member.State != Replaced {
+		return
+	}
+	if successor := s.MemberAt(member.Addr); successor != nil {
+		if member.State, successor.State = successor.State, Replaced; !member.GatewayOnly {
+			s.handOver(successor.ID, member.ID)
+		}
+	}
 }
 
 // handOver puts heir in old's place in every group.

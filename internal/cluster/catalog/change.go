@@ -23,6 +23,8 @@ const (
 	// PutSetting and DeleteSetting read Setting.
 	PutSetting
 	DeleteSetting
+	// Reinstate gives Member.ID, which was replaced, its place back from its successor.
+	Reinstate
 )
 
 // Change is one command to the catalog.
