@@ -41,6 +41,23 @@ and later letters from the same shard, which must stay in order.
 its budget, and peaked at 127 to 130 MiB. `--cold` drops the tables from the page cache five times a second. That stands in for a
 memory cgroup, which was not used. The disk is virtual, and its host may cache it.
 
+| | Before (7e20b81) | Off the loop, two runs | Followers index on a core each, two runs | Final (33551d5) |
+|---|---|---|---|---|
+| First probe by ID; index complete, s | 6.9; 12.3 | 2.7, 2.9 | 6.6, 3.1 | 3.3 |
+| Probe p99, present, ms | 2.1 | 1.6, **6.0** | **5.3, 12** | 2.2 |
+| Probe p99, absent, ms | 1.0 | 2.5, 3.6 | **7.6, 15** | 3.2 |
+| 8 probers beside the campaign: a second; p99, ms | 1,458; 10.6 | 525, 651: stalled ([indexes.md](indexes.md)) | 3,382, 2,683; 6.5, 7.6 | 3,487; **5.7** |
+| A finish's p99, ms: empty | 9.8 | 9.1, 6.8 | 9.9, 9.1 | 6.1 |
+| just after the load | 24 | 40, 15 | 15, 7.6 | **14** |
+| full, later | 6.6 | 9.9, 8.6 | 14, 9.2 | 7.6 |
+| beside the probers | 25 | 17, 19 | 13, 15 | 10 |
+| beside an export | 27 | 13, 12 | 13, 14 | 14 |
+| beside a drain | 101 | 21, 27 | 27, 22 | 19 |
+| Named `out`s a second | 81,000 | 71,000, 77,000 | 70,000, 65,000 | 54,000 |
+| Restart of all nodes, s | 0.22 | 0.51, 0.47 | 0.48, 0.50 | 0.54 |
+
+Going off the loop costs a lone request some latency, and named requests some of their rate where cores are short. The campaign kept
+98% of its offered rate or more in every phase of the last three columns, and every result was checked.
 
 ## Still on the loop
 

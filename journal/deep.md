@@ -28,8 +28,12 @@ floors and latencies ceilings. Memory is a node's highest resident size, with th
   I stopped the run on disk during its first probe, because the shared disk was running short. The second run kept its 28 GB in
   `/dev/shm`, so it shows nothing of a disk's syncs or cold reads.
 
-The first probe by a new field is the weak point: it scans the bag while the index is built, and at 2 billion that takes minutes.
 Up to c65cce7 the drain ran alone; from 35fd9a5 it runs beside the campaign.
+
+The first probe by a new field was the weak point ([indexes.md](indexes.md)). At 613b2f3, with the first command, 2 billion results in `/dev/shm`
+and 4 CPUs that a run at lower priority shared, it took **41 s**, and the index was complete when it ended. Later probes had a p99 of 0.8 ms
+present and 3.3 ms absent. That run stored 15 million results a second, exported 19 million and drained 23 million, used 1,170 MiB and 13.96 bytes
+a result, restarted in 0.12 s, and checked all 2,000,042,880. The machine was far less crowded than for the table, so only part of each gain is the code's.
 
 ## The campaign on a full cluster
 
@@ -62,20 +66,29 @@ The runs on 3 replicas are `deep --results 100000000 --jobs 90000000 --names 0 -
 | Restart of all three nodes | 0.47 s | 0.32 s |
 | Rebuilding a lost node; the campaign's rate meanwhile | 21 s, 187 MiB/s; 98% | 14 s, 287 MiB/s; 84% |
 
+Large answers have since been spaced out ([drain.md](drain.md)). In those three runs in `/dev/shm`, a full cluster's p99 was 0.91, 0.92 and 1.05 times an
+empty one's. On a shared disk with no page cache it was 0.8 to 4.4 times that in the seconds after the load, and 1.0 to 1.4 times later
+([cold-reads.md](cold-reads.md)). I suspect the load's last checkpoints and compactions, but did not profile it.
+
 ## Names and signatures
 
-`deep --nodes 1 --results 1000000 --jobs 0 --names 60000000 --signatures 1000000 --workers 512 --rate 100 --duration 1s`, at c65cce7, in
-`/dev/shm`, with a load of 36 to 168. **60 million** named `out`s took 15 minutes, at 66,000 a second, and a repeated 1% added nothing.
-A million signatures followed, at 93,000 a second. The node's memory peaked at **1,094 MiB**, and it had 1,650 MiB stored. There was no time
-for 100 million: a first run on disk was stopped at 13 million and 771 MiB, to free the disk.
+`deep --nodes 1 --results 1000000 --jobs 0 --names 100000000 --signatures 1000000 --workers 512 --rate 100 --duration 1s --timeout 10m`, in `/dev/shm`,
+on 4 CPUs that other runs shared. A repeated 1% of the names added nothing.
 
-One `count` across the million signatures took 24 s there, 9 s in the 2-billion run, and 3.9 s on 3 nodes (the same command with `--nodes 3
---results 100000 --names 0 --workers 8 --rate 10`, at 9cb66fe, load 59). In that last run, one node had seven loop turns of 0.25 to 1 s
-while the signatures were written and counted. That is long enough to look like a failure to its peers, and was not fixed then. A page of a count
-could visit 2,048 bags, each perhaps a disk read, on every shard in one turn; it now visits 128.
+| | 7e20b81 | 613b2f3 |
+|---|---|---|
+| Most memory | 1,124 MiB | **1,191 MiB** |
+| Stored | 2,594 MiB | 2,646 MiB |
+| Named `out`s; signatures, a second | 114,000; 164,000 | 94,000; 172,000 |
+| One `count` across the signatures | 6.9 s | **0.45 s** |
+| Restart | 0.08 s | 1.1 s |
 
-## Not measured
+That count used to bring every bag into memory, 128 to a page. It now reads only their records, 1,024 at a time. On 3 nodes with a million signatures it went from
+3.4 to 0.20 s.
 
-- **A page cache that counts against the cap.** That needs a memory cgroup, and this machine's are not ours to change. The run with
-  `--memory 256MiB` in [storage.md](storage.md) holds over ten times its budget, but its files stayed in the page cache.
+## Not measured, or left
+
+- **A page cache that counts against the cap.** That needs a memory cgroup, and this machine's are not ours to change. `--cold` stands in for it.
 - **2 billion results on three replicas,** for lack of disk.
+- **A piped `load` is still copied first.** A column's type depends on every row, a broken file must change nothing, and a repeated load is known by its
+  rows. Writing rows as they arrive would give up all three.
