@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
@@ -139,9 +140,9 @@ func (p *probe) roundTwo() {
 		p.finish(none)
 		return
 	}
-	pending := len(p.shards)
+	pending, tokens := len(p.shards), slices.Clone(p.tokens)
 	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
-		recheck := &command.Command{Kind: command.Recheck, Space: p.key.space, Token: p.tokens[i]}
+		recheck := &command.Command{Kind: command.Recheck, Space: p.key.space, Token: tokens[i]}
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
 			if p.fan.advance(); a.Outcome.Status != command.None {
 				p.roundOne()
