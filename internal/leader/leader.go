@@ -48,6 +48,8 @@ type call struct {
 	place *list.Element
 	// held is the reservation of a take on its way through the log.
 	held *reservation
+	// promise is an offer of an Out's tuple that did not wait for it to be stored.
+	promise *reservation
 	// scouts counts the searches that a Finish or Deliver waits for.
 	scouts int
 	// watch is the token of a Watch that has been told Dry.
@@ -92,7 +94,7 @@ func (l *leader) route(c *call, witness consensus.Witness) {
 	case command.Out:
 		c.DiskFull = l.host.diskFull(l.shard)
 		l.propose(c)
-		l.handOff(c.Space, c.Area, &c.Parcels[0])
+		l.handOff(c, l.now() < l.confirmedUntil || l.raft.ConfirmedBy(witness))
 	case command.Take:
 		l.serveTake(c)
 	case command.Reserve:
@@ -133,6 +135,7 @@ func (l *leader) route(c *call, witness consensus.Witness) {
 
 // applied is where every logged call leaves.
 func (l *leader) applied(c *call, outcome *command.Outcome) {
+	l.keepPromise(c)
 	held := c.held
 	l.release(held)
 	c.held = nil

@@ -36,6 +36,7 @@ type reservation struct {
 
 	token     uint64
 	offeredAt time.Duration
+	ended     bool
 }
 
 type reservations struct {
@@ -150,6 +151,7 @@ func (l *leader) release(held *reservation) {
 	if held == nil {
 		return
 	}
+	held.ended = true
 	marks := l.reservations.marks[held.bag]
 	for _, span := range held.spans {
 		if i := markAfter(marks, span.First); i == 0 {

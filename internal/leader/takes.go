@@ -2,7 +2,6 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/command"
-	"github.com/shardline/shardline/internal/wire"
 )
 
 // A taker is a Take, a Reserve, or an Update that has yet to find its match. They share one
@@ -145,32 +144,6 @@ func (l *leader) secretFor(c *call) uint64 {
 		return 0
 	}
 	return l.host.env.Random()
-}
-
-// handOff logs a take right behind the command that stores a lone tuple, if someone
-// waits for it, so that both cost one round of consensus.
-func (l *leader) handOff(space uint64, area wire.Area, parcel *command.Parcel) {
-	if len(l.waiters.families) == 0 || len(parcel.Runs) != 1 || parcel.Runs[0].Count != 1 {
-		return
-	}
-	bag := l.machine.BagOf(space, area, parcel.Runs[0].Tuples)
-	var oldest *group
-	l.waiters.eachMatch(bag, parcel.Runs[0].Tuples, func(g *group, _ []byte) {
-		if g.takers.Len() > 0 && (oldest == nil || g.oldest() < oldest.oldest()) {
-			oldest = g
-		}
-	})
-	if oldest == nil || !oldest.free.exhausted() {
-		return
-	}
-	c := oldest.takers.Front().Value.(*call)
-	if c.Kind != command.Take {
-		return
-	}
-	c.unpark()
-	l.countWakeUp(c)
-	c.Pick = &command.Pick{Signature: bag.Signature(), From: l.store.Bag(bag).Tail, Secret: l.secretFor(c)}
-	l.propose(c)
 }
 
 // proposeFinish logs a finish, and with it the claim of the next job if one is free.
