@@ -41,10 +41,12 @@ const (
 // than that. The others move until the nodes lead about as many shards each.
 func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard) []Handover {
 	load, count := map[uint64]float64{}, map[uint64]float64{}
+	led := map[uint64][]Shard{}
 	var movable []uint32
 	for g, shard := range shards[:s.Shards] {
 		load[shard.Leader] += shard.Load
 		count[shard.Leader]++
+		led[shard.Leader] = append(led[shard.Leader], shard)
 		if !shard.Pinned && !s.Groups[g].Moving() && health(shard.Leader).Up {
 			movable = append(movable, uint32(g))
 		}
@@ -56,7 +58,8 @@ func MoveLeaders(s *catalog.State, health func(id uint64) Health, shards []Shard
 	for _, g := range movable {
 		shard, from := shards[g], shards[g].Leader
 		weight, ceiling := count, count[from]-2
-		if shard.Load >= busy {
+		// Nodes report at different times, so new load on all shards shows on one node first.
+		if shard.Load >= busy && shard.Load >= standsOut*background(led[from]) {
 			busier := func(id uint64) bool { return load[id]*(1-tolerance) > load[from] }
 			if load[from] < crowdedLoad || slices.ContainsFunc(s.Groups[g].Voters, busier) {
 				continue
