@@ -153,3 +153,24 @@ func TestLargeClusterFormsAndIdlesCheaply(t *testing.T) {
 	assert.Less(t, sent[nodes-2], uint64(60))
 	assert.Less(t, sent[nodes-1], uint64(600), "the catalog's leader")
 }
+
+// Beside a dead voter the new one would be the fourth, and after a reboot two sound ones
+// could not vouch for it.
+func TestDeadNodeIsRemovedThoughItsSuccessorRebootsAtAnyStage(t *testing.T) {
+	for stage := time.Duration(0); stage < 600*time.Millisecond; stage += 15 * time.Millisecond {
+		t.Run(stage.String(), func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 4})
+			r.count(0)
+			r.nodes[2].PowerOff()
+			r.Run(3 * time.Second)
+			successor := r.add(nil)
+			r.Run(time.Second)
+			require.NoError(t, r.admin(r.nodes[0], admin.RemoveNode, admin.NodeRef{Addr: addr(2)}, nil))
+			r.Run(stage)
+			successor.PowerOff()
+			successor.Start()
+			r.whole(10 * time.Second)
+			assert.EqualValues(t, 2, r.count(0))
+		})
+	}
+}

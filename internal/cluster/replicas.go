@@ -187,9 +187,10 @@ func (r *replica) sampleLoad() {
 	r.commands, r.sampledAt = commands, now
 }
 
-// steer takes one step towards the catalog's Voters. A live voter is removed only
-// after its successor votes, so a move never costs redundancy. Steps that fail are
-// taken again on the next tick.
+// steer takes one step towards the catalog's Voters. A voter that may be needed again is
+// removed only after its successor votes, so a move never costs redundancy. One that was given
+// up goes just before: beside it, the rest would be too few to vouch for a successor that
+// reboots. Steps that fail are taken again on the next tick.
 func (r *replica) steer() {
 	c, want := r.c, &r.c.state.Groups[r.group]
 	status, _ := c.host.Status(r.group)
@@ -207,9 +208,12 @@ func (r *replica) steer() {
 		}
 	}
 	slices.SortStableFunc(extra, func(a, b consensus.Member) int { return cmp.Compare(c.worth(a), c.worth(b)) })
-	if len(extra) > 0 && (c.worth(extra[0]) == worthless || voters > len(want.Voters)) {
-		r.dismiss(extra[0].Node, want.Voters)
-		return
+	if len(extra) > 0 {
+		successorReady := slices.ContainsFunc(status.Progress, func(p consensus.Progress) bool { return p.Learner && p.CaughtUp })
+		if worth := c.worth(extra[0]); worth == worthless || worth == givenUp && successorReady || voters > len(want.Voters) {
+			r.dismiss(extra[0].Node, want.Voters)
+			return
+		}
 	}
 	reached := len(extra) == 0
 	for _, id := range want.Voters {
@@ -238,6 +242,7 @@ func (r *replica) steer() {
 // What an unwanted member is still worth to its group, in the order of removal.
 const (
 	worthless = iota // it does not vote, or never will again
+	givenUp          // it is down, and the operator has removed it
 	unreachable
 	useful
 	leading
@@ -250,6 +255,8 @@ func (c *Cluster) worth(member consensus.Member) int {
 		return worthless
 	case listed != nil && listed.State == catalog.Replaced && (down || c.displaced(listed)):
 		return worthless
+	case down && listed.State == catalog.Removed:
+		return givenUp
 	case down:
 		return unreachable
 	case member.Node != c.me.ID:
