@@ -53,6 +53,9 @@ type identity struct {
 	Zone        string   `json:"zone,omitempty"`
 	Join        []string `json:"join,omitempty"`
 	GatewayOnly bool     `json:"gateway_only,omitempty"`
+
+	// fresh is set if ID was chosen at this start. It is not saved.
+	fresh bool
 }
 
 // folder is a locked data folder. Its methods block.

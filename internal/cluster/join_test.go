@@ -229,3 +229,25 @@ func TestEveryNodeMovesToANewAddress(t *testing.T) {
 	r.Run(time.Second)
 	assert.ElementsMatch(t, []string{addr(10), addr(11), addr(12)}, r.nodes[0].View().Gateways())
 }
+
+// The copy has the member's ID and no replica, just like a node that never had one.
+func TestFolderFromBeforeItsNodeJoinedWaitsToBeVouchedFor(t *testing.T) {
+	r := newRig(t, cluster.Config{Shards: 1})
+	witness, older := r.add(nil), r.add(nil)
+	r.Run(time.Second)
+	unjoined := older.Disk.Backup()
+	behind := r.add(nil)
+	r.whole(5 * time.Second)
+	behind.Kill()
+	r.count(0)
+	witness.Kill()
+	older.PowerOff()
+	older.Disk.Restore(unjoined)
+	older.Start()
+	behind.Start()
+	r.Run(5 * time.Second)
+	assert.True(t, r.leader(0) == nil, "two replicas that lack the count have a leader")
+	witness.Start()
+	r.whole(5 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}

@@ -87,8 +87,8 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	}
 	logBytes, unsavedBytes := config.checkpointBytes()
 	c.host, err = consensus.Open(e, consensus.Config{
-		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, MemoryDir: config.MemoryDir,
-		Headroom: envelopeBytes, Log: c.log,
+		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
+		MemoryDir: config.MemoryDir, Headroom: envelopeBytes, Log: c.log,
 		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
 	}, c.engine, owner{c})
@@ -117,7 +117,7 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 	case err != nil && !lost(err):
 		return nil, err
 	case err != nil:
-		me = identity{ID: c.newID()}
+		me = identity{ID: c.newID(), fresh: true}
 		if c.folder.hasData() {
 			damage = err
 		}
@@ -158,7 +158,7 @@ func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 		return me, err
 	}
 	c.log.Warn("setting this node's data aside; it will rejoin as a new node and copy its replicas from the others", "cause", damage)
-	me.ID, me.Joined, me.Repaired, me.Condemned = c.newID(), false, true, damage.Error()
+	me.ID, me.fresh, me.Joined, me.Repaired, me.Condemned = c.newID(), true, false, true, damage.Error()
 	if err := c.folder.writeIdentity(me); err != nil {
 		return me, err
 	}

@@ -111,10 +111,13 @@ type Config struct {
 	Self NodeID
 	// Dir is the log's own folder on env.Disk. The caller locks the data folder.
 	Dir string
-	// Create says that Self has never taken part in any group, so there need not be a
-	// log yet. Otherwise a missing log is ErrDamaged. The log is durable when Open
-	// returns, so save the identity after that; an unused log of another NodeID is replaced.
+	// Create says that the folder has no record of Self taking part in any group, so there need
+	// not be a log yet. Otherwise a missing log is ErrDamaged. The log is durable when Open
+	// returns; an unused log of another NodeID is replaced.
 	Create bool
+	// Resumed says that Self was read from the folder, and not chosen just now. Even with
+	// Create it may then have had replicas, since the folder may be a copy from before them.
+	Resumed bool
 	// MemoryDir is a folder on env.Memory, where the log's position is mirrored in a
 	// file named after Self. Nodes may share it. If it is empty there is no mirror,
 	// and every restart needs vouching by peers.

@@ -74,7 +74,7 @@ func (h *Host) recover(found foundLogs) error {
 			return fmt.Errorf("%w: group %d is in the log but not in the store", ErrDamaged, group)
 		}
 	}
-	h.newborn = h.config.Create && len(groups)+len(h.log.Groups()) == 0 && h.log.Trust() != wal.Older
+	h.newborn = h.config.Create && !h.config.Resumed && len(groups)+len(h.log.Groups()) == 0
 	var replicas []*replica
 	for _, group := range groups {
 		r, err := h.recoverGroup(group, found[group])
