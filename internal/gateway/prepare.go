@@ -110,7 +110,7 @@ func (p *Request) checkOptions() error {
 }
 
 func areaAllows(area wire.Area, op wire.Op) bool {
-	removes := op == wire.OpIn || op == wire.OpInp || op == wire.OpRequeue
+	removes := op == wire.OpIn || op == wire.OpInp || op == wire.OpRequeue || op == wire.OpAcknowledge
 	switch area {
 	case wire.Waiting:
 		return true
