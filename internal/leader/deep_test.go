@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -39,6 +40,21 @@ func (r *rig) count(pattern []byte) (total uint64) {
 
 func (r *rig) probe(key int64) []item {
 	return itemsOf(r.do(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: query{"a", key}.pattern()}))
+}
+
+func TestFewAnswersWaitForTheirPace(t *testing.T) {
+	r := newRig(t, 1)
+	run := command.Run{Count: 3000, Tuples: bytes.Repeat(encode("a", 1, 1), 3000)}
+	r.do(r.request(command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{run}}}}))
+	r.pass(200*time.Millisecond, 200*time.Millisecond)
+	var pages []*command.Answer
+	for range 1000 {
+		pages = append(pages, r.send(command.Command{Kind: command.Scan, Pattern: query{"a", -1}.pattern(), Max: 3000}))
+	}
+	r.settle()
+	waiting := slices.DeleteFunc(pages, func(a *command.Answer) bool { return a.Outcome.Count == 3000 })
+	require.NotEmpty(t, waiting)
+	require.LessOrEqual(t, len(waiting), 64, "each may hold a megabyte")
 }
 
 func TestTheLoopDoesNotWaitForTheDisk(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	busyInserts, pacePeriod = 200, 200 * time.Millisecond
 	// longestPause bounds an answer's wait, however many there are.
 	longestPause = time.Second
+	// mostHeld bounds the answers that wait, and so their memory. Past it, the oldest goes.
+	mostHeld = 64
 )
 
 type pacer struct {
@@ -60,7 +62,7 @@ func (p *pacer) tick(now time.Duration, inserts uint64) {
 }
 
 func (p *pacer) release(now time.Duration) {
-	for len(p.held) > 0 && (p.rate == 0 || p.paidAt <= now || now-p.held[0].at >= longestPause) {
+	for len(p.held) > 0 && (p.rate == 0 || p.paidAt <= now || len(p.held) > mostHeld || now-p.held[0].at >= longestPause) {
 		next := &p.held[0]
 		if p.rate > 0 {
 			// Some unused time is kept, since answers are let go only at ticks.
