@@ -26,11 +26,8 @@ type query struct {
 }
 
 func newQuery(space uint64, area wire.Area, pattern []byte) query {
-	q := query{space: space, area: area, pattern: tuple.MustParsePattern(pattern)}
-	if signature, ok := q.pattern.Signature(); ok {
-		q.bag = store.NewBagKey(space, area, signature)
-	}
-	return q
+	parsed := tuple.MustParsePattern(pattern)
+	return query{space, area, parsed, store.OnlyBag(space, area, parsed)}
 }
 
 // nextBag returns the first bag after `after` that can hold a match, unless r has to wait.

@@ -156,10 +156,8 @@ func (m *Machine) target(space uint64, encoded []byte) *target {
 	if known := m.targets[string(encoded)]; known != nil && known.space == space {
 		return known
 	}
-	t := &target{space: space, pattern: tuple.MustParsePattern(bytes.Clone(encoded))}
-	if signature, ok := t.pattern.Signature(); ok {
-		t.bag = store.NewBagKey(space, wire.Waiting, signature)
-	}
+	pattern := tuple.MustParsePattern(bytes.Clone(encoded))
+	t := &target{space, pattern, store.OnlyBag(space, wire.Waiting, pattern)}
 	if len(m.targets) >= cachedTargets {
 		clear(m.targets)
 	}

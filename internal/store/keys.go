@@ -23,6 +23,14 @@ func NewBagKey(space uint64, area wire.Area, s tuple.Signature) BagKey {
 	return BagKey(append(append(binary.BigEndian.AppendUint64(scratch[:0], space), byte(area)), s...))
 }
 
+// OnlyBag returns the one bag that can hold a pattern's matches, or "" if there may be several.
+func OnlyBag(space uint64, area wire.Area, p *tuple.Pattern) BagKey {
+	if signature, ok := p.Signature(); ok {
+		return NewBagKey(space, area, signature)
+	}
+	return ""
+}
+
 // Is reports whether k is the key that NewBagKey would return.
 func (k BagKey) Is(space uint64, area wire.Area, s tuple.Signature) bool {
 	return len(k) > signatureStart && k.Space() == space && k.Area() == area && string(k[signatureStart:]) == string(s)
