@@ -83,17 +83,25 @@ func (b *bag) readBlocks(from, limit uint64, more func(*block) bool) reading {
 type Needs struct {
 	shard    *Shard
 	readings []reading
+	// keys are those whose values are among the readings.
+	keys map[string]bool
 }
 
 // Needs returns an empty collection.
-func (s *Shard) Needs() Needs { return Needs{shard: s} }
+func (s *Shard) Needs() Needs { return Needs{shard: s, keys: map[string]bool{}} }
+
+func (n *Needs) value(key []byte) {
+	if !n.keys[string(key)] {
+		n.keys[string(key)], n.readings = true, append(n.readings, n.shard.engine.readValue(key))
+	}
+}
 
 // Record adds one call of Get.
 func (n *Needs) Record(space uint64, key string) {
 	s := n.shard
 	if sp := s.spaces[space]; sp != nil && sp.recordsStored {
 		if _, changed := sp.changedRecord(key); !changed {
-			n.readings = append(n.readings, s.engine.readValue(s.home.recordKey(space, key)))
+			n.value(s.home.recordKey(space, key))
 		}
 	}
 }
@@ -101,7 +109,7 @@ func (n *Needs) Record(space uint64, key string) {
 // Bag adds any use of a bag.
 func (n *Needs) Bag(k BagKey) {
 	if s := n.shard; s.mayBeCold(k) {
-		n.readings = append(n.readings, s.engine.readValue(s.home.bagKey(k)))
+		n.value(s.home.bagKey(k))
 	}
 }
 

@@ -75,6 +75,19 @@ func TestTakeAfterManyTakesReadsOneBlock(t *testing.T) {
 	require.Equal(t, 1, r.engine.coldReads)
 }
 
+func TestAColdBagIsFetchedOnceForManyChanges(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	r.fillResults(10, resultsPerJob)
+	r.checkpoint()
+	r.reopen()
+	needs := r.shard.Needs()
+	for seq := range uint64(100) {
+		needs.Bag(resultKey)
+		needs.Tuples(resultKey, seq, seq+1)
+	}
+	require.Len(t, needs.readings, 1)
+}
+
 func TestDrainReadsAhead(t *testing.T) {
 	r := memoryRig(t, 256<<20)
 	r.fillResults(20_000, resultsPerJob)
