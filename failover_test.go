@@ -5,7 +5,6 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,10 @@ import (
 )
 
 func TestClientOutlivesItsNode(t *testing.T) {
-	for name, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "frozen": syscall.SIGSTOP} {
+	for name, harm := range map[string]func(*localcluster.Cluster, int) error{
+		"killed": func(c *localcluster.Cluster, node int) error { c.Kill(node); return nil },
+		"frozen": (*localcluster.Cluster).Freeze,
+	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := clustertest.Start(t, localcluster.Options{Shards: 8})
 			// It is given one node, and must learn the others.
@@ -37,7 +39,7 @@ func TestClientOutlivesItsNode(t *testing.T) {
 			s.requireCounts(patterns[1], sl.Counts{})
 
 			node := s.Addr()
-			require.NoError(t, cluster.Signal(slices.Index(cluster.Addrs(), node), signal))
+			require.NoError(t, harm(cluster, slices.Index(cluster.Addrs(), node)))
 			want := []sl.Tuple{{"directed", int64(1)}, {int64(2), int64(3)}}
 			require.NoError(t, s.OutMany(s.ctx, want))
 			require.NoError(t, blocked.Wait())

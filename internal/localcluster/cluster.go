@@ -196,6 +196,16 @@ func (c *Cluster) Exited(i int) <-chan struct{} { return c.node(i).exited }
 // Signal sends sig to node i.
 func (c *Cluster) Signal(i int, sig os.Signal) error { return c.node(i).command.Process.Signal(sig) }
 
+// Freeze stops node i, which must be running, and returns once all its threads have. After a
+// bare SIGSTOP they go on until the one that got the signal is scheduled.
+func (c *Cluster) Freeze(i int) error {
+	if err := c.Signal(i, syscall.SIGSTOP); err != nil {
+		return err
+	}
+	_, err := syscall.Wait4(c.PID(i), nil, syscall.WUNTRACED, nil)
+	return err
+}
+
 // Kill crashes node i, if it runs, and returns once it is gone.
 func (c *Cluster) Kill(i int) { c.node(i).kill() }
 
