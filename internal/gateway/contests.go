@@ -19,6 +19,9 @@ import (
 const (
 	// heatsInFlight makes heats grow with the load.
 	heatsInFlight = 2
+	// A finish that has other letters needs a second commit anyway, so the read only delays
+	// it. That pays from crowdedEntries finishes a tick, when the shards' time counts more.
+	crowdedEntries = 200
 	// contestPatience is how long finishes wait for the read before they go on whole. It
 	// outlasts a busy cluster's reads, since whole finishes would only make them slower.
 	contestPatience = 400 * time.Millisecond
@@ -51,6 +54,8 @@ type heat struct {
 type contests struct {
 	byPattern map[contestKey]*contest
 	due       []*contest
+	// entries counts this tick's finishes, and recentEntries those of a busy tick not long ago.
+	entries, recentEntries int
 }
 
 // isChallenge reports whether all that a parcel holds is one keep-best.
@@ -61,6 +66,10 @@ func isChallenge(p *command.Parcel) bool {
 // enterContest sends a finish on once it is known whether its challenge wins.
 func (t *task) enterContest() {
 	g, pattern := t.gateway, t.challenge.Updates[0].Pattern
+	if g.contests.entries++; len(t.letters) > 0 && g.contests.recentEntries < crowdedEntries {
+		t.leaveContest(nil)
+		return
+	}
 	c := g.contests.byPattern[contestKey{t.Space, string(pattern)}]
 	if c == nil {
 		c = &contest{shard: t.challenge.Shard}
@@ -116,7 +125,8 @@ func (g *Gateway) startHeat(c *contest) {
 
 // tickContests drops idle contests, and lets finishes commit while the best tuple's shard is down.
 func (g *Gateway) tickContests() {
-	now := g.env.Now()
+	now, cs := g.env.Now(), &g.contests
+	cs.entries, cs.recentEntries = 0, max(cs.entries, cs.recentEntries*7/8)
 	for _, key := range slices.SortedFunc(maps.Keys(g.contests.byPattern), contestKey.compare) {
 		switch c := g.contests.byPattern[key]; {
 		case len(c.heats)+len(c.waiting) == 0 && now >= c.restsUntil:
