@@ -119,6 +119,24 @@ machines of that test were servers, at 90 to 93%. At 24 servers, one load machin
 0.9 of a core. That is unlikely to be the limit, since each carried 20,000 jobs/s there and 34,000 with 6 servers, but no run
 with more load machines ruled it out. A profile at 12 servers showed no hot spot: 29% in system calls, 31% in the main loop.
 
+### After the changes in [wide.md](wide.md)
+
+Load machines have 4 cores here: one for each server, and six for three servers. Runs last 20 or 25 s, with 4 collectors for
+each server (8 in the first row) and, after the first row, `--jobs 100000`. The three smaller clusters ran side by side.
+"One address" means that each load machine was given one server's, in turn.
+
+| Commit | Addresses | Workers a server | 3 servers | 6 | 12 | 24 |
+|---|---|---|---|---|---|---|
+| 613b2f3 | all | 2,000 | 89,227 | 134,715 (75%) | 249,368 (70%) | 372,669 (**52%**) |
+| 613b2f3 | all | 8,000 | 73,001 | 123,916 (85%) | 247,743 (85%) | 327,866 (**56%**) |
+| f39cb78 | one | 3,000 | 78,465 | 155,115 (99%) | 326,962 (104%) | 601,203 (96%) |
+| c54bfc8 | one | 2,000 | 75,687 | 161,241 (107%) | 289,290 (96%) | 483,430 (80%) |
+| 61e4785 | one | 3,000 | 91,773 | 154,670 (84%) | 322,312 (88%) | 541,198 (74%) |
+
+So 70% holds at 24 servers when a load machine keeps to one server, and not when it spreads over all; wide.md blames the
+tunnels. The last three rows are on three sets of machines. In them, the sampled load machines were 21 to 58% busy and the
+servers 61 to 79%, the generators used at most 1.3 cores, and the bag never ran dry.
+
 ## 60,000 workers at 40,000 jobs/s
 
 `bench campaign --keyed --workers 10000 --rate 6667 --parts 6` (the first two rows: 12,000, 8,000 and 5), for 25 or 30 s.
@@ -137,6 +155,30 @@ Each run held 39,700 jobs/s or more. **None met a claim p99 of 25 ms.**
 
 A server used about one core in these runs, and its tunnels another. Fewer than four servers could not be tried, as the
 machines' limit of 20,000 open files allows 15,904 clients each.
+
+### After the changes in [wide.md](wide.md)
+
+Twelve 4-core load machines each ran `bench campaign --keyed --workers 5000 --rate 3334 --collectors 2 --jobs 20000 --parts 12`.
+Two servers were added in the first third of each run, and then one of the first was destroyed. Every run held 39,300 jobs/s or
+more. Rows marked * gave each load machine one address.
+
+| Commit | Servers at the start | Seconds | Claim p50 / p99 | Finish p99 | Slowest |
+|---|---|---|---|---|---|
+| c54bfc8 | 12 | 240 | 5.6 / 16.1 | 34 | 721 |
+| c54bfc8, printing slow claims | 8 | 240 | 7.1 / 18.4 | 38 | 741 |
+| f39cb78 | 8 | 150 | 7.1 / **28.7** | 51 | 844 |
+| 61e4785 | 6 | 240 | 9.0 / **34.0** | 59 | 938 |
+| f39cb78 | 6 | 150 | 9.1 / **31.6** | 52 | 930 |
+| f39cb78 | 6* | 150 | 7.4 / **32.5** | 54 | 1,466 |
+| an early form of 0a4071d | 5 | 120 | 10.9 / **45.8** | 75 | 836 |
+| 61e4785 | 4* | 240 | 8.1 / **46.8** | 67 | 8,978 |
+| f39cb78 | 4* | 150 | 8.5 / **11,796** | 1,335 | 48,234 |
+
+Eight servers met the target in one run of two, and twelve in its one run. Workers do not move to added servers until their own fails.
+
+**The bug in the last row.** 2,709 claims ran out, though each job still counted once. The destroyed server's 15,000 workers found
+the other three at their limit of connections, and had never heard of the two new ones. Since c54bfc8 a full node names others.
+The row above it lost no claim, but some workers still took 9 s to find room.
 
 ## 250,000 idle workers
 
@@ -179,3 +221,21 @@ of, and each node with a worker connects to every leader, up to a million TLS co
 limit and are begun again, and the heartbeats drown. A machine had 30,000 to 57,000 sockets. 9054775, which 4c281c3 includes,
 makes dials take turns; the cluster then formed quickly with `status` polled, but still collapsed under 2,000 workers. The last
 row supports this cause, in one run. Why polling `status` during the start went with so many sockets was not found.
+
+### After the changes in [wide.md](wide.md)
+
+`bench campaign --keyed --workers 2000 --collectors 32` was given all 1,000 addresses, and ran for 40 or 45 s when a machine was destroyed.
+
+| Commit | What | Outcome |
+|---|---|---|
+| 0a4071d before its rebase; c9ef518 | Forming | All ready in 17 s; 18 s. Up to 540 sockets a process just afterwards, and under 100 once idle |
+| 0a4071d before its rebase | Idle | Machines' mean process 0.7 to 1.5% of a core; the busiest process 13% |
+| 30e9968 before its rebase | No fault, 25 s | 25,511 jobs/s, claim p99 130, slowest 3,375 |
+| The same | A machine of 50 destroyed | 20,045 jobs/s, but the slowest request took **26,608** |
+| The same | `storm --mode open` with 2,000 takers, then idle | 1.00 wake-ups for each `out`, p99 15. Idle: mean 0.3 to 0.7%, the busiest 6.5% |
+| c9ef518 | A machine destroyed | 29,873 jobs/s, 53 elections, slowest 4,915 |
+| c9ef518 | A second destroyed, in the next run | 32,562 jobs/s, 54 elections, slowest 2,966 |
+
+All shards were led afterwards each time. **The 27 s stall is unexplained:** its logs were not kept, and two more tries did not
+repeat it. In the first of those, new leaders were elected after 2 s, but 10 s later every sampled machine resent thousands of packets at
+once. A worse burst of that kind is one guess.
