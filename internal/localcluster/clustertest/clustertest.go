@@ -47,7 +47,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	binary := filepath.Join(dir, "shardline")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/shardline/shardline/cmd/shardline")
+	command := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, "github.com/shardline/shardline/cmd/shardline")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
