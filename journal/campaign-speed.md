@@ -65,18 +65,58 @@ campaign's worker uses three or four shards with different leaders, and 6,000 wo
 A lone request would pay for two more wake-ups. So the halves split only while together they keep three quarters of a core busy, and
 the simulation always runs them on one goroutine.
 
+## The second round
+
+The first round ended at 2.5 to 2.7 times Valkey, and blamed the loop of the job shard's leader. Its plan was to apply other shards' entries on another core.
+Measuring first showed that this would not have been enough: that loop was 73 to 78% busy, the servers' CPUs were a quarter idle, and 20 of them were no faster
+than 12 (88,903 jobs/s; 92,421 on 12 with the data in memory). Nothing was full. Work moved in waves, a commit took 15 to 19 ms, and every stage waited for the
+one before. So the aim became shorter stages and less work in each, and that plan was not built.
+
+A job cost about 69 µs of server CPU: 25 in socket calls, 16 in the loops, 7 in checking requests, and the rest spread thin. The cluster allocated 19 KB for it,
+two thirds of that in copies of its 506 bytes of results.
+
+| Change | Evidence |
+|---|---|
+| A keep-best that loses is dropped at the gateway, after one shared read (51f44c9) | Keyed: 57,848; 64,604; 73,052 jobs/s before, 78,531; 79,285; 88,589 after, with the changes of [wake-ups](wake-ups.md). Plain, without and with it: 77,478; 90,201; 94,345 and 82,096; 91,096; 102,179 |
+| Runs of like tuples are checked without being decoded (c738daf) | Checking a job's results had cost 1.9 µs. Not timed alone |
+| Results travel compressed, and the halves stay split between waves (66dad74) | 123,946; 89,368; 104,950 before and 118,461; 108,002; 106,689 after, on a shared machine: within the noise |
+| Slots and claims in a table whose misses overlap (2862b68) | A Go map took its misses one after another. Applying `single` fell from 3.25 to 2.25 s in equal profiles |
+| Entries and apply slices of 64 KiB, 32 in flight (db1b501) | 95,641 and 103,497 before, 100,525 and 109,813 after |
+| Two socket readers and writers, not four (db1b501) | The same two before; 101,480 and 110,276 after |
+| A profile for the compiler | 96,556; 105,151; 102,660; 107,859 without, 111,933; 101,588; 109,930; 115,015 with |
+
+The two rows of db1b501 leave out a first round, in which the host was busy (54,005 before; 98,250 and 69,996 after). A whole earlier sitting, in which the
+virtual CPUs waited 40 to 75 s a run for the host's, told nothing about the same settings and was thrown away.
+
+Tried as switches in a build that was not kept, with no gain: a heap ballast four times as large (87,123 and 96,585), `GOMAXPROCS` of 3 or 4, a shorter time slice from
+the kernel, always splitting the halves, and writing up to eight replies on the loop.
+
+**The shared read has a cost.** It comes before the finish, so on a 2 ms network it adds two round trips. It is made only when it saves the finish's second
+commit, or when a gateway handles over 10,000 finishes a second. Merging keep-bests in the outbox instead was rejected on paper: with two matching tuples, one
+merged update does not equal the two.
+
+**Open takes from a nearly empty bag** now get their offer while the `out` commits (f3170d1). Against the directed rate: 0.58, 0.45, 0.45, 0.42, 0.45, 0.50 before,
+and 0.60, 0.51, 0.54, 0.51, 0.44, 0.55 after.
+
 ## What limits it now
 
-The back of the node that leads the job shard. It leads the jobs and also applies the results, the best score and the collector's takes
-as a follower. Next would be to apply other shards' entries on another core, which needs a store that two goroutines can use. That was not
-built. Total CPU is close behind: the servers spend about 90 µs a job, two fifths of it in socket calls for the two requests.
+With thousands of workers, socket calls: over two fifths of the servers' CPU, for two requests a job. A hot `update` and a keyed campaign have the same profile.
+Eight separate Valkeys split their work and copy it once, while each of our three nodes applies every job, so 1.5 times their rate would need a job to cost
+less than its socket calls and applies do now. A claim that brought its parameter along would halve the requests, but Valkey's workload would then differ from ours.
 
-With few workers the limit is latency. A job is three rounds among the replicas in series: the parameter's read barrier, the finish, and
-the delivery of its results. PostgreSQL and Valkey need one. Answering a finish before its results are stored would save a round and
-break the promise that a later read finds them.
+With few workers it is latency. A job is a read and two commits in series, the finish and the delivery of its results, where PostgreSQL has one commit. With the data
+in memory, 64 workers did 13,495 jobs/s on a machine where PostgreSQL does about 15,000 on disk, so no work on the log can double it. Three ways to drop the second commit
+were worked through, and none was built:
 
-A hot tuple that is taken and put back costs one commit and one client round trip a cycle, about 1 ms here, and the hand-off already rides in the
-`out`'s entry. PostgreSQL's row lock costs one commit too, so the two are level. No other design was tried.
+| Design | Why not |
+|---|---|
+| Answer once the outbox is committed, and have probes and counts on the results' shard first drain the senders | A blocked take would miss an acknowledged result while the job's shard is down, which breaks the fourth promise |
+| Log the results as an intent on their shard, beside the finish | The same, if that shard's leader dies before it logs the resolution |
+| One log write for both shards, where one node leads both | The two groups elect separately, so one entry can survive without the other |
 
-A keyed campaign on three nodes has the same flat profile, with Raft's work for each entry added, since a turn's jobs spread over 21 groups. Every node
-still applies every job, where eight separate Valkeys split the work. No other design was tried.
+With syncs of 5 ms, each of the two commits also waits for the sync before its own. Two writes in flight would end that, but the log tells a torn write from damage by
+there being only one.
+
+A hot tuple that is taken and put back costs one commit and one client round trip a cycle, as PostgreSQL's row lock does. Pointing all workers at the leader, which is the
+most that moving clients could give, made 1,129; 1,298; 1,748 cycles a second against 1,068; 1,132; 1,561 through all nodes, and PostgreSQL 766; 1,300; 1,232. Handing the tuple on
+before its `out` has committed would be faster, and could hand out a tuple that never existed.
