@@ -1,9 +1,13 @@
 """Workers as real processes: signals, fork, multiprocessing and the interpreter lock."""
 
 import multiprocessing
+import os
 import random
 import signal
+import subprocess
+import sys
 import time
+from textwrap import dedent
 
 import pytest
 
@@ -181,3 +185,30 @@ def test_sigterm_ends_a_child_that_has_just_been_forked_and_spares_its_parent(sp
         time.sleep(0.3)
     """)
     assert worker.wait(30) == 0
+
+
+def test_a_program_with_green_threads_runs_and_dies_of_sigterm(shardline_cluster, space):
+    program = f"""
+        from gevent import monkey
+        monkey.patch_all()
+        import os, signal, time, shardline
+        shardline.connect(space={space.name!r}).out("green")
+        os.kill(os.getpid(), signal.SIGTERM)
+        time.sleep(60)
+    """
+    env = {**os.environ, "SHARDLINE_ADDR": shardline_cluster.addresses}
+    ended = subprocess.run([sys.executable, "-c", dedent(program)], env=env, timeout=10)
+    assert ended.returncode == -signal.SIGTERM
+    assert space.try_read("green") == ("green",)
+
+
+def test_a_later_sigterm_handler_is_not_followed_by_other_signals(spawn):
+    worker = spawn("""
+        import signal, time
+        signal.signal(signal.SIGTERM, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGURG])
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(0.4)
+        print(len(signal.sigpending()))
+    """)
+    assert worker.stdout.read() == "0\n"

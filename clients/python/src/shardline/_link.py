@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import os
 import select
-import signal
 import socket
 import threading
 import time
@@ -25,6 +24,7 @@ from ._clock import Clock
 from ._dial import Dialer, Target
 from ._engine import Engine
 from ._log import warn
+from ._threads import start_thread
 
 _READ_BYTES = 1 << 16
 _WRITE_BYTES = 1 << 18
@@ -59,7 +59,7 @@ class Link:
         self._asleep = False
         self.ended = False
         self._joiners: list[threading.Lock] = []
-        threading.Thread(target=self._run, name="shardline", daemon=True).start()
+        start_thread(self._run)
 
     # For any thread, and for signal handlers.
 
@@ -106,8 +106,6 @@ class Link:
     # The link's own thread.
 
     def _run(self) -> None:
-        # A signal delivered here would not wake the main thread, which runs its handler.
-        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
         engine = self._engine
         ending: errors.ShardlineError = errors.Closed("the client was closed")
         try:

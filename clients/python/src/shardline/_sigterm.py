@@ -8,6 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 
+from ._threads import start_thread
+
 # Ignored by default and all but unused, so it can interrupt a wait without harm.
 _NUDGE = signal.SIGURG
 _NUDGE_AFTER = (0.1, 0.4, 1.5)
@@ -34,7 +36,7 @@ class Sigterm:
             reader, writer = self._pipe = os.pipe()
             os.set_blocking(writer, False)
             _replace_wakeup_fd(-1, writer)
-            threading.Thread(target=_nudge, args=(reader,), name="shardline", daemon=True).start()
+            start_thread(lambda: self._nudge(reader), unless_green=True)
         if signal.getsignal(_NUDGE) == signal.SIG_DFL:
             signal.signal(_NUDGE, _do_nothing)
         signal.signal(signal.SIGTERM, self._handle)
@@ -58,21 +60,22 @@ class Sigterm:
 
     def _handle(self, _number: int, _frame: object) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        self._last_act()
-        signal.raise_signal(signal.SIGTERM)
-        os._exit(128 + signal.SIGTERM)  # process 1 of a container ignores the default action
+        try:
+            self._last_act()
+        finally:
+            signal.raise_signal(signal.SIGTERM)
+            os._exit(128 + signal.SIGTERM)  # process 1 of a container ignores the default action
 
-
-def _nudge(reader: int) -> None:
-    """Never send SIGTERM itself: a child that native code forked writes to the same pipe."""
-    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-    main = threading.main_thread().ident
-    assert main is not None
-    while numbers := os.read(reader, 256):
-        for delay in _NUDGE_AFTER if signal.SIGTERM in numbers else ():
-            time.sleep(delay)
-            if signal.getsignal(_NUDGE) is _do_nothing:
-                signal.pthread_kill(main, _NUDGE)
+    def _nudge(self, reader: int) -> None:
+        """Never send SIGTERM itself: a child that native code forked writes to the same pipe."""
+        main = threading.main_thread().ident
+        assert main is not None
+        while numbers := os.read(reader, 256):
+            for delay in _NUDGE_AFTER if signal.SIGTERM in numbers else ():
+                time.sleep(delay)
+                ours = signal.getsignal(signal.SIGTERM) == self._handle
+                if ours and signal.getsignal(_NUDGE) is _do_nothing:
+                    signal.pthread_kill(main, _NUDGE)
 
 
 def _do_nothing(_number: int, _frame: object) -> None:
