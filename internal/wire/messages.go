@@ -61,7 +61,7 @@ const (
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
-	OpAcknowledge               // a named OpInp's Name, Pattern and Max. Its shard forgets its tuples, and refuses retries.
+	OpAcknowledge               // a named OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
