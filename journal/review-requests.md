@@ -38,5 +38,6 @@ These are arguments from the code, not new tests.
 ## Left as it is
 
 - Hunts and supplies are bounded by time (1 s and 5 s after their last use), not by number.
+- Finishes that wait for a contest, for at most 400 ms, are not counted in the backlog that holds clients back.
 - A Deliver sends one scout for each update, even if many have the same pattern.
 - Under gevent, SIGTERM may end the process without handing its jobs back. They return when their leases run out.
