@@ -37,6 +37,7 @@ func TestHelloNamesTheClaimsStillHeld(t *testing.T) {
 func TestFrozenNodeCostsUnderASecond(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
 		time.Sleep(time.Minute)
+		synctest.Wait() // An idle ping is due at this very instant.
 		n.change(func() { n.frozen = true })
 		start := time.Now()
 		begin(t.Context(), s, out)
