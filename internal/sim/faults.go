@@ -10,6 +10,8 @@ import (
 
 // nemesis is the state of one round of faults.
 type nemesis struct {
+	// cutPower is set once a machine has lost power, other than to have its disk harmed.
+	cutPower bool
 	// active counts the faults that have not been undone.
 	active int
 	// lost are the servers whose disks were harmed. The promises allow a minority of the
@@ -157,6 +159,7 @@ func (v *server) outage(t *world.Task, stop func()) {
 }
 
 func (v *server) powerOff() {
+	v.s.nemesis.cutPower = true
 	if v.PowerOff(); v.backup == nil || v.s.Chance(0.5) {
 		v.backup = v.Disk.Backup()
 	}

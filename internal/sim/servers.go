@@ -217,10 +217,10 @@ func (s *simulation) mend(t *world.Task) {
 	s.nemesis = nemesis{}
 }
 
-// followAdvice is the operator, who is needed only after a disk was lost: to vouch for
-// the sound ones, and to remove a lost node if it is listed under an old address.
+// followAdvice is the operator, who is needed only after a disk was lost: to vouch for the
+// sound ones after a power cut, and to remove a lost node if it is listed under an old address.
 func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
-	if strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
+	if s.nemesis.cutPower && strings.Contains(strings.Join(status.Advice, ""), "node vouch") {
 		s.counts["vouches"]++
 		for _, v := range s.servers {
 			if !v.lost() || !v.mayBeOlder {
