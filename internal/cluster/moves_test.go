@@ -162,7 +162,7 @@ func TestDeadNodeIsRemovedThoughItsSuccessorRebootsAtAnyStage(t *testing.T) {
 			r := found(t, 3, cluster.Config{Shards: 4})
 			r.count(0)
 			r.nodes[2].PowerOff()
-			r.Run(3 * time.Second)
+			r.Run(10 * time.Second)
 			successor := r.add(nil)
 			r.Run(time.Second)
 			require.NoError(t, r.admin(r.nodes[0], admin.RemoveNode, admin.NodeRef{Addr: addr(2)}, nil))

@@ -15,6 +15,8 @@ const (
 	loadSampleGap = time.Second
 	// leastTerm lets a leader that must go first serve the calls that waited for its election.
 	leastTerm = 2 * time.Second
+	// giveUpAfter is the silence that tells a dead node from one that restarts while it is removed.
+	giveUpAfter = 10 * time.Second
 )
 
 // replicas is the groups that this node leads, and its work on them.
@@ -242,7 +244,7 @@ func (r *replica) steer() {
 // What an unwanted member is still worth to its group, in the order of removal.
 const (
 	worthless = iota // it does not vote, or never will again
-	givenUp          // it is down, and the operator has removed it
+	givenUp          // it is long silent, and the operator has removed it
 	unreachable
 	useful
 	leading
@@ -255,7 +257,7 @@ func (c *Cluster) worth(member consensus.Member) int {
 		return worthless
 	case listed != nil && listed.State == catalog.Replaced && (down || c.displaced(listed)):
 		return worthless
-	case down && listed.State == catalog.Removed:
+	case down && listed.State == catalog.Removed && c.awake-c.peer(member.Node).heard > giveUpAfter:
 		return givenUp
 	case down:
 		return unreachable
