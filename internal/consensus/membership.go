@@ -11,12 +11,7 @@ import (
 )
 
 func (m Membership) byID(id uint64) (Member, bool) {
-	for _, member := range m.Members {
-		if member.ID == id {
-			return member, true
-		}
-	}
-	return Member{}, false
+	return m.find(func(member Member) bool { return member.ID == id })
 }
 
 func (m Membership) votes(id uint64) bool {

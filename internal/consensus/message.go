@@ -44,6 +44,7 @@ const (
 	msgPong
 )
 
+// inDoubt is a heartbeat response's token; see message.
 const inDoubt = 1
 
 // message is a Raft message or one of the above. Raft's heartbeats carry more than usual:

@@ -31,7 +31,8 @@ func (r *runner) wake() {
 	}
 }
 
-// lend is wake, but takes the turn itself if none is under way.
+// lend is wake, but takes the turn itself if none is under way. The caller must hold no
+// lock that a turn takes, and must not recover from panics, as an HTTP handler does.
 func (r *runner) lend() {
 	if r.asked.Add(1) > 1 {
 		return

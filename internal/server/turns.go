@@ -10,7 +10,7 @@ import (
 // A node has two halves: the front, which is its gateway and clients, and the back,
 // which is everything else. While the node is lightly loaded, the loop runs both, so a
 // request pays for no wake-up between them. Once they keep one core busy, the front
-// takes its turns on a goroutine of its own.
+// takes its turns beside the loop, through a runner of its own.
 
 // The percent of one core from which the halves split, and below which they join again.
 const splitAbove, joinBelow = 75, 55

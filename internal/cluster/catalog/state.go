@@ -21,8 +21,8 @@ import (
 // MemberState is how far a member is from leaving.
 type MemberState uint8
 
-// A member only ever moves down this list. Removed and Replaced ones are forgotten
-// once they hold no replica.
+// A member only moves down this list, unless it is reinstated. Removed and Replaced ones
+// are forgotten once they hold no replica.
 const (
 	Active MemberState = iota
 	// Draining members hand their replicas to others.
