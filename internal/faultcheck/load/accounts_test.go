@@ -103,7 +103,7 @@ func TestScoreboard(t *testing.T) {
 		"refused result stored":  {verdict.OneResult, func(b *scoreboard) { b.audit(5, 1, []int64{5, 9}) }},
 	} {
 		b := &scoreboard{Verdict: verdict.New(io.Discard), name: name}
-		b.finished(5)
+		b.finished(5, 1)
 		test.events(b)
 		expectBroken(t, b.Verdict, test.broken, name)
 	}

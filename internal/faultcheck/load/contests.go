@@ -39,7 +39,7 @@ func startContests(r *Run) (audit func()) {
 		if i%2 == 0 {
 			c.clients, c.jobTag, c.resultTag = withHTTP(r.keyed), jobTag, resultTag
 		}
-		if i%4 == 3 {
+		if i%4 >= 2 {
 			c.kind, c.sign = keepMin, -1
 		}
 		r.repeat(r.OpsPerSecond/4/contests/requestsPerRound, c.play)
@@ -110,10 +110,25 @@ func (c *contest) update(entrant *client, rank int64) {
 	c.readBest()
 }
 
+// work returns a job, the effects of its finish, and what those add to the jobs done. In a
+// keyed space, the keep-best is mostly the only effect on another shard than the job's,
+// which a gateway may settle by a shared read.
+func (c *contest) work(rank int64) (job shardline.Tuple, e effects, adds int64) {
+	e.outs = []shardline.Tuple{c.result(rank)}
+	if c.jobTag == jobTag && !oneIn(3) {
+		e.updates = []update{c.keepBest(rank)}
+		c.run.Add("finishes whose only far effect is a keep-best", 1)
+		return shardline.Tuple{c.jobTag, c.ticket(rank), c.name + "-job"}, e, 0
+	}
+	done := update{kind: add, pattern: c.anyDone(), field: 1, delta: 1, initial: shardline.Tuple{c.anyDone()[0], 0}}
+	e.updates = []update{done, c.keepBest(rank)}
+	return shardline.Tuple{c.jobTag, c.ticket(rank) + 1e9, c.name}, e, 1
+}
+
 // finish may have a rival, who releases the same claim through another gateway: at
 // about the same time, or as soon as the result can be seen, which must be too late.
 func (c *contest) finish(entrant *client, rank int64) {
-	job := shardline.Tuple{c.jobTag, c.ticket(rank) + 1e9, c.name}
+	job, e, adds := c.work(rank)
 	entrant.out(job)
 	held, _ := entrant.claimStored(shardline.Pattern(job))
 	finishing, answered := context.WithCancel(c.run.ctx)
@@ -129,10 +144,9 @@ func (c *contest) finish(entrant *client, rank int64) {
 	}
 	rivals.Go(func() { c.awaitJob(finishing, job, rank) })
 	pause(c.run.ctx, rand.N(4*time.Millisecond))
-	done := update{kind: add, pattern: c.anyDone(), field: 1, delta: 1, initial: shardline.Tuple{c.anyDone()[0], 0}}
-	s, accepted := entrant.settle("finish", held, effects{[]shardline.Tuple{c.result(rank)}, []update{done, c.keepBest(rank)}})
+	s, accepted := entrant.settle("finish", held, e)
 	if answered(); accepted {
-		c.finished(rank)
+		c.finished(rank, adds)
 	}
 	var reads sync.WaitGroup
 	reads.Go(c.readBest)

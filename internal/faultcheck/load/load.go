@@ -57,6 +57,8 @@ var workloads = map[string]workload{
 	"deep":       startDeep,
 	"parameters": startParameters,
 	"contests":   startContests,
+	"drains":     startDrains,
+	"drops":      startDrops,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

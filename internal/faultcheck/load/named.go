@@ -23,11 +23,13 @@ type named struct {
 	answer any
 }
 
+func newName() string { return fmt.Sprintf("%016x", rand.Uint64()) }
+
 // send repeats the request from one client after another, often giving up on a try
 // while it is under way, until it has an answer. Sometimes two callers do so at once.
 func (n *named) send() (answer any, s span) {
 	r := n.clients[0].run
-	n.id, s.call = fmt.Sprintf("%016x", rand.Uint64()), r.Now()
+	n.id, s.call = newName(), r.Now()
 	var twin sync.WaitGroup
 	var second any
 	twinned := oneIn(8)

@@ -17,6 +17,8 @@ type scoreboard struct {
 	floor standing
 	// accepted are the ranks of all acknowledged entries, and finishes of those that were finishes.
 	accepted, finishes []int64
+	// added is what those finishes added to the jobs done.
+	added int64
 	// seen has a read for each rank that was seen as the best.
 	seen map[int64]string
 }
@@ -36,13 +38,14 @@ func (b *scoreboard) updated(rank int64) {
 	b.accepted, b.floor.best = append(b.accepted, rank), max(b.floor.best, rank)
 }
 
-func (b *scoreboard) finished(rank int64) {
+func (b *scoreboard) finished(rank, adds int64) {
 	b.updated(rank)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.finishes = append(b.finishes, rank)
 	b.floor.results++
-	b.floor.done = max(b.floor.done, b.floor.results)
+	b.added += adds
+	b.floor.done = max(b.floor.done, b.added)
 }
 
 func (b *scoreboard) sawBest(read string, least, rank int64) {
@@ -79,7 +82,7 @@ func (b *scoreboard) audit(best, done int64, results []int64) {
 		b.Violate(verdict.Linearizable, "%s: the best of the ranks %v is %d", b.name, b.accepted, best)
 	}
 	slices.Sort(results)
-	if slices.Sort(b.finishes); !slices.Equal(results, b.finishes) || done != b.floor.results || b.floor.done > done {
+	if slices.Sort(b.finishes); !slices.Equal(results, b.finishes) || done != b.added || b.floor.done > done {
 		b.Violate(verdict.OneResult, "%s: the finishes %v left the results %v and %d jobs done, and %d were seen", b.name, b.finishes, results, done, b.floor.done)
 	}
 }

@@ -111,6 +111,11 @@ var Bugs = []Bug{
 		faults: "delay,slow-links", breaks: falseNone,
 	},
 	{
+		Name:   "winning-finish-loses-its-score",
+		edits:  []edit{{"internal/gateway/contests.go", "holder == nil || command.Replaces(&t.challenge.Updates[0], holder)", "holder == nil"}},
+		faults: "", flags: []string{"--workloads=contests"}, breaks: []verdict.Promise{verdict.Linearizable},
+	},
+	{
 		Name:   "finish-acknowledged-before-delivery",
 		edits:  []edit{{"internal/leader/couriers.go", "c.arrived < outcome.Receipts[0].Position {", "false {"}},
 		faults: "", breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
@@ -141,6 +146,21 @@ var Bugs = []Bug{
 		Name:   "http-ignores-ids",
 		edits:  []edit{{"internal/httpapi/requests.go", `if r.Name == "" {`, `if r.Name = ""; false {`}},
 		faults: "drop-replies", breaks: repeated,
+	},
+	{
+		Name:   "acknowledged-take-runs-again",
+		edits:  []edit{{"internal/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
+		faults: "", breaks: []verdict.Promise{verdict.OneAnswer},
+	},
+	{
+		Name:   "abandoned-drop-stays",
+		edits:  []edit{{"internal/gateway/drops.go", "g.ticks%resumeDropsEvery != 0 ||", "true ||"}},
+		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.NoLeftovers},
+	},
+	{
+		Name:   "returned-folder-stays-replaced",
+		edits:  []edit{{"internal/cluster/catalog/apply.go", "s.reinstate(s.Member(c.Member.ID))", ""}},
+		faults: "folder-returns", breaks: []verdict.Promise{verdict.Repairs},
 	},
 	{
 		Name:   "older-disk-trusted",

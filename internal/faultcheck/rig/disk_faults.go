@@ -86,6 +86,20 @@ func olderFolder(r *Rig, nodes []*Node) {
 	r.spoilDisks(nodes, 1, 0, func(n *Node) { n.ReplaceFolder(older[n]) })
 }
 
+// folderReturns starts a node with an empty folder, as if its disk had not been mounted, and
+// gives it its own back at any stage of its replacement.
+func folderReturns(r *Rig, nodes []*Node) {
+	r.spoilDisks(nodes, 1, 1, func(n *Node) {
+		n.Kill()
+		own, away := n.CopyFolder(), r.upTo(250*time.Millisecond<<r.random.IntN(5))
+		n.ReplaceFolder("")
+		n.Start()
+		r.sleep(away)
+		n.ReplaceFolder(own)
+		r.Logf("%v has its folder back after %v", n, away)
+	})
+}
+
 // twoDisks rolls back two disks at once, or rolls back one and empties another.
 func twoDisks(r *Rig, nodes []*Node) {
 	emptied := r.random.IntN(3) / 2

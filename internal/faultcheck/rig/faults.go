@@ -46,6 +46,7 @@ var faults = map[string]fault{
 	"damage":          damage,
 	"empty-folder":    emptyFolder,
 	"older-folder":    olderFolder,
+	"folder-returns":  folderReturns,
 	"two-disks":       twoDisks,
 	"add-and-drain":   addAndDrain,
 	"replace":         replace,
