@@ -112,11 +112,13 @@ func (c *cluster) status() shardline.Status {
 
 var defaultSpace = tuple.Placement{Space: 1, Shards: shards}
 
-func (c *cluster) shardOf(t ...any) uint32 {
+func (c *cluster) shardOf(t ...any) uint32 { return c.shardIn(defaultSpace, t...) }
+
+func (c *cluster) shardIn(space tuple.Placement, t ...any) uint32 {
 	encoded, err := tuple.Append(nil, t...)
 	require.NoError(c.t, err)
 	fields := tuple.Fields(encoded, nil)
-	return defaultSpace.Shard(fields, tuple.AppendSignature(nil, fields))
+	return space.Shard(fields, tuple.AppendSignature(nil, fields))
 }
 
 // tupleOn returns an (int, string) tuple that is placed on the shard.
