@@ -99,6 +99,42 @@ has no fixed rate, loader or collector, and was not tuned further.
 
 Shardline's 43,000 to 53,000 are 1.6 to 1.9 times Valkey's best here.
 
+### After the second round of speed work
+
+All on 400600d. Cells with several figures are separate runs, in order. One load machine, unless said otherwise.
+
+| Jobs/s offered | Seconds | Claim p99 | Finish p50 | Finish p99 | Slowest | Note |
+|---|---|---|---|---|---|---|
+| 4,000 | 60 | 8.6 | 6.6 | 12.1 | 52 | |
+| 4,000 | 30 | 13.7 | 9.0 | 18.6 | 330 | the busiest leader killed halfway |
+| 4,000 | 30 | 10.0, 10.6, 10.2 | 10.4, 7.0, 10.4 | 18.4, 14.8, 18.9 | 42 | the two survivors |
+| 4,000 | 30 | 19.5, 20.9, 19.7 | 27.5, 28.7, 28.0 | **33.8, 34.6, 34.0** | 76 | a build that sleeps 5 ms before each log sync |
+| 20,000 | 30 | 14.5, 19.1, 13.3 | 9.9, 10.7, 10.2 | 19.2, 24.8, 20.0 | 106 | |
+| 25,000 | 30 | 11.3, 10.9 | 10.2, 9.6 | 18.8, 17.7 | 67 | |
+| 30,000 | 30 | 13.4, 14.3 | 11.8, 12.3 | 22.5, 24.7 | 247 | |
+| 35,000 | 30 | **3,539, 5,636, 5,571** | 23, 29, 30 | **414, 553, 541** | 10,027 | only 28,500 to 30,300 were done |
+| 40,000 | 30 | **1,049** | 33 | **336** | 4,325 | |
+| 35,000 | 25 | 15.5 | 18.3 | **33.3** | 57 | four load machines |
+| 40,000 | 25 | 17.7 | 20.4 | **36.1** | 75 | four load machines |
+| 50,000 | 25 | **27.6** | 29.6 | **57.1** | 90 | four load machines |
+
+So **30,000 jobs/s** is the highest rate that kept the target, narrowly, and all seven runs from 20,000 to 30,000 kept it.
+
+The stalls of seconds above that came from the one load machine's network. The servers were about 60% busy, and that machine had
+resent 1.6 million TCP segments by the end of its third run at 35,000. With the same 6,000 workers on four machines (`--parts 4`), they were gone.
+
+**Slow syncs still miss the target,** by 9 ms instead of 16. A claim costs about two syncs more, and a finish four.
+
+**Without `--rate`,** for 20 s: 80,051, 83,348 and 83,216 jobs/s, at a p99 of 126, 150 and 141, and with slowest requests of 725, 1,352 and 958.
+From four load machines it was 86,967, at a p99 of 85 and a slowest of 264.
+
+**200,000 separate requests a second,** three runs as above: 199,745, 199,622 and 199,502. The rate is held and **the tail is not**. The load
+machines' p99 for `out` and `in` was 36 to 37, 49 to 52 and 47 to 51, but for one machine's `out` in the second run, at 119. For `rd` it was 28 to 42.
+
+**Valkey** 9.1, set up as above on the same servers, with `-w 6000 -prefetch` from one load machine: 32,773 and 29,446 jobs/s, at a whole job's
+p99 of 606 and 981. A third run failed to connect, as the load machine had run out of ports. With 512 workers it did 26,699, at a p99 of 31.
+Shardline's 80,000 to 83,000 are 2.4 to 2.5 times Valkey's best. Valkey's slowest jobs took over 7 s, so the load machine's network may have held it back too.
+
 ## One keyed bag on more servers
 
 `bench campaign --keyed --space S --workers W --parts P --part N`, with 2,000 workers for each server, 64 shards, and 20 to
@@ -198,6 +234,34 @@ It finished 91,311,349 jobs at 233,925 a second, within 5% of the short runs, an
 copies. All were then taken and verified. The 23 servers whose records were kept peaked at 76 GiB of disk together, which is
 14 bytes for each copy of a result, and none passed 1.7 GiB of memory. The one folder that was followed afterwards shrank from
 3.4 GiB to 103 MiB. Look-ups, restarts and rebuilds at this size were not run.
+
+## Ten times more data than memory
+
+One 8-core machine ran the load and three nodes, without TLS, on 400600d. Each node had a memory cgroup of its own, which counts the page cache, and
+there was no swap. All results lay on one shard with three replicas.
+
+```sh
+shardline bench deep --server-flag=--memory=256MiB --results N --rate 4000 --timeout 10m [--duration 30s]
+```
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Cap for each node, MiB | 256 | 256 | 384 |
+| Results stored at first; seconds a phase | 210 million; 10 | 210 million; 30 | 300 million; 10 |
+| Data for each node, MiB; times the cap | 2,800; 10.9 | 2,870; 11.2 | 3,971; 10.3 |
+| Highest resident size, MiB | 218 | 219 | 218 |
+| Results stored a second | 10.7 million | 11.5 million | 10.3 million |
+| First probe by ID, which builds the index | 4.8 s | 5.3 s | 6.3 s |
+| Probe p99: present, absent, beside the campaign | 0.9, 1.6, 2.9 | 1.3, 2.0, 2.6 | 0.8, 1.8, 2.9 |
+| Jobs/s: empty, full | 3,989, 3,988 | 3,988, 3,988 | 3,986, 3,986 |
+| Finish p99: empty, full | 2.7, **4.2** | 2.7, **7.3** | 3.2, 3.1 |
+| Finish p99 when full, minutes after the load | **3.7** | 2.0 | 2.7 |
+| Export and drain, a second; finish p99 beside each | 2.4 million; 4.9, 4.8 | 2.4 million; 4.4, 4.4 | 2.4 million; 6.4, 5.4 |
+| Restart of all three | 0.34 s | 0.40 s | 0.37 s |
+| Rebuilding a lost node; the campaign's rate and p99 meanwhile | 7.1 s, 390 MiB/s; 99.8%, 15 | 6.8 s, 421 MiB/s; 99.7%, 12 | 10.8 s, 367 MiB/s; 99.7%, 15 |
+
+Every result was checked, and the kernel killed no node. The cgroups stood at their caps, with about 100 to 180 MiB of that as page cache. The full cluster's p99
+missed the 20% allowed in two runs of three just after the load, and in one later. The virtual disk may itself be cached by its host, so a slower disk would show slower probes.
 
 ## 1,000 server processes
 
