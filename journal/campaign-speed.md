@@ -120,3 +120,13 @@ there being only one.
 A hot tuple that is taken and put back costs one commit and one client round trip a cycle, as PostgreSQL's row lock does. Pointing all workers at the leader, which is the
 most that moving clients could give, made 1,129; 1,298; 1,748 cycles a second against 1,068; 1,132; 1,561 through all nodes, and PostgreSQL 766; 1,300; 1,232. Handing the tuple on
 before its `out` has committed would be faster, and could hand out a tuple that never existed.
+
+## Short slices starved a busy node
+
+The last independent check, on 96 shards with tuples on disk and its CPUs 90% busy, broke the 5 s bound in four runs. No answer was wrong. A build that printed each
+lagging group showed leaders with 32 committed entries unapplied, and up to 70 groups queued. It was my tuning. A slice of 64 KiB, at 1 KiB for each entry, applied
+64 entries in a turn that could take in thousands. And an entry that needs the disk waited for its own fetch, so 32 small entries in flight took 32 turns. The benchmarks
+had shown neither, since their turns were fast and nothing was on disk.
+
+The slice now doubles while the queue stays full, queued entries share one fetch, and eight small entries are in flight again. On nine CPUs the same seed went from
+waits of over 9 s to 4.4 s with the slices and entries mended, and to 3.1 s with the shared fetch.

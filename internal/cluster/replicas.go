@@ -90,9 +90,9 @@ func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) cons
 	return r
 }
 
-func (r *replica) Fetch(data []byte, ready func()) bool {
+func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 	fetcher, ok := r.Machine.(consensus.Fetcher)
-	return ok && fetcher.Fetch(data, ready)
+	return ok && fetcher.Fetch(entries, ready)
 }
 
 func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {

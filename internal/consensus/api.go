@@ -55,9 +55,9 @@ type Machine interface {
 
 // Fetcher is a Machine whose entries may need its disk.
 type Fetcher interface {
-	// Fetch may be given an entry just before Apply. If it returns true, the group applies
+	// Fetch may be given the entries that Apply gets next. If it returns true, the group applies
 	// nothing until it has called ready.
-	Fetch(data []byte, ready func()) bool
+	Fetch(entries [][]byte, ready func()) bool
 }
 
 // Group is what a Machine may ask of its Raft group. These may be called from

@@ -4,13 +4,29 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// What one Flush applies, so that neither a busy group nor a replica that catches up
-// holds back the turn's messages for long.
+// One Flush applies a slice of what is committed, so that neither a busy group nor a replica
+// that catches up holds back the turn's messages for long. A turn takes in far more than the
+// least slice, so the slice doubles at each tick that finds the queue was never empty since the last.
 const (
-	applyBytesPerFlush = 64 << 10
+	leastApplySlice = 64 << 10
+	mostApplySlice  = 2 << 20
 	// applyEntryCost is counted for each entry besides its data.
-	applyEntryCost = 1 << 10
+	applyEntryCost = 128
 )
+
+type applySlice struct {
+	bytes   int
+	emptied bool
+}
+
+func (s *applySlice) tick() {
+	if s.emptied {
+		s.bytes /= 2
+	} else {
+		s.bytes *= 2
+	}
+	*s = applySlice{bytes: min(max(s.bytes, leastApplySlice), mostApplySlice)}
+}
 
 // applyBatch is committed entries, and what to tell Raft once they are applied.
 type applyBatch struct {
@@ -33,7 +49,7 @@ func (r *replica) wantApply() {
 // applyCommitted gives replicas their turns in order. It reports whether it
 // stopped only because it had done enough.
 func (h *Host) applyCommitted() (more bool) {
-	budget := applyBytesPerFlush
+	budget := max(h.applySlice.bytes, leastApplySlice)
 	for len(h.applying) > 0 && h.err == nil && !h.engine.Backlogged() {
 		if budget <= 0 {
 			return true
@@ -104,10 +120,11 @@ func (r *replica) apply(e *pb.Entry) {
 	}
 }
 
-// fetchFor reports whether e must wait while the machine reads its disk off the loop.
+// fetchFor reports whether e must wait while the machine reads its disk off the loop. The
+// entries behind it share that wait, or a busy node would apply one in each turn.
 func (r *replica) fetchFor(e *pb.Entry) bool {
 	fetcher, ok := r.machine.(Fetcher)
-	if !ok || r.fetched == e.GetIndex() || e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
+	if !ok || r.fetched >= e.GetIndex() {
 		return false
 	}
 	if r.fetchEnded == nil {
@@ -116,9 +133,25 @@ func (r *replica) fetchFor(e *pb.Entry) bool {
 			r.wantApply()
 		}
 	}
-	r.fetched = e.GetIndex()
-	r.loading = fetcher.Fetch(e.Data, r.fetchEnded)
+	r.loading = fetcher.Fetch(r.fetchAhead(), r.fetchEnded)
 	return r.loading
+}
+
+// fetchAhead returns the data of about a slice of the entries that wait, and counts them as fetched.
+func (r *replica) fetchAhead() (ahead [][]byte) {
+	size := 0
+	for _, batch := range r.toApply {
+		for _, e := range batch.entries {
+			if size >= leastApplySlice || onDisk(e) {
+				return ahead
+			}
+			r.fetched, size = e.GetIndex(), size+len(e.Data)+applyEntryCost
+			if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
+				ahead = append(ahead, e.Data)
+			}
+		}
+	}
+	return ahead
 }
 
 // loadBatch reads the first batch's data from the log on disk.

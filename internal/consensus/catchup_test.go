@@ -178,3 +178,25 @@ func TestAThawedFollowerDoesNotCostAnAppendPerRead(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.Less(t, after.Mallocs-before.Mallocs, uint64(reads*missed/4))
 }
+
+// The follower's turns are as slow as ticks, and each brings more than the least slice.
+func TestApplyingKeepsUpWhenTurnsAreSlow(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	slow := w.follower(0)
+	r := slow.host.replicas[0]
+	slow.frozen = true
+	for range 24 {
+		for range 10 {
+			w.write(0, 1, 20<<10)
+		}
+		// One turn: all that has come, a tick, and a flush.
+		held := slow.held
+		slow.held = nil
+		for _, do := range held {
+			do()
+		}
+		slow.host.Tick()
+		slow.host.Flush()
+	}
+	require.Less(t, w.leader(0).host.replicas[0].applied.index-r.applied.index, uint64(50))
+}

@@ -16,7 +16,7 @@ const (
 	entryBytes = 64 << 10
 	// An entry that is not full waits while openEntries are in flight, which makes
 	// batches grow with the load. A full one waits for fullEntries.
-	openEntries = 32
+	openEntries = 8
 	fullEntries = 64
 	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
 	justCommitted = 2 * time.Millisecond

@@ -100,7 +100,7 @@ func (r *replica) Apply(_ uint64, entry []byte) {
 	}
 }
 
-func (r *replica) Fetch(entry []byte, ready func()) bool { return r.machine.Fetch(entry, ready) }
+func (r *replica) Fetch(entries [][]byte, ready func()) bool { return r.machine.Fetch(entries, ready) }
 
 func (r *replica) Save() { r.machine.Save() }
 

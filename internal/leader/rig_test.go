@@ -124,7 +124,7 @@ func (r *rig) settle() {
 		busy = r.links.Flush()
 		busy = r.host.Flush() || busy
 		for ; r.applied < len(r.log); r.applied++ {
-			if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied], func() {}) {
+			if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied:r.applied+1], func() {}) {
 				r.runWork()
 			}
 			r.replica.Apply(0, r.log[r.applied])

@@ -13,23 +13,27 @@ const coldMark = 0xc3
 
 // MarkCold asks every replica to Fetch for an entry before applying it.
 func MarkCold(entry []byte) []byte {
-	if entry[0] == coldMark {
+	if isCold(entry) {
 		return entry
 	}
 	return slices.Insert(entry, 0, coldMark)
 }
 
-// Fetch reports whether applying an entry now would hold the loop for the disk. If so, it
+func isCold(entry []byte) bool { return entry[0] == coldMark }
+
+// Fetch reports whether applying these entries now would hold the loop for the disk. If so, it
 // reads ahead off the loop, and then calls ready.
-func (m *Machine) Fetch(entry []byte, ready func()) bool {
-	if entry[0] != coldMark {
+func (m *Machine) Fetch(entries [][]byte, ready func()) bool {
+	if !slices.ContainsFunc(entries, isCold) {
 		return false
 	}
 	needs := m.store.Needs()
 	var c command.Command
-	for _, rest := splitEntry(entry); len(rest) > 0; {
-		rest = decodeOver(&c, rest)
-		m.addNeeds(&needs, &c)
+	for _, entry := range entries {
+		for _, rest := splitEntry(entry); isCold(entry) && len(rest) > 0; {
+			rest = decodeOver(&c, rest)
+			m.addNeeds(&needs, &c)
+		}
 	}
 	return needs.Fetch(ready)
 }
