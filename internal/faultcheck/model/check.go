@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -43,6 +44,32 @@ var space = (&porcupine.NondeterministicModel{
 
 // Check says whether a history that begins with an empty space is linearizable.
 func Check(history []Event, timeout time.Duration) porcupine.CheckResult {
+	result := search(history, timeout)
+	if result == porcupine.Unknown && explainedByFew(history, timeout) {
+		return porcupine.Ok
+	}
+	return result
+}
+
+// explainedByFew is for a history with too many unknown outcomes to search. Any of them may never
+// have happened, so it is linearizable if it is with those of only some kinds. Few kinds go first.
+func explainedByFew(history []Event, timeout time.Duration) bool {
+	kinds, deadline := []Kind{Out, Take, Add, KeepMax, Swap, Release, Claim}, time.Now().Add(timeout)
+	for count := range len(kinds) {
+		for chosen := uint(0); chosen < 1<<len(kinds) && time.Now().Before(deadline); chosen++ {
+			leftOut := func(e Event) bool {
+				i := slices.Index(kinds, e.Kind)
+				return e.Unknown && i >= 0 && chosen&(1<<i) == 0
+			}
+			if bits.OnesCount(chosen) == count && search(slices.DeleteFunc(slices.Clone(history), leftOut), timeout/50) == porcupine.Ok {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func search(history []Event, timeout time.Duration) porcupine.CheckResult {
 	operations := make([]porcupine.Operation, len(history))
 	for i, e := range history {
 		operations[i] = porcupine.Operation{Input: e.Op, Call: int64(e.Call), Return: int64(e.Return)}

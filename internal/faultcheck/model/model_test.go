@@ -44,6 +44,7 @@ func TestModelTellsRightFromWrong(t *testing.T) {
 			history = append(history, Event{Op: op, Call: time.Duration(2 * i), Return: time.Duration(2*i + 1)})
 		}
 		assert.Equal(t, test.legal, Check(history, time.Minute) == porcupine.Ok, name)
+		assert.Equal(t, test.legal, explainedByFew(history, time.Minute), name)
 	}
 }
 
