@@ -1,6 +1,6 @@
 # The rehearsal at full size
 
-One run of [bench/rehearsal](../bench/rehearsal) on commit 9c36db4, on virtual machines joined by tunnels: five 4-core
+[bench/rehearsal](../bench/rehearsal) was run twice; [the second run](#the-second-run) has the current figures. The first was on commit 9c36db4, on virtual machines joined by tunnels: five 4-core
 servers with 16 GiB, 240 one-core machines with 25 Python workers each, and an 8-core machine that loaded, collected and
 checked. TLS and tokens were on, every server setting was the default, and the bag was not keyed, so all jobs lay on one shard.
 The tunnels use the machines' own cores, and processors can differ twofold between machines.
@@ -76,7 +76,7 @@ latencies the target needs jobs of 2.6 s or more, and 6,000 workers could then n
 **The finish p99** was measured with the bag's servers near 90% busy, of which the product took about a fifth. That the tunnels
 cause the tail is likely but was not shown. The practice run had 16.1 ms.
 
-None of the three was fixed, and the rehearsal was not repeated.
+None of the three was fixed before [the second run](#the-second-run).
 
 ## The fault check beside it
 
@@ -96,7 +96,7 @@ A fix to vouching (b621a95) landed meanwhile, so the same servers were restarted
 That **passed** too, with 3,311,396 requests and 1,086,792 jobs, under four power losses (two on all servers), one SIGKILL and three
 partitions. Its longest stall was 18.8 s, again during an 18 s split of two against three. That fix was then
 reverted (4a3b82e) because it could lose committed data, which this run did not expose: it changed no members. So the first run is the one
-that tested the final code.
+that tested the code as it then stayed.
 
 ## What practice found
 
@@ -116,3 +116,54 @@ before its finish is confirmed, but `with job:` would then no longer mean that t
 
 `check` reads the bag through `shardline export` and a process pool: 5 million jobs in 2.3 s on two CPUs. A job with a wrong molecule, planted,
 was reported. `practice.sh` passed with 50 workers and a frozen node, with a longest wait of 0.68 s.
+
+## The second run
+
+One run on 7ba5115, with the same commands and sizes, on fresh virtual machines joined by tunnels. The load took 70 s. A practice on twelve
+worker machines (400600d, 60 s, a power cut and a partition) passed first, with a longest wait of 0.69 s and 1.46% lost.
+
+| Target | First run | Second run | |
+|---|---|---|---|
+| 200,000 tuple operations a second for ten minutes | 218,676 | 220,307, which is 4,496 jobs/s | met |
+| Nothing lost or counted twice | | 2,703,044 jobs done, each with its 22 right results once; the other 87,296,956 in the bag, once and unchanged | met |
+| Claim p99 of 25 ms outside the faults | 16.1 ms | 10.4 ms | met |
+| Finish p99 of 25 ms outside the faults | 25.8 ms | 15.8 ms | met |
+| No stall over 1 s | 1.36 s | 0.72 s in a fault; 0.78 s to connect at the start | met |
+| Under 1% of worker time lost | 1.99% | **1.27%** | missed |
+
+The rate was about 4,570 jobs/s before the kill and 4,110 after it. The slowest ten seconds had 4,062, or 199,000 operations a second.
+No live worker lost a claim or saw an error. The counter ended at 13,587 after as many turns, no note was found twice, no probe answered wrongly, and
+the best score was right. One of 57,524 notes and two finishes went unrecorded, by workers that were killed between the request and its record.
+
+| Seconds | What happened | Claim p50 / p99 / longest | Finish p50 / p99 / longest |
+|---|---|---|---|
+| all | | 5.0 / 15.2 / 648 | 9.2 / 21.9 / 725 |
+| the rest | No fault; includes the start | 4.8 / 10.4 / 97 | 9.0 / 15.8 / 118 |
+| 57 to 102 | The leader of the four busiest shards lost power and its `--memory-dir`, and started again 15 s later | 4.7 / 13.5 / 423 | 9.0 / 45.8 / 695 |
+| 144 to 198 | The busiest shard's new leader was cut off from all machines for 30 s | 5.4 / 13.5 / 41 | 10.9 / 106 / 725 |
+| 240 to 325 | The leader of the second busiest was destroyed, and an empty machine started at its address 63 s later | 5.6 / 22.3 / 648 | 9.2 / 40.9 / 714 |
+| 500 to 515 | 600 workers got SIGKILL | 4.3 / 8.8 / 19 | 8.6 / 15.2 / 48 |
+
+The spans were chosen before the report was made, each to the end of its repair. Claims are those of the one worker in 19 that makes them.
+Outside the faults, the p99 was 8.6 for a read, 9.8 and 9.0 to take and put back the counter, **27.9** for an open take and 20.0 for an open probe.
+
+| The servers | |
+|---|---|
+| CPU from outside, tunnels included | The busiest was at 87, 94, 93 and 95% of four cores, at seconds 50, 140, 400 and 625. At second 400 the others were at 85, 83, 80 and, on the new one, 21%. |
+| CPU from inside | The `shardline` process had means of 0.50 to 0.81 cores (0.10 on the new server), and at most 1.45 over five seconds. The whole machines had 1.6 to 2.3. |
+| Memory from outside, page cache included | At most 18% of 16 GiB in those four readings |
+| Resident memory, from inside | At most 972 MiB |
+| Data folder | At most 2,685 MiB, on the server that had lost power |
+
+**Time lost still misses.** Of the 1.27 points, finishes are 0.82, reads 0.31, connecting 0.06 and the rest 0.08. A median finish and read come to 13 ms,
+which is itself 1% of the 1.3 s job. The same latencies would meet the target with jobs of 1.7 s or more. Part of the gain on the first run comes from the changed
+workers described above, so the two figures do not compare servers alone.
+
+Also seen:
+
+- The restarted server was `unvouched` for 24 to 29 s. Until then, the shards that it had not caught up on had no replica to spare.
+- The empty machine came just after `--rebuild-after`, so the busy shards had been given to the survivors, and it stayed nearly idle to the end.
+- `check` took 166 s, not the minute that the README promised. On the idle cluster, `shardline export` of the bag from another machine ran at 450,000 to 540,000
+  jobs a second, about 20 MB/s, with the exporter nearly idle. That **misses** the 2 million a second that one machine reaches. The cause was not found.
+
+The fault check that ran beside it is in [real-machines.md](real-machines.md#on-the-tuned-code).
