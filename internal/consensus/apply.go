@@ -47,17 +47,9 @@ func (r *replica) wantApply() {
 }
 
 // applyCommitted gives replicas their turns in order. It reports whether it
-// stopped only because it had done enough. Clients wait for leaders, so those may use half of
-// the slice first, however many followers are catching up.
+// stopped only because it had done enough.
 func (h *Host) applyCommitted() (more bool) {
-	half := max(h.applySlice.bytes, leastApplySlice) / 2
-	budget := half
-	for i := 0; i < len(h.applying) && budget > 0 && h.err == nil && !h.engine.Backlogged(); i++ {
-		if r := h.applying[i]; r.leadership != nil {
-			r.applyBatches(&budget)
-		}
-	}
-	budget = max(budget, 0) + half
+	budget := max(h.applySlice.bytes, leastApplySlice)
 	for len(h.applying) > 0 && h.err == nil && !h.engine.Backlogged() {
 		if budget <= 0 {
 			return true
@@ -65,18 +57,11 @@ func (h *Host) applyCommitted() (more bool) {
 		r := h.applying[0]
 		h.applying[0] = nil
 		h.applying = h.applying[1:]
-		r.applyBatches(&budget)
+		r.applyNext(&budget)
 		r.isApplying = false
 		r.wantApply()
 	}
 	return false
-}
-
-// applyBatches applies what the budget allows. A leader's batches are small and many.
-func (r *replica) applyBatches(budget *int) {
-	for left := len(r.toApply); left > 0 && len(r.toApply) == left && !r.loading && r.host.err == nil; left-- {
-		r.applyNext(budget)
-	}
 }
 
 // applyNext applies what the budget allows of the replica's first batch.
