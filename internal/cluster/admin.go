@@ -13,6 +13,8 @@ import (
 const (
 	askRepeatGap = 200 * time.Millisecond
 	askTimeout   = 5 * time.Second
+	// directAsks is how often an ask is sent before it also goes through other nodes.
+	directAsks = 2
 	// maxAsks bounds the changes in flight, and the callers that wait for a status.
 	maxAsks = 1024
 )
@@ -29,6 +31,7 @@ type asks struct {
 type openAsk struct {
 	ask
 	sentTo           NodeID
+	sends            int
 	sentAt, deadline time.Duration
 	// answer waits until this node's copy has reached its version.
 	answer *answer
@@ -77,9 +80,21 @@ func (c *Cluster) sendAsk(a *openAsk) {
 	if a.sentTo != 0 {
 		c.post(a.sentTo, kindAsk, &a.ask)
 	}
+	// The leader may keep its majority and still be out of this node's reach.
+	if a.sends++; a.sends > directAsks {
+		if relay := c.Neighbour(); relay != 0 && relay != a.sentTo {
+			relayed := a.ask
+			relayed.Origin = uint64(c.me.ID)
+			c.post(relay, kindAsk, &relayed)
+		}
+	}
 }
 
 func (c *Cluster) onAnswer(m *answer) {
+	if origin := NodeID(m.Origin); origin != 0 && origin != c.me.ID {
+		c.post(origin, kindAnswer, m)
+		return
+	}
 	c.onNews(&m.News)
 	for _, a := range c.asks.open {
 		if a.ID == m.ID {

@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/sim/world"
 )
 
 func TestSpaces(t *testing.T) {
@@ -98,4 +100,20 @@ func TestShardsServeWhileTheCatalogIsDown(t *testing.T) {
 		return leader == r.leader(1).Self()
 	})
 	assert.Contains(t, strings.Join(r.status(gateway).Advice, "\n"), "catalog has no leader")
+}
+
+// Whichever node leads the catalog, one of these cuts hides it from the asker.
+func TestANodeCutOffFromTheCatalogsLeaderAsksThroughAnother(t *testing.T) {
+	r := found(t, 5, cluster.Config{Shards: 10})
+	asker := r.nodes[4]
+	for i, other := range r.nodes[:3] {
+		heal := r.Net.Split([]*world.Machine{asker.Machine}, []*world.Machine{other.Machine})
+		r.Run(time.Second)
+		require.NoError(t, r.admin(asker, admin.CreateSpace, admin.Space{Name: fmt.Sprint("space", i)}, nil))
+		var spaces []admin.Space
+		require.NoError(t, r.admin(asker, admin.ListSpaces, nil, &spaces))
+		require.Len(t, spaces, i+2)
+		heal()
+		r.Run(time.Second)
+	}
 }

@@ -158,10 +158,12 @@ type ask struct {
 	ID      uint64
 	Version uint64
 	Change  *catalog.Change
+	// Origin is the asker, if the ask and its answer go through another node.
+	Origin uint64
 }
 
 type answer struct {
-	ID            uint64
+	ID, Origin    uint64
 	News          news
 	Space         catalog.Space
 	Code, Message string

@@ -10,10 +10,13 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
+	// string "Origin"
+	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+	o = msgp.AppendUint64(o, z.Origin)
 	// string "News"
 	o = append(o, 0xa4, 0x4e, 0x65, 0x77, 0x73)
 	o, err = z.News.MarshalMsg(o)
@@ -61,6 +64,12 @@ func (z *answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ID")
 				return
 			}
+		case "Origin":
+			z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
+				return
+			}
 		case "News":
 			bts, err = z.News.UnmarshalMsg(bts)
 			if err != nil {
@@ -99,16 +108,16 @@ func (z *answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *answer) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 5 + z.News.Msgsize() + 6 + z.Space.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message)
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + z.News.Msgsize() + 6 + z.Space.Msgsize() + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -124,6 +133,9 @@ func (z *ask) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Origin"
+	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+	o = msgp.AppendUint64(o, z.Origin)
 	return
 }
 
@@ -174,6 +186,12 @@ func (z *ask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Origin":
+			z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -194,6 +212,7 @@ func (z *ask) Msgsize() (s int) {
 	} else {
 		s += z.Change.Msgsize()
 	}
+	s += 7 + msgp.Uint64Size
 	return
 }
 

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,13 +117,18 @@ func (o *office) admit(fromAddr string, m *hello) {
 	}
 }
 
+// asker is the node that made an ask which came from that one.
+func (m *ask) asker(from NodeID) NodeID { return cmp.Or(NodeID(m.Origin), from) }
+
 func (c *Cluster) onAsk(from NodeID, m *ask) {
 	o := c.office()
 	switch {
+	case o == nil && NodeID(m.Origin) == from && c.catalogLeader() != 0:
+		c.post(c.catalogLeader(), kindAsk, m)
 	case o == nil:
 		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
 	case m.Change != nil:
-		same := func(p petition) bool { return p.from == from && p.ask.ID == m.ID }
+		same := func(p petition) bool { return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from) }
 		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) {
 			o.enqueue(petition{*m.Change, from, m})
 		}
@@ -258,7 +264,7 @@ func (o *office) applied(results []catalog.Result) {
 		if p.ask == nil {
 			continue
 		}
-		m := &answer{ID: p.ask.ID, News: *c.newsSince(p.ask.Version), Space: results[i].Space}
+		m := &answer{ID: p.ask.ID, Origin: p.ask.Origin, News: *c.newsSince(p.ask.Version), Space: results[i].Space}
 		if err := results[i].Err; err != nil {
 			m.Code, m.Message = string(err.Code), err.Message
 		}
@@ -271,6 +277,6 @@ func (o *office) confirmed(ticket uint64) {
 	for len(o.reads) > 0 && o.reads[0].ticket <= ticket {
 		r := o.reads[0]
 		o.reads = o.reads[1:]
-		o.c.post(r.from, kindAnswer, &answer{ID: r.ask.ID, News: *o.c.newsSince(r.ask.Version)})
+		o.c.post(r.from, kindAnswer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/command"
+	"github.com/shardline/shardline/internal/fault"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -27,11 +28,27 @@ func (t *task) administer() {
 }
 
 func (t *task) askCatalog() {
-	t.gateway.cluster.Admin(t.Name, t.Body, func(body []byte, err error) {
+	t.ask(t.Name, t.Body, func(body []byte, err error) {
 		if err != nil {
 			t.fail(err)
 		} else {
 			t.reply(&wire.Reply{Body: body})
+		}
+	})
+}
+
+// ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
+// out a lost majority as other requests do. The others are an operator's, who is told the cause.
+func (t *task) ask(command string, body []byte, done func([]byte, error)) {
+	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, t.Name)
+	t.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
+		switch {
+		case t.ended:
+		case err != nil && waits && slices.Contains([]fault.Code{fault.Timeout, fault.OutcomeUnknown}, fault.From(err).Code):
+			t.client.send(t.Request, &wire.Reply{Move: true})
+			t.ask(command, body, done)
+		default:
+			done(reply, err)
 		}
 	})
 }

@@ -32,9 +32,8 @@ func (t *task) dropSpace() {
 			return
 		}
 		note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: t.Name}) // plain data
-		g.cluster.Admin(admin.PutSetting, note, func(_ []byte, err error) {
+		t.ask(admin.PutSetting, note, func(_ []byte, err error) {
 			switch {
-			case t.ended:
 			case err != nil && fault.From(err).Code != fault.TooLarge: // a full catalog needs the drop
 				t.fail(err)
 			default:
