@@ -24,7 +24,11 @@ type sample struct {
 	Space string
 	// Held is a claim in force, and Finished one that a named request ended.
 	Held, Finished string
+	// Poses is how many results of each of poseKinds one finish wrote: enough to be compressed.
+	Poses int
 }
+
+const poseKinds = 4
 
 const sampleRows = 1500 // more than one block of a bag
 
@@ -72,7 +76,22 @@ func writeSample(t *testing.T, client *shardline.Client, space string) sample {
 	_, err = claim(3).Fail(ctx, "try again")
 	require.NoError(t, err)
 	s.makeRequests(t, keyed)
+
+	require.NoError(t, keyed.Out(ctx, shardline.Tuple{"job", 10}))
+	s.Poses = 22
+	var poses []shardline.Tuple
+	for kind := range poseKinds {
+		poses = append(poses, s.poses(kind)...)
+	}
+	require.NoError(t, claim(10).Finish(ctx, shardline.Effects{Outs: poses}))
 	return s
+}
+
+func (s sample) poses(kind int) (poses []shardline.Tuple) {
+	for i := range int64(s.Poses) {
+		poses = append(poses, shardline.Tuple{fmt.Sprint("pose", kind), i, float64(i) / 3, s.Space})
+	}
+	return poses
 }
 
 // makeRequests has the same effect and gets the same answers however often it is called.
@@ -161,6 +180,12 @@ func (s sample) check(t *testing.T, client *shardline.Client) {
 	}
 	require.ErrorIs(t, keyed.Out(ctx, shardline.Tuple{"spare", 1}, shardline.WithID("out")), shardline.ErrIDMismatch)
 	s.checkJobs(t, keyed)
+	for kind := range poseKinds {
+		pattern := shardline.Pattern{fmt.Sprint("pose", kind), shardline.Int, shardline.Float, shardline.String}
+		poses, err := client.Space(s.Space).InpMany(bounded(t), pattern, 100)
+		require.NoError(t, err)
+		require.ElementsMatch(t, s.poses(kind), poses)
+	}
 }
 
 func (s sample) checkJobs(t *testing.T, keyed *shardline.Client) {
