@@ -97,3 +97,9 @@ of reports with no word from the successor.
 A scripted test stops the successor at every 15 ms of its first 600. Without the fix 71 of its 80 cases fail, and with it three still did. In those, the
 successor had been promoted before the old member was seen to be down. Two of four voters then had one address, so one machine's loss stopped the shard.
 A replaced member is now removed as soon as its successor has spoken. The server test now waits for the replacement to end, as it had meant to.
+
+## A node that could not reach the catalog's leader
+
+On real machines, an 18 s partial partition failed a `space create` three times, each saying after 5 s that no majority could be reached. One could. Calls to shards have relays, but a
+node's asks went only straight to the catalog's leader. Faults on one machine had been too short to show it. An ask that is late now also goes through a neighbour, which
+forwards it once and keeps nothing: a relay that retried by itself could create a space again after it had been dropped. Commands on spaces also wait out a lost majority now (b82e7f3).

@@ -114,3 +114,10 @@ commit, which is what keeps it from taking two. That is read from the protocol a
 | 16 KiB | 2,279 | 36 | 3.1 / 12 | 3.1 / 11 | 164 MiB |
 | 128 KiB | 1,586 | 198 | 4.7 / 13 | 4.4 / 13 | 202 MiB |
 | 1 MiB | 419 | 419 | 19 / 62 | 16 / 52 | 375 MiB |
+
+## An hour at the peak
+
+`campaign --workers 6000 --rate 4000 --duration 60m` at 77b7e04, with nodes and load on six CPUs of a machine whose other CPUs and disk were busy with fault checks. It verified 14.4 million
+jobs with no election. The largest node had 225 MiB after one minute, 236 after 20, and 238 after 59; the closing audit took it to 255. Claim and finish had a p99 of 5.0 and 8.4 ms, a p99.9 of 17 and
+20 ms, and a slowest of 297 ms. Ten minutes on a machine with nothing else (400600d) gave a finish p99 of 5.8 ms, where the first round had 5.2 on another such machine. So huge pages
+explained the tails of short runs, and not this one. Its median is 3.6 ms: two commits in a row, on a disk that three nodes share.
