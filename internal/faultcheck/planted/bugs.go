@@ -13,7 +13,7 @@ var Bugs = []Bug{
 	{
 		Name:   "acknowledge-before-sync",
 		edits:  []edit{{"internal/wal/log.go", "l.writing, l.pending = b, nil", "l.writing, l.pending, l.durable = b, nil, b.sequence"}},
-		faults: "power-all", breaks: lost,
+		faults: "power-all", breaks: append([]verdict.Promise{verdict.Once}, lost...), // a lost take brings its tuple back
 	},
 	{
 		Name:   "library-ids-left-out-of-snapshots",
@@ -158,9 +158,10 @@ var Bugs = []Bug{
 		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.NoLeftovers},
 	},
 	{
+		// With a node to spare, the replicas would be rebuilt there.
 		Name:   "returned-folder-stays-replaced",
 		edits:  []edit{{"internal/cluster/catalog/apply.go", "s.reinstate(s.Member(c.Member.ID))", ""}},
-		faults: "folder-returns", breaks: []verdict.Promise{verdict.Repairs},
+		faults: "folder-returns", flags: []string{"--nodes=3"}, breaks: []verdict.Promise{verdict.Repairs},
 	},
 	{
 		Name:   "older-disk-trusted",
