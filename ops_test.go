@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -117,6 +118,42 @@ func TestBatchesLargerThanOneReply(t *testing.T) {
 		check(s.InBatch(s.ctx, pattern, math.MaxInt))
 	}
 	s.requireCounts(pattern, sl.Counts{})
+}
+
+// Pages are asked for ahead, at places that are guessed from the last page's density.
+func TestScansOfUnevenBagsSeeEachTupleOnce(t *testing.T) {
+	for name, keys := range map[string]map[string]int{"plain": nil, "keyed": {"row": 1}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, keys)
+			var all, even []int64
+			for _, run := range []struct{ count, size int }{{30_000, 500}, {600, 40_000}, {300_000, 1}} {
+				var batch sl.Batch
+				for i := range run.count {
+					id := int64(len(all))
+					if all = append(all, id); id%2 == 0 {
+						even = append(even, id)
+					}
+					if batch.Text("row").Int(id).Bool(id%2 == 0).Bytes(make([]byte, run.size)).End(); batch.Size() > 1<<20 || i == run.count-1 {
+						require.NoError(t, s.OutBatch(s.ctx, &batch))
+						batch.Reset()
+					}
+				}
+			}
+			for parity, want := range map[any][]int64{sl.Bool: all, true: even} {
+				var seen []int64
+				for batch, err := range s.ScanBatches(s.ctx, sl.Pattern{"row", sl.Int, parity, sl.Bytes}) {
+					require.NoError(t, err)
+					for row := range batch.Rows() {
+						seen = append(seen, row.Int(1))
+					}
+				}
+				if keys != nil {
+					slices.Sort(seen) // shards have no order
+				}
+				require.True(t, slices.Equal(want, seen), "saw %d of %d", len(seen), len(want))
+			}
+		})
+	}
 }
 
 func TestWaitsTimeOutWithNothingChanged(t *testing.T) {

@@ -3,8 +3,10 @@ package shardline
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/session"
 	"github.com/shardline/shardline/internal/wire"
 )
 
@@ -85,13 +87,18 @@ func (c *Client) scan(ctx context.Context, area wire.Area, p Pattern) iter.Seq2[
 // pages yields the replies of a whole scan.
 func (c *Client) pages(ctx context.Context, area wire.Area, p Pattern) iter.Seq2[wire.Reply, error] {
 	return func(yield func(wire.Reply, error) bool) {
-		var cursor []byte
-		for {
-			reply, err := c.match(ctx, &wire.Request{Op: wire.OpScan, Area: area, Cursor: cursor}, p, nil)
-			if cursor = reply.Cursor; !yield(reply, err) || err != nil || len(cursor) == 0 {
-				return
-			}
+		e := newEncoder()
+		// Pages that were asked for ahead may outlive the loop, so they cannot share the encoder's memory.
+		request := wire.Request{Area: area, Pattern: slices.Clone(e.encode(p))}
+		err := e.err
+		if e.release(); err == nil {
+			request.Space, err = c.session.SpaceID(ctx, c.space)
 		}
+		if err != nil {
+			yield(wire.Reply{}, err)
+			return
+		}
+		session.Pages(ctx, request, c.session.Start)(yield)
 	}
 }
 

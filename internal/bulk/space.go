@@ -27,52 +27,27 @@ type Space struct {
 
 // Call runs a request on the space, and waits out overload.
 func (s Space) Call(ctx context.Context, request wire.Request) (wire.Reply, error) {
+	return s.Start(ctx, request)()
+}
+
+// Start begins a Call. Requests leave in the order in which they were started.
+func (s Space) Start(ctx context.Context, request wire.Request) session.Awaited {
 	ctx, cancel := context.WithTimeout(ctx, s.Patience)
-	defer cancel()
 	request.Space = s.ID
-	for {
-		reply, err := s.Session.Call(ctx, &request)
-		if !errors.Is(err, &fault.Error{Code: fault.Overloaded}) {
-			return reply, err
-		}
-		if !pace.Sleep(ctx, overloadPause) {
-			return reply, err
-		}
-	}
-}
-
-// Scan yields the pages of a whole scan, and fetches the next while the caller
-// works on one. An error is the last item.
-func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Seq2[wire.Reply, error] {
-	return func(yield func(wire.Reply, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
+	first := s.Session.Start(ctx, request)
+	return session.InBackground(func() (wire.Reply, error) {
 		defer cancel()
-		request := wire.Request{Op: wire.OpScan, Area: area, Pattern: pattern}
-		for next := s.Start(ctx, request); next != nil; {
-			page, err := next()
-			if next, request.Cursor = nil, page.Cursor; err == nil && len(page.Cursor) > 0 {
-				next = s.Start(ctx, request)
-			}
-			if !yield(page, err) {
-				return
-			}
+		reply, err := first()
+		for errors.Is(err, &fault.Error{Code: fault.Overloaded}) && pace.Sleep(ctx, overloadPause) {
+			reply, err = s.Session.Call(ctx, &request)
 		}
-	}
+		return reply, err
+	})
 }
 
-// Start begins a Call and returns a function that waits for its result.
-func (s Space) Start(ctx context.Context, request wire.Request) func() (wire.Reply, error) {
-	var reply wire.Reply
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		reply, err = s.Call(ctx, request)
-		done <- err
-	}()
-	return func() (wire.Reply, error) {
-		err := <-done
-		return reply, err
-	}
+// Scan yields the pages of a whole scan. An error is the last item.
+func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Seq2[wire.Reply, error] {
+	return session.Pages(ctx, wire.Request{Area: area, Pattern: pattern}, s.Start)
 }
 
 // RemoveAll takes and discards matches until there is none, and counts them.

@@ -17,6 +17,7 @@ func TestFiles(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"load twice": loadTwice, "grown and edited": grownAndEdited, "broken file": brokenFile, "several files": severalFiles,
 		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
+		"drain after a full disk": drainAfterFullDisk,
 	})
 }
 
@@ -174,6 +175,16 @@ func drain(s *shell) {
 	}
 	require.Equal(s, "kind,id,smiles\n"+exported(0, 6), s.read("out.csv"))
 	s.fails(2, "cannot be added to", "export", jobs, "--drain", "-o", s.write("old.parquet", "PAR1"))
+}
+
+// The takes that were in flight at the failure found nothing, and say so again when they are repeated.
+func drainAfterFullDisk(s *shell) {
+	s.start("load", "--as", "job").feed(rows(0, 1000)).exits(0)
+	s.command("sh", "-c", `trap '' XFSZ; ulimit -f 4; exec shardline export "$0" --drain -o out.csv`, jobs).start().exits(4)
+	s.start("load", "--as", "job").feed(rows(1000, 100_000)).exits(0)
+	s.prints("wrote 100000 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv")
+	s.sameLines(exported(0, 100_000), s.read("out.csv"))
+	s.counts(jobs, 0, 0, 0)
 }
 
 // manyRows take long enough to load or drain for a kill to land in the middle.

@@ -72,7 +72,7 @@ const (
 	Reserve
 	// Decline gives up the reservation Token.
 	Decline
-	// Count and Scan read one page of matches, from Cursor.
+	// Count and Scan read one page of matches, from Cursor. For Split, see wire.Reply.Later.
 	Count
 	Scan
 	// Hold says that the workers of Claims are connected and those of Orphans are
@@ -129,6 +129,7 @@ type Command struct {
 	Claims     []uint64    `msg:"S,omitempty"`
 	Orphans    []uint64    `msg:"O,omitempty"`
 	Cursor     []byte      `msg:"u,omitempty,zerocopy"`
+	Split      bool        `msg:"split,omitempty"`
 
 	// Set by the leader before it logs the command.
 	Pick      *Pick      `msg:"K,omitempty"`
@@ -234,6 +235,7 @@ type Answer struct {
 	Claimed    uint64   `msg:"c,omitempty"`
 	Parked     uint64   `msg:"p,omitempty"`
 	Cursor     []byte   `msg:"u,omitempty,zerocopy"`
+	Later      [][]byte `msg:"later,omitempty"`
 	Claims     []uint64 `msg:"l,omitempty"`
 	Body       []byte   `msg:"b,omitempty,zerocopy"`
 }

@@ -11,8 +11,8 @@ import (
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -38,13 +38,17 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Claims == nil {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Body == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Body == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -89,14 +93,22 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "l"
-			o = append(o, 0xa1, 0x6c)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0001 := range z.Claims {
-				o = msgp.AppendUint64(o, z.Claims[za0001])
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+			for za0001 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0001])
 			}
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+			for za0002 := range z.Claims {
+				o = msgp.AppendUint64(o, z.Claims[za0002])
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendBytes(o, z.Body)
@@ -165,22 +177,41 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cursor")
 				return
 			}
-		case "l":
+		case "later":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Later")
+				return
+			}
+			if cap(z.Later) >= int(zb0002) {
+				z.Later = (z.Later)[:zb0002]
+			} else {
+				z.Later = make([][]byte, zb0002)
+			}
+			for za0001 := range z.Later {
+				z.Later[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0001])
+				if err != nil {
+					err = msgp.WrapError(err, "Later", za0001)
+					return
+				}
+			}
+		case "l":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0002) {
-				z.Claims = (z.Claims)[:zb0002]
+			if cap(z.Claims) >= int(zb0003) {
+				z.Claims = (z.Claims)[:zb0003]
 			} else {
-				z.Claims = make([]uint64, zb0002)
+				z.Claims = make([]uint64, zb0003)
 			}
-			for za0001 := range z.Claims {
-				z.Claims[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0002 := range z.Claims {
+				z.Claims[za0002], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001)
+					err = msgp.WrapError(err, "Claims", za0002)
 					return
 				}
 			}
@@ -204,7 +235,11 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body)
+	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
+	for za0001 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0001])
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body)
 	return
 }
 
@@ -212,8 +247,8 @@ func (z *Answer) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Patience == 0 {
 		zb0001Len--
@@ -315,17 +350,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Pick == nil {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.DiskFull == false {
+	if z.Pick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Sightings == nil {
+	if z.DiskFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Sightings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -496,6 +535,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "split"
+			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendBool(o, z.Split)
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "K"
 			o = append(o, 0xa1, 0x4b)
 			if z.Pick == nil {
@@ -508,12 +552,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.DiskFull)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
@@ -804,6 +848,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cursor")
 				return
 			}
+		case "split":
+			z.Split, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
 		case "K":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -874,7 +924,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Lease.Msgsize()
 	}
-	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 2
+	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.BoolSize + 2
 	if z.Pick == nil {
 		s += msgp.NilSize
 	} else {

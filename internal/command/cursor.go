@@ -8,16 +8,25 @@ import (
 	"github.com/shardline/shardline/internal/wire"
 )
 
-// NewCursor names the place in a shard where a Count or Scan goes on.
-func NewCursor(area wire.Area, from uint64, signature tuple.Signature) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{byte(area)}, from), signature...)
+// Cursor is the place in a shard where a Count or Scan goes on.
+type Cursor struct {
+	Area      wire.Area
+	Signature tuple.Signature
+	// Until, unless it is zero, confines a Scan to this bag's tuples in [From, Until).
+	From, Until uint64
 }
 
-// ReadCursor undoes NewCursor. ok is false if the bytes cannot be a cursor.
-func ReadCursor(cursor []byte) (area wire.Area, from uint64, signature tuple.Signature, ok bool) {
-	const signatureAt = 9
-	if len(cursor) <= signatureAt || cursor[signatureAt] > limits.Fields || len(cursor) <= signatureAt+1+int(cursor[signatureAt]) {
-		return 0, 0, nil, false
+// Encode returns the cursor's bytes.
+func (c Cursor) Encode() []byte {
+	b := binary.BigEndian.AppendUint64([]byte{byte(c.Area)}, c.From)
+	return append(binary.BigEndian.AppendUint64(b, c.Until), c.Signature...)
+}
+
+// ReadCursor undoes Encode. ok is false if the bytes cannot be a cursor.
+func ReadCursor(b []byte) (c Cursor, ok bool) {
+	const signatureAt = 17
+	if len(b) <= signatureAt || b[signatureAt] > limits.Fields || len(b) <= signatureAt+1+int(b[signatureAt]) {
+		return Cursor{}, false
 	}
-	return wire.Area(cursor[0]), binary.BigEndian.Uint64(cursor[1:]), cursor[signatureAt:], true
+	return Cursor{wire.Area(b[0]), b[signatureAt:], binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true
 }

@@ -12,9 +12,10 @@ package exporter
 // Once a take is behind the saved state it is acknowledged, and the cluster frees its
 // copy of the tuples. Most copies so never reach the cluster's disks.
 //
-// Takes are made one at a time and a run ends with its second "none", so no take
-// that an earlier run made lies beyond the end of a later one. One "none" would
-// not do: it may be the replay of an old answer.
+// Several takes are in flight. Each answer starts another, except for a "none" after the
+// run's first. Answers are the same when replayed, and a later run counts "none"s from a later
+// point, so no take that an earlier run made lies beyond the end of a later one. The first
+// "none" is excused because all those in flight may be replays of old answers.
 
 import (
 	"bufio"
@@ -34,6 +35,7 @@ import (
 
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/session"
 	"github.com/shardline/shardline/internal/tabular"
 	"github.com/shardline/shardline/internal/wire"
 )
@@ -177,24 +179,31 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 		}
 		write = writer.WriteBatch
 	}
-	next, saved, acknowledged := d.startTake(ctx), time.Now(), d.startAcknowledging(ctx)
-	for nones := 0; next != nil; {
-		reply, err := next()
+	var takes []session.Awaited
+	startTake := func() {
+		takes = append(takes, d.Space.Start(ctx, d.request(wire.OpInp, d.state.Take+uint64(len(takes)))))
+	}
+	for range session.PagesInFlight {
+		startTake()
+	}
+	saved, acknowledged := time.Now(), d.startAcknowledging(ctx)
+	for nones := 0; len(takes) > 0; {
+		reply, err := takes[0]()
 		if err != nil {
 			return err
 		}
-		if next = nil; reply.Count == 0 {
+		if takes = takes[1:]; reply.Count == 0 {
 			nones++
 		}
-		if d.state.Take++; nones < 2 {
-			next = d.startTake(ctx)
+		if d.state.Take++; reply.Count > 0 || nones == 1 {
+			startTake()
 		}
 		if err := write(reply.Tuples); err != nil {
 			return err
 		}
 		d.state.Tuples += reply.Count
 		d.Progress(reply.Count)
-		if next == nil || time.Since(saved) > saveEvery {
+		if len(takes) == 0 || time.Since(saved) > saveEvery {
 			if err := errors.Join(acknowledged(), d.save()); err != nil {
 				return err
 			}
@@ -207,10 +216,6 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
 	// With numbers of one width, the records of successive takes lie together on the cluster's disks.
 	return wire.Request{Op: op, Pattern: d.Pattern.Encoded, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%010d", d.state.ID, take)}
-}
-
-func (d *drain) startTake(ctx context.Context) func() (wire.Reply, error) {
-	return d.Space.Start(ctx, d.request(wire.OpInp, d.state.Take))
 }
 
 // startAcknowledging acknowledges the takes before the present one, which must all be saved.

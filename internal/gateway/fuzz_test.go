@@ -55,13 +55,13 @@ func FuzzRequest(f *testing.F) {
 // A client's cursor reaches a shard if it can be read and its pattern admits it.
 func FuzzCursor(f *testing.F) {
 	pattern := fuzzSeed(f, tuple.Any, tuple.Int)
-	f.Add(pattern, command.NewCursor(wire.Waiting, 0, append([]byte{255}, make([]byte, 300)...)))
-	f.Add(pattern, command.NewCursor(wire.Waiting, 3, tuple.AppendSignature(nil, tuple.Fields(fuzzSeed(f, "job", 1), nil))))
+	f.Add(pattern, command.Cursor{Signature: append([]byte{255}, make([]byte, 300)...)}.Encode())
+	f.Add(pattern, command.Cursor{From: 3, Until: 9, Signature: tuple.AppendSignature(nil, tuple.Fields(fuzzSeed(f, "job", 1), nil))}.Encode())
 	f.Fuzz(func(t *testing.T, pattern, cursor []byte) {
-		area, from, signature, ok := command.ReadCursor(cursor)
-		if p, err := tuple.ParsePattern(pattern); ok && err == nil && p.Admits(signature) {
-			require.Equal(t, cursor, command.NewCursor(area, from, signature))
-			require.Len(t, signature.Shape(), 1+len(p.Fields))
+		at, ok := command.ReadCursor(cursor)
+		if p, err := tuple.ParsePattern(pattern); ok && err == nil && p.Admits(at.Signature) {
+			require.Equal(t, cursor, at.Encode())
+			require.Len(t, at.Signature.Shape(), 1+len(p.Fields))
 		}
 	})
 }

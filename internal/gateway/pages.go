@@ -55,8 +55,8 @@ func (t *task) scan() {
 	}
 	if len(t.Cursor) >= 4 {
 		index, cursor := slices.Index(t.shards, binary.BigEndian.Uint32(t.Cursor)), t.Cursor[4:]
-		area, _, signature, ok := command.ReadCursor(cursor)
-		if index >= 0 && (len(cursor) == 0 || ok && area == t.Area && t.pattern.Admits(signature)) {
+		at, ok := command.ReadCursor(cursor)
+		if index >= 0 && (len(cursor) == 0 || ok && at.Area == t.Area && t.pattern.Admits(at.Signature)) {
 			t.scanFrom(index, cursor)
 			return
 		}
@@ -65,19 +65,33 @@ func (t *task) scan() {
 }
 
 func (t *task) scanFrom(index int, cursor []byte) {
-	t.call(t.shards[index], t.pageCommand(command.Scan, cursor), func(a *command.Answer) {
-		if len(a.Cursor) == 0 {
+	at, _ := command.ReadCursor(cursor)
+	scan := t.pageCommand(command.Scan, cursor)
+	scan.Split = t.Split
+	t.call(t.shards[index], scan, func(a *command.Answer) {
+		switch {
+		case len(a.Cursor) > 0:
+		case at.Until == 0:
 			index++
+		default:
+			index = len(t.shards) // another part has the rest
 		}
 		more := index < len(t.shards) && a.Outcome.Status == command.Done
-		if more && a.Outcome.Count == 0 {
+		if more && a.Outcome.Count == 0 && len(a.Later) == 0 {
 			t.scanFrom(index, a.Cursor)
 			return
 		}
 		reply := t.replyFor(0, &a.Outcome, &wire.Reply{})
 		if more {
-			reply.Cursor = append(binary.BigEndian.AppendUint32(nil, t.shards[index]), a.Cursor...)
+			reply.Cursor = clientCursor(t.shards[index], a.Cursor)
+			for _, later := range a.Later {
+				reply.Later = append(reply.Later, clientCursor(t.shards[index], later))
+			}
 		}
 		t.reply(reply)
 	})
+}
+
+func clientCursor(shard uint32, cursor []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, shard), cursor...)
 }

@@ -8,8 +8,8 @@ import (
 )
 
 // A drain or an export would use all the processor that it can get. While tuples are being
-// written to a node's shards, its large answers are therefore spaced out. Their callers ask
-// again only once they have one.
+// written to a node's shards, its large answers are therefore spaced out. Their callers have
+// only a few outstanding.
 const (
 	// pacedTuples is the size from which an answer is large.
 	pacedTuples = 2048

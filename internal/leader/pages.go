@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"cmp"
+	"math"
+
 	"github.com/shardline/shardline/internal/command"
 	"github.com/shardline/shardline/internal/limits"
 	"github.com/shardline/shardline/internal/store"
@@ -15,11 +18,16 @@ const pageBudget = 32768
 // tallyCost is the budget that counting one run of bags uses up.
 const tallyCost = 8192
 
+// A split scan is given at most mostParts cursors at a time, of partsBytes together.
+const mostParts, partsBytes = 64, 64 << 10
+
 // pager walks the bags of a query from a cursor.
 type pager struct {
 	query
 	shard *store.Shard
 	at    lead
+	// until is command.Cursor.Until.
+	until uint64
 	// passed says that there is nothing more in at.bag, and ended that no bag follows it.
 	passed, ended bool
 	budget        int
@@ -32,9 +40,9 @@ func (l *leader) newPager(c *call) *pager {
 		p.start(newQuery(c.Space, c.Area, c.Pattern))
 		return p
 	}
-	area, from, signature, _ := command.ReadCursor(c.Cursor)
-	p.query = newQuery(c.Space, area, c.Pattern)
-	p.at = lead{store.NewBagKey(c.Space, area, signature), from}
+	cursor, _ := command.ReadCursor(c.Cursor)
+	p.query = newQuery(c.Space, cursor.Area, c.Pattern)
+	p.at, p.until = lead{store.NewBagKey(c.Space, cursor.Area, cursor.Signature), cursor.From}, cursor.Until
 	return p
 }
 
@@ -42,6 +50,9 @@ func (p *pager) start(q query) { p.query, p.at, p.passed, p.ended = q, lead{}, t
 
 // more moves on to the next bag if it is time to, and reports whether to look there now.
 func (p *pager) more() bool {
+	if p.until != 0 && (p.passed || p.at.from >= p.until) {
+		p.ended = true
+	}
 	if p.passed && !p.ended && !p.reader.Waiting() {
 		if bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag); !p.reader.Waiting() {
 			p.at, p.passed, p.ended = lead{bag: bag}, false, !ok
@@ -73,7 +84,11 @@ func (p *pager) cursor() []byte {
 	if p.ended {
 		return nil
 	}
-	return command.NewCursor(p.area, p.at.from, p.at.bag.Signature())
+	return p.cursorOf(p.at.from, p.until)
+}
+
+func (p *pager) cursorOf(from, until uint64) []byte {
+	return command.Cursor{Area: p.area, Signature: p.at.bag.Signature(), From: from, Until: until}.Encode()
 }
 
 // count counts the waiting matches and then the parked ones. The last page adds the claims.
@@ -138,27 +153,56 @@ func (p *pager) count() (count uint64) {
 func (l *leader) scan(c *call) {
 	p := l.newPager(c)
 	page := command.Outcome{Status: command.Done}
+	var first lead
 	l.fillPage(p, func() {
 		for p.more() && page.Count < uint64(c.Max) && len(page.Tuples) < limits.BatchBytes {
-			bag := p.at.bag
+			at := p.at
 			for _, span := range p.nextSpans(int(uint64(c.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
-				l.machine.Copy(bag, span, &page)
+				if page.Count == 0 {
+					first = lead{at.bag, cmp.Or(at.from, span.First)}
+				}
+				l.machine.Copy(at.bag, span, &page)
 			}
 		}
-	}, func() { l.answerPage(c, &command.Answer{Outcome: page, Cursor: p.cursor()}) })
+	}, func() {
+		answer := command.Answer{Outcome: page, Cursor: p.cursor()}
+		if c.Split && !p.ended && first.bag == p.at.bag {
+			parts := p.split(p.at.from-first.from, min(mostParts, partsBytes/len(answer.Cursor)))
+			answer.Cursor, answer.Later = parts[0], parts[1:]
+		}
+		l.answerPage(c, &answer)
+	})
+}
+
+// split cuts the rest of the scan into parts that should each fill most of a page, given how
+// many of the bag's numbers the last page covered. The last part has all that the others leave.
+func (p *pager) split(covered uint64, most int) (cursors [][]byte) {
+	from, stride := p.at.from, max(covered-covered/8, 1)
+	end := cmp.Or(p.until, p.shard.Bag(p.at.bag).Tail)
+	for ; len(cursors)+1 < most && from < end && stride < end-from; from += stride {
+		cursors = append(cursors, p.cursorOf(from, from+stride))
+	}
+	return append(cursors, p.cursorOf(from, p.until))
 }
 
 // nextSpans moves past some of the current bag's matches, and returns them.
 func (p *pager) nextSpans(maxCount, maxBytes int) (spans []command.Span) {
+	until := cmp.Or(p.until, math.MaxUint64)
 	if p.pattern.Selective() {
 		p.find(func(seq uint64, match []byte) bool {
+			if seq >= until {
+				return false
+			}
 			spans, maxBytes = append(spans, command.Span{First: seq, End: seq + 1}), maxBytes-len(match)
 			return len(spans) < maxCount && maxBytes > 0
 		})
-	} else if first, end, count, _ := p.reader.Span(p.shard, p.at.bag, p.at.from, maxCount, maxBytes); count > 0 {
-		spans, p.at.from = []command.Span{{First: first, End: end}}, end
-	} else {
+		return spans
+	}
+	maxCount = int(min(uint64(maxCount), until-p.at.from))
+	if first, end, count, _ := p.reader.Span(p.shard, p.at.bag, p.at.from, maxCount, maxBytes); count == 0 {
 		p.passed = !p.reader.Waiting()
+	} else if p.at.from = end; first < until {
+		spans = []command.Span{{First: first, End: min(end, until)}}
 	}
 	return spans
 }

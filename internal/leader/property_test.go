@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -143,11 +144,20 @@ func (p *property) compareReads(q query) {
 		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q))},
 		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked)})
 
-	var scanned []item
 	scan := command.Command{Kind: command.Scan, Pattern: q.pattern(), Max: 7}
-	for first := true; first || len(scan.Cursor) > 0; first = false {
-		page := p.do(scan)
-		scanned, scan.Cursor = append(scanned, itemsOf(page)...), page.Cursor
+	require.Equal(p.t, waiting, p.scan(scan))
+	scan.Split, scan.Max = true, 3
+	require.Equal(p.t, waiting, p.scan(scan))
+}
+
+// scan returns all that follows the command's cursor.
+func (p *property) scan(scan command.Command) []item {
+	page := p.do(scan)
+	scanned, rest := itemsOf(page), slices.Concat([][]byte{page.Cursor}, page.Later)
+	for _, scan.Cursor = range rest {
+		if len(scan.Cursor) > 0 {
+			scanned = append(scanned, p.scan(scan)...)
+		}
 	}
-	require.Equal(p.t, waiting, scanned)
+	return scanned
 }

@@ -48,20 +48,31 @@ func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, e
 // result if the write won, "timeout" or "unavailable" if it is sure to change
 // nothing, and "outcome unknown" otherwise. These errors also match ctx's.
 func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+	c, err := s.begin(ctx, request)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	return s.await(ctx, c)
+}
+
+func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, error) {
 	if err := ctx.Err(); err != nil {
-		return wire.Reply{}, timedOut(err)
+		return nil, timedOut(err)
 	}
 	if err := checkSize(request); err != nil {
-		return wire.Reply{}, err
+		return nil, err
 	}
 	s.mu.Lock()
 	if err := s.admit(); err != nil {
 		s.mu.Unlock()
-		return wire.Reply{}, err
+		return nil, err
 	}
 	c := s.start(request, false)
 	s.unlockAndFlush()
+	return c, nil
+}
 
+func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	select {
 	case <-c.done:
 	case <-ctx.Done():

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/sim/world"
 	"github.com/shardline/shardline/internal/tuple"
@@ -40,16 +41,18 @@ func describe(r *wire.Request) string {
 
 // scan returns every match in the run's space, page by page.
 func (c *client) scan(t *world.Task, pattern ...any) (tuples [][]any) {
-	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Pattern: encode(pattern...), Max: 50}
-	for {
+	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Pattern: encode(pattern...), Max: 50, Split: true}
+	for rest := [][]byte{nil}; len(rest) > 0; {
+		request.Cursor = rest[0]
 		reply := c.do(t, request)
 		if reply.Code != "" {
 			c.s.unexpected("a scan", reply)
 		}
-		if tuples, request.Cursor = append(tuples, decodeAll(reply.Tuples)...), reply.Cursor; len(reply.Cursor) == 0 {
-			return tuples
+		if tuples, rest = append(tuples, decodeAll(reply.Tuples)...), rest[1:]; len(reply.Cursor) > 0 {
+			rest = slices.Concat([][]byte{reply.Cursor}, reply.Later, rest)
 		}
 	}
+	return tuples
 }
 
 // newName returns a request ID that has not been used.

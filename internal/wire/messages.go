@@ -57,7 +57,7 @@ const (
 	OpFail                      // Claim, Error → Changed (the job was parked)
 	OpRenew                     // Claim
 	OpCount                     // Pattern → Count (waiting), Claimed, Parked
-	OpScan                      // Pattern, Max, Cursor → Tuples, Count, Notes, Cursor (empty at the end)
+	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
@@ -108,6 +108,8 @@ type Request struct {
 	Error   string   `msg:"error,omitempty"`
 	Cursor  []byte   `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
+	// Split lets a scan's reply have Later.
+	Split bool `msg:"split,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
@@ -199,6 +201,9 @@ type Reply struct {
 	Parked  uint64    `msg:"parked,omitempty"`
 	Cursor  []byte    `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte    `msg:"body,omitempty,zerocopy"`
+	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
+	// Each part is scanned to its own end, and several may be at once.
+	Later [][]byte `msg:"later,omitempty"`
 }
 
 // HintMillis is how long a Reply.Hint may be used.

@@ -493,8 +493,8 @@ func (z Op) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -559,6 +559,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Later == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -705,6 +709,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "body"
 			o = append(o, 0xa4, 0x62, 0x6f, 0x64, 0x79)
 			o = msgp.AppendBytes(o, z.Body)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+			for za0003 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0003])
+			}
 		}
 	}
 	return
@@ -974,6 +986,25 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "later":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Later")
+				return
+			}
+			if cap(z.Later) >= int(zb0008) {
+				z.Later = (z.Later)[:zb0008]
+			} else {
+				z.Later = make([][]byte, zb0008)
+			}
+			for za0003 := range z.Later {
+				z.Later[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0003])
+				if err != nil {
+					err = msgp.WrapError(err, "Later", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1004,7 +1035,10 @@ func (z *Reply) Msgsize() (s int) {
 	for za0002 := range z.Notes {
 		s += 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Notes[za0002].Error)
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body)
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0003])
+	}
 	return
 }
 
@@ -1012,8 +1046,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1067,17 +1101,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Attempt == nil {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Cancel == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1181,6 +1219,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Body)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "split"
+			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
+			o = msgp.AppendBool(o, z.Split)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1193,12 +1236,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -1383,6 +1426,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "split":
+			z.Split, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Split")
+				return
+			}
 		case "attempt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1462,7 +1511,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BoolSize + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

@@ -81,6 +81,14 @@ def test_out_read_and_take(space, pattern):
     assert space.count(*pattern) == (1, 0, 0)
 
 
+def test_a_scan_keeps_its_order_when_its_pages_shrink_and_grow(space):
+    sizes = [100] * 15_000 + [20_000] * 400 + [10] * 100_000
+    rows = [("row", i, "x" * size) for i, size in enumerate(sizes)]
+    space.out_many(rows)
+    assert next(space.scan("row", int, str)) == rows[0]
+    assert list(space.scan("row", int, str)) == rows
+
+
 def test_batches_larger_than_a_request(space):
     rows = [("row", i, "x" * 1000) for i in range(6000)]
     space.out_many(iter(rows))

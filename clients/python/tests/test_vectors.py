@@ -55,7 +55,7 @@ def test_requests():
         "claim": _claims.claim("s", encode_pattern(pattern), 1, terms, None),
         "finish": job._finish(None),
         "fail": job._fail("no", None),
-        "scan parked": _operations.Scan("s", pattern, _wire.PARKED).next_page(_operations.many),
+        "scan parked": _operations.scan("s", pattern, _wire.PARKED),
     }
     for vector in load("requests"):
         request = {**calls[vector["name"]].request, "slot": 2, "seq": 3, "stamp": 4, "space": 1}

@@ -115,23 +115,11 @@ def requeue(space: str, pattern: Fields) -> Call[int]:
     return new_call(space, request, lambda reply: int(reply.get("count", 0)))
 
 
-class Scan:
-    """The pages of a scan. Run `next_page` until `done`."""
-
-    def __init__(self, space: str, pattern: Fields, area: int = 0) -> None:
-        self.done = False
-        self._space = space
-        self._request: Message = {"op": _wire.SCAN, "pattern": encode_pattern(pattern)}
-        if area:
-            self._request["area"] = area
-
-    def next_page(self, parse: Callable[[Message], T]) -> Call[T]:
-        def note_cursor(reply: Message) -> T:
-            self._request["cursor"] = reply.get("cursor")
-            self.done = not self._request["cursor"]
-            return parse(reply)
-
-        return new_call(self._space, dict(self._request), note_cursor)
+def scan(space: str, pattern: Fields, area: int) -> Call[Message]:
+    request: Message = {"op": _wire.SCAN, "pattern": encode_pattern(pattern)}
+    if area:
+        request["area"] = area
+    return new_call(space, request, dict)
 
 
 def many(reply: Message) -> list[Tuple]:

@@ -35,7 +35,7 @@ HEADER_BYTES = 4
     ADMIN,
 ) = range(1, 19)
 ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
-PARKED = 1
+WAITING, PARKED = range(2)
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL})

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 
 from . import _claims, _operations, _wire
@@ -15,6 +15,7 @@ from ._dial import Addresses, Path, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple, encode_pattern
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from ._scan import Scan
 from .errors import ShardlineError, Timeout
 from .updates import Update
 
@@ -168,18 +169,20 @@ class Space:
         return await self._run(_operations.count(self.name, pattern), timeout)
 
     async def scan(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[Tuple]:
-        scan = _operations.Scan(self.name, pattern)
-        while not scan.done:
-            for found in await self._run(scan.next_page(_operations.many), timeout):
-                yield found
+        with self._scan(pattern, _wire.WAITING, timeout) as scan:
+            while not scan.done:
+                await scan.next_signal()
+                for found in _operations.many(scan.pop()):
+                    yield found
 
     async def parked(
         self, *pattern: object, timeout: float | None = None
     ) -> AsyncIterator[ParkedJob]:
-        scan = _operations.Scan(self.name, pattern, _wire.PARKED)
-        while not scan.done:
-            for found in await self._run(scan.next_page(_operations.with_history), timeout):
-                yield found
+        with self._scan(pattern, _wire.PARKED, timeout) as scan:
+            while not scan.done:
+                await scan.next_signal()
+                for found in _operations.with_history(scan.pop()):
+                    yield found
 
     async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
         # Workers may park them again meanwhile, so stop at the number parked now.
@@ -216,6 +219,11 @@ class Space:
 
     async def status(self, *, timeout: float | None = None) -> dict[str, Any]:
         return dict(await self._run(_operations.admin("status"), timeout))
+
+    def _scan(
+        self, pattern: Fields, area: int, timeout: float | None
+    ) -> closing[Scan[asyncio.Future[None]]]:
+        return closing(Scan(self._client, self.name, pattern, area, timeout, _signal))
 
     async def _run(self, call: Call[T], timeout: float | None = None) -> T:
         if timeout is not None:

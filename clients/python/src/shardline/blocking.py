@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Generator, Iterable, Iterator, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from contextlib import closing, suppress
 from typing import Any, TypeVar
 
 from . import _claims, _operations, _wire
@@ -15,6 +15,7 @@ from ._dial import Addresses, Path, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple, encode_pattern
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from ._scan import Scan
 from .errors import ShardlineError, Timeout
 from .updates import Update
 
@@ -198,15 +199,13 @@ class Space:
 
     def scan(self, *pattern: object, timeout: float | None = None) -> Iterator[Tuple]:
         """Yield the waiting matches without removing them. timeout is for each page."""
-        scan = _operations.Scan(self.name, pattern)
-        while not scan.done:
-            yield from self._run(scan.next_page(_operations.many), timeout)
+        for page in self._pages(pattern, _wire.WAITING, timeout):
+            yield from _operations.many(page)
 
     def parked(self, *pattern: object, timeout: float | None = None) -> Iterator[ParkedJob]:
         """Yield the matches that failed too often."""
-        scan = _operations.Scan(self.name, pattern, _wire.PARKED)
-        while not scan.done:
-            yield from self._run(scan.next_page(_operations.with_history), timeout)
+        for page in self._pages(pattern, _wire.PARKED, timeout):
+            yield from _operations.with_history(page)
 
     def requeue(self, *pattern: object, timeout: float | None = None) -> int:
         """Put parked matches back, and return how many."""
@@ -250,13 +249,17 @@ class Space:
         """Return the nodes and shards, as `shardline status --json` prints them."""
         return dict(self._run(_operations.admin("status"), timeout))
 
+    def _pages(self, pattern: Fields, area: int, timeout: float | None) -> Iterator[_wire.Message]:
+        with closing(Scan(self._client, self.name, pattern, area, timeout, _signal)) as scan:
+            while not scan.done:
+                scan.next_signal().acquire()
+                yield scan.pop()
+
     def _run(self, call: Call[T], timeout: float | None = None) -> T:
         if timeout is not None:
             call.timeout = seconds("timeout", timeout)
         link = self._client.link()
-        ended = threading.Lock()
-        ended.acquire()
-        call.notify = ended.release
+        ended, call.notify = _signal()
         try:
             link.submit(call)
             ended.acquire()
@@ -308,3 +311,10 @@ class Job(BaseJob):
             with suppress(ShardlineError):
                 self._run(self._abort_block(error))
         return self._leave_block(error)
+
+
+def _signal() -> tuple[threading.Lock, Callable[[], None]]:
+    """Return a held lock, and a function with which any thread can release it."""
+    lock = threading.Lock()
+    lock.acquire()
+    return lock, lock.release
