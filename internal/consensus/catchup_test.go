@@ -200,3 +200,20 @@ func TestApplyingKeepsUpWhenTurnsAreSlow(t *testing.T) {
 	}
 	require.Less(t, w.leader(0).host.replicas[0].applied.index-r.applied.index, uint64(50))
 }
+
+func TestEntriesThatAreCopiedForwardStayInMemoryUntilTheCopyIsDurable(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	n := w.leader(0)
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == pb.MsgApp }
+	r := n.host.replicas[0]
+	require.True(t, r.Propose([]byte("never committed")))
+	n.flush()
+	tail := []*pb.Entry{r.log.entry(r.log.lastIndex())}
+	r.writeEntries(tail) // as relocate does, while the first write is in flight
+	r.respondOnceStable(nil)
+	for range 1000 {
+		w.run(ms / 100)
+		require.Equal(t, r.written <= n.host.delivered, r.stable == r.log.lastIndex())
+	}
+	require.Equal(t, r.log.lastIndex(), r.stable)
+}

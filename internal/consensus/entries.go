@@ -75,6 +75,14 @@ func (l *entryLog) term(index uint64) uint64 {
 	}
 }
 
+// position is zero for an index at or before the base.
+func (l *entryLog) position(index uint64) wal.Position {
+	if index <= l.base.index {
+		return wal.Position{}
+	}
+	return l.ref(index).at
+}
+
 func (l *entryLog) firstCached() uint64 { return l.lastIndex() + 1 - uint64(len(l.cache)) }
 
 // add records an entry in place of any from its index on.

@@ -188,3 +188,21 @@ func TestALearnerIsPromotedOnlyOnceItsDoubtHasEndedOnDisk(t *testing.T) {
 	spare.start()
 	require.Zero(t, spare.host.Unvouched())
 }
+
+// A newborn node trusts a new replica at once, but a restart does so only if the log has its state.
+func TestALearnerIsPromotedOnlyOnceItsFirstStateIsOnDisk(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(t, seed, 4, 3, 1)
+		leader, dead, successor := w.leader(0), w.follower(0), w.nodes[3]
+		dead.kill()
+		successor.syncTime = 250 * ms
+		require.NoError(t, leader.host.AddLearner(0, successor.id))
+		w.until("the promotion", 10*time.Second, func() bool { return leader.host.Promote(0, successor.id) == nil })
+		w.run(10 * ms)
+		successor.kill()
+		successor.syncTime = ms
+		successor.start()
+		w.write(0, 1, 10)
+		w.until("all to agree", 5*time.Second, w.settled)
+	}
+}

@@ -61,7 +61,7 @@ type replica struct {
 	vouching, recheck *vouching
 	// floor is how up to date a candidate must be; see vouch.go.
 	floor entryID
-	// trustWritten is the log batch that ended its last doubt.
+	// trustWritten is the log batch before which a restart would find it in doubt.
 	trustWritten uint64
 
 	// leading is the term of the Machine's Lead, or zero after Follow.
@@ -261,8 +261,7 @@ func (r *replica) route(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgStorageAppend:
 		if len(m.Responses) > 0 {
-			last := r.log.last()
-			r.afterSync(func() { r.synced(last, m.Responses) })
+			r.respondOnceStable(m.Responses)
 		}
 	case pb.MsgStorageApply:
 		r.queueApply(m)
@@ -285,17 +284,23 @@ func (r *replica) route(m *pb.Message) {
 	}
 }
 
-func (r *replica) synced(last entryID, responses []*pb.Message) {
-	if r.log.term(last.index) == last.term {
-		r.stable = max(r.stable, last.index)
-	}
-	for _, m := range responses {
-		if m.GetTo() == r.id {
-			r.step(m)
-		} else {
-			r.send(fromRaft(r.group, m))
+// respondOnceStable waits for the log as it now is. An entry that is written again meanwhile
+// stays unstable, or it could leave the cache and be read from its new place too soon.
+func (r *replica) respondOnceStable(responses []*pb.Message) {
+	last := r.log.lastIndex()
+	at := r.log.position(last)
+	r.afterSync(func() {
+		if last <= r.log.lastIndex() && r.log.position(last) == at {
+			r.stable = max(r.stable, last)
 		}
-	}
+		for _, m := range responses {
+			if m.GetTo() == r.id {
+				r.step(m)
+			} else {
+				r.send(fromRaft(r.group, m))
+			}
+		}
+	})
 }
 
 // send addresses m by its replica ID.

@@ -144,7 +144,7 @@ func (r *replica) relocate() {
 			tail, _ = fill(tail, data)
 			r.writeEntries(tail)
 			r.saveState()
-			r.afterSync(func() { r.synced(last, nil) })
+			r.respondOnceStable(nil)
 		default:
 			r.host.readFailed(err)
 		}

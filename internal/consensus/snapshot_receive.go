@@ -194,5 +194,6 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	h.adopt(r)
 	h.log.Reset(r.group)
 	r.saveState()
+	r.trustWritten = r.written
 	r.begin()
 }
