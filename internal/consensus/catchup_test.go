@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func TestALaggingFollowerIsServedFromTheLogOnDisk(t *testing.T) {
