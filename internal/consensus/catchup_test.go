@@ -211,6 +211,7 @@ func TestEntriesThatAreCopiedForwardStayInMemoryUntilTheCopyIsDurable(t *testing
 	n.flush()
 	tail := []*pb.Entry{r.log.entry(r.log.lastIndex())}
 	r.writeEntries(tail) // as relocate does, while the first write is in flight
+	r.saveState()
 	r.respondOnceStable(nil)
 	for range 1000 {
 		w.run(ms / 100)
