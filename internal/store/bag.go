@@ -25,6 +25,7 @@ type bag struct {
 	durableEnd uint64 // storedEnd as of the last checkpoint that ended
 	saves      uint64 // checkpoints of this bag that have ended
 	masked     bool   // the disk may hold masks
+	digested   bool   // the disk may hold digests
 	trim       bool   // the disk holds blocks below head
 	stored     bool   // the disk may hold the bag's key
 
@@ -50,7 +51,7 @@ func (b *bag) diskKey(k kind, numbers ...uint64) []byte {
 
 // encode returns the bag's stored value. An open block must be compact.
 func (b *bag) encode() []byte {
-	value := appendVarints(make([]byte, 0, 64), b.id, b.head, b.tail, b.live, b.storedEnd, flagNumber(b.masked))
+	value := appendVarints(make([]byte, 0, 64), b.id, b.head, b.tail, b.live, b.storedEnd, flagNumber(b.masked), flagNumber(b.digested))
 	if last := b.openBlock(); last != nil && last.live > 0 {
 		value = last.encode(value)
 	}
@@ -60,7 +61,8 @@ func (b *bag) encode() []byte {
 // decodeCounts reads a stored value up to its last block, which it returns.
 func (b *bag) decodeCounts(value []byte) (rest []byte, err error) {
 	d := decoder{rest: value}
-	b.id, b.head, b.tail, b.live, b.storedEnd, b.masked = d.number(), d.number(), d.number(), d.number(), d.number(), d.flag()
+	b.id, b.head, b.tail, b.live, b.storedEnd = d.number(), d.number(), d.number(), d.number(), d.number()
+	b.masked, b.digested = d.flag(), d.flag()
 	if d.bad || b.live == 0 {
 		return nil, damaged("a bag's record")
 	}
@@ -74,7 +76,7 @@ func decodeBag(value []byte) (*bag, error) {
 		return nil, err
 	}
 	if b.durableEnd = b.storedEnd; len(rest) > 0 {
-		p, err := decodePacked(b.tail, slices.Clone(rest))
+		p, err := decodePacked(b.tail, slices.Clone(rest), nil)
 		if err != nil {
 			return nil, err
 		}

@@ -17,28 +17,35 @@ func (e *Engine) buildIndexes() {
 		if !c.spilling && e.ticks >= c.retryAfter {
 			c.spill()
 		}
-		if !c.building && e.indexBuilds < e.tuning.indexCores {
-			c.extend()
-		}
+		c.extend()
 	}
 }
 
-// isAboutToCover reports that waiting for the build is quicker than scanning on from seq.
-func (c *coarseIndex) isAboutToCover(seq uint64) bool {
+// awaitBuild makes r wait for a round of the build, if that is quicker than scanning on from seq.
+func (c *coarseIndex) awaitBuild(r *Reader, seq uint64) {
 	b := c.index.bag
 	round := c.stride * uint64(b.shard().engine.tuning.indexCores)
-	return c.building && seq < c.covered+4*round && seq+c.stride < b.durableEnd
+	if seq >= c.covered+4*round || seq+c.stride/b.scanCost() >= b.durableEnd {
+		return
+	}
+	if c.extend(); c.building {
+		r.pause(b.key, 0)
+		c.waiting = append(c.waiting, r)
+	}
 }
 
 // extend indexes the next stretch of sealed blocks, off the loop, in as many pieces as
-// there are cores for.
+// there are free cores for, unless that is under way.
 func (c *coarseIndex) extend() {
 	b := c.index.bag
 	e := b.shard().engine
+	cores := e.tuning.indexCores - e.indexBuilds
+	if c.building || cores <= 0 {
+		return
+	}
 	if c.size() > 8*4*int64(e.tuning.spillPostings) && c.covered < b.durableEnd {
 		return // wait for the disk to take what there is
 	}
-	cores := e.tuning.indexCores - e.indexBuilds
 	if c.unhurried {
 		cores = 1
 	}

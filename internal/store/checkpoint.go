@@ -112,6 +112,9 @@ func (c *capture) addBag(b *bag) {
 		c.deleteBlocks(b, 0, b.head)
 		if b.live == 0 {
 			c.gone = append(c.gone, deletePrefix(b.diskKey(kindBlock)))
+			if b.digested {
+				c.gone = append(c.gone, deletePrefix(b.diskKey(kindDigest)))
+			}
 		}
 	}
 	for _, blk := range b.blocks {
@@ -155,15 +158,22 @@ func (c *capture) addBlock(b *bag, blk *block) {
 		blk.compact()
 		contents := blk.packed
 		c.edits = append(c.edits, edit{key: b.diskKey(kindBlock, blk.end), block: &contents})
+		if contents.meritsDigest(&c.shard.engine.tuning) {
+			b.digested = true
+			c.edits = append(c.edits, edit{key: b.diskKey(kindDigest, blk.end), digestOf: &contents})
+		}
 		blk.stored, blk.rewrite, b.storedEnd = true, false, max(b.storedEnd, blk.end)
 	}
 }
 
 // deleteBlocks deletes the blocks that end in (lo, end].
 func (c *capture) deleteBlocks(b *bag, lo, end uint64) {
-	c.edits = append(c.edits, edit{key: b.diskKey(kindBlock, lo+1), end: b.diskKey(kindBlock, end+1)})
-	if b.masked {
-		c.edits = append(c.edits, edit{key: b.diskKey(kindMask, lo+1), end: b.diskKey(kindMask, end+1)})
+	deleteKind := func(k kind) { c.edits = append(c.edits, edit{key: b.diskKey(k, lo+1), end: b.diskKey(k, end+1)}) }
+	if deleteKind(kindBlock); b.masked {
+		deleteKind(kindMask)
+	}
+	if b.digested {
+		deleteKind(kindDigest)
 	}
 }
 

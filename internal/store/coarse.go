@@ -7,8 +7,8 @@ import (
 )
 
 // posting says that a block holds a hash: 32 bits of the hash, then the offset,
-// from its segment's base, of the block's first tuple with that hash. On disk
-// the top bits are the key's partition, and the rest is in the value.
+// from its segment's base, of a place in the block that no tuple with that hash
+// precedes. On disk the top bits are the key's partition, and the rest is in the value.
 type posting uint64
 
 const (
@@ -17,7 +17,9 @@ const (
 	postingBytes  = (32 + offsetBits - partitionBits) / 8
 )
 
-func newPosting(hash, offset uint64) posting { return posting(hash>>32<<offsetBits | offset) }
+func newPosting(hash uint32, offset uint64) posting {
+	return posting(uint64(hash)<<offsetBits | offset)
+}
 
 func (p posting) offset() uint64 { return uint64(p) & (1<<offsetBits - 1) }
 
@@ -83,7 +85,7 @@ func postingKey(prefix []byte, partition uint16, end uint64) []byte {
 }
 
 // search takes f to the end of what is covered, unless it is over first.
-func (c *coarseIndex) search(hash uint64, f *search, visit visitor) {
+func (c *coarseIndex) search(hash uint32, f *search, visit visitor) {
 	f.scan(c.start, visit)
 	var scratch [maxCandidates]uint64
 	for f.next < c.covered && !f.over() {
@@ -102,9 +104,8 @@ func (c *coarseIndex) search(hash uint64, f *search, visit visitor) {
 		}
 		f.visitPlaces(places, visit)
 	}
-	if f.reader != nil && !f.over() && c.isAboutToCover(f.next) {
-		f.reader.pause(f.bag.key, 0)
-		c.waiting = append(c.waiting, f.reader)
+	if f.reader != nil && !f.over() {
+		c.awaitBuild(f.reader, f.next)
 	}
 }
 
@@ -138,7 +139,7 @@ func (f *search) visitPlaces(places *candidates, visit visitor) {
 
 // fetchPlaces returns the reader's places if they are of use, and otherwise makes it wait
 // for them, and for the block of the first.
-func (c *coarseIndex) fetchPlaces(hash uint64, f *search) *candidates {
+func (c *coarseIndex) fetchPlaces(hash uint32, f *search) *candidates {
 	r, b := f.reader, f.bag
 	if p := r.places; p != nil && p.index == c && p.hash == hash && p.from <= f.next && f.next < p.end {
 		f.budget -= segmentCost
@@ -165,7 +166,7 @@ const maxCandidates = 32
 // candidates is where a search must look between from and end.
 type candidates struct {
 	index     *coarseIndex
-	hash      uint64
+	hash      uint32
 	from, end uint64
 	seqs      []uint64
 }

@@ -25,27 +25,34 @@
 //	                                         header size, header, then for each space:
 //	                                         ID, bags, whether it has records
 //	2 home BagKey                            bag ID, head, tail, live tuples, end of the last block,
-//	                                         whether it has masks, then its last block if that is small
+//	                                         whether it has masks, whether it has digests,
+//	                                         then its last block if that is small
 //	3 home space key                         a record
 //	4 home space bagID end                   a mask: 8-byte words, a bit for each removed slot of a block
 //	5 home space bagID fields                an index: start, end, tuples indexed, BagKey
 //	6 home space bagID fields partition end  postings: end less base, then 6 bytes for each
-//	7 home space bagID end                   a block
+//	7 home space bagID end                   a digest: end less first, fields less one, then for each tuple
+//	                                         of a block, the 4-byte hash of each field but the first
+//	8 home space bagID end                   a block
 //
 // A block holds the tuples with numbers in [first, end), up to 1,024 of them and
 // 16 KiB unless it is a single tuple. Its value is end less first, the count of
 // tuples, the steps between their numbers if some are missing, and the tuples as
-// clients encoded them. Under key 7, all that is compressed as one MinLZ block.
+// clients encoded them. Under key 8, all that is compressed as one MinLZ block.
 // Pebble checksums everything. Removals write a mask until half the block is
 // gone, then a smaller block, and at last a range deletion. Readers start at the
 // bag's head, and so never cross what was drained.
 //
-// A posting is 32 bits of the xxHash of some fields' keys, and 30 bits that give,
-// from base, the first tuple of a block with that hash. Its top 14 bits are the
-// partition, so a lookup reads one short range of keys, in the bag's order.
+// A field's hash is the top 32 bits of the xxHash of its key. Several fields' hash is
+// that of all but the last, times 0x9e3779b1, plus the last's. A block has a digest
+// if that is at most a sixteenth of its size. A digest may list removed tuples too.
+//
+// A posting is the hash of some fields, and 30 bits that give, from base, where to
+// start in a block with that hash. Its top 14 bits are the partition, so a lookup
+// reads one short range of keys, in the bag's order.
 //
 // A snapshot is a series of chunks. Each has its number, in the first chunk the
-// size and value of key 1, then entries of kinds 2, 3, 4 and 7 (kind, size and
+// size and value of key 1, then entries of kinds 2, 3, 4, 7 and 8 (kind, size and
 // rest of the key after home, size and value), a byte that is 1 in the last
 // chunk, and the 8-byte xxHash of all that.
 package store

@@ -6,7 +6,7 @@ import "slices"
 // each hash. Searches extend it and prune it, so appends and removals cost
 // nothing.
 type exactIndex struct {
-	seqs    map[uint64][]uint64
+	seqs    map[uint32][]uint64
 	covered uint64 // every live tuple below this is in seqs
 	entries uint64
 }
@@ -42,7 +42,7 @@ func (m *exactIndex) catchUp(x *index, f *search) {
 }
 
 // search takes f to the end of what is covered, unless it is over first.
-func (m *exactIndex) search(hash uint64, f *search, visit visitor) {
+func (m *exactIndex) search(hash uint32, f *search, visit visitor) {
 	seqs := m.seqs[hash]
 	dead, _ := slices.BinarySearch(seqs, f.bag.head) // seqs[:dead] are known to be removed
 	i, _ := slices.BinarySearch(seqs, f.next)

@@ -135,16 +135,28 @@ type hasher struct {
 	// The last tuple's bound fields, as a tuple, and their hash. Neighbours often
 	// share them, as the results of one job do.
 	last, next []byte
-	lastHash   uint64
+	lastHash   uint32
 }
 
-func (h *hasher) ofFields(fields []tuple.Field, bound uint64) uint64 {
-	h.key = tuple.AppendBoundKey(h.key[:0], fields, bound)
-	return xxhash.Sum64(h.key)
+func (h *hasher) ofField(f *tuple.Field) uint32 {
+	h.key = f.AppendKey(h.key[:0])
+	return uint32(xxhash.Sum64(h.key) >> 32)
+}
+
+// joinHashes adds one field's hash to that of those before it. So a digest gives the hash of any set.
+func joinHashes(earlier, field uint32) uint32 { return earlier*0x9e3779b1 + field }
+
+func (h *hasher) ofFields(fields []tuple.Field, bound uint64) (hash uint32) {
+	for i := range fields {
+		if bound&(1<<i) != 0 {
+			hash = joinHashes(hash, h.ofField(&fields[i]))
+		}
+	}
+	return hash
 }
 
 // ofTuple decodes only the bound fields of t, and those only if they are new.
-func (h *hasher) ofTuple(t []byte, bound uint64) uint64 {
+func (h *hasher) ofTuple(t []byte, bound uint64) uint32 {
 	h.next = msgp.AppendArrayHeader(h.next[:0], uint32(bits.OnesCount64(bound)))
 	for _, at := tupleHeader(t); bound != 0; {
 		unbound := bits.TrailingZeros64(bound)

@@ -17,17 +17,21 @@ func FuzzRecord(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(append(appendVarints(nil, 1, 1), job...))
 	f.Add(append(appendVarints(nil, 5, 1, 2), job...))
-	f.Add(append(appendVarints(nil, 1, 0, end, 1, 0, 0, 1, 1), job...))
+	f.Add(append(appendVarints(nil, 1, 0, end, 1, 0, 0, 0, 1, 1), job...))
+	f.Add(append(appendVarints(nil, 1, 2), "two hash"...))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if b, err := decodeBag(value); err == nil {
 			require.NotZero(t, b.live)
 		}
-		p, err := decodePacked(end, value)
+		if d, err := decodeDigest(end, value, 0b110); err == nil {
+			require.NotPanics(t, func() { d.hash(d.slots()-1, 0b110) })
+		}
+		p, err := decodePacked(end, value, nil)
 		if err != nil {
 			return
 		}
 		require.Equal(t, p.data, p.tuples(0, p.slots()))
-		again, err := decodePacked(end, p.encode(nil))
+		again, err := decodePacked(end, p.encode(nil), nil)
 		require.NoError(t, err)
 		require.Equal(t, p, again)
 	})

@@ -46,7 +46,7 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	small, wasted := b.live <= t.smallBagTuples, f.missed
 	if !small {
 		// A coarse index saves only whole blocks, and none near the tail.
-		if wasted = f.barren; start+t.shortScan > b.tail {
+		if wasted = f.barren * b.scanCost(); start+t.shortScan > b.tail {
 			return
 		}
 	}
@@ -62,7 +62,7 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	switch x.wasted += wasted; {
 	case x.wasted < min(2*b.live, t.smallBagTuples):
 	case small:
-		x.exact = &exactIndex{seqs: map[uint64][]uint64{}}
+		x.exact = &exactIndex{seqs: map[uint32][]uint64{}}
 	default:
 		x.coarse = newCoarseIndex(x, b.head, b.head)
 	}

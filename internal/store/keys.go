@@ -60,11 +60,12 @@ const (
 	kindMask
 	kindIndex
 	kindPosting
+	kindDigest
 	kindBlock
 )
 
 // spaceKinds are, in order, the kinds whose keys go on with a home and a space.
-var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindBlock}
+var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindDigest, kindBlock}
 
 // home is where one copy of a group's state lives in the key space. A snapshot
 // is written under a new generation, beside the state that it replaces.

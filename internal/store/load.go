@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/minio/minlz"
@@ -9,7 +10,7 @@ import (
 // blockSource is all that is needed to read one bag's blocks from a view, on the
 // loop or off it.
 type blockSource struct {
-	blocks, masks []byte // key prefixes; masks is nil if there are none
+	blocks, masks, digests []byte // key prefixes; the last two are nil if there are none
 }
 
 func (b *bag) source() blockSource {
@@ -17,38 +18,67 @@ func (b *bag) source() blockSource {
 	if b.masked {
 		src.masks = b.diskKey(kindMask)
 	}
+	if b.digested {
+		src.digests = b.diskKey(kindDigest)
+	}
 	return src
+}
+
+// scanStretch visits, in order, the keys under prefix that end in a number in (from, limit],
+// until visit returns false or an error.
+func scanStretch(v *view, prefix []byte, from, limit uint64, visit func(end uint64, value []byte) (more bool, err error)) error {
+	var failure error
+	lower, upper := appendNumbers(slices.Clip(prefix), from+1), appendNumbers(slices.Clip(prefix), limit+1)
+	err := v.scan(lower, upper, func(key, value []byte) (more bool) {
+		more, failure = visit(lastNumber(key), value)
+		return more && failure == nil
+	})
+	return cmp.Or(failure, err)
 }
 
 // read visits, in order, the stored blocks that end in (from, limit], until
 // visit returns false.
 func (src blockSource) read(v *view, from, limit uint64, visit func(*block) bool) error {
-	var failure error
-	lower, upper := appendNumbers(slices.Clip(src.blocks), from+1), appendNumbers(slices.Clip(src.blocks), limit+1)
-	err := v.scan(lower, upper, func(key, value []byte) bool {
-		var blk *block
-		if blk, failure = src.decode(v, lastNumber(key), value); failure != nil {
-			return false
+	return scanStretch(v, src.blocks, from, limit, func(end uint64, value []byte) (bool, error) {
+		blk, err := src.decode(v, end, value)
+		if err != nil {
+			return false, err
 		}
 		blk.lo, from = min(from, blk.first), blk.end
-		return visit(blk)
+		return visit(blk), nil
 	})
-	if failure != nil {
-		return failure
+}
+
+// skim is read with no garbage and no masks. Each block is valid during its visit only.
+func (src blockSource) skim(v *view, from, limit uint64, visit func(*packed) bool) error {
+	var u unpacker
+	return scanStretch(v, src.blocks, from, limit, func(end uint64, value []byte) (bool, error) {
+		err := u.unpack(end, value)
+		return err == nil && visit(&u.packed), err
+	})
+}
+
+// unpacker decodes stored blocks, each into the buffers of the last.
+type unpacker struct {
+	packed
+	plain []byte
+}
+
+func (u *unpacker) unpack(end uint64, value []byte) (err error) {
+	if u.plain, err = minlz.Decode(u.plain[:cap(u.plain)], value); err != nil {
+		return damaged("a compressed block")
 	}
+	u.packed, err = decodePacked(end, u.plain, u.starts)
 	return err
 }
 
 func (src blockSource) decode(v *view, end uint64, value []byte) (*block, error) {
-	value, err := minlz.Decode(nil, value)
-	if err != nil {
-		return nil, damaged("a compressed block")
-	}
-	p, err := decodePacked(end, value)
+	var u unpacker
+	err := u.unpack(end, value)
 	if err != nil {
 		return nil, err
 	}
-	blk := &block{packed: p, live: p.slots(), stored: true}
+	blk := &block{packed: u.packed, live: u.slots(), stored: true}
 	if src.masks == nil {
 		return blk, nil
 	}

@@ -13,6 +13,7 @@ type tuning struct {
 	blockBytes  int // a block with several tuples is no larger; below 64 KiB
 	blockTuples int
 	inlineBytes int // an open block up to this size is stored inside its bag's record
+	digestRatio int // a block gets a digest if it is this many times as large as that
 
 	cacheBytes       int64 // saved bags, blocks and indexes in memory
 	pebbleCacheBytes int64
@@ -41,6 +42,7 @@ func newTuning(memoryBytes int64) tuning {
 		blockBytes:       blockBytes,
 		blockTuples:      1024,
 		inlineBytes:      2 << 10,
+		digestRatio:      16,
 		cacheBytes:       memoryBytes / 12,
 		pebbleCacheBytes: memoryBytes / 5,
 		backlogBytes:     memoryBytes / 4,

@@ -84,14 +84,14 @@ func (p *packed) encode(dst []byte) []byte {
 	return append(dst, p.data...)
 }
 
-// decodePacked reads an encoded block that ends at end, and keeps value.
-func decodePacked(end uint64, value []byte) (packed, error) {
+// decodePacked reads an encoded block that ends at end, and keeps value. It may use up spare.
+func decodePacked(end uint64, value []byte, spare []uint16) (packed, error) {
 	d := decoder{rest: value}
 	width, slots := d.number(), d.number()
 	if d.bad || slots == 0 || slots > width || width > min(end, math.MaxUint16) {
 		return packed{}, damaged("a block's header")
 	}
-	p := packed{first: end - width, end: end, starts: make([]uint16, slots)}
+	p := packed{first: end - width, end: end, starts: slices.Grow(spare[:0], int(slots))[:slots]}
 	if slots < width {
 		p.offsets = make([]uint16, slots)
 		offset := uint64(0)

@@ -29,7 +29,7 @@ type piece struct {
 func (s *piece) build(v *view, src blockSource) (err error) {
 	s.whole, s.base = true, s.from
 	if s.unsaved == nil {
-		err = src.read(v, s.from, s.limit, func(blk *block) bool { return s.add(&blk.packed) })
+		err = s.addStored(v, src)
 	}
 	for i := 0; i < len(s.unsaved) && s.whole; i++ {
 		s.add(&s.unsaved[i])
@@ -45,20 +45,21 @@ func (s *piece) build(v *view, src blockSource) (err error) {
 	return err
 }
 
+// addStored reads only the blocks that have no digest.
+func (s *piece) addStored(v *view, src blockSource) (err error) {
+	for from, end := s.from, s.from; end < s.limit && s.whole && err == nil; {
+		if from, end, err = src.readDigests(v, end, s.limit, s.bound, s.addDigest); from < end && err == nil {
+			err = src.skim(v, from, end, s.add)
+		}
+	}
+	return err
+}
+
 // add indexes the next block, and reports whether there is room for another.
 func (s *piece) add(p *packed) bool {
-	if s.tuples == 0 {
-		s.base = p.first
-	}
-	if p.end-s.base >= 1<<offsetBits {
-		s.whole = false
+	if !s.beginBlock(p.first, p.end, p.slots()) {
 		return false
 	}
-	size := 4
-	for size < 2*p.slots() {
-		size *= 2
-	}
-	s.seen = append(s.seen[:0], make([]uint32, size)...)
 	// Neighbours often agree up to the last indexed field, as the results of one job do.
 	var known []byte
 	for i := range p.slots() {
@@ -68,8 +69,40 @@ func (s *piece) add(p *packed) bool {
 			s.addOnce(newPosting(s.hasher.ofTuple(t, s.bound), p.seq(i)-s.base))
 		}
 	}
-	s.end, s.tuples = p.end, s.tuples+uint64(p.slots())
-	s.used += max(p.slots(), len(p.data)/256)
+	return s.use(max(p.slots(), len(p.data)/256))
+}
+
+// addDigest is add for the block that d describes.
+func (s *piece) addDigest(d *digest) bool {
+	if !s.beginBlock(d.first, d.end, d.slots()) {
+		return false
+	}
+	for i := range d.slots() {
+		s.addOnce(newPosting(d.hash(i, s.bound), d.first-s.base))
+	}
+	return s.use(d.slots())
+}
+
+// beginBlock counts a block in, unless its offsets would not fit.
+func (s *piece) beginBlock(first, end uint64, slots int) bool {
+	if s.tuples == 0 {
+		s.base = first
+	}
+	if s.whole = end-s.base < 1<<offsetBits; !s.whole {
+		return false
+	}
+	size := 4
+	for size < 2*slots {
+		size *= 2
+	}
+	s.seen = append(s.seen[:0], make([]uint32, size)...)
+	s.end, s.tuples = end, s.tuples+uint64(slots)
+	return true
+}
+
+// use takes up room, and reports whether any is left.
+func (s *piece) use(room int) bool {
+	s.used += room
 	s.whole = s.used < s.room
 	return s.whole
 }

@@ -71,6 +71,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.tuning.indexCores, w.tuning.walkAheadBags = pick(w, 1, 2, 5), pick(w, 1, 3, 100)
 	w.tuning.readAheadBlocks, w.tuning.spareBlocks = pick(w, 1, 8), 4
 	w.tuning.indexLife, w.tuning.storedLife = pick(w, time.Second, time.Hour), pick(w, 2*time.Second, time.Hour)
+	w.tuning.digestRatio = pick(w, 1, 4, 16)
 	w.open()
 	return w
 }

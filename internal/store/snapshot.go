@@ -11,7 +11,7 @@ import (
 )
 
 // snapshotKinds are the kinds that a snapshot carries. Indexes are local.
-var snapshotKinds = []kind{kindBag, kindRecord, kindMask, kindBlock}
+var snapshotKinds = []kind{kindBag, kindRecord, kindMask, kindDigest, kindBlock}
 
 const checksumBytes = 8
 

@@ -15,10 +15,11 @@ import (
 // edit is one change to the disk. With only a key, it deletes that key. A range
 // deletion does not touch keys that are set by the same write.
 type edit struct {
-	key   []byte
-	end   []byte  // delete [key, end)
-	value []byte  // set key to this
-	block *packed // set key to this, encoded
+	key      []byte
+	end      []byte  // delete [key, end)
+	value    []byte  // set key to this
+	block    *packed // set key to this, encoded
+	digestOf *packed // set key to its digest
 }
 
 func deletePrefix(prefix []byte) edit { return edit{key: prefix, end: prefixEnd(prefix)} }
@@ -77,6 +78,7 @@ type tables struct {
 	size              int    // of the table being written, before compression
 	deletedTo         []byte // the end of the last range deletion
 	plain, compressed []byte
+	hasher            hasher
 	err               error
 }
 
@@ -99,6 +101,10 @@ func (w *tables) add(ed edit) {
 			return
 		}
 		ed.value = w.compressed
+	}
+	if ed.digestOf != nil {
+		w.plain = w.hasher.appendDigest(w.plain[:0], ed.digestOf)
+		ed.value = w.plain
 	}
 	w.size += len(ed.key) + len(ed.value)
 	switch {
