@@ -47,7 +47,8 @@ func (s *piece) build(v *view, src blockSource) (err error) {
 
 // addStored reads only the blocks that have no digest.
 func (s *piece) addStored(v *view, src blockSource) (err error) {
-	for from, end := s.from, s.from; end < s.limit && s.whole && err == nil; {
+	for end := s.from; end < s.limit && s.whole && err == nil; {
+		var from uint64
 		if from, end, err = src.readDigests(v, end, s.limit, s.bound, s.addDigest); from < end && err == nil {
 			err = src.skim(v, from, end, s.add)
 		}
