@@ -47,7 +47,7 @@ const (
 	Forget
 	// Drop removes Space.
 	Drop
-	// Mark is a Watch that is logged first, with a Token that the leader draws. Later
+	// Mark is a Watch that is logged first, unless one of its pattern has just been. Later
 	// leaders can then answer its Recheck.
 	Mark
 	// Acknowledge drops the tuples from the record of the take called Name, whose caller has them.

@@ -121,8 +121,13 @@ func (l *leader) route(c *call, witness consensus.Witness) {
 		l.confirm(c, witness)
 	case command.Mark:
 		c.ticket.Await(c)
-		c.Token = l.host.env.Random() | 1
-		l.propose(c)
+		if _, lasts := l.markOf(c); lasts {
+			c.Kind = command.Watch
+			l.confirm(c, witness)
+		} else {
+			c.Token = l.host.env.Random() | 1
+			l.propose(c)
+		}
 	case command.Hold:
 		l.hold(c)
 		l.confirm(c, witness)

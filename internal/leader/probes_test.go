@@ -32,6 +32,26 @@ func TestANewLeaderConfirmsAMarkOnlyIfNoMatchCame(t *testing.T) {
 	require.Equal(t, command.Missed, recheck(dry), "a replica that did not apply the mark cannot confirm it")
 }
 
+func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {
+	r := newRig(t, 1)
+	pattern := query{tag: "a", key: 1}.pattern()
+	mark := func() uint64 { return r.do(command.Command{Kind: command.Mark, Pattern: pattern}).Token }
+	recheck := func(token uint64) command.Status {
+		return r.do(command.Command{Kind: command.Recheck, Token: token}).Outcome.Status
+	}
+	first := mark()
+	logged := r.host.Stats.Commands
+	require.Equal(t, first, mark())
+	require.Equal(t, logged, r.host.Stats.Commands)
+	require.Equal(t, command.None, recheck(first))
+
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	require.Len(t, itemsOf(r.do(r.request(command.Command{Kind: command.Take, Pattern: pattern}))), 1)
+	later := mark()
+	require.Equal(t, command.Missed, recheck(first))
+	require.Equal(t, command.None, recheck(later))
+}
+
 func TestTakersThatAreAllTooSlowStillGetTheTuple(t *testing.T) {
 	r := newRig(t, 1)
 	pattern := query{tag: "a", key: -1}.pattern()

@@ -147,17 +147,22 @@ func (l *leader) noMatch(c *call) {
 		c.unpark()
 		c.answer(command.Outcome{Status: command.Done})
 	case c.Kind == command.Watch:
-		c.watch = cmp.Or(c.Token, l.host.env.Random()|1)
-		l.waiters.watches[c.watch] = struct{}{}
+		token, _ := l.markOf(c)
+		c.watch = cmp.Or(token, l.host.env.Random()|1)
+		l.waiters.watches[c.watch]++
 		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 	}
+}
+
+func (l *leader) markOf(c *call) (token uint64, lasts bool) {
+	return l.machine.MarkOf(&c.Command, l.host.links.Clock.Now())
 }
 
 // recheck is round two of an open probe. Any match would have answered the watch and
 // erased its mark, so if either is left, there has been none since it was told Dry.
 func (l *leader) recheck(c *call) {
 	status := command.Missed
-	if _, waits := l.waiters.watches[c.Token]; waits || l.machine.Marked(c.Token) {
+	if l.waiters.watches[c.Token] > 0 || l.machine.Marked(c.Token) {
 		status = command.None
 	}
 	c.answer(command.Outcome{Status: status})

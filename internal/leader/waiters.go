@@ -55,8 +55,8 @@ type waiters struct {
 	awake, idle, unsure []*group
 	// twins finds the queued copies of a request, which may have been sent twice.
 	twins map[requestID][]*call
-	// watches are the tokens of the Watch calls that have been told Dry.
-	watches map[uint64]struct{}
+	// watches counts the Watch calls that have been told Dry, by token.
+	watches map[uint64]int
 	// applying is set in the middle of an entry, whose later commands may take what
 	// its earlier ones stored.
 	applying bool
@@ -67,7 +67,7 @@ type waiters struct {
 }
 
 func newWaiters() waiters {
-	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, watches: map[uint64]struct{}{}}
+	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, watches: map[uint64]int{}}
 }
 
 func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
@@ -282,7 +282,11 @@ func (c *call) reads() bool { return c.Kind == command.Read || c.Kind == command
 func (c *call) unpark() {
 	if c.reads() {
 		c.group.readers.Remove(c.place)
-		delete(c.leader.waiters.watches, c.watch)
+		if watches := c.leader.waiters.watches; watches[c.watch] > 1 {
+			watches[c.watch]--
+		} else {
+			delete(watches, c.watch)
+		}
 	} else {
 		c.group.takers.Remove(c.place)
 		c.leader.forgetTwin(c)

@@ -32,7 +32,7 @@ type Machine struct {
 	claims   table[uint64, Claim]
 	claimed  map[store.BagKey]*uint64
 	outboxes map[uint32]*outbox
-	marks    marks
+	marks    []mark // oldest first
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
@@ -181,7 +181,7 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
 	m.unbeaten.update.Pattern = nil
 	first := m.store.Append(bag, count, batch)
-	if len(m.marks.byToken) > 0 {
+	if len(m.marks) > 0 {
 		m.eraseMarks(bag, batch)
 	}
 	if m.OnInsert != nil {
