@@ -35,7 +35,8 @@ promoted last, and a search in `vouch_members.pml`.
 
 The simulated operator vouched after any lost disk, which would have hidden a wedge that needs no reboot. It now vouches only after a power cut.
 
-## Left as it is
+## A shared address
 
-A node that moves to the address of a dead member shares it in the catalog, and `node remove` then picks either. No data is at risk, but the
-living one may be retired. Remove the dead member first.
+A node that moves to the address of a dead member shares it in the catalog, and `node remove` picked either. The catalog now refuses such an
+address and takes an ID. That alone left a trap: once the dead member has gone, or an empty node has replaced it, the same command would remove the living one.
+So the command also refuses the address of a node that is up and not drained.

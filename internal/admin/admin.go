@@ -28,9 +28,10 @@ type Space struct {
 	Keys map[string]int `json:"keys,omitempty"`
 }
 
-// NodeRef names a node by its address.
+// NodeRef names a node by its NodeStatus.ID, or else by an address that no other member has.
 type NodeRef struct {
-	Addr string `json:"addr"`
+	Addr string `json:"addr,omitempty"`
+	Node string `json:"node,omitempty"`
 }
 
 // DropPrefix and a space's ID are the key of a Setting that lasts while the space is being
@@ -54,6 +55,8 @@ type Status struct {
 
 // NodeStatus is one member.
 type NodeStatus struct {
+	// ID is 16 hexadecimal digits, and belongs to the node's data folder.
+	ID       string `json:"id"`
 	Addr     string `json:"addr"`
 	PID      int    `json:"pid"`
 	Up       bool   `json:"up"`

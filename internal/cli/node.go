@@ -2,6 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,17 +72,58 @@ func awaitDrained(ctx context.Context, cmd *cobra.Command, client *shardline.Cli
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove ADDR", Short: "Take a drained or dead node out of the cluster for good", Args: exactArgs(1)}
+	cmd := &cobra.Command{
+		Use:   "remove ADDR|ID",
+		Short: "Take a drained or dead node out of the cluster for good",
+		Long: `Take a drained or dead node out of the cluster for good. An address is refused if two members have it, or if
+its node is up and not drained, since it may have passed to that node from a dead one. An ID, which the refusal
+and "shardline status --json" give, names any node.`,
+		Args: exactArgs(1),
+	}
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
-			if err := client.Admin(ctx, admin.RemoveNode, admin.NodeRef{Addr: args[0]}, nil); err != nil {
+			node, err := nodeToRemove(ctx, client, args[0])
+			if err != nil {
+				return err
+			}
+			if err := client.Admin(ctx, admin.RemoveNode, node, nil); err != nil {
 				return err
 			}
 			return flags.report(cmd, struct{}{}, "")
 		})
 	}
 	return cmd
+}
+
+// nodeToRemove turns an address into an ID, so that the node that was checked is the one that goes.
+func nodeToRemove(ctx context.Context, client *shardline.Client, name string) (admin.NodeRef, error) {
+	if !strings.Contains(name, ":") {
+		return admin.NodeRef{Node: name}, nil
+	}
+	var status admin.Status
+	if err := client.Admin(ctx, admin.GetStatus, nil, &status); err != nil {
+		return admin.NodeRef{}, err
+	}
+	nodes := slices.DeleteFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Addr != name })
+	switch {
+	case len(nodes) == 0:
+		return admin.NodeRef{Addr: name}, nil // the cluster knows whether it has gone already
+	case len(nodes) > 1:
+		choices := ""
+		for _, node := range nodes {
+			condition := "not answering"
+			if node.Up {
+				condition = "up"
+			}
+			choices += fmt.Sprintf("\n  shardline node remove %s   # %s", node.ID, condition)
+		}
+		return admin.NodeRef{}, fmt.Errorf("%d nodes have the address %s; name one by its ID:%s", len(nodes), name, choices)
+	case nodes[0].Up && nodes[0].State != "draining":
+		return admin.NodeRef{}, fmt.Errorf("the node at %s is up and not drained; run `shardline node drain %[1]s` first, "+
+			"or name it by its ID, %s", name, nodes[0].ID)
+	}
+	return admin.NodeRef{Node: nodes[0].ID}, nil
 }
 
 func newNodeVouchCommand() *cobra.Command {

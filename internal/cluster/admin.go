@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/internal/admin"
@@ -215,7 +216,11 @@ func parseChange(command string, body []byte) (*catalog.Change, *fault.Error) {
 		if len(fields.Addr) > longestAddr {
 			return nil, fault.New(fault.Invalid, "%d bytes are too long for a node's address", len(fields.Addr))
 		}
-		change.Member = &catalog.Member{Addr: fields.Addr}
+		id, err := strconv.ParseUint(fields.Node, 16, 64)
+		if fields.Node != "" && (err != nil || id == 0) {
+			return nil, fault.New(fault.Invalid, "%.64q is neither a node's host:port nor its ID", fields.Node)
+		}
+		change.Member = &catalog.Member{ID: id, Addr: fields.Addr}
 	}
 	return change, nil
 }

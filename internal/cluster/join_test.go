@@ -18,7 +18,9 @@ func TestThreeNodesFoundAnEvenCluster(t *testing.T) {
 	assert.Less(t, r.Now(), 500*time.Millisecond)
 	status := r.status(r.nodes[1])
 	assert.Len(t, status.Shards, 64)
-	assert.Equal(t, admin.NodeStatus{Addr: addr(2), PID: 102, Up: true, State: "active"}, status.Nodes[2])
+	listed := status.Nodes[2]
+	assert.Len(t, listed.ID, 16)
+	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(2), PID: 102, Up: true, State: "active"}, listed)
 	assert.Empty(t, status.Advice)
 	r.Run(time.Minute)
 	least, most := spread(r.nodes, leaders)
@@ -179,7 +181,9 @@ func TestFlagsAreSaved(t *testing.T) {
 	n.Kill()
 	n.config = cluster.Config{Dir: r.base.Dir, MemoryDir: r.base.MemoryDir}
 	n.Start()
-	assert.Equal(t, admin.NodeStatus{Addr: addr(1), Up: true, Zone: "east", State: "active"}, r.whole(time.Second).Nodes[1])
+	listed := r.whole(time.Second).Nodes[1]
+	assert.Len(t, listed.ID, 16)
+	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(1), Up: true, Zone: "east", State: "active"}, listed)
 }
 
 func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {

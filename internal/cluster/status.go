@@ -174,7 +174,7 @@ type surveyed struct {
 }
 
 func (m surveyed) describe(copying bool) admin.NodeStatus {
-	node := admin.NodeStatus{Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
+	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
 		node.PID, node.DiskFull = m.PID, m.DiskFull
 	}

@@ -552,8 +552,9 @@ components:
     Node:
       type: object
       additionalProperties: false
-      required: [addr, pid, up, state]
+      required: [id, addr, pid, up, state]
       properties:
+        id: {type: string}
         addr: {type: string}
         pid: {type: integer}
         up: {type: boolean}

@@ -200,6 +200,29 @@ func TestANodeIsReplacedUnderLoad(t *testing.T) {
 	check()
 }
 
+func TestRemovingByAnAddressThatHasChangedHands(t *testing.T) {
+	f := start(t, 5)
+	client, addr := f.connect(), f.Addrs()[3]
+	at := func(addr string) []admin.NodeStatus {
+		return slices.DeleteFunc(f.status(client).Nodes, func(node admin.NodeStatus) bool { return node.Addr != addr })
+	}
+	dead, moved := at(addr)[0].ID, at(f.Addrs()[4])[0].ID
+	f.Kill(3)
+	require.NoError(t, f.Signal(4, syscall.SIGTERM))
+	<-f.Exited(4)
+	f.background(f.command("serve", "--data", f.DataDir(4), "--listen", addr))
+	f.awaitReady(addr)
+	f.eventually(func() bool { nodes := at(addr); return len(nodes) == 2 && nodes[0].Up != nodes[1].Up })
+
+	require.Contains(t, f.mustRefuse("node", "remove", addr), "shardline node remove "+dead+"   # not answering")
+	require.Contains(t, f.mustRefuse("node", "remove", "node3"), "neither")
+	f.mustRun("node", "remove", dead)
+	f.eventually(func() bool { return len(at(addr)) == 1 })
+	f.mustRun("node", "remove", dead)
+	require.Contains(t, f.mustRefuse("node", "remove", addr), "is up and not drained")
+	require.Equal(t, moved, at(addr)[0].ID)
+}
+
 func TestAnOperatorVouchesForARebootedNode(t *testing.T) {
 	t.Parallel()
 	f := startSecure(t, 3)

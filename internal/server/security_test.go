@@ -140,7 +140,7 @@ func TestTokensAreHeldToTheirRoleAndSpaces(t *testing.T) {
 	require.EqualValues(t, fault.NoSpace, copycat.call(take).Code)
 
 	require.Contains(t, f.mustRefuse("token", "list", "--token", tenantToken), "needs an admin token")
-	require.Contains(t, f.mustRefuse("node", "remove", f.Addrs()[0], "--token", tenantToken), "needs an admin token")
+	require.Contains(t, f.mustRefuse("node", "remove", "127.0.0.1:1", "--token", tenantToken), "needs an admin token")
 	require.Equal(t, "admin\tadmin\tall spaces\nreader\tread-only\tall spaces\ntenant\tread-write\tmine\nworker\tread-write\tall spaces", f.mustRun("token", "list"))
 }
 

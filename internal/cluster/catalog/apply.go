@@ -43,9 +43,9 @@ func (s *State) apply(c *Change) (result Result) {
 	case Reinstate:
 		s.reinstate(s.Member(c.Member.ID))
 	case Drain:
-		result.Err = s.retire(c.Member.Addr, Draining)
+		result.Err = s.retire(c.Member, Draining)
 	case Remove:
-		result.Err = s.retire(c.Member.Addr, Removed)
+		result.Err = s.retire(c.Member, Removed)
 	case Retarget:
 		unknown := slices.ContainsFunc(c.Voters, func(id uint64) bool { return s.Member(id) == nil })
 		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch && !unknown {
@@ -116,17 +116,31 @@ func (s *State) handOver(old, heir uint64) {
 	}
 }
 
-func (s *State) retire(addr string, state MemberState) *fault.Error {
-	member := s.MemberAt(addr)
-	if member == nil {
-		if state == Removed && slices.ContainsFunc(s.Former, func(m Member) bool { return m.Addr == addr }) {
-			return nil
+func (s *State) retire(ref *Member, state MemberState) *fault.Error {
+	named := func(m Member) bool { return m.ID == ref.ID || ref.ID == 0 && m.Addr == ref.Addr }
+	var member *Member
+	for i, m := range s.Members {
+		if !named(m) || m.State == Replaced {
+			continue
 		}
-		return fault.New(fault.Invalid, "no node has the address %q; `shardline status` lists them", addr)
+		if member != nil { // one has moved to the address of the other, which is dead
+			return fault.New(fault.Invalid, "nodes %s and %s both have the address %s; remove the dead one by its ID, "+
+				"which `shardline status --json` gives", MemberName(member.ID), MemberName(m.ID), ref.Addr)
+		}
+		member = &s.Members[i]
+	}
+	switch {
+	case member != nil:
+	case state == Removed && (slices.ContainsFunc(s.Former, named) || slices.ContainsFunc(s.Members, named)):
+		return nil
+	case ref.ID != 0:
+		return fault.New(fault.Invalid, "no node has the ID %s; `shardline status --json` lists them", MemberName(ref.ID))
+	default:
+		return fault.New(fault.Invalid, "no node has the address %q; `shardline status` lists them", ref.Addr)
 	}
 	if others := s.StorageNodes() - 1; member.Stores() && others < s.Replicas {
 		return fault.New(fault.Invalid, "without %s there would be %d nodes for %d replicas of each shard; add a node first",
-			addr, others, s.Replicas)
+			member.Addr, others, s.Replicas)
 	}
 	member.State = max(member.State, state)
 	return nil

@@ -46,6 +46,26 @@ func TestNewIdentityTakesOverAnAddress(t *testing.T) {
 	assert.EqualValues(t, 9, s.MemberAt("b:1").ID, "a late join of the old identity")
 }
 
+func TestASharedAddressNamesNoMember(t *testing.T) {
+	s, _ := apply(t, three(),
+		Change{Kind: Join, Member: &Member{ID: 4, Addr: "d:1"}},
+		Change{Kind: Relocate, Member: &Member{ID: 2, Addr: "c:1"}},
+	)
+	after, results := apply(t, s,
+		Change{Kind: Remove, Member: &Member{Addr: "c:1"}},
+		Change{Kind: Drain, Member: &Member{Addr: "c:1"}},
+		Change{Kind: Remove, Member: &Member{ID: 5}},
+	)
+	for _, result := range results {
+		assert.Equal(t, fault.Invalid, result.Err.Code)
+	}
+	assert.Equal(t, s.Members, after.Members)
+
+	s, results = apply(t, s, Change{Kind: Remove, Member: &Member{ID: 3}}, Change{Kind: Remove, Member: &Member{ID: 3}})
+	assert.Equal(t, []Result{{}, {}}, results)
+	assert.Equal(t, []MemberState{Active, Removed}, []MemberState{s.Member(2).State, s.Member(3).State})
+}
+
 func TestMoveThatIsTurnedBackKeepsBothNodes(t *testing.T) {
 	s, _ := apply(t, three(),
 		Change{Kind: Join, Member: &Member{ID: 4, Addr: "d:1"}},

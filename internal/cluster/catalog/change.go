@@ -9,7 +9,7 @@ const (
 	Join Kind = iota + 1
 	// Relocate gives Member.ID the address and zone of Member.
 	Relocate
-	// Drain and Remove act on the member at Member.Addr.
+	// Drain and Remove act on Member.ID, or if that is zero, on the only member at Member.Addr.
 	Drain
 	Remove
 	// Retarget gives Group new Voters, if it is still at Epoch.

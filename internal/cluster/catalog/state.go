@@ -8,6 +8,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/admin"
@@ -41,6 +42,9 @@ type Member struct {
 	GatewayOnly bool
 	State       MemberState
 }
+
+// MemberName is a member's ID as users see it.
+func MemberName(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // Stores reports whether m may be given replicas.
 func (m *Member) Stores() bool { return m.State == Active && !m.GatewayOnly }
