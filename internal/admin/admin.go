@@ -84,6 +84,8 @@ type Bags struct {
 	Blocked []Blocked `json:"blocked"`
 	// Missing are the shards that did not answer.
 	Missing []uint32 `json:"missing,omitempty"`
+	// Cut is set if some shard may have left bags out.
+	Cut bool `json:"cut,omitempty"`
 	// Reservations and Outbox are what is in progress now.
 	Reservations uint64 `json:"reservations"`
 	Outbox       uint64 `json:"outbox"`

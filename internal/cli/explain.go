@@ -18,9 +18,9 @@ import (
 const explainAfter = 5 * time.Second
 
 // explain names the two mistakes that leave a pattern waiting for ever: an interrupted
-// load, and tuples of other types. It reports whether it found the second. It is only a
-// hint, so it keeps its own errors.
-func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) (mismatched bool) {
+// load, and tuples of other types. For a worker that has ended, tuples of other names count
+// too. It reports whether it found such tuples. It is only a hint, so it keeps its own errors.
+func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended bool) (mismatched bool) {
 	_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 		ctx, cancel := context.WithTimeout(ctx, bagsWait)
 		defer cancel()
@@ -32,7 +32,12 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) (misma
 		}
 		var bags admin.Bags
 		err := callAdmin(ctx, space, admin.ListBags, &bags)
-		if advice := mismatch.NewIndex(bags.Bags).Advice(admin.Space{ID: space.ID, Name: f.space}, pattern); advice != "" {
+		named := admin.Space{ID: space.ID, Name: f.space}
+		advice := mismatch.NewIndex(bags.Bags).Advice(named, pattern)
+		if advice == "" && ended {
+			advice = mismatch.NeverServed(bags, named, pattern)
+		}
+		if advice != "" {
 			cmd.PrintErrln("shardline:", advice)
 			mismatched = true
 		}
@@ -43,7 +48,7 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern) (misma
 
 // explainLater explains once, unless it is stopped first.
 func (f *clientFlags) explainLater(cmd *cobra.Command, pattern *tuple.Pattern) (stop func() bool) {
-	return time.AfterFunc(explainAfter, func() { f.explain(cmd, pattern) }).Stop
+	return time.AfterFunc(explainAfter, func() { f.explain(cmd, pattern, false) }).Stop
 }
 
 func pendingAdvice(load loader.Pending) string {

@@ -59,8 +59,8 @@ are stopped and their jobs handed back. With --timeout, the worker exits after t
 		return flags.withClient(cmd, untilHangUp, func(ctx context.Context, client *shardline.Client) error {
 			totals, err := worker.Run(ctx, client, c)
 			stopExplaining()
-			// A wrong type looks just like a finished campaign, and a script must not go on as after one.
-			if err == nil && ctx.Err() == nil && totals == (worker.Totals{}) && flags.explain(cmd, pattern) {
+			// A wrong name or type looks just like a finished campaign, and a script must not go on as after one.
+			if err == nil && ctx.Err() == nil && totals == (worker.Totals{}) && flags.explain(cmd, pattern, true) {
 				return errNoMatch
 			}
 			return reportWork(cmd, flags, totals, err)

@@ -104,6 +104,8 @@ func wrongPattern(s *shell) {
 	s.ok("work", jobs, "--until-done", "--", "true")
 	s.ok("out", `("job", 1.5, "a")`)
 	s.fails(1, `the tuples there are ("job", ?float, ?string)`, "work", jobs, "--until-done", "--", "true")
+	s.fails(1, `Its largest bag is ("job", ?float, ?string)`, "work", `("jobs", ?float, ?string)`, "--until-done", "--", "true")
+	s.fails(1, "No job has matched", "work", `(?, ?int)`, "--until-done", "--", "true")
 	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
 	s.ok("out", `("job", 1, "a")`)
 	s.ok("work", jobs, "--until-done", "--", "true")

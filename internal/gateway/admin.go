@@ -84,6 +84,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			continue
 		}
 		total.Reservations, total.Outbox = total.Reservations+report.Reservations, total.Outbox+report.Outbox
+		total.Cut = total.Cut || report.Cut
 		total.Inserts, total.WakeUps = total.Inserts+report.Inserts, total.WakeUps+report.WakeUps
 		for _, bag := range report.Bags {
 			key := queryKey{space: bag.Space, pattern: string(bag.Pattern)}

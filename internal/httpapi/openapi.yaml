@@ -580,6 +580,7 @@ components:
         bags: {type: array, items: {$ref: "#/components/schemas/Bag"}}
         blocked: {type: array, items: {$ref: "#/components/schemas/Blocked"}}
         missing: {type: array, items: {type: integer}}
+        cut: {type: boolean}
         reservations: {type: integer}
         outbox: {type: integer}
         inserts: {type: integer}

@@ -25,6 +25,7 @@ func (l *leader) inspect(c *call) {
 		Bags: l.inspectBags(), Blocked: l.inspectBlocked(),
 		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
 	}
+	report.Cut = len(report.Bags) == reportedRows
 	for _, shard := range l.machine.Destinations() {
 		delivered, posted := l.machine.Outbox(shard)
 		report.Outbox += posted - delivered

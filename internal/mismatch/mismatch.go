@@ -1,9 +1,11 @@
 // Package mismatch explains a pattern that matches nothing because the tuples of its
-// name have other types, or more or fewer fields.
+// name have other types, or more or fewer fields, or because they have another name.
 package mismatch
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/notation"
@@ -36,14 +38,30 @@ func (x Index) Advice(space admin.Space, wanted *tuple.Pattern) (advice string) 
 	}
 	for _, bag := range x[name{space.ID, string(wanted.Fields[0].AppendKey(nil))}] {
 		switch {
-		case wanted.Admits(tuple.AppendSignature(nil, tuple.Fields(bag.Pattern, nil))):
-			if bag.Waiting+bag.Claimed+bag.Done+bag.Parked > 0 {
-				return ""
-			}
+		case serves(bag, wanted):
+			return ""
 		case bag.Waiting > 0:
 			advice = fmt.Sprintf("Nothing matches %s in %s, because the tuples there are %s.",
 				notation.Text(wanted.Encoded), space.Name, notation.Text(bag.Pattern))
 		}
 	}
 	return advice
+}
+
+// serves reports whether a bag fits the pattern and is in use.
+func serves(bag admin.Bag, wanted *tuple.Pattern) bool {
+	return size(bag) > 0 && wanted.Admits(tuple.AppendSignature(nil, tuple.Fields(bag.Pattern, nil)))
+}
+
+func size(bag admin.Bag) uint64 { return bag.Waiting + bag.Claimed + bag.Done + bag.Parked }
+
+// NeverServed points out the space's largest bag, if the list is whole and shows that no
+// bag has a job of this pattern or has had one finished. Otherwise it is empty.
+func NeverServed(all admin.Bags, space admin.Space, wanted *tuple.Pattern) (advice string) {
+	bags := slices.DeleteFunc(slices.Clone(all.Bags), func(bag admin.Bag) bool { return bag.Space != space.ID || size(bag) == 0 })
+	if all.Cut || len(all.Missing) > 0 || len(bags) == 0 || slices.ContainsFunc(bags, func(bag admin.Bag) bool { return serves(bag, wanted) }) {
+		return ""
+	}
+	largest := slices.MaxFunc(bags, func(a, b admin.Bag) int { return cmp.Compare(size(a), size(b)) })
+	return fmt.Sprintf("No job has matched %s in %s. Its largest bag is %s.", notation.Text(wanted.Encoded), space.Name, notation.Text(largest.Pattern))
 }
