@@ -104,6 +104,15 @@ With thousands of workers, socket calls: over two fifths of the servers' CPU, fo
 Eight separate Valkeys split their work and copy it once, while each of our three nodes applies every job, so 1.5 times their rate would need a job to cost
 less than its socket calls and applies do now. A claim that brought its parameter along would halve the requests, but Valkey's workload would then differ from ours.
 
+The load generator is as near its limit as the servers are. In `single` and a hot `update`, each side keeps 9 to 10 of its 12 cores busy, 54 to 60% of that in the kernel.
+Even a quarter off all our own code, on both sides, would add only a tenth. More goroutines for sockets gain nothing (7a93663 with one constant changed, three rounds in turn):
+
+| Readers, and writers, on each node | `single`, thousands a second | Hot `update` | Campaign, 6,000 workers | 512 workers |
+|---|---|---|---|---|
+| 2, as built | 306; 330; 339 | 300; 341; 332 | 112; 122; 131 | 51; 58; 57 |
+| 3 | 307; 315; 328 | 310; 328; 337 | 110; 124; 119 | 52; 57; 58 |
+| 4 | 309; 317; 331 | 300; 319; 331 | 110; 123; 126 | 54; 56; 57 |
+
 With few workers it is latency. A job is a read and two commits in series, the finish and the delivery of its results, where PostgreSQL has one commit. With the data
 in memory, 64 workers did 13,495 jobs/s on a machine where PostgreSQL does about 15,000 on disk, so no work on the log can double it. Three ways to drop the second commit
 were worked through, and none was built:
@@ -134,5 +143,5 @@ waits of over 9 s to 4.4 s with the slices and entries mended, and to 3.1 s with
 **Open probes still stall on full processors.** With only `replace` faults, 96 shards and ten cores, three checks side by side, the longest waits of nine runs were 9.4, 6.8,
 3.7, 5.6, 2.8, 2.5, 3.4, 4.8 and 6.2 s. The first request over the bound was always an open probe or count, which needs every shard, twice for a probe. A profile gave a third of the
 loop's time to scanning marks, and the checker suspected that leaders still queued behind followers. c5033c5 indexed the marks and applied for leaders first, and gave 5.6, 7.1,
-3.1, 5.8, 5.6, 11.0, 4.4, 12.9 and 4.3 s, on a host that was busier. With no gain to show, it was reverted. The cause is not established. My next guess is that logged marks feed on
-themselves: while leaders move, each probe commits an entry on every shard, and a shard keeps only 1,024 marks.
+3.1, 5.8, 5.6, 11.0, 4.4, 12.9 and 4.3 s, on a host that was busier. With no gain to show, it was reverted. The cause was the marks' memory;
+see [Stalls over five seconds](long-stalls.md#marks-filled-the-heap).

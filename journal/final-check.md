@@ -10,7 +10,7 @@ ef3ea7e passed ten minutes with five replicas (2.6 million requests, longest sta
 the hard case (1.3 million, 1.7 s), 27 scenarios, 10,000 simulation seeds and 13 planted bugs.
 
 Its successor b621a95 was reverted. A replica in doubt took a newer membership from a learner but left that learner's log out of its floor, and a
-scripted test lost committed data that way. Three runs on it also broke the 5 s bound; see [Three stalls over five seconds](long-stalls.md).
+scripted test lost committed data that way. Three runs on it also broke the 5 s bound; see [Stalls over five seconds](long-stalls.md).
 
 ## What the second check added
 

@@ -1,4 +1,4 @@
-# Three stalls over five seconds
+# Stalls over five seconds
 
 [The final check](final-check.md) left three failures unexplained: open probes over slow links just after a node came back empty, 177 requests
 after a power cut during a drain, and open probes after a one-way cut on starved cores. Their records were gone.
@@ -77,3 +77,25 @@ Both runs were on f39cb78, for 6 minutes, each on two cores beside three busy lo
 
 The margin is thin on such a machine, and the real runs show no gain: beside six busy loops, with the first two fixes only, one run reached 4.2 s
 where the old code had reached 3.0. The longest requests in those records spanned storms. The evidence for the fixes is the simulation's.
+
+## Marks filled the heap
+
+Open probes still took 5 to 13 s on busy cores while replicas were rebuilt. I had blamed the apply queue, and then the time spent scanning marks. Mending both (c5033c5)
+changed nothing. What showed the cause was a build in which each node printed, twice a second, its turns, its live heap and its collector's time, and each slow probe its rounds.
+
+In every stall that it caught, one node that held many replicas had 75 to 92 MiB live under a limit of 115. Its collector ran 20 times a second, and a turn took 50 ms in place of 1. A round
+of a probe needs about ten turns of the slowest node. The heap was marks: each probe left its own on every shard, with a parsed pattern, for 10 s, and 1,024 of them on 97 replicas come to tens of MiB.
+So moving leaders made marks, marks slowed the node, and a slow node kept leaders moving.
+
+Now a shard has one mark for a pattern, and at most 128. A probe that finds a recent one logs nothing. Sharing is safe because the token is read at the instant of the Dry answer, while the mark
+still stands. Reading it when the call arrives would let a later watch revive the token of an erased mark.
+
+`--nodes 4 --shards 96 --deep 200000 --faults replace --duration 35s`, seeds 1298132741 to 44, the three builds side by side on three cores each:
+
+| Marks | Commands logged, thousands | Highest live heap, MiB | Jobs done, thousands | Longest stall, s |
+|---|---|---|---|---|
+| One for each probe | 1,016; 999; 821; 972 | 84; 79; 74; 78 | 24; 24; 22; 25 | 4.5; 2.2; 1.7; 3.3 |
+| The same, indexed by family (committed, then replaced) | 721; 821; 992; 939 | 80; 78; 80; 83 | 21; 23; 24; 24 | **6.8**; 2.9; 3.1; 4.0 |
+| **One for each pattern** | 266; 300; 282; 322 | 66; 73; 63; 65 | 25; 27; 26; 29 | 3.1; 2.5; 2.5; 1.6 |
+
+The stalls are too rare for four runs to show much. The work and the heap are the evidence. With indexed marks, two of six 3-minute runs on five cores failed too, at 6.5 and 7.4 s.

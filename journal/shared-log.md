@@ -36,3 +36,9 @@ keeping for a lagging member, so if it then leads, that member needs a snapshot.
 **With real processes** (one run, load average near 50): a node that had missed 825 MB of log caught up from the others' disks within 4 s, with no
 snapshot. A wiped node was rebuilt from 760 MB of snapshots in about 3 s. That run also showed 320 MB of log files left on an idle node, so a quiet
 log now keeps one spare.
+
+## A copy that was read too soon
+
+One of 600 seeds of `TestADeadNodesShardsServeAfterAStormDuringTheirRebuild` stopped a node with "read the log: file does not exist". A leader without a majority had copied its uncommitted entries forward, to free old segments.
+An earlier write then ended, and marked them as durable, because it knew entries only by term and index. They left the cache, and a follower's return read them from a segment that was not written yet. Within an existing
+segment the same read would have looked like damage. A write now vouches for an entry only if that is still in the same place.

@@ -102,3 +102,14 @@ that nobody had asked for before the restore, and that allows such a run. With g
 pre-vote's request and grant that both stay in flight while their two replicas are restored and vouched for, one after the other.
 
 **Limits.** A sole voter has nobody to ask, and trusts its disk after a reboot.
+
+## A successor that was promoted too soon
+
+**How it showed.** In one of about twenty runs of `replace` on starved cores, one shard had no leader for good, after a storm with no power cut. A restarted node had one replica of 83 in doubt.
+
+**Cause.** A node that has never restarted trusts a new replica at once, since it cannot have forgotten anything, and told the leader so. But a restart trusts it only if the log holds its state, and the snapshot
+reaches the store before that. The node was promoted and killed in between. It came back as one of four voters, beside the dead one, and two sound voters of four cannot vouch.
+
+**Fix.** A replica from a snapshot reports doubt until its first state is durable. `TestALearnerIsPromotedOnlyOnceItsFirstStateIsOnDisk` wedged in just that way before.
+
+My first try to reproduce it was 1,800 simulated replacements under storms. None hit it, but one found the bug that [shared-log.md](shared-log.md#a-copy-that-was-read-too-soon) tells of.
