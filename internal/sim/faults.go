@@ -116,7 +116,7 @@ func (s *simulation) wreak(t *world.Task) {
 
 // strike starts faults for a while, and returns when all have been undone.
 func (s *simulation) strike(t *world.Task, duration time.Duration, kinds []mishap) {
-	gap := world.Pick(s.World, 300*time.Millisecond, time.Second, 2*time.Second)
+	gap := world.Pick(s.World, 100*time.Millisecond, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := s.Now() + duration; s.Now() < end; t.Sleep(0, gap) {
 		kind, victim := world.Pick(s.World, kinds...), world.Pick(s.World, s.servers...)
 		if victim.gone {
