@@ -113,6 +113,16 @@ Even a quarter off all our own code, on both sides, would add only a tenth. More
 | 3 | 307; 315; 328 | 310; 328; 337 | 110; 124; 119 | 52; 57; 58 |
 | 4 | 309; 317; 331 | 300; 319; 331 | 110; 123; 126 | 54; 56; 57 |
 
+Nor did the settings near a small campaign's path (36152a7 with constants changed, each row adding to the one above; thousands of jobs a second):
+
+| Setting | 512 workers | 64 workers |
+|---|---|---|
+| As built | 51.0; 50.5; 51.8 | 12.3; 12.6; 13.8 |
+| The shared read only from 30,000 finishes a second | 54.2; 50.0; 53.2 | 12.6; 11.5; 13.8 |
+| 12 deliveries in flight, not 4 | 50.3; 49.6; 53.7 | 12.7; 11.7; 14.1 |
+| The halves split from 45% of a core, not 75 | 50.2; 47.4; 56.6 | 13.3; 13.0; 14.3 |
+| The shared read as built, with 6 in flight, not 2 | 52.0; 49.0; 55.5 | 13.0; 13.8; 13.8 |
+
 With few workers it is latency. A job is a read and two commits in series, the finish and the delivery of its results, where PostgreSQL has one commit. With the data
 in memory, 64 workers did 13,495 jobs/s on a machine where PostgreSQL does about 15,000 on disk, so no work on the log can double it. Three ways to drop the second commit
 were worked through, and none was built:
