@@ -140,6 +140,9 @@ func (v *server) ended(err error) {
 	switch {
 	case v.leaving && strings.Contains(err.Error(), "was removed"):
 		v.gone = true
+	case v.restored && slices.Contains(s.removedIDs, fmt.Sprintf("%016x", uint64(v.id))) && strings.Contains(err.Error(), "was removed"):
+		v.Disk.Wipe() // as the message says
+		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	case errors.Is(err, cluster.ErrRestart), errors.Is(err, syscall.ENOSPC):
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	default:
@@ -230,6 +233,7 @@ func (s *simulation) followAdvice(t *world.Task, status *admin.Status) {
 	}
 	for _, listed := range status.Nodes {
 		if slices.ContainsFunc(s.nemesis.lost, func(v *server) bool { return slices.Contains(v.formerAddrs, listed.Addr) }) {
+			s.removedIDs = append(s.removedIDs, listed.ID)
 			world.Pick(s.World, s.members()...).ask(t, admin.RemoveNode, admin.NodeRef{Addr: listed.Addr}, nil)
 		}
 	}

@@ -45,6 +45,8 @@ type simulation struct {
 	servers []*server
 	clients []*client
 	counts  map[string]int
+	// removedIDs are servers' former selves that the operator removed. A backup may hold one.
+	removedIDs []string
 
 	// space is where the work is done. pace is the longest pause between two requests.
 	space uint64
