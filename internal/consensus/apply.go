@@ -39,6 +39,15 @@ func (r *replica) queueApply(m *pb.Message) {
 	r.wantApply()
 }
 
+// raftApplied is how far Raft thinks the replica has applied, since it hears only of whole
+// batches. It reads the log from there before each campaign, and panics if that is gone.
+func (r *replica) raftApplied() uint64 {
+	if len(r.toApply) == 0 {
+		return r.applied.index
+	}
+	return r.toApply[0].done.Entries[0].GetIndex() - 1
+}
+
 func (r *replica) wantApply() {
 	if !r.isApplying && !r.loading && !r.frozen && len(r.toApply) > 0 {
 		r.isApplying = true

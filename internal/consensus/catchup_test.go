@@ -219,3 +219,39 @@ func TestEntriesThatAreCopiedForwardStayInMemoryUntilTheCopyIsDurable(t *testing
 	}
 	require.Equal(t, r.log.lastIndex(), r.stable)
 }
+
+// coldMachine waits for its disk from the second slice of entries on, until ready is called.
+type coldMachine struct {
+	Machine
+	fetches int
+	ready   func()
+}
+
+func (m *coldMachine) Fetch(_ [][]byte, ready func()) bool {
+	m.fetches, m.ready = m.fetches+1, ready
+	return m.fetches == 2
+}
+
+func TestAReplicaCanRunForLeaderHalfwayThroughABatch(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	leader, slow := w.leader(0), w.follower(0)
+	r := slow.host.replicas[0]
+	cold := &coldMachine{Machine: r.machine}
+	r.machine = cold
+
+	// These entries fill several segments, and are then committed at once.
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == pb.MsgAppResp }
+	for range 30 {
+		w.offerLoad(0, 4000)
+		w.run(2 * ms)
+	}
+	w.drop = nil
+	w.run(time.Second)
+	require.Greater(t, r.saved.Applied, uint64(firstIndex+10))
+	require.Less(t, r.saved.Applied, r.state.Commit)
+
+	leader.kill()
+	w.until("a new leader", time.Second, func() bool { return r.leader != 0 && r.leaderNode() != leader.id })
+	slow.schedule(0, cold.ready)
+	w.until("the batch's end", time.Second, w.settled)
+}

@@ -93,7 +93,7 @@ func (h *Host) releaseLog() {
 	limit, entries := h.config.RetainBytes, 0
 	stale := h.log.FirstWithin(staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes)
 	for _, r := range h.inOrder() {
-		if segment, ok := r.log.segmentAfter(r.saved.Applied); ok {
+		if segment, ok := r.log.segmentAfter(min(r.saved.Applied, r.raftApplied())); ok {
 			replayFrom = min(replayFrom, segment)
 			if segment < stale {
 				r.relocate()
