@@ -352,3 +352,43 @@ func FuzzRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestOpenIgnoresCopiesOfItsFiles(t *testing.T) {
+	r := newRig(t)
+	r.write(12)
+	_, last := r.log.Segments()
+	path := r.log.segmentPath(last)
+	require.NoError(t, vfs.Copy(r.disk, path, path+".bak"))
+	for range 2 {
+		require.NoError(t, r.open(1, false))
+		require.Len(t, r.entries, 24)
+	}
+}
+
+// After a failed sync Linux keeps the pages readable, and no later sync writes them.
+func TestOpenWritesAgainWhatAFailedSyncLeftReadable(t *testing.T) {
+	r := newRig(t)
+	r.write(1)
+	r.before = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			return syscall.EIO
+		}
+		return nil
+	}
+	r.write(1)
+	failed := r.log.writing
+	path, rewritten := r.log.segmentPath(failed.segment.number), false
+	r.before = func(op errorfs.Op) error {
+		rewritten = rewritten || op.Kind == errorfs.OpFileWriteAt && op.Path == path && op.Offset == failed.offset
+		return nil
+	}
+	require.NoError(t, r.open(1, false))
+	require.EqualValues(t, 4, r.last())
+
+	if !rewritten {
+		r.patch(failed.segment.number, failed.offset, func(b []byte) { clear(b) })
+	}
+	rebooted := r.copy()
+	require.NoError(t, rebooted.open(1, false))
+	require.EqualValues(t, 4, rebooted.last())
+}

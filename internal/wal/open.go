@@ -19,7 +19,7 @@ type Visitor interface {
 	Reset(group uint32)
 }
 
-// Open reads the log, blocking. It writes nothing to the disk but folders. The
+// Open reads the log, blocking. It adds nothing to the disk but folders. The
 // caller adds the records that must come before all others, notably any that keep
 // what Trust says, and then calls Start.
 func Open(e env.Env, o Options, v Visitor) (*Log, error) {
@@ -105,10 +105,9 @@ func (l *Log) listFiles() (numbers []uint32, err error) {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		var number uint32
-		if _, err := fmt.Sscanf(name, segmentPattern, &number); err == nil {
+		if number, ok := numberIn(name, segmentPattern); ok {
 			numbers = append(numbers, number)
-		} else if _, err := fmt.Sscanf(name, sparePattern, &number); err == nil {
+		} else if number, ok := numberIn(name, sparePattern); ok {
 			path := disk.PathJoin(dir, name)
 			info, err := disk.Stat(path)
 			if err != nil {
@@ -119,6 +118,12 @@ func (l *Log) listFiles() (numbers []uint32, err error) {
 		}
 	}
 	return numbers, nil
+}
+
+// numberIn matches a whole name. Sscanf alone would take somebody's "1.spare.bak" too.
+func numberIn(name, pattern string) (number uint32, ok bool) {
+	_, err := fmt.Sscanf(name, pattern, &number)
+	return number, err == nil && name == fmt.Sprintf(pattern, number)
 }
 
 // readHeaders returns the headers of the segments to replay: the last ones without
@@ -165,6 +170,7 @@ type replay struct {
 	log            *Log
 	visitor        Visitor
 	previous, last mark
+	lastOffset     int64
 	buffer         []byte
 	records        []record
 }
@@ -199,12 +205,14 @@ func (r *replay) segment(header segmentHeader, end int64) error {
 			return damaged("bad batch at byte %d, with a later one at byte %d", s.end, offset)
 		}
 	}
-	// A process that died may have left its last batch readable but unsynced.
+	// A process that died may have left its last batch readable but unsynced. If its sync
+	// had failed, Linux counts the pages as clean, and only writing them again saves them.
 	f, err := l.writer.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.SyncData(), f.Close())
+	_, err = f.WriteAt(r.buffer[r.lastOffset:min(s.end, s.size)], r.lastOffset)
+	return errors.Join(err, f.SyncData(), f.Close())
 }
 
 // batch replays the batch at s.end and moves past it, if all of it is good.
@@ -236,7 +244,7 @@ func (r *replay) batch(s *segment) bool {
 		}
 		at.Offset += at.Size
 	}
-	r.previous, r.last = r.last, mark{s.salt, sequence}
+	r.previous, r.last, r.lastOffset = r.last, mark{s.salt, sequence}, s.end
 	s.end += alignUp(size)
 	return true
 }
