@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"os"
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
@@ -16,8 +15,6 @@ import (
 // client, which accepts an offer by repeating the request with it. For a named
 // request, which any process may retry, it is the name's home shard, where each attempt
 // is entered by compare-and-set before it is made. models/ checks both protocols.
-
-var xNear = os.Getenv("XN") != ""
 
 // homePollEvery is how often a waiting named take looks whether a twin has won.
 const homePollEvery = 500 * time.Millisecond
@@ -137,11 +134,6 @@ func (t *task) hint(shard uint32, stock uint64) *wire.Attempt {
 	}
 	if stock == 0 || t.Name != "" {
 		return nil
-	}
-	if xNear && !t.gateway.links.Leads(shard) && t.gateway.env.Random()%16 == 0 {
-		if other := t.shards[t.gateway.env.Random()%uint64(len(t.shards))]; t.gateway.links.Leads(other) {
-			shard = other
-		}
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}
 }

@@ -1,9 +1,7 @@
 package leader
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/internal/command"
@@ -23,8 +21,6 @@ const (
 	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
 	justCommitted = 2 * time.Millisecond
 )
-
-var xLimit, _ = strconv.Atoi(os.Getenv("XL"))
 
 // log is the leader's proposals. Consensus applies them in the order proposed, so
 // the oldest entry in flight is always the one being applied.
@@ -75,9 +71,7 @@ func (l *leader) flushLog() (proposed bool) {
 	for g.waiting() {
 		limit := fullEntries
 		if len(g.unsent) == 1 && len(g.unsent[0].data) < entryBytes {
-			if limit = openEntries; xLimit > 0 {
-				limit = xLimit
-			}
+			limit = openEntries
 		}
 		if len(g.inFlight) >= limit || !l.raft.Propose(g.unsent[0].data) {
 			break
