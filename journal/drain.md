@@ -78,3 +78,35 @@ With no writes there is no limit. `bench deep --results 30000000 --jobs 2000000 
 | The campaign's rate beside it | 74, 82, 71% | 85, 96, 103% |
 
 The drain's own checker runs on those 4 CPUs too.
+
+With the servers on four CPUs and the load on four others, on a crowded machine, three later runs kept 84, 90 and 85% of the rate just before the drain,
+which ran at 2.6 to 2.7 million a second. The nodes used as much CPU beside the drain as before it, 3.1 cores. Reading and decoding cold blocks was 10% of that, in equal
+parts on the three replicas, or about 40 ns a tuple on each. Nothing else of the drain's stood out, and no sign of a block being read twice. So the campaign loses about the drain's share of
+full processors, and no cheap cause is left. Only the reference for followers, above, would cut it much, by two thirds.
+
+## Across a network
+
+Between machines with a round trip of 2 ms, an export ran at 0.5 million jobs a second. **My first guess was the round trip,** and it was wrong: with that delay alone it ran at over 3 million.
+The cause was one page in flight on a narrow link. One TCP stream between two of those machines carried 45 to 56 MB/s. A page crossed from the leader to the gateway, and only then
+to the client, so the export got under half of that.
+
+| Option | Result |
+|---|---|
+| Larger pages | Not built. The two links would still take turns. |
+| The gateway fetches the next page | Not built. The client's link would still idle for a round trip each page, and gateways would hold state for scans. |
+| **A reply cuts the rest of its bag into parts** (bb2a8cc) | Kept. The leader guesses each part's range of numbers from the last page's density. A wrong guess costs an empty page or a further cut. Order is kept, and nodes hold nothing. |
+| **A drain has four named takes in flight** | Kept. It ends once every take has found nothing and one of them is new; `exporter/drain.go` says why a second run covers the first. |
+| Compress pages, or use several gateways | Not built. Only these could pass one stream's rate, which is 1.2 million such jobs a second at 50 MB/s. |
+
+Three nodes with TLS and 20 million jobs of 40 bytes on disk. Every packet passed through a relay that delayed it and capped each connection. Millions a second, in turn, on 8 CPUs of a crowded machine.
+An export is the median of the three gateways, so of one that did not lead. The others used a fixed gateway, which sometimes led.
+
+| Round trip, cap | Export before | After | Drain before | After | Python's `scan` before | After |
+|---|---|---|---|---|---|---|
+| 2 ms, 50 MB/s | 0.54, 0.54, 0.54 | **1.17, 1.17, 1.17** | 0.52, 0.95, 0.52 | **1.23, 1.23, 1.24** | 0.49, 0.80, 0.47 | 1.16, 1.15, 1.23 |
+| 2 ms, 100 MB/s | 0.92, 0.95, 0.91 | 2.31, 2.32, 2.22 | 0.85, 1.46, 1.46 | 2.48, 2.48, 2.45 | 0.69, 1.01, 0.90 | 2.22, 2.20, 2.18 |
+| 2 ms, none | 3.2, 3.4, 3.4 | 7.5, 9.8, 10.0 | 3.1, 2.4, 2.3 | 5.0, 6.7, 6.6 | 1.2, 1.7, 1.5 | 2.6, 2.2, 3.6 |
+| 20 ms, none | 0.35, 0.28, 0.38 | **1.55, 1.60, 1.60** | 0.24, 0.34, 0.31 | **1.25, 1.84, 1.29** | 0.29, 0.33, 0.30 | 0.67, 0.70, 0.43 |
+
+In a keyed space at 2 ms, 10 million jobs were exported in 3.7, 3.3 and 3.7 s before and 2.2, 2.1 and 2.2 s after. Their drain went from 10.0, 9.5 and 10.2 s to 3.1 s each time.
+The price is that up to 4 MiB, not 1, may be ahead of other requests on a full link.

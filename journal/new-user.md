@@ -21,4 +21,5 @@ claimed; and `parked requeue` brought the jobs back once the script was mended.
 
 `work --until-done` with a wrong type in its pattern explained itself but exited with 0, so `work … && export …` went on to export
 nothing. It now exits with 1, as for no match. Failing whenever a worker had no job was rejected: a scheduler starts some workers
-after the campaign is over, and those did nothing wrong. A misspelt name still exits with 0, since it looks like an empty bag.
+after the campaign is over, and those did nothing wrong. A misspelt name exits with 1 too, if the space has other tuples and its shards' lists of bags
+are whole and show that the pattern never had a job. In an empty space it exits with 0.

@@ -50,3 +50,23 @@ update would have held up three nodes' loops for seconds. In a large bag the lea
 at a time, and the entry names the match as a take's does. Updates inside a `finish` must be unable to fail, so
 they still search at apply. Replicas index a bag that they update as it grows, but the first such update to a
 large bag that was loaded some other way is slow.
+
+## Open takes from a full bag
+
+They run at about half the directed rate, and this part was measured. I expected misses and offers to be the cost. They are not: with hints, leaders logged about one command an operation.
+The cost is that 512 workers' commands, the `out`s too, spread over 64 Raft groups, with 1.8 to an entry. In a profile, consensus and applying were 32% of a node's CPU, against 12% with one shard
+on a node that followed it. The leader's search was 3%.
+
+Two designs were tried, both in b2f3668, and removed. `bench wildcard --duration 8s`, in turn, with the servers on four CPUs and the load on four others, at a load average of about 60.
+Each cell is thousands of open operations a second, and their ratio to directed ones.
+
+| Design | Data in memory | On disk |
+|---|---|---|
+| As it is: 8 part-filled entries in flight for each shard | 113 (0.51), 104 (0.53), 109 (0.44) | 94 (0.53), 97 (0.55), 91 (0.67) |
+| 2 in flight, so that entries grow | 107 (0.53), 105 (0.51), 120 (0.54) | |
+| 1 in flight | 118 (0.55), 104 (0.54), 100 (0.55) | 125 (0.62), 94 (0.62), 82 (0.52) |
+| Hints drift to shards that the gateway's node leads | 108 (0.53), 110 (0.53), 127 (0.55) | |
+| That, and 1 in flight | | 101 (0.57), 88 (0.54), 90 (0.58) |
+
+No median of the open rate moved by more than 5%. One entry in flight gave better ratios mostly by slowing directed takes.
+Sending all of a gateway's takers to one shard until it is empty was not built. On paper it saves 30% of the entries, or under a tenth of the CPU, and it needs a count across a shard's bags with every take.
