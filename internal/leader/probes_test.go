@@ -52,6 +52,27 @@ func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {
 	require.Equal(t, command.None, recheck(later))
 }
 
+func TestAReplicaThatSawOnlyAMarksRenewalConfirmsIt(t *testing.T) {
+	r := newRig(t, 1)
+	mark := func() uint64 {
+		return r.do(command.Command{Kind: command.Mark, Pattern: query{tag: "a", key: 1}.pattern()}).Token
+	}
+	recheck := func(token uint64) command.Status {
+		return r.do(command.Command{Kind: command.Recheck, Token: token}).Outcome.Status
+	}
+	first := mark()
+	r.pass(6*time.Second, time.Second)
+	mark()
+	r.restart()
+	require.Equal(t, command.None, recheck(first), "a renewal must not end the probes under way")
+
+	r.checkpoint()
+	r.pass(12*time.Second, time.Second)
+	renewed := mark()
+	r.restart()
+	require.Equal(t, command.None, recheck(renewed))
+}
+
 func TestTakersThatAreAllTooSlowStillGetTheTuple(t *testing.T) {
 	r := newRig(t, 1)
 	pattern := query{tag: "a", key: -1}.pattern()

@@ -25,15 +25,17 @@ const (
 )
 
 type mark struct {
-	token, space, stamp uint64
-	area                wire.Area
-	pattern             *tuple.Pattern
-	budget              int
+	// former is the token before the last renewal, or else token.
+	token, former uint64
+	space, stamp  uint64
+	area          wire.Area
+	pattern       *tuple.Pattern
+	budget        int
 }
 
 // Marked reports whether the mark with this token still stands.
 func (m *Machine) Marked(token uint64) bool {
-	return slices.ContainsFunc(m.marks, func(k mark) bool { return k.token == token })
+	return slices.ContainsFunc(m.marks, func(k mark) bool { return k.token == token || k.former == token })
 }
 
 // MarkOf returns the token of the mark on c's pattern, or zero, and whether it will last a
@@ -51,22 +53,25 @@ func (m *Machine) findMark(c *command.Command) int {
 	})
 }
 
-// addMark renews a mark that stands, which keeps its token.
+// addMark renews a mark that stands, unless it is new. A renewal changes the token, because
+// a replica that has restarted or joined since the mark was made knows only the renewal's.
 func (m *Machine) addMark(c *command.Command) {
 	if len(c.Pattern) > markPatternBytes {
 		return
 	}
-	k := mark{token: c.Token, space: c.Space, area: c.Area}
-	if i := m.findMark(c); i >= 0 {
-		k = m.marks[i]
-		m.marks = slices.Delete(m.marks, i, i+1)
-	} else {
+	k := mark{token: c.Token, former: c.Token, space: c.Space, stamp: m.stamp, area: c.Area, budget: markBudget}
+	switch i := m.findMark(c); {
+	case i < 0:
 		k.pattern = tuple.MustParsePattern(slices.Clone(c.Pattern))
+	case m.stamp < m.marks[i].stamp+markMillis/4:
+		return
+	default:
+		k.pattern, k.former = m.marks[i].pattern, m.marks[i].token
+		m.marks = slices.Delete(m.marks, i, i+1)
 	}
 	if len(m.marks) == maxMarks {
 		m.marks = slices.Delete(m.marks, 0, 1)
 	}
-	k.stamp, k.budget = m.stamp, markBudget
 	m.marks = append(m.marks, k)
 }
 
