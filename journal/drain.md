@@ -82,7 +82,7 @@ The drain's own checker runs on those 4 CPUs too.
 With the servers on four CPUs and the load on four others, on a crowded machine, three later runs kept 84, 90 and 85% of the rate just before the drain,
 which ran at 2.6 to 2.7 million a second. The nodes used as much CPU beside the drain as before it, 3.1 cores. Reading and decoding cold blocks was 10% of that, in equal
 parts on the three replicas, or about 40 ns a tuple on each. Nothing else of the drain's stood out, and no sign of a block being read twice. So the campaign loses about the drain's share of
-full processors, and no cheap cause is left. Only the reference for followers, above, would cut it much, by two thirds.
+the nodes' CPU, and no cheap cause is left. Only the reference for followers, above, would cut it much, by two thirds.
 
 ## Across a network
 
