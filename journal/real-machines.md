@@ -51,6 +51,35 @@ others, so the trouble spread.
 **Fix.** 665c56f lets those responses repeat one append a tick. Run 2 has it, and began with run 1's first ten minutes of
 faults, with the first freeze made longer.
 
+### On the tuned code
+
+The same command and kinds of fault, with an 8-core checker. The last two rows had `--python` too.
+
+| Commit | Minutes | Faults | Requests | Jobs | Histories | Longest stall | Outcome |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 7ba5115 | 9 of 30 | | | | | | **FAIL** at 564 s: `CreateSpace` failed on a node cut off from the catalog's leader alone. [Fixed](final-check.md#bug-space-commands-did-not-cross-a-partial-partition) in b82e7f3 |
+| 7ba5115 | | | | | | | Without `drops`. Cut short, with **no verdict** |
+| b82e7f3 | | | | | | | Cut short, with **no verdict** |
+| b82e7f3 | 30 | 24 | 27,161,391 | 7,568,152 | 34,920 | 20.8 s | **PASS**, but the faults lapsed from second 558 to 786 and from 1,164 on, and no machine was replaced |
+| b82e7f3 | 20 | 22 | 17,194,697 | 4,915,088 | 22,049 | 21.0 s | **PASS**, on the same cluster, which now held 20 million more jobs. A machine was replaced, and one was cut off for 90 s |
+
+The records of the first three runs are lost.
+
+Every stall over 5 s was compared with the faults. The log names a stall once a second, so the last column is an upper bound.
+
+| Fault | Times | Stalls over 5 s | Ended after the heal or restart, within |
+|---|--:|--:|--:|
+| Two servers cut off from three, for 20 s | 4 | 4 | 1.6 s |
+| SIGKILL of all, for 5 s | 2 | 2 | 3.3 s |
+| Power loss on all, for 5 or 8 s | 4 | 4 | 2.4 s |
+| Any fault of one server or one link | 36 | 0 | |
+
+With two against three, each side holds the majority of some shards. Open probes need them all, and a finish may need one on each side, so these wait for the heal.
+
+**Export to another machine.** On the idle cluster, `shardline export` of 20 million jobs (826 MB of CSV) to the checker's machine took 24.5 s and then
+16.7 s on b82e7f3: 0.8 and 1.2 million a second, or 34 and 49 MB/s of CSV. The exporter used at most 0.3 of a core, and in the first export no server used 0.2. One bare TCP stream from a server to that
+machine carried 45 to 56 MB/s, and one from each of the five carried 264 MB/s together. So the faster export ran at about the rate of one stream through these tunnels.
+
 ## Three servers
 
 `bench campaign --workers 6000 --rate R`, from one load machine. The target is a p99 of 25 ms.
