@@ -110,3 +110,9 @@ An export is the median of the three gateways, so of one that did not lead. The 
 
 In a keyed space at 2 ms, 10 million jobs were exported in 3.7, 3.3 and 3.7 s before and 2.2, 2.1 and 2.2 s after. Their drain went from 10.0, 9.5 and 10.2 s to 3.1 s each time.
 The price is that up to 4 MiB, not 1, may be ahead of other requests on a full link.
+
+## A deposed leader repeated an acknowledged take
+
+The fault check saw a retry get its take's five tuples again, 10 µs after their acknowledgement had been confirmed, where the protocol promises `outcome_unknown`. Nobody else got them, and a drain never
+makes such a retry. A leader answered retries from its own records with no barrier, because a recorded outcome never changed, and acknowledgements had made that untrue. A retry that would return a named
+take's tuples now passes a read barrier first.

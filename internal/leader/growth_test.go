@@ -76,3 +76,17 @@ func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {
 	require.EqualValues(t, 1, r.count(take.Pattern))
 	r.shard.Records(space, "", func(_ string, value []byte) { require.Less(t, len(value), 100) })
 }
+
+func TestALeaderThatMayHaveMissedAnAcknowledgementRepeatsNoTuples(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOfOne("blob", []byte("x"))))
+	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
+	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
+
+	r.outvoted = true
+	retry := r.do(r.request(take))
+	require.Equal(t, command.Undecided, retry.Outcome.Status)
+	r.outvoted = false
+	r.settle()
+	require.EqualValues(t, 1, retry.Outcome.Count)
+}

@@ -10,6 +10,8 @@ import (
 // serveConfirmed answers a call that has passed the read barrier.
 func (l *leader) serveConfirmed(c *call) {
 	switch {
+	case c.Kind == command.Take:
+		c.answer(l.machine.Decided(&c.Command))
 	case c.Kind == command.Reserve && c.withdrawn:
 		l.release(l.reservations.redeem(c.Token))
 		fallthrough

@@ -46,6 +46,8 @@ type rig struct {
 	applied  int
 	ticket   uint64
 	diskFull bool
+	// outvoted keeps read barriers from passing.
+	outvoted bool
 	seq      uint64
 }
 
@@ -129,7 +131,7 @@ func (r *rig) settle() {
 			}
 			r.replica.Apply(0, r.log[r.applied])
 		}
-		if ticket := r.ticket; ticket != 0 {
+		if ticket := r.ticket; ticket != 0 && !r.outvoted {
 			r.ticket = 0
 			r.replica.Confirmed(ticket)
 		}

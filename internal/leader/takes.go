@@ -71,7 +71,7 @@ func (l *leader) enqueue(c *call) {
 	}
 	// A retry must not wait for a tuple that it does not need.
 	if outcome := l.machine.Decided(&c.Command); outcome.Status != command.Undecided {
-		c.answer(outcome)
+		l.answerRetry(c, outcome)
 		return
 	}
 	c.park(&g.takers)
@@ -82,6 +82,16 @@ func (l *leader) enqueue(c *call) {
 		c.blocked = true
 	}
 	l.wake(g)
+}
+
+// answerRetry gives a recorded outcome. A later leader may have had a named take's tuples
+// acknowledged, so those are looked up again behind a read barrier.
+func (l *leader) answerRetry(c *call, outcome command.Outcome) {
+	if c.Kind == command.Take && c.Name != "" && len(outcome.Tuples) > 0 {
+		l.afterBarrier(c)
+	} else {
+		c.answer(outcome)
+	}
 }
 
 // nobodyWaits reports whether a newcomer may take from g without passing anyone.

@@ -47,7 +47,7 @@ func (l *leader) answerTwins(decided *call) {
 	for _, twin := range l.waiters.twins[decided.requestID()] {
 		if outcome := l.machine.Decided(&twin.Command); outcome.Status != command.Undecided {
 			twin.unpark()
-			twin.answer(outcome)
+			l.answerRetry(twin, outcome)
 		}
 	}
 }

@@ -29,7 +29,8 @@ func (r *slotRecord) id() slotID       { return slotID{r.Client, r.Slot} }
 func (id slotID) hash() uint64         { return scramble(scramble(id.client) + uint64(id.slot)) }
 
 // Decided returns the outcome that c has without being run, which is Undecided if
-// there is none. Any other outcome is final, even on a replica that lags.
+// there is none. Any other outcome is final, even on a replica that lags, except that an
+// Acknowledge may replace a named take's tuples.
 func (m *Machine) Decided(c *command.Command) command.Outcome {
 	outcome, _ := m.decided(c)
 	return outcome
