@@ -80,6 +80,51 @@ shard's leader moved. Leaders did move at that point of other runs, but I never 
 large index that it uses, and the other replicas build it a piece at each tick. At first they built on a whole core each, which on those
 shared CPUs raised the next seconds' p99 to between 5 and 15 ms.
 
+## Large tuples: a digest beside each block
+
+With 200,000 tuples of 1 KiB on nodes with 128 MiB, the fault check's first lookups by a new set of fields took 5 to 9 s during faults. I had guessed at loop turns
+and small pieces. A log of each round showed that the loop mostly added a few milliseconds to a round, and that the cost was reading the bag:
+
+- A build took 0.4 to 0.7 s on nine goroutines, 3 to 5 s of their time in all, and about 28 garbage collections. Each block was decoded into a new buffer, on a heap at its limit.
+- Its first round guessed too wide a stride, read half of the bag and kept 4% of it. Before that, the search had scanned 32 MB to earn the index.
+- Every replica did this for each of seven sets of fields, again after a rebuild, and for the last third after each restart.
+
+| Option | Verdict |
+|---|---|
+| Answer a pattern from an index on some of its fields | Not built. Three of the seven sets would still read the bag, and so would every rebuilt replica. |
+| Index all later fields in one pass | Not built. It reads the bag once on each replica, and keeps postings that nobody asked for. |
+| Run the whole search off the loop | Not built. The loop was not the cost. |
+| **Save a hash of each field of each tuple beside its block** | It is written with the block and travels in snapshots, so it is there after any restart, rebuild or change of leader. |
+
+An index's hash is now made from its fields' hashes, so a digest serves any set of fields. Only a block at least 16 times as large as its digest gets one, which
+leaves small results as they were. Such a bag earns an index after a sixteenth of the waste, and a search starts the build itself and not at the next tick.
+Blocks with no digest are decoded into one buffer for each piece.
+
+The same build now takes 20 to 50 ms and one or two collections. The table is of `faultcheck --nodes 4 --shards 96 --deep 200000` on 12 cores of a busy machine.
+"First" is the first four lookups of each set of fields.
+
+| Code | Seed | Faults, length | First: median, longest, s | Longest of all, s | Verdict |
+|---|---|---|---|---|---|
+| Before | 1298132740 | all, 100 s | 0.39, **5.6** | 6.9 | Failed at 93 s, on such a lookup |
+| Before, with the log | 1298132740 | `replace`, 60 s | 0.48, 1.4 | 4.4 | Passed |
+| After | 1298132740 | `replace`, 60 s | 0.07, 1.3 | 2.5 | Passed |
+| After, with the log | 1298132740 | `replace`, 60 s | 0.05, 0.30 | 4.7 | Passed |
+| 2817a1e | 1298132740 | all, 10 min | 0.11, 0.96 | 5.7 | Failed at 541 s, on an open `inp` during a drain |
+| 36152a7 | 1827855435 | all, 10 min | 0.02, 2.6 | 6.6 | Passed |
+| eac69b7 | 475448946 | all, 10 min | 0.03, 0.34 | 6.5 | Failed at 181 s: a retry of an acknowledged take got its tuples again, not "unknown". 9aa6125 is the fix |
+| a816576 | 364122637 | all, 10 min | 0.04, 1.2 | 6.4 | Passed |
+
+After the change, every lookup over 2.5 s overlapped a fault, such as a storm or a cut, and the check found none of them late.
+
+| Cost, on the same busy machine | Before | After |
+|---|---|---|
+| A tuple of 1 KiB: on disk; written, with compactions, B | 1,065; 1,065 | 1,082; 1,130 |
+| Saving one, off the loop, two runs, µs | 2.8, 2.0 | 2.9, 3.2 |
+| `bench deep`, 100 million results, one node: first probe, three runs, s | 0.72, 0.82, 0.80 | 0.45, 0.68, 0.61 |
+| Disk for a result, B | 13.2 to 13.3 | 13.2 to 13.3 |
+| Results stored, millions a second | 22.5, 17.8, 18.9 | 25.7, 15.7, 16.4 |
+| Campaign, empty; full, one run, jobs a second | 92,000; 85,000 | 103,000; 99,000 |
+
 ## Bugs found
 
 - **A full disk leaked indexes.** The write that deletes an expired index failed, and was not tried again before a restart.
@@ -90,3 +135,4 @@ shared CPUs raised the next seconds' p99 to between 5 and 15 ms.
 - A replica that has just been rebuilt, or has not finished its own copy, has to build the index if it becomes the leader.
 - A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
   every ID were different. The latter was not measured.
+- A bag counts as small by its tuples, not its bytes. With the default budget, 260,000 large tuples get the index in memory, which reads them all and uses no digest.
