@@ -90,7 +90,7 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
 		MemoryDir: config.MemoryDir, Headroom: envelopeBytes, Log: c.log,
 		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
-		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4,
+		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {

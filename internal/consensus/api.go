@@ -131,9 +131,11 @@ type Config struct {
 	// CheckpointBytes is how much log calls for a checkpoint (64 MiB), and UnsavedBytes how
 	// much unsaved state (the same).
 	CheckpointBytes, UnsavedBytes int64
-	// RetainBytes bounds the log kept for members that lag (2 GiB). Free disk space
-	// bounds it too, and is the only bound while a snapshot is being sent.
+	// RetainBytes bounds the log kept for members that lag (2 GiB), unless the store is
+	// larger. Free disk space bounds it too, and is the only bound while a snapshot is being sent.
 	RetainBytes int64
+	// RetainEntries bounds the memory that says where those entries are (2 million, also the most).
+	RetainEntries int
 	// SegmentBytes is the size that log files grow to on a busy node (32 MiB).
 	// Simulations should make it and the others small.
 	SegmentBytes int64

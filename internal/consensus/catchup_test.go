@@ -1,7 +1,11 @@
 package consensus
 
 import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -254,4 +258,64 @@ func TestAReplicaCanRunForLeaderHalfwayThroughABatch(t *testing.T) {
 	w.until("a new leader", time.Second, func() bool { return r.leader != 0 && r.leaderNode() != leader.id })
 	slow.schedule(0, cold.ready)
 	w.until("the batch's end", time.Second, w.settled)
+}
+
+func TestTheLogIsKeptForALaggingFollowerWhileItIsSmallerThanTheStore(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes = 128 << 10 })
+	leader, lagging := w.leader(0), w.follower(0)
+	for i := range 20 {
+		noise := make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(noise)
+		leader.host.replicas[0].shard.Put(7, fmt.Sprint(i), noise)
+	}
+	w.write(0, 100, 4000)
+	w.run(time.Second)
+	require.Positive(t, leader.engine.SavedBytes())
+
+	lagging.kill()
+	w.write(0, 500, 4000)
+	w.run(time.Second)
+	lagging.start()
+	w.until("the follower to catch up", time.Second, w.settled)
+	require.Zero(t, w.snapshots())
+}
+
+func TestSnapshotsThatRestoreAMajorityGoFirst(t *testing.T) {
+	const groups = 24
+	w := newWorld(t, 1, 3, 3, groups, func(c *Config) { c.RetainBytes = 16 << 10 })
+	leader, first, second := w.nodes[0], w.nodes[1], w.nodes[2]
+	for group := range uint32(groups) {
+		require.NoError(t, w.leader(group).host.Transfer(group, leader.id))
+	}
+	w.run(time.Second)
+	second.kill()
+	disk := second.backup()
+	second.start()
+	w.until("all to agree", time.Second, w.settled)
+	first.kill()
+	for range 2 {
+		for group := range uint32(groups) {
+			w.write(group, 10, 4000)
+		}
+	}
+	w.run(checkpointTicks * 20 * ms)
+
+	second.kill()
+	second.disk = disk
+	for _, n := range []*node{first, second} {
+		n.syncTime = 20 * ms
+		n.start()
+	}
+	w.drop = func(_, _ *node, m *message) bool { return m.kind == msgOffer }
+	w.until("both to need every group", 5*time.Second, func() bool { return len(leader.host.waitingSend) == 2*groups-maxSending })
+	slices.SortStableFunc(leader.host.waitingSend, func(a, b *snapshotSend) int { return cmp.Compare(a.r.group, b.r.group) })
+	offers, served := map[uint64]bool{}, map[uint32]bool{}
+	w.drop = func(_, _ *node, m *message) bool {
+		if m.kind == msgOffer && len(served) < groups {
+			offers[m.token], served[m.group] = true, true
+		}
+		return false
+	}
+	w.until("all to agree", 10*time.Second, w.settled)
+	require.LessOrEqual(t, len(offers), groups+maxSending, "before every group had had one")
 }

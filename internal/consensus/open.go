@@ -26,6 +26,7 @@ func Open(e env.Env, c Config, engine *store.Engine, owner Owner) (*Host, error)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 64<<20)
 	c.UnsavedBytes = cmp.Or(c.UnsavedBytes, c.CheckpointBytes)
 	c.RetainBytes = cmp.Or(c.RetainBytes, 2<<30)
+	c.RetainEntries = min(cmp.Or(c.RetainEntries, 2<<20), 2<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
 
 	found := foundLogs{}

@@ -10,8 +10,6 @@ const (
 	releaseTicks = 25
 	// retainedShare is the part of the free disk that the log may take for members that lag.
 	retainedShare = 4
-	// maxRetainedEntries bounds the memory that says where those entries are.
-	maxRetainedEntries = 2 << 20
 	// staleCheckpoints is how many checkpoints' worth of log may pass an entry that is
 	// still not applied, before it is copied forward.
 	staleCheckpoints = 4
@@ -19,10 +17,10 @@ const (
 
 // retention bounds the log on disk and in memory.
 type retention struct {
-	// freeBytes is the disk's free space, if freeKnown.
-	freeBytes            int64
-	freeKnown, measuring bool
-	cacheGrew            bool
+	// freeBytes is the disk's free space, if freeKnown, and savedBytes what the store takes.
+	freeBytes, savedBytes int64
+	freeKnown, measuring  bool
+	cacheGrew             bool
 	// undestroyed are removed groups that the store could not delete yet.
 	undestroyed []uint32
 }
@@ -78,11 +76,12 @@ func (h *Host) measureDisk() {
 	var (
 		free  uint64
 		known bool
+		saved int64
 	)
 	h.env.Go(func() {
 		usage, err := disk.GetDiskUsage(dir)
-		free, known = usage.AvailBytes, err == nil
-	}, func() { t.freeBytes, t.freeKnown, t.measuring = int64(free), known, false })
+		free, known, saved = usage.AvailBytes, err == nil, h.engine.SavedBytes()
+	}, func() { t.freeBytes, t.freeKnown, t.savedBytes, t.measuring = int64(free), known, saved, false })
 }
 
 // releaseLog gives up the segments that neither a restart nor, within bounds, a
@@ -90,7 +89,9 @@ func (h *Host) measureDisk() {
 func (h *Host) releaseLog() {
 	_, last := h.log.Segments()
 	keepFrom, replayFrom := last, last
-	limit, entries := h.config.RetainBytes, 0
+	// Up to the store's size, the log is quicker to send than snapshots. That matters most
+	// when the member that lags is needed for a majority.
+	limit, entries := max(h.config.RetainBytes, h.retention.savedBytes), 0
 	stale := h.log.FirstWithin(staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes)
 	for _, r := range h.inOrder() {
 		if segment, ok := r.log.segmentAfter(min(r.saved.Applied, r.raftApplied())); ok {
@@ -111,7 +112,7 @@ func (h *Host) releaseLog() {
 	if t := &h.retention; t.freeKnown {
 		limit = min(limit, (t.freeBytes+h.log.Bytes())/retainedShare)
 	}
-	if entries > maxRetainedEntries {
+	if entries > h.config.RetainEntries {
 		limit = min(limit, h.log.Bytes()/4*3)
 	}
 	keepFrom = min(max(keepFrom, h.log.FirstWithin(limit)), replayFrom)

@@ -112,10 +112,21 @@ func (r *replica) snapshotInUse() (index uint64, ok bool) {
 	return index, ok
 }
 
+// urgent reports whether s is for a voter of a group that cannot commit, not even once the
+// snapshots under way have arrived.
+func (s *snapshotSend) urgent() bool {
+	r, l := s.r, s.r.leadership
+	return !s.ended && l != nil && !s.to.Learner && !r.members.majority(func(m Member) bool {
+		f := l.follower(m.ID)
+		return f == nil || !r.host.unreachable[f.Node] && (f.snapshot == nil || f.snapshot.exporter != nil)
+	})
+}
+
 func (h *Host) startSends() {
 	for len(h.waitingSend) > 0 && len(h.sending) < maxSending && h.err == nil {
-		s := h.waitingSend[0]
-		h.waitingSend = h.waitingSend[1:]
+		next := max(slices.IndexFunc(h.waitingSend, (*snapshotSend).urgent), 0)
+		s := h.waitingSend[next]
+		h.waitingSend = slices.Delete(h.waitingSend, next, next+1)
 		if s.ended || s.r.leadership == nil {
 			continue
 		}

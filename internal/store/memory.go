@@ -89,6 +89,14 @@ const captureWeight = 3 << 10
 // only in memory, and a little more for each bag that has any.
 func (e *Engine) Unsaved() int64 { return e.unsavedBytes + e.savingBytes + captureWeight*e.dirtyBags }
 
+// SavedBytes is the size of all checkpoints on disk, rounded down far enough for a simulation
+// not to see Pebble's timing. It may be called off the loop.
+func (e *Engine) SavedBytes() int64 {
+	const step = 16 << 20
+	size, _ := e.disk.db.EstimateDiskUsage([]byte{0}, []byte{0xff}) // whole files need no reading
+	return int64(size / step * step)
+}
+
 // Backlogged reports that too much is unsaved: the caller should change nothing
 // more until a checkpoint has ended.
 func (e *Engine) Backlogged() bool { return e.unsavedBytes+e.savingBytes > e.tuning.backlogBytes }
