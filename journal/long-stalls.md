@@ -99,3 +99,16 @@ still stands. Reading it when the call arrives would let a later watch revive th
 | **One for each pattern** | 266; 300; 282; 322 | 66; 73; 63; 65 | 25; 27; 26; 29 | 3.1; 2.5; 2.5; 1.6 |
 
 The stalls are too rare for four runs to show much. The work and the heap are the evidence. With indexed marks, two of six 3-minute runs on five cores failed too, at 6.5 and 7.4 s.
+
+## Both followers needed a snapshot
+
+Two on-disk runs of 9aa6125 stalled for 5.4 and 5 s in the same trap: one follower had been cut off for 2 s, and the other rolled back. With the check's `--log-size=1MiB` a node kept 4 MiB of log, so
+2 s put the first follower beyond it. Some 160 snapshots were then wanted at once, one of them of 200 MB, and no shard could commit before its first.
+
+| Option | |
+|---|---|
+| A fixed floor under the log that is kept | Small clusters in tests would then never need a snapshot, which hides bugs, and a 20 GB shard would still be copied for a minute's absence |
+| **Keep log up to the size of the store** | Chosen. That is where a snapshot becomes the cheaper way. The bound on entries now follows `--memory` |
+| **Send first the snapshots that restore a majority** | Also chosen. In a scripted case with 24 shards, the last one got its first offer as the 47th before, and by the 28th after |
+
+No rule bounds the wait if both followers really lack the data, so the guarantees now say so.

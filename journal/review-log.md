@@ -10,6 +10,7 @@ Pebble 2.1.7, and read all of `internal/wal`. Each bug has a test that failed be
 | A node panicked when its leader died (`TestAReplicaCanRunForLeaderHalfwayThroughABatch`) | Before a campaign Raft scans the log from its own applied index, and panics if that is gone (`raft.go` 995-1018). It hears only of whole batches, but a checkpoint can fall inside one, and released the log up to there | The log is kept from the start of the batch |
 | A copy named `0000000005.log.bak` made `Open` delete the live segments (`TestOpenIgnoresCopiesOfItsFiles`) | `Sscanf` ignores what follows its pattern, so one number came twice and looked like a gap | A name must match whole |
 | A failed sync, a restart and then a reboot left a damaged log (`TestOpenWritesAgainWhatAFailedSyncLeftReadable`) | Linux marks pages clean when their write fails. `Open` read the batch from them and synced, which wrote nothing. The test models this; no failing disk was used | `Open` writes the last batch again |
+| With a middle segment missing, `Open` deleted the older ones before anyone had judged the log damaged (`TestOpenDeletesNothingBeforeAGap`) | It took them for leftovers | `Start` deletes them |
 | A restarted or new replica could not confirm a shared mark (`TestAReplicaThatSawOnlyAMarksRenewalConfirmsIt`) | A renewal kept the old token where the mark stood, and used its own elsewhere, for as long as it was renewed. Every move of the leader between the two started the probes again. No answer was wrong | A renewal changes the token everywhere, and the one before still counts |
 
 ## Raft: found sound

@@ -55,6 +55,8 @@ type Log struct {
 	// segments are consecutive, oldest first. The last one takes new batches.
 	segments []*segment
 	spares   spares
+	// unread are the segments that Open skipped. They stay until the caller has found nothing missing.
+	unread []uint32
 	// mustRoll keeps new batches out of a segment from an earlier run, whose tail may be torn.
 	mustRoll   bool
 	replayFrom uint32

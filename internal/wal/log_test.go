@@ -392,3 +392,16 @@ func TestOpenWritesAgainWhatAFailedSyncLeftReadable(t *testing.T) {
 	require.NoError(t, rebooted.open(1, false))
 	require.EqualValues(t, 4, rebooted.last())
 }
+
+func TestOpenDeletesNothingBeforeAGap(t *testing.T) {
+	r := newRig(t)
+	r.write(100)
+	first, last := r.log.Segments()
+	require.Greater(t, last, first+1)
+	require.NoError(t, r.disk.Remove(r.log.segmentPath(last-1)))
+	log, err := Open(r, r.log.options, r)
+	require.NoError(t, err)
+	_, err = r.disk.Stat(log.segmentPath(first))
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+}

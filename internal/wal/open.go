@@ -36,6 +36,11 @@ func Open(e env.Env, o Options, v Visitor) (*Log, error) {
 // Start writes the records added since Open, blocking, as the first batch of a new
 // segment. From then on the mirror vouches for the log.
 func (l *Log) Start() error {
+	for _, number := range l.unread {
+		if err := l.writer.disk.Remove(l.segmentPath(number)); err != nil {
+			return fmt.Errorf("tidy the log in %s: %w", l.options.Dir, err)
+		}
+	}
 	if l.pending == nil {
 		l.begin()
 	}
@@ -84,11 +89,7 @@ func (l *Log) open(v Visitor) error {
 	if owner := headers[len(headers)-1].owner; owner != o.Owner && (!o.Create || len(l.states) > 0) {
 		return damaged("it belongs to node %x, not %x", owner, o.Owner)
 	}
-	for _, number := range numbers[:len(numbers)-len(headers)] {
-		if err := disk.Remove(l.segmentPath(number)); err != nil {
-			return err
-		}
-	}
+	l.unread = numbers[:len(numbers)-len(headers)]
 	// A process that died may have left its last segment's name unsynced.
 	return durable.SyncDir(disk, o.Dir)
 }
