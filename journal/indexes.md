@@ -136,3 +136,12 @@ After the change, every lookup over 2.5 s overlapped a fault, such as a storm or
 - A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
   every ID were different. The latter was not measured.
 - A bag counts as small by its tuples, not its bytes. With the default budget, 260,000 large tuples get the index in memory, which reads them all and uses no digest.
+
+## A small bag of large tuples, on a cold leader
+
+On real machines, with default memory, lookups among 100,000 tuples of 1 KiB took 5 to 9.6 s in three places, each soon after a power cut on all servers. The local check had not shown it, because with 128 MiB that bag counts as large.
+Counted by tuples it was small, so its index was the exact one, which reads the whole bag through the loop. A follower holds only the blocks that it has changed, and reading ahead stops at each of them, so a new leader
+waited once for every gap: thousands of turns of a busy loop. That fits the slowly rising memory of the new leader, but I did not trace that run.
+
+A bag with digests now counts sixteen times its tuples when the kind of index is chosen. With 1,000 gaps in 40,000 tuples, a first lookup waits 126 times, and before it waited 999. Tuples just too small for
+digests are still read gap by gap, in bags of up to 262,144.

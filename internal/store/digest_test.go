@@ -71,3 +71,31 @@ func TestNewFieldsDoNotReadLargeTuples(t *testing.T) {
 		}
 	}
 }
+
+// A new leader has only the blocks that it changed as a follower, so each gap costs it a wait.
+func TestAColdBagOfFewLargeTuplesIsIndexedInFewWaits(t *testing.T) {
+	const tuples = 40_000
+	r := newRig(t, vfs.NewMem(), "store", newTuning(2<<30))
+	values := func(id int) []any { return []any{"deep", id, make([]byte, 1024)} }
+	k := keyOf(1, encode(values(0)...))
+	for id := range tuples {
+		r.shard.Append(k, 1, encode(values(id)...))
+	}
+	r.checkpoint()
+	r.reopen()
+	for seq := uint64(1); seq < tuples; seq += 40 {
+		r.shard.Span(k, seq, 1, 1)
+	}
+
+	var reader Reader
+	absent, waits := pattern("deep", tuples, tuple.Bytes), 0
+	for from, done := uint64(0), false; !done; {
+		budget := 8192
+		from, done = reader.Find(r.shard, k, absent, from, &budget, func(uint64, []byte) bool { return false })
+		if reader.Waiting() {
+			waits++
+			r.settle()
+		}
+	}
+	require.Less(t, waits, tuples/40/4, "of the gaps")
+}

@@ -31,6 +31,10 @@ const (
 	tolerableMisses = 8
 )
 
+// weight is b's size for choosing an index. Large tuples count for more, since an exact
+// index must read them all on the loop, and a coarse one only their digests off it.
+func (b *bag) weight() uint64 { return b.live * b.scanCost() }
+
 func (b *bag) addIndex(bound uint64) *index {
 	e := b.shard().engine
 	x := &index{bag: b, bound: bound, lastUsed: e.env.Now(), used: true}
@@ -43,7 +47,7 @@ func (b *bag) addIndex(bound uint64) *index {
 // not cover.
 func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	t := &b.shard().engine.tuning
-	small, wasted := b.live <= t.smallBagTuples, f.missed
+	small, wasted := b.weight() <= t.smallBagTuples, f.missed
 	if !small {
 		// A coarse index saves only whole blocks, and none near the tail.
 		if wasted = f.barren * b.scanCost(); start+t.shortScan > b.tail {
@@ -101,7 +105,7 @@ func (x *index) share() {
 // WantIndex keeps, or builds a piece at each tick, an index that OnIndexUsed has named on another replica.
 func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	b := s.liveBag(k)
-	if b == nil || b.live <= s.engine.tuning.smallBagTuples {
+	if b == nil || b.weight() <= s.engine.tuning.smallBagTuples {
 		return
 	}
 	x := b.index(fields)
@@ -129,12 +133,12 @@ func (b *bag) index(bound uint64) *index {
 // outgrown reports that the contents no longer suit the bag: its size has
 // changed class, or they are mostly about removed tuples.
 func (x *index) outgrown() bool {
-	live, small := x.bag.live, x.bag.shard().engine.tuning.smallBagTuples
+	live, weight, small := x.bag.live, x.bag.weight(), x.bag.shard().engine.tuning.smallBagTuples
 	switch {
 	case x.exact != nil:
-		return live > 2*small || x.exact.entries > 4*live+small/16
+		return weight > 2*small || x.exact.entries > 4*live+small/16
 	case x.coarse != nil:
-		return live < small/2 || x.coarse.tuples > 4*live
+		return weight < small/2 || x.coarse.tuples > 4*live
 	}
 	return false
 }

@@ -25,7 +25,7 @@ type tuning struct {
 	ownTableBytes int // this much of one bag's new blocks gets tables of its own
 	tableBytes    int
 
-	smallBagTuples uint64 // the largest bag that gets an exact index
+	smallBagTuples uint64 // the weight of the largest bag that gets an exact index
 	shortScan      uint64 // in a large bag, scans this near the tail ask for no index
 	segmentTuples  int    // indexed by one piece of background work
 	indexCores     int    // such pieces at once
