@@ -53,7 +53,7 @@ faults, with the first freeze made longer.
 
 ### On the tuned code
 
-The same command and kinds of fault, with an 8-core checker. The last two rows had `--python` too.
+The same command and kinds of fault, with an 8-core checker. Runs with counts had `--python` too, and fresh machines unless said otherwise.
 
 | Commit | Minutes | Faults | Requests | Jobs | Histories | Longest stall | Outcome |
 |---|--:|--:|--:|--:|--:|--:|---|
@@ -62,6 +62,8 @@ The same command and kinds of fault, with an 8-core checker. The last two rows h
 | b82e7f3 | | | | | | | Cut short, with **no verdict** |
 | b82e7f3 | 30 | 24 | 27,161,391 | 7,568,152 | 34,920 | 20.8 s | **PASS**, but the faults lapsed from second 558 to 786 and from 1,164 on, and no machine was replaced |
 | b82e7f3 | 20 | 22 | 17,194,697 | 4,915,088 | 22,049 | 21.0 s | **PASS**, on the same cluster, which now held 20 million more jobs. A machine was replaced, and one was cut off for 90 s |
+| 9aa6125 | 30 | 43 | 25,476,286 | 7,320,122 | 33,249 | 21.0 s | **PASS**, with faults throughout and a machine replaced |
+| de0fbb2 | 30 | 43 | 24,286,169 | 7,215,782 | 29,120 | 21.0 s | The same faults. The check passed, with no wrong answer, but **lookups missed the 5 s bound five times**; see below |
 
 The records of the first three runs are lost.
 
@@ -69,16 +71,36 @@ Every stall over 5 s was compared with the faults. The log names a stall once a 
 
 | Fault | Times | Stalls over 5 s | Ended after the heal or restart, within |
 |---|--:|--:|--:|
-| Two servers cut off from three, for 20 s | 4 | 4 | 1.6 s |
-| SIGKILL of all, for 5 s | 2 | 2 | 3.3 s |
-| Power loss on all, for 5 or 8 s | 4 | 4 | 2.4 s |
-| Any fault of one server or one link | 36 | 0 | |
+| Two servers cut off from three, for 20 s | 12 | 12 | 1.7 s |
+| SIGKILL of all, for 5 s | 6 | 6 | 3.3 s |
+| Power loss on all, for 5 or 8 s | 12 | 12 | 4.2 s |
+| Any fault of one server or one link | 102 | 0 | |
+| None in force | | **5**, all on de0fbb2 | |
 
 With two against three, each side holds the majority of some shards. Open probes need them all, and a finish may need one on each side, so these wait for the heal.
 
-**Export to another machine.** On the idle cluster, `shardline export` of 20 million jobs (826 MB of CSV) to the checker's machine took 24.5 s and then
-16.7 s on b82e7f3: 0.8 and 1.2 million a second, or 34 and 49 MB/s of CSV. The exporter used at most 0.3 of a core, and in the first export no server used 0.2. One bare TCP stream from a server to that
-machine carried 45 to 56 MB/s, and one from each of the five carried 264 MB/s together. So the faster export ran at about the rate of one stream through these tunnels.
+**The five slow lookups.** All were `deep`'s lookups by later fields, among 100,000 tuples of 1 KiB. Other requests went on, and jobs kept their rate or nearly so.
+
+| Second | Slowest | What came just before |
+|--:|--:|---|
+| 461 | 9.6 s | Server b lost contact with others four times, for 0.6 s at most, with no fault injected. All had lost power 28 s earlier |
+| 790, 795 | 5.6 s, 5.4 s | All servers restarted after a power loss, at second 785 |
+| 1,456 | 12.5 s | Server c thawed, at second 1,453 |
+| 1,700 | 15.6 s | A one-way cut of server c healed, at second 1,696 |
+
+In the first three, c's memory rose by over 300 MiB during the wait, as if it were reading the bag. It was also the slowest machine: a loop took 1.1 s there, and 0.5 to 0.8 s on the
+others. Which server led the bag was not recorded. f3ea6b2 removes [the likely cause](indexes.md#a-small-bag-of-large-tuples-on-a-cold-leader).
+
+**Export to another machine.** After three of the runs, 20 million jobs (826 MB of CSV) were loaded and twice exported to the checker's machine.
+
+| Commit | Seconds | Million jobs a second | MB/s of CSV | One bare TCP stream from a server, MB/s |
+|---|---|---|---|---|
+| b82e7f3 | 24.5, 16.7 | 0.8, 1.2 | 34, 49 | 45 to 56, from each of the five; 264 from all at once |
+| 9aa6125 | 17.0, 18.8 | 1.2, 1.1 | 49, 44 | 47, from one |
+| de0fbb2 | 4.2, 11.3 | 4.8, 1.8 | 199, 73 | 297, from one |
+
+The exporter used 5 to 6 s of CPU each time. On the first two clusters no server was seen above a quarter of a core, and the export ran at about the rate of one stream through the tunnels.
+The third had a faster link, and exports to match. Why its two differed was not found.
 
 ## Three servers
 
