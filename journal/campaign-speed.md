@@ -155,3 +155,20 @@ waits of over 9 s to 4.4 s with the slices and entries mended, and to 3.1 s with
 loop's time to scanning marks, and the checker suspected that leaders still queued behind followers. c5033c5 indexed the marks and applied for leaders first, and gave 5.6, 7.1,
 3.1, 5.8, 5.6, 11.0, 4.4, 12.9 and 4.3 s, on a host that was busier. With no gain to show, it was reverted. The cause was the marks' memory;
 see [Stalls over five seconds](long-stalls.md#marks-filled-the-heap).
+
+## The last sittings
+
+Ratios of medians of three, each sitting on a fresh machine. The path of requests is the same in all five, so the spread is the machines', and mostly the peer's.
+
+| Commit | Campaign, 6,000 | 512 | 64 | Keyed | `single` | One worker | Hot `update` | Hot take |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 7ba5115 | 3.00 | | | | 2.66 | | 2.48 | |
+| b82e7f3 | 3.35 | 1.93 | 0.79 | 0.87 | | 1.11 | | 1.03 |
+| 9aa6125 | 3.66 | 1.95 | 0.83 | 0.86 | 2.98 | 1.30 | 2.75 | 1.09 |
+| de0fbb2 | 3.28 | 1.94 | 0.84 | 0.85 | 3.22 | 1.19 | 2.78 | 1.05 |
+| f3ea6b2 | 3.34 | | | | | | | |
+
+`single` made 333,000, 305,000 and 320,000 operations a second in those three sittings, and Valkey 125,000, 102,000 and 99,000. So the row that now meets its target did not get faster.
+
+The 200,000 unbatched requests on three 4-core servers, the finish's p99 at the peak, and the finish with slow syncs miss for the two reasons above: socket calls, which the tunnels double,
+and two commits in series. [real-machines.md](real-machines.md) has their runs.
