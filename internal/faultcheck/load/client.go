@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/faultcheck/verdict"
+	"github.com/shardline/shardline/internal/tuple"
 )
 
 // client is a connection whose requests are recorded. Workloads that take either door
@@ -104,6 +105,26 @@ func (c *client) insist(op string, argument any, do request) span {
 			return s
 		}
 	}
+}
+
+// inSteps makes a request that has many answers, and calls step after each. The next is owed at once.
+func (c *client) inSteps(op string, argument any, do func(ctx context.Context, step func()) (any, error)) request {
+	return func(ctx context.Context) (any, error) {
+		paid := c.owe(op, argument)
+		defer func() { paid() }()
+		return do(ctx, func() {
+			paid()
+			paid = c.owe(op, argument)
+		})
+	}
+}
+
+// encode gives the space's ID and a pattern's bytes, for a request on the run's session.
+func (c *client) encode(ctx context.Context, p shardline.Pattern) (space uint64, pattern []byte, err error) {
+	if pattern, err = tuple.Append(nil, p...); err == nil {
+		space, err = c.run.session.SpaceID(ctx, c.space)
+	}
+	return space, pattern, err
 }
 
 // until makes a request that may wait for a match, and is cancelled when wanted ends.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/session"
 )
 
 // httpNumbers is added to a client's number to give that of its twin over HTTP.
@@ -30,6 +31,18 @@ func (r *Run) connect(ctx context.Context, number int, pinnedTo string) (*client
 	}
 	context.AfterFunc(r.ctx, func() { _ = c.Close() })
 	return &client{Client: c, http: r.newHTTPNodes(number, addrs), run: r, number: number, pinned: pinnedTo != ""}, nil
+}
+
+// openSession connects below the library.
+func (r *Run) openSession(ctx context.Context) (err error) {
+	config := r.access
+	if config.Addrs = r.Addrs; r.Dial != nil {
+		config.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return r.Dial(ctx, 0, addr) }
+	}
+	if r.session, err = session.Dial(ctx, config); err == nil {
+		context.AfterFunc(r.ctx, func() { _ = r.session.Close() })
+	}
+	return err
 }
 
 // in returns a library client of the space, on c's connection.

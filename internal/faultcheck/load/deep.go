@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math/rand/v2"
 
 	"github.com/shardline/shardline"
@@ -118,23 +119,44 @@ func auditShelves(r *Run, shelves []*shelf) {
 	if counted := c.count(anyDeep()).Waiting; int(counted) != len(expected) {
 		r.Violate(verdict.Linearizable, "deep: count is %d, not %d", counted, len(expected))
 	}
-	for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
-		var page []shardline.Tuple
-		c.insist("scan", "deep", func(ctx context.Context) (any, error) {
-			tuples, next, err := c.ScanPage(ctx, anyDeep(), cursor, 1000)
-			if err == nil {
-				page, cursor = tuples, next
-			}
-			return len(tuples), err
-		})
-		for _, t := range page {
-			if id := t[1].(int64); !expected[id] {
-				r.Violate(verdict.Once, "deep: the scan found tuple %d twice, or after its take", id)
-			} else if delete(expected, id); !isDeepTuple(t, id) {
-				r.Violate(verdict.Intact, "deep: tuple %d has changed", id)
+	auditScan(r, maps.Clone(expected), func(visit func(shardline.Tuple)) {
+		for cursor, more := []byte(nil), true; more; more = len(cursor) > 0 {
+			var page []shardline.Tuple
+			c.insist("scan", "deep", func(ctx context.Context) (any, error) {
+				tuples, next, err := c.ScanPage(ctx, anyDeep(), cursor, 1000)
+				if err == nil {
+					page, cursor = tuples, next
+				}
+				return len(tuples), err
+			})
+			for _, t := range page {
+				visit(t)
 			}
 		}
-	}
+	})
+	auditScan(r, expected, func(visit func(shardline.Tuple)) {
+		_, _ = c.try(0, "split scan", "deep", c.inSteps("split scan", "deep", func(ctx context.Context, step func()) (any, error) {
+			for t, err := range c.Scan(ctx, anyDeep()) {
+				if err != nil {
+					return nil, err // the tuples that it did not get to count as missed
+				}
+				visit(t)
+				step()
+			}
+			return nil, nil
+		}))
+	})
+}
+
+// auditScan uses up expected.
+func auditScan(r *Run, expected map[int64]bool, scan func(visit func(shardline.Tuple))) {
+	scan(func(t shardline.Tuple) {
+		if id := t[1].(int64); !expected[id] {
+			r.Violate(verdict.Once, "deep: the scan found tuple %d twice, or after its take", id)
+		} else if delete(expected, id); !isDeepTuple(t, id) {
+			r.Violate(verdict.Intact, "deep: tuple %d has changed", id)
+		}
+	})
 	if len(expected) > 0 {
 		r.Violate(verdict.Durable, "deep: the scan missed %d tuples", len(expected))
 	}

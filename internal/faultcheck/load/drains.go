@@ -4,45 +4,34 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/faultcheck/verdict"
-	"github.com/shardline/shardline/internal/session"
-	"github.com/shardline/shardline/internal/tuple"
 	"github.com/shardline/shardline/internal/wire"
 )
 
 // acknowledging is a bag that is emptied as `export --drain` does it: by named takes, each
 // acknowledged once its tuples are safe. No retry of such a take may remove anything.
-type acknowledging struct {
-	*bag
-	// session is needed because the libraries cannot acknowledge.
-	session *session.Session
-}
+type acknowledging struct{ *bag }
 
 func startDrains(r *Run) (audit func()) {
-	config := r.access
-	if config.Addrs = r.Addrs; r.Dial != nil {
-		config.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return r.Dial(ctx, 0, addr) }
-	}
-	s, err := session.Dial(r.ctx, config)
-	if err != nil {
-		r.Violate(verdict.Checked, "drains: %v", err)
-		return func() {}
-	}
-	context.AfterFunc(r.ctx, func() { _ = s.Close() })
+	return fillBags(r, "drained", func(b *bag) {
+		for range 2 {
+			r.repeat(r.OpsPerSecond/400, acknowledging{b}.takeAndAcknowledge)
+		}
+	})
+}
+
+// fillBags keeps writing to a directed, an open and a keyed bag, and leaves each to empty.
+func fillBags(r *Run, tag string, empty func(*bag)) (audit func()) {
 	var bags []*bag
 	addBag := func(kind string, clients []*client, first func(int64) any, firstPattern any) {
-		name := "drained " + kind
+		name := tag + " " + kind
 		b := &bag{newLedger(r.Verdict, name), r, clients, false, first, shardline.Pattern{firstPattern, shardline.Int, name, shardline.Bytes}}
 		r.repeat(r.OpsPerSecond/100, b.produce)
-		for range 2 {
-			r.repeat(r.OpsPerSecond/400, acknowledging{b, s}.takeAndAcknowledge)
-		}
+		empty(b)
 		bags = append(bags, b)
 	}
-	addBag("directed", r.plain, func(int64) any { return "drained" }, "drained")
+	addBag("directed", r.plain, func(int64) any { return tag }, tag)
 	addBag("open", r.plain, func(id int64) any { return id % 13 }, shardline.Int)
 	addBag("keyed", r.keyed, func(int64) any { return keyedItem }, keyedItem)
 	return func() {
@@ -86,11 +75,8 @@ func (a acknowledging) acknowledge(id string, most uint32) {
 	c := a.clients[0]
 	c.insist(fmt.Sprint("acknowledge id=", id), a.pattern, func(ctx context.Context) (_ any, err error) {
 		request := wire.Request{Op: wire.OpAcknowledge, Name: id, Max: most}
-		if request.Pattern, err = tuple.Append(nil, a.pattern...); err != nil {
-			return nil, err
-		}
-		if request.Space, err = a.session.SpaceID(ctx, c.space); err == nil {
-			_, err = a.session.Call(ctx, &request)
+		if request.Space, request.Pattern, err = c.encode(ctx, a.pattern); err == nil {
+			_, err = a.run.session.Call(ctx, &request)
 		}
 		return nil, err
 	})

@@ -59,6 +59,8 @@ var workloads = map[string]workload{
 	"contests":   startContests,
 	"drains":     startDrains,
 	"drops":      startDrops,
+	"exports":    startExports,
+	"scans":      startScans,
 }
 
 // Workloads lists the names that Config.Workloads may hold.
@@ -81,6 +83,8 @@ type Run struct {
 
 	// plain and keyed are the same connections, in a space of each kind.
 	plain, keyed []*client
+	// session is for what the library does not offer: acknowledgements, small pages and exports.
+	session *session.Session
 	// pinned has a client for each of Addrs that has answered.
 	pinned []atomic.Pointer[client]
 }
@@ -121,6 +125,9 @@ func (r *Run) open() (err error) {
 			return err
 		}
 		r.plain, r.keyed = append(r.plain, c.in(plain)), append(r.keyed, c.in(keyed))
+	}
+	if err := r.openSession(ctx); err != nil {
+		return err
 	}
 	status, err := r.plain[0].Status(ctx)
 	if err != nil {

@@ -153,6 +153,26 @@ var Bugs = []Bug{
 		faults: "", breaks: []verdict.Promise{verdict.OneAnswer},
 	},
 	{
+		Name:   "drain-ends-at-its-first-none",
+		edits:  []edit{{"internal/exporter/drain.go", "reply.Count == 0 {\n\t\t\tnones++", "reply.Count == 0 {\n\t\t\tnones, takes = 2, nil"}},
+		faults: "delay,failovers", flags: []string{"--workloads=exports", "--duration=20s"}, breaks: lost,
+	},
+	{
+		Name:   "scan-parts-overlap",
+		edits:  []edit{{"internal/leader/pages.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+stride+1)"}},
+		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Once},
+	},
+	{
+		Name:   "scan-parts-leave-a-gap",
+		edits:  []edit{{"internal/leader/pages.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
+		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Durable},
+	},
+	{
+		Name:   "digest-omits-a-tuple",
+		edits:  []edit{{"internal/store/digest.go", "for i := range p.slots() {", "for i := range max(p.slots()-1, 1) {"}},
+		faults: "rolling-restart", flags: []string{"--workloads=deep", "--deep=100000"}, breaks: []verdict.Promise{verdict.TrueNone},
+	},
+	{
 		Name:   "abandoned-drop-stays",
 		edits:  []edit{{"internal/gateway/drops.go", "g.ticks%resumeDropsEvery != 0 ||", "true ||"}},
 		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.NoLeftovers},

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -15,9 +16,25 @@ func (r *Rig) add() *Node {
 	return n
 }
 
-func (r *Rig) command(asked *Node, command string, about *Node) {
+func (r *Rig) command(asked *Node, command string, about *Node, ref admin.NodeRef) {
 	r.Logf("%s %v", command, about)
-	r.await(command, func() error { return asked.Admin(command, admin.NodeRef{Addr: about.Addr()}) })
+	r.await(command, func() error { return asked.Admin(command, ref) })
+}
+
+func byAddr(n *Node) admin.NodeRef { return admin.NodeRef{Addr: n.Addr()} }
+
+func (r *Rig) byID(asked, n *Node) (ref admin.NodeRef) {
+	r.await(fmt.Sprint("the ID of ", n), func() error {
+		status, err := asked.Status()
+		for _, listed := range status.Nodes {
+			if listed.Addr == n.Addr() {
+				ref.Node = listed.ID
+				return nil
+			}
+		}
+		return errors.Join(errors.New("it is not listed"), err)
+	})
+	return ref
 }
 
 func (r *Rig) awaitReplicas(asked, on *Node, some bool) {
@@ -31,9 +48,9 @@ func (r *Rig) awaitReplicas(asked, on *Node, some bool) {
 }
 
 // remove takes n out of the cluster, and destroys its data once no shard needs it.
-func (r *Rig) remove(asked, n *Node, meanwhile func()) {
+func (r *Rig) remove(asked, n *Node, ref admin.NodeRef, meanwhile func()) {
 	n.mayExit.Store(true)
-	r.command(asked, admin.RemoveNode, n)
+	r.command(asked, admin.RemoveNode, n, ref)
 	r.Members = r.Others(n)
 	meanwhile()
 	r.AwaitWhole()
@@ -53,17 +70,18 @@ func (r *Rig) perhapsStorm(lostDisks int) {
 // addAndDrain may also raise a storm while replicas are on the move.
 func addAndDrain(r *Rig, nodes []*Node) {
 	r.awaitReplicas(nodes[1], r.add(), true)
-	r.command(nodes[1], admin.DrainNode, nodes[0])
+	r.command(nodes[1], admin.DrainNode, nodes[0], byAddr(nodes[0]))
 	r.perhapsStorm(0)
 	r.awaitReplicas(nodes[1], nodes[0], false)
-	r.remove(nodes[1], nodes[0], func() {})
+	r.remove(nodes[1], nodes[0], byAddr(nodes[0]), func() {})
 }
 
 // replace may also raise a storm while the dead node's replicas are rebuilt.
 func replace(r *Rig, nodes []*Node) {
+	dead := r.byID(nodes[1], nodes[0])
 	nodes[0].Kill()
 	r.add()
-	r.remove(nodes[1], nodes[0], func() { r.perhapsStorm(1) })
+	r.remove(nodes[1], nodes[0], dead, func() { r.perhapsStorm(1) })
 }
 
 // stayDead waits until the cluster has rebuilt a dead node's replicas elsewhere, and
