@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/internal/bulk"
@@ -75,7 +77,13 @@ func (e exported) drainTo(path string) bool {
 			return nil, err
 		}
 		export.Space, export.Pattern = bulk.Space{Session: e.run.session, ID: space, Patience: time.Hour}, tuple.MustParsePattern(pattern)
-		return export.Drain(ctx, path, "checked")
+		for {
+			// A process that the check is starting shares the last try's lock on the file until its exec.
+			if count, err := export.Drain(ctx, path, "checked"); !errors.Is(err, syscall.EWOULDBLOCK) {
+				return count, err
+			}
+			time.Sleep(time.Millisecond)
+		}
 	}))
 	return err == nil
 }
