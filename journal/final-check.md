@@ -1,8 +1,9 @@
 # The final check
 
-The product was checked twice by someone who wrote none of it, on one shared 32-core machine. The second check found two product bugs, both
-of liveness, and both were fixed. No run gave a wrong answer. **The on-disk run never passed its ten minutes:** the first lookup by new fields in a large
-bag can take over 5 s on busy cores, and that is not fixed.
+The product was checked three times by people who wrote none of it, on one shared 32-core machine. **The last commit of the product, de0fbb2, passed
+every run,** among them three of ten minutes on disk, which no check before had passed. The second check found two product bugs and the third one, all of
+liveness, and all were fixed. None of these runs gave a wrong answer. One run between the checks did: a deposed leader repeated the tuples of an
+acknowledged take ([Indexes](indexes.md#large-tuples-a-digest-beside-each-block) lists the run), which 9aa6125 fixed.
 
 ## The first check
 
@@ -26,12 +27,26 @@ The promises were listed again from the brief and the docs. These had no run und
 
 Two bad disks of five already had `two-disks`, claims from near shards the campaign's gluts, and early offers `wake` and `bags`.
 
+## What the third check added
+
+| Promise | Added | Planted bug |
+|---|---|---|
+| A scan that is split sees each staying tuple once | Workload `scans`; a split scan in the audit of `deep` | `scan-parts-overlap`, `scan-parts-leave-a-gap` |
+| A drain with four takes in flight can be interrupted and resumed | Workload `exports` | `drain-ends-at-its-first-none` |
+| An index built from digests hides nothing | Nothing: `deep` holds it | `digest-omits-a-tuple` |
+| `node remove` takes an ID | `replace` uses one | |
+
+I also planted a mark that survives a match, and one whose token is revived. **The check missed both,** in two minutes each of `relay` at ten times the
+usual rate under `failovers` and `storm`. For a false "none", the baton must dodge round one and then pass only through shards whose watches are lost.
+The tests of `leader` fail at once on either bug, so they hold that promise, and the two are not in the list. The late promotion of a new replica and the
+reopening of the log got no planted bug: scripted tests hold them, and the storms and power cuts go through that code.
+
 ## Commands
 
 ```sh
 faultcheck --nodes 5 --replicas 5 --python PYTHON --duration 10m                                        # five replicas
 faultcheck --nodes 4 --shards 96 --deep 200000 --python PYTHON --duration 10m                           # on disk
-faultcheck --nodes 4 --shards 96 --deep 200000 --python PYTHON --faults folder-returns,older-folder,isolate  # catch-up
+faultcheck --nodes 4 --shards 96 --deep 200000 --python PYTHON --faults folder-returns,older-folder,isolate --duration 3m  # catch-up
 faultcheck --open-takers 4000 --ops 10000 --workloads bags --faults failovers,thaw-alone --duration 5m  # hard case
 faultcheck plant
 go test -count=1 -parallel 2 ./internal/faultcheck/scenarios
@@ -40,10 +55,23 @@ go test ./internal/sim -run 'TestSimulation$' -seeds 100 -first N               
 
 ## Every run
 
-b82e7f3 is the last commit of the product. It differs from 7ba5115 only in how commands reach the catalog.
+The newest come first. Those from 9aa6125 on have the third check's workloads. b82e7f3 differs from 7ba5115 only in how commands reach the catalog.
 
 | Commit | Run | Cores | Seed | Faults | Requests | Longest stall | Result |
 |---|---|---:|---:|---:|---:|---:|---|
+| de0fbb2 | On disk | 14 | 1827855435 | 119 | 3,248,856 | 2.9 s | passed |
+| de0fbb2 | On disk | 14 | 1298132740 | 119 | 3,248,948 | 3.9 s | passed |
+| de0fbb2 | On disk | 14 | 2371332014 | 116 | 3,238,972 | 4.4 s | passed |
+| de0fbb2 | Five replicas | 14 | 1156346181 | 136 | 3,268,572 | 2.9 s | passed |
+| de0fbb2 | Catch-up | 12 | 2627737733 | 30 | 1,027,072 | 2.4 s | passed |
+| de0fbb2 | Hard case | 9 | 4052469684 | 67 | 1,274,396 | 2.3 s | passed |
+| 9aa6125 | On disk | 14 | 1827855435 | 106 | 3,209,955 | 5.2 s | **failed** after 595 s: both followers needed a snapshot |
+| 9aa6125 | On disk | 14 | 1298132740 | 71 | 2,112,744 | 5.5 s | **failed** after 407 s: the same |
+| 9aa6125 | On disk, only `older-folder` for 150 s, with added logging and no Python | 14 | 11 | 18 | 810,407 | 2.9 s | passed |
+| 9aa6125 | Five replicas | 14 | 3431312813 | 130 | 3,385,406 | 3.5 s | passed |
+| 9aa6125 | Hard case | 14 | 1049063145 | 63 | 1,273,991 | 2.3 s | passed |
+| 9aa6125 | On disk | 14 | 1298132740 | 7 | 235,765 | 1.3 s | **failed** after 44 s, on a mistake in `exports` itself |
+| 9aa6125 | On disk | 14 | 1827855435 | 24 | 626,012 | 2.3 s | stopped after 111 s to mend that; nothing broken, but no audit |
 | b82e7f3 | Five replicas | 8 | 4255793484 | 109 | 2,381,770 | 2.9 s | passed |
 | b82e7f3 | On disk | 13 | 1827855435 | 33 | 962,746 | 5.6 s | **failed** after 189 s: a first lookup by new fields |
 | b82e7f3 | Hard case | 8 | 2845921641 | 63 | 1,208,912 | 2.4 s | passed |
@@ -63,12 +91,13 @@ b82e7f3 is the last commit of the product. It differs from 7ba5115 only in how c
 | ddb9b92 | Five replicas for 8 minutes, with the old workloads and no Python | 8 | 1874478003 | 84 | 1,310,267 | 4.0 s | passed |
 
 Three more runs served only to take profiles or to compare, and were cut short. Two short ones tried the new workloads; the first failed on a mistake in `contests` itself.
+In the third check, a short run of the new workloads, the short form and 800 simulation seeds passed just before 9aa6125.
 
-| | 7ba5115 | b82e7f3 |
-|---|---|---|
-| Scenarios | 28 of 28 passed | 28 of 28 passed |
-| Simulation, from seed 1 | 5,400 seeds passed and none failed; 10,000 did not fit | 4,000 passed and none failed |
-| Planted bugs | 24 of 26 caught at once, and the other two after the changes below | not repeated |
+| | 7ba5115 | b82e7f3 | de0fbb2 |
+|---|---|---|---|
+| Scenarios | 28 of 28 passed | 28 of 28 passed | 28 of 28 passed |
+| Simulation, from seed 1 | 5,400 seeds passed and none failed; 10,000 did not fit | 4,000 passed and none failed | 10,000 passed and none failed |
+| Planted bugs | 24 of 26 caught at once, and the other two after the changes below | not repeated | 30 of 30 caught |
 
 ## Bug: leaders fell behind in applying
 
@@ -86,15 +115,28 @@ A node that was cut off from the catalog's leader alone failed `CreateSpace` aft
 [separate machines](rehearsal.md) met it first, through the new `drops`, and the five-replica run minutes later. Shard commands were relayed through other nodes,
 but catalog commands were not. b82e7f3 relays them, and space commands now wait like any other request.
 
-## Not fixed: the first lookup by new fields, and probes on saturated cores
+## Bugs: the first lookup by new fields, and probes on saturated cores
 
-`deep` turns to a new set of fields every 8 s. On b82e7f3, nearly all its lookups over 2 s began just as it did so, and the longest took 5.6 s during a rolling
-restart, while other directed requests took 1.6 s at most. They wait for an index or a scan of the whole 200 MB bag, on a node with 128 MiB and cores that are 88% busy.
-That time grows with the bag, so no fixed bound can hold for it. The check was not relaxed.
+The second check left these two open. `deep` turns to a new set of fields every 8 s. On b82e7f3, nearly all its lookups over 2 s began just as it did so, and the
+longest took 5.6 s. Each replica read the whole 200 MB bag to index it, on a heap at its limit. Blocks of large tuples now have
+[digests](indexes.md#large-tuples-a-digest-beside-each-block), and such an index takes 20 to 50 ms.
 
-On 7ba5115 such lookups took 8.8 s while a dead node's 72 replicas were rebuilt after a storm. Open probes over 96 shards then took up to 6.6 s too. The check's HTTP
-caller moves to another node after 2 s, so it got its answer only after 10.7 s. The ten cores were 93% busy, and this load needs 8.5 of them with no fault. Later runs
-with more cores had no such probes, which fits starvation but does not prove it.
+On 7ba5115, open probes over 96 shards took up to 6.6 s while a dead node's replicas were rebuilt, and an HTTP caller waited 10.7 s. That was put down to
+starved cores. The cause was [marks that filled the heap](long-stalls.md#marks-filled-the-heap), and probes of one pattern now share a mark. The check was not
+relaxed for either, and neither showed in the third.
+
+## Bug: both followers needed a snapshot
+
+Both on-disk runs of 9aa6125 broke the bound just after `older-folder` as a trap. In one, only the shard of the large bag was silent. In the other, shards came back
+one by one. A build that logged each snapshot showed about 160 wanted at once, for both followers of most shards, and sent in the order of asking. The large one
+took 2 s there. de0fbb2 [keeps more log, and first sends what restores a majority](long-stalls.md#both-followers-needed-a-snapshot).
+
+## Not fixed
+
+- A shard whose followers both lack its data waits for one copy, however large. [The guarantees](../docs/guarantees.md#what-is-not-promised) say so.
+- The first lookup by new fields still grows with the bag, and takes seconds for a hundred million tuples. They say that too.
+- In the logging build, offers of snapshots that were sent just as links healed got no answer, and held all four places until they were sent again 0.5 s later.
+- The margin is thin. The longest stall on de0fbb2 was 4.4 s of the 5 allowed, with 14 cores. The on-disk runs were not repeated on the 10 that the second check mostly had.
 
 ## Changes to the check itself
 
@@ -103,6 +145,18 @@ with more cores had no such probes, which fits starvation but does not prove it.
 | A history on which Porcupine times out is tried again without some kinds of unknown outcome | Yes. Each such request may never have happened, so a pass without them is a pass. With no pass the run still fails. The two histories that timed out each had 15 or so, mostly from HTTP callers; both now pass in under 0.2 s, and both check out when followed step by step. |
 | `acknowledge-before-sync` also counts as caught by `at-most-once` | The check had failed as it should, 4 s in, because a lost take brought its tuple back. The list of symptoms lacked that one. |
 | `returned-folder-stays-replaced` runs on three nodes | On five the bug passed unseen, because the replicas were rebuilt on the others. |
+
+The third check read these changes, which others had made:
+
+| Change | As strict as before? |
+|---|---|
+| Some simulated rounds strike every 100 ms (f81b918) | Yes. No assertion changed, and the three old paces remain. A seed now means another run. |
+| The simulated operator empties a restored folder whose node it had removed (519cc09) | Yes. It needs a restored folder, an ID that this operator removed, and that very message. Any other stop still fails, and the cluster must still mend. |
+| The simulation's scans are always split (bb2a8cc) | Yes in what it asserts. Whole scans with no split are left to `leader`'s property test, which does both, a scenario and `deep`. |
+| The test of a tenant's `node remove` names an address that nobody has (8b4c8f8) | Yes. The command now refuses a living node by itself, so only this way does the server's check of the token get tested. |
+| Tests of `status` expect an ID; `FuzzCursor` has the new cursor | Yes. All the old comparisons remain. |
+
+Its own `exports` at first failed when it resumed a drain while a process that the check was starting still shared the file's lock. It now waits for the lock, within the 5 s bound.
 
 The relaxations that the first check reviewed remain: an `out` over several shards may end as unknown when a disk is nearly full, and power cuts spare a majority while a
 disk is gone for good. Both are in [the guarantees](../docs/guarantees.md).
