@@ -1,7 +1,8 @@
 # The final check
 
-The product was checked three times by people who wrote none of it, on one shared 32-core machine. **The last commit of the product, de0fbb2, passed
-every run,** among them three of ten minutes on disk, which no check before had passed. The second check found two product bugs and the third one, all of
+The product was checked three times by people who wrote none of it, on one shared 32-core machine. **The last commit of the product, f3ea6b2, passed
+every run there,** and so did de0fbb2 before it. They include four of ten minutes on disk, which no check before had passed. [Real machines](real-machines.md) found one more stall in de0fbb2.
+The second check found two product bugs and the third one, all of
 liveness, and all were fixed. None of these runs gave a wrong answer. One run between the checks did: a deposed leader repeated the tuples of an
 acknowledged take ([Indexes](indexes.md#large-tuples-a-digest-beside-each-block) lists the run), which 9aa6125 fixed.
 
@@ -55,10 +56,16 @@ go test ./internal/sim -run 'TestSimulation$' -seeds 100 -first N               
 
 ## Every run
 
-The newest come first. Those from 9aa6125 on have the third check's workloads. b82e7f3 differs from 7ba5115 only in how commands reach the catalog.
+The newest come first. Those from 9aa6125 on have the third check's workloads. f3ea6b2 differs from de0fbb2 only in which index a bag of large tuples gets,
+and there was time for just one on-disk run of it. b82e7f3 differs from 7ba5115 only in how commands reach the catalog.
 
 | Commit | Run | Cores | Seed | Faults | Requests | Longest stall | Result |
 |---|---|---:|---:|---:|---:|---:|---|
+| f3ea6b2 | On disk | 14 | 1298132740 | 108 | 3,165,822 | 3.6 s | passed |
+| f3ea6b2 | Five replicas | 14 | 813878373 | 142 | 3,242,534 | 3.5 s | passed |
+| f3ea6b2 | Catch-up | 12 | 4102078648 | 34 | 1,100,912 | 2.4 s | passed |
+| f3ea6b2 | Hard case | 9 | 2467605660 | 64 | 1,265,214 | 2.3 s | passed |
+| f3ea6b2 | `--deep 100000` with default memory, under `power-all,failovers,rolling-restart` for 2 minutes | 12 | 1688061507 | 26 | 812,404 | 3.8 s | passed |
 | de0fbb2 | On disk | 14 | 1827855435 | 119 | 3,248,856 | 2.9 s | passed |
 | de0fbb2 | On disk | 14 | 1298132740 | 119 | 3,248,948 | 3.9 s | passed |
 | de0fbb2 | On disk | 14 | 2371332014 | 116 | 3,238,972 | 4.4 s | passed |
@@ -93,11 +100,11 @@ The newest come first. Those from 9aa6125 on have the third check's workloads. b
 Three more runs served only to take profiles or to compare, and were cut short. Two short ones tried the new workloads; the first failed on a mistake in `contests` itself.
 In the third check, a short run of the new workloads, the short form and 800 simulation seeds passed just before 9aa6125.
 
-| | 7ba5115 | b82e7f3 | de0fbb2 |
-|---|---|---|---|
-| Scenarios | 28 of 28 passed | 28 of 28 passed | 28 of 28 passed |
-| Simulation, from seed 1 | 5,400 seeds passed and none failed; 10,000 did not fit | 4,000 passed and none failed | 10,000 passed and none failed |
-| Planted bugs | 24 of 26 caught at once, and the other two after the changes below | not repeated | 30 of 30 caught |
+| | 7ba5115 | b82e7f3 | de0fbb2 | f3ea6b2 |
+|---|---|---|---|---|
+| Scenarios | 28 of 28 passed | 28 of 28 passed | 28 of 28 passed | 28 of 28 passed |
+| Simulation, from seed 1 | 5,400 seeds passed and none failed; 10,000 did not fit | 4,000 passed and none failed | 10,000 passed and none failed | 10,000 passed and none failed |
+| Planted bugs | 24 of 26 caught at once, and the other two after the changes below | not repeated | 30 of 30 caught | the four new ones caught; the rest not repeated |
 
 ## Bug: leaders fell behind in applying
 
@@ -136,6 +143,8 @@ took 2 s there. de0fbb2 [keeps more log, and first sends what restores a majorit
 - A shard whose followers both lack its data waits for one copy, however large. [The guarantees](../docs/guarantees.md#what-is-not-promised) say so.
 - The first lookup by new fields still grows with the bag, and takes seconds for a hundred million tuples. They say that too.
 - In the logging build, offers of snapshots that were sent just as links healed got no answer, and held all four places until they were sent again 0.5 s later.
+- These runs missed a stall that real machines showed on de0fbb2: [lookups on a cold leader](indexes.md#a-small-bag-of-large-tuples-on-a-cold-leader), with default memory.
+  f3ea6b2 is the fix. My one run with such memory came after it, so it does not show that the fix was what helped. Tuples just too small for digests are still read the slow way.
 - The margin is thin. The longest stall on de0fbb2 was 4.4 s of the 5 allowed, with 14 cores. The on-disk runs were not repeated on the 10 that the second check mostly had.
 
 ## Changes to the check itself
