@@ -135,7 +135,6 @@ After the change, every lookup over 2.5 s overlapped a fault, such as a storm or
 - A replica that has just been rebuilt, or has not finished its own copy, has to build the index if it becomes the leader.
 - A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
   every ID were different. The latter was not measured.
-- A bag counts as small by its tuples, not its bytes. With the default budget, 260,000 large tuples get the index in memory, which reads them all and uses no digest.
 
 ## A small bag of large tuples, on a cold leader
 
@@ -145,3 +144,6 @@ waited once for every gap: thousands of turns of a busy loop. That fits the slow
 
 A bag with digests now counts sixteen times its tuples when the kind of index is chosen. With 1,000 gaps in 40,000 tuples, a first lookup waits 126 times, and before it waited 999. Tuples just too small for
 digests are still read gap by gap, in bags of up to 262,144.
+
+One machine does not show the stall with either build. Three nodes on four cores under `power-all,failovers`, two seeds each, had longest lookups of 4.0 and 2.9 s before and 3.5 and 3.4 s after, outages included.
+Its turns are probably too short. So the evidence is that count of waits, and [the run on real machines](real-machines.md#on-the-tuned-code).
