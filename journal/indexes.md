@@ -145,5 +145,5 @@ waited once for every gap: thousands of turns of a busy loop. That fits the slow
 A bag with digests now counts sixteen times its tuples when the kind of index is chosen. With 1,000 gaps in 40,000 tuples, a first lookup waits 126 times, and before it waited 999. Tuples just too small for
 digests are still read gap by gap, in bags of up to 262,144.
 
-One machine does not show the stall with either build. Three nodes on four cores under `power-all,failovers`, two seeds each, had longest lookups of 4.0 and 2.9 s before and 3.5 and 3.4 s after, outages included.
+One machine does not show the stall with either build. Three nodes on four cores under `power-all,failovers`, two seeds each, had longest lookups of 4.0 and 2.9 s before and 3.5 and 4.2 s after, outages included.
 Its turns are probably too short. So the evidence is that count of waits, and [the run on real machines](real-machines.md#on-the-tuned-code).
