@@ -64,6 +64,7 @@ The same command and kinds of fault, with an 8-core checker. Runs with counts ha
 | b82e7f3 | 20 | 22 | 17,194,697 | 4,915,088 | 22,049 | 21.0 s | **PASS**, on the same cluster, which now held 20 million more jobs. A machine was replaced, and one was cut off for 90 s |
 | 9aa6125 | 30 | 43 | 25,476,286 | 7,320,122 | 33,249 | 21.0 s | **PASS**, with faults throughout and a machine replaced |
 | de0fbb2 | 30 | 43 | 24,286,169 | 7,215,782 | 29,120 | 21.0 s | The same faults. The check passed, with no wrong answer, but **lookups missed the 5 s bound five times**; see below |
+| f3ea6b2 | 15 | 20 | 12,915,589 | 3,621,746 | 16,832 | 20.5 s | **PASS**, with a machine replaced. The full 30 minutes were not run on this commit |
 
 The records of the first three runs are lost.
 
@@ -71,10 +72,10 @@ Every stall over 5 s was compared with the faults. The log names a stall once a 
 
 | Fault | Times | Stalls over 5 s | Ended after the heal or restart, within |
 |---|--:|--:|--:|
-| Two servers cut off from three, for 20 s | 12 | 12 | 1.7 s |
-| SIGKILL of all, for 5 s | 6 | 6 | 3.3 s |
-| Power loss on all, for 5 or 8 s | 12 | 12 | 4.2 s |
-| Any fault of one server or one link | 102 | 0 | |
+| Two servers cut off from three, for 20 s | 14 | 14 | 1.7 s |
+| SIGKILL of all, for 5 s | 7 | 7 | 3.3 s |
+| Power loss on all, for 5 or 8 s | 15 | 15 | 4.2 s |
+| Any fault of one server or one link | 116 | 0 | |
 | None in force | | **5**, all on de0fbb2 | |
 
 With two against three, each side holds the majority of some shards. Open probes need them all, and a finish may need one on each side, so these wait for the heal.
@@ -83,13 +84,14 @@ With two against three, each side holds the majority of some shards. Open probes
 
 | Second | Slowest | What came just before |
 |--:|--:|---|
-| 461 | 9.6 s | Server b lost contact with others four times, for 0.6 s at most, with no fault injected. All had lost power 28 s earlier |
+| 461 | 9.6 s | Server b lost contact with others four times, for 0.6 s at most, with no fault injected. All had restarted 28 s earlier, after a power loss |
 | 790, 795 | 5.6 s, 5.4 s | All servers restarted after a power loss, at second 785 |
 | 1,456 | 12.5 s | Server c thawed, at second 1,453 |
 | 1,700 | 15.6 s | A one-way cut of server c healed, at second 1,696 |
 
 In the first three, c's memory rose by over 300 MiB during the wait, as if it were reading the bag. It was also the slowest machine: a loop took 1.1 s there, and 0.5 to 0.8 s on the
 others. Which server led the bag was not recorded. f3ea6b2 removes [the likely cause](indexes.md#a-small-bag-of-large-tuples-on-a-cold-leader).
+In its run, no lookup took over 1.5 s unless it began during a split or met an outage of all. That does not prove the fix, since the three clean runs before de0fbb2 lacked it.
 
 **Export to another machine.** After three of the runs, 20 million jobs (826 MB of CSV) were loaded and twice exported to the checker's machine.
 
