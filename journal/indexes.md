@@ -138,12 +138,17 @@ After the change, every lookup over 2.5 s overlapped a fault, such as a storm or
 
 ## A small bag of large tuples, on a cold leader
 
-On real machines, with default memory, lookups among 100,000 tuples of 1 KiB took 5 to 9.6 s in three places, each soon after a power cut on all servers. The local check had not shown it, because with 128 MiB that bag counts as large.
+On real machines, with default memory, lookups among 100,000 tuples of 1 KiB took 5 to 15.6 s in five places, soon after a power cut on all servers or the return of the slowest one. The local check had not shown it, because with 128 MiB that bag counts as large.
 Counted by tuples it was small, so its index was the exact one, which reads the whole bag through the loop. A follower holds only the blocks that it has changed, and reading ahead stops at each of them, so a new leader
 waited once for every gap: thousands of turns of a busy loop. That fits the slowly rising memory of the new leader, but I did not trace that run.
 
 A bag with digests now counts sixteen times its tuples when the kind of index is chosen. With 1,000 gaps in 40,000 tuples, a first lookup waits 126 times, and before it waited 999. Tuples just too small for
 digests are still read gap by gap, in bags of up to 262,144.
 
-One machine does not show the stall with either build. Three nodes on four cores under `power-all,failovers`, two seeds each, had longest lookups of 4.0 and 2.9 s before and 3.5 and 4.2 s after, outages included.
-Its turns are probably too short. So the evidence is that count of waits, and [the run on real machines](real-machines.md#on-the-tuned-code).
+At the check's usual rates, one machine does not show the stall: two seeds had longest lookups of 4.0 and 2.9 s before, and 3.5 and 4.2 s after. Longer turns do. With three nodes on three cores, `--jobs 4000 --ops 4000`
+and 130 s of `power-all,failovers,freeze --hold 3s`, the two builds ran side by side on seeds 7 to 10. The times include the outages.
+
+| | Longest lookup, s | Lookups over 5 s |
+|---|---|---|
+| de0fbb2 | 7.0; 8.6; 7.4; 15.0 | 15; 5; 3; 6 |
+| f3ea6b2 | 5.7; 5.1; 5.8; 6.0 | 4; 2; 6; 3 |
