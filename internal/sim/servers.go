@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/catalog"
 	"github.com/shardline/shardline/internal/env"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim/world"
@@ -140,7 +141,7 @@ func (v *server) ended(err error) {
 	switch {
 	case v.leaving && strings.Contains(err.Error(), "was removed"):
 		v.gone = true
-	case v.restored && slices.Contains(s.removedIDs, fmt.Sprintf("%016x", uint64(v.id))) && strings.Contains(err.Error(), "was removed"):
+	case v.restored && slices.Contains(s.removedIDs, catalog.MemberName(uint64(v.id))) && strings.Contains(err.Error(), "was removed"):
 		v.Disk.Wipe() // as the message says
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	case errors.Is(err, cluster.ErrRestart), errors.Is(err, syscall.ENOSPC):
