@@ -87,3 +87,8 @@ The last two are caught so rarely that the 60 seeds of `make test` would most li
 
 Sockets, TLS, tokens, HTTP and the client libraries; a busy node's second core; backups; indexes and bags too large for memory;
 partial damage to Pebble's files. Requests that a shard has forgotten have one scripted scenario, not random ones.
+
+## A removed node's folder, restored
+
+With faults every 60 to 150 ms, seed 51743 of 1,800 failed because a node stopped with "this node was removed". Its folder had been restored from a copy of an identity that the operator had since removed. Stopping is
+the documented answer, since a removed node must not rejoin by itself, so here the test was wrong. Its operator now empties the folder, as the message says. [The final check](final-check.md) reviewed that change.
