@@ -1,7 +1,81 @@
 version: "2"
 linters:
   default: standard
-  enable: [errorlint, misspell, unconvert, wastedassign]
+  enable: [depguard, errorlint, misspell, unconvert, wastedassign]
+  settings:
+    # Each layer lists the project's packages that it may import, as docs/architecture.md
+    # describes. Tests are exempt, because they may start whole clusters.
+    depguard:
+      rules:
+        protocol:
+          files: ["**/internal/protocol/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/protocol
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is in a higher layer}
+        sys:
+          files: ["**/internal/sys/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/sys
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is in a higher layer}
+        core:
+          files: ["**/internal/core/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/core
+            - github.com/shardline/shardline/internal/protocol
+            - github.com/shardline/shardline/internal/sys/durable
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is in a higher layer}
+        client:
+          files: ["**/internal/client/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/client
+            - github.com/shardline/shardline/internal/protocol
+            - github.com/shardline/shardline/internal/sys
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is in a higher layer}
+        server:
+          files: ["**/internal/server/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/server
+            - github.com/shardline/shardline/internal/client
+            - github.com/shardline/shardline/internal/core
+            - github.com/shardline/shardline/internal/protocol
+            - github.com/shardline/shardline/internal/sys
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is in a higher layer}
+        tools:
+          files: ["**/internal/tools/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/tools
+            - github.com/shardline/shardline/internal/server
+            - github.com/shardline/shardline/internal/client
+            - github.com/shardline/shardline/internal/core
+            - github.com/shardline/shardline/internal/protocol
+            - github.com/shardline/shardline/internal/sys
+          deny:
+            - {pkg: github.com/shardline/shardline/internal, desc: it is in a higher layer}
+        library:
+          files: ["${base-path}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/shardline/shardline/internal/client
+            - github.com/shardline/shardline/internal/protocol
+            - github.com/shardline/shardline/internal/sys
+          deny:
+            - {pkg: github.com/shardline/shardline, desc: it is not part of a client}
+        request-path:
+          files: ["**/core/gateway/**", "**/core/link/**", "**/core/shard/**", "!$test"]
+          list-mode: lax
+          deny:
+            - {pkg: github.com/shardline/shardline/internal/core/cluster, desc: use topology instead}
   exclusions:
     presets: [std-error-handling]
 formatters:

@@ -4,9 +4,9 @@ import (
 	"context"
 	"encoding/json"
 
-	"github.com/shardline/shardline/internal/admin"
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // What the cluster says about itself.
@@ -78,7 +78,7 @@ func (c *Client) Admin(ctx context.Context, command string, request, reply any) 
 	var body []byte
 	if request != nil {
 		if body, err = json.Marshal(request); err != nil {
-			return fault.New(fault.Invalid, "%s: %v", command, err)
+			return errcode.New(errcode.Invalid, "%s: %v", command, err)
 		}
 	}
 	answer, err := c.session.Call(ctx, &wire.Request{Op: wire.OpAdmin, Name: command, Body: body})

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 func TestBatchReadsWhatWasWritten(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // Results and the tally have three fields, so that no pattern for jobs matches them.

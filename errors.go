@@ -3,59 +3,59 @@ package shardline
 import (
 	"errors"
 
-	"github.com/shardline/shardline/internal/fault"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // Refusals, for [errors.Is]. A refused call changed nothing, and its error's text
 // names the cause.
 var (
 	// ErrInvalid is a malformed tuple, pattern or argument.
-	ErrInvalid = sentinel(fault.Invalid)
+	ErrInvalid = sentinel(errcode.Invalid)
 	// ErrTooLarge is something past a limit.
-	ErrTooLarge = sentinel(fault.TooLarge)
+	ErrTooLarge = sentinel(errcode.TooLarge)
 	// ErrNoSpace means that the space does not exist, or was dropped or emptied since
 	// the client last used it. The next call looks the name up again.
-	ErrNoSpace = sentinel(fault.NoSpace)
+	ErrNoSpace = sentinel(errcode.NoSpace)
 	// ErrExists means that the thing to create exists with other settings.
-	ErrExists = sentinel(fault.Exists)
+	ErrExists = sentinel(errcode.Exists)
 	// ErrIDMismatch means that a request ID was used before with other arguments.
-	ErrIDMismatch = sentinel(fault.IDMismatch)
+	ErrIDMismatch = sentinel(errcode.IDMismatch)
 	// ErrClaimLost means that a claim ran out or has already ended.
-	ErrClaimLost = sentinel(fault.ClaimLost)
+	ErrClaimLost = sentinel(errcode.ClaimLost)
 	// ErrOverflow means that an add would leave the 64-bit range.
-	ErrOverflow = sentinel(fault.Overflow)
+	ErrOverflow = sentinel(errcode.Overflow)
 	// ErrDiskFull means that writes are refused until disk space is freed.
-	ErrDiskFull = sentinel(fault.DiskFull)
+	ErrDiskFull = sentinel(errcode.DiskFull)
 	// ErrOverloaded means that a queue is full. Try again later.
-	ErrOverloaded = sentinel(fault.Overloaded)
+	ErrOverloaded = sentinel(errcode.Overloaded)
 	// ErrUnauthorized is a missing, unknown or revoked token, or an untrusted node.
-	ErrUnauthorized = sentinel(fault.Unauthorized)
+	ErrUnauthorized = sentinel(errcode.Unauthorized)
 	// ErrForbidden means that the token does not allow the call.
-	ErrForbidden = sentinel(fault.Forbidden)
+	ErrForbidden = sentinel(errcode.Forbidden)
 	// ErrVersion means that client and node speak different protocols.
-	ErrVersion = sentinel(fault.Version)
+	ErrVersion = sentinel(errcode.Version)
 )
 
 // Endings without an answer, for [errors.Is]. When a context caused one, the error
 // also matches the context's.
 var (
 	// ErrTimeout means that the context ended and the call is sure to change nothing.
-	ErrTimeout = sentinel(fault.Timeout)
+	ErrTimeout = sentinel(errcode.Timeout)
 	// ErrUnavailable means that no node could be reached, or that the client is
 	// closed. The call changed nothing.
-	ErrUnavailable = sentinel(fault.Unavailable)
+	ErrUnavailable = sentinel(errcode.Unavailable)
 	// ErrOutcomeUnknown means that the call may or may not take effect. The client goes
 	// on settling it while it is open: a tuple won by an unnamed take is put back, and a
 	// claim is released. To repeat a write safely, name it with [WithID].
-	ErrOutcomeUnknown = sentinel(fault.OutcomeUnknown)
+	ErrOutcomeUnknown = sentinel(errcode.OutcomeUnknown)
 )
 
-func sentinel(code fault.Code) error { return &fault.Error{Code: code, Message: string(code)} }
+func sentinel(code errcode.Code) error { return &errcode.Error{Code: code, Message: string(code)} }
 
 // ErrorCode returns the code that HTTP and the other libraries use for err, such as
 // "claim_lost", or "" if err is not Shardline's.
 func ErrorCode(err error) string {
-	if known, ok := errors.AsType[*fault.Error](err); ok {
+	if known, ok := errors.AsType[*errcode.Error](err); ok {
 		return string(known.Code)
 	}
 	return ""

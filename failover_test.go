@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/localcluster"
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 func TestClientOutlivesItsNode(t *testing.T) {

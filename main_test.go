@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/localcluster"
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 // patience only keeps a broken test from hanging.

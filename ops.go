@@ -3,9 +3,9 @@ package shardline
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Out writes a tuple. Once it returns nil, the tuple is on a majority of its
@@ -102,7 +102,7 @@ func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, op
 // batchMax turns "up to n" into a request's Max.
 func batchMax(n, limit int) (uint32, error) {
 	if n < 1 {
-		return 0, fault.New(fault.Invalid, "cannot ask for %d tuples; ask for at least 1", n)
+		return 0, errcode.New(errcode.Invalid, "cannot ask for %d tuples; ask for at least 1", n)
 	}
 	return uint32(min(n, limit)), nil
 }

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 func TestOutReadTake(t *testing.T) {

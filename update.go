@@ -3,9 +3,9 @@ package shardline
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Update changes the oldest match of a pattern in one step. The pattern must name
@@ -71,7 +71,7 @@ func (e *encoder) encodeUpdates(updates []Update) []wire.Update {
 	for i := range updates {
 		u := &updates[i]
 		if e.err == nil && (u.field < 0 || u.field >= limits.Fields) {
-			e.err = fault.New(fault.Invalid, "an update cannot apply to field %d", u.field)
+			e.err = errcode.New(errcode.Invalid, "an update cannot apply to field %d", u.field)
 		}
 		encoded := wire.Update{Kind: u.kind, Field: uint32(u.field), Pattern: e.encode(u.pattern)}
 		if u.kind == wire.Add {

@@ -7,11 +7,11 @@ into `1`, which is the very difference that the page must show.
 
 | Option | Verdict |
 |---|---|
-| A parser and printer in JavaScript | Not built: a second copy of `internal/notation`, with its escapes and float rules. |
+| A parser and printer in JavaScript | Not built: a second copy of `internal/protocol/notation`, with its escapes and float rules. |
 | A text form for every HTTP operation | Not built: it widens the public API for one caller. |
 | `GET /dashboard/preview`, which parses, calls `count`, `scan` and `parked` in process with the caller's token, and returns text | Chosen. No field is ever a JavaScript number, the API still checks the rights, and the box has no way to take a tuple. |
 
-The check for a pattern of the wrong types was in the command line. It moved to `internal/mismatch`, and `/v1/bags` now carries
+The check for a pattern of the wrong types was in the command line. It moved to `internal/protocol/mismatch`, and `/v1/bags` now carries
 its advice. It compared every blocked pattern with every bag; since pages poll it, it now looks bags up by their first field.
 
 ## Rates

@@ -50,8 +50,8 @@ faultcheck --nodes 4 --shards 96 --deep 200000 --python PYTHON --duration 10m   
 faultcheck --nodes 4 --shards 96 --deep 200000 --python PYTHON --faults folder-returns,older-folder,isolate --duration 3m  # catch-up
 faultcheck --open-takers 4000 --ops 10000 --workloads bags --faults failovers,thaw-alone --duration 5m  # hard case
 faultcheck plant
-go test -count=1 -parallel 2 ./internal/faultcheck/scenarios
-go test ./internal/sim -run 'TestSimulation$' -seeds 100 -first N                                       # N = 1, 101, ...
+go test -count=1 -parallel 2 ./internal/verify/faultcheck/scenarios
+go test ./internal/verify/sim -run 'TestSimulation$' -seeds 100 -first N                                       # N = 1, 101, ...
 ```
 
 ## Every run

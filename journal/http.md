@@ -1,6 +1,6 @@
 # HTTP as an ordinary client
 
-The handler could have called the gateway directly. It runs over `internal/session` and an in-process
+The handler could have called the gateway directly. It runs over `internal/client/session` and an in-process
 connection instead, so tokens, cancellation and back-pressure have one implementation. The direct form
 was not built. The price is one more encoding of each request.
 

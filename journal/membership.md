@@ -16,7 +16,7 @@ other work kept at a load average of 40 to 140, so they are upper bounds.
 - **Status** asks every member directly. It costs one message per node, and is true when the catalog is down, which is when it
   is needed most.
 
-In simulation (`go test ./internal/cluster -run Large -v -nodes 1000`), 1,000 nodes with 1,000 shards were started 10 ms
+In simulation (`go test ./internal/core/cluster -run Large -v -nodes 1000`), 1,000 nodes with 1,000 shards were started 10 ms
 apart after three had founded the cluster, so nearly every replica had to move. All were ready 11.4 s after the first start
 and balanced at 14.1 s. The median idle node then sent 60 messages a second and the catalog's leader 559. That was before quiet
 nodes slowed their heartbeats, which took the median from 60 to 22 (measured with 60 nodes).

@@ -21,7 +21,7 @@ The cost is that one node cannot use more than one core for matching and applyin
 A blocked take can wait for hours, and 100,000 of them must cost nothing. Two designs were considered.
 
 - **A timer per call,** with registrations refreshed in batches. Cost grows with the number of waiters. Not built.
-- **A numbered stream per node and shard** (`internal/link`). Either everything arrives in order or one side
+- **A numbered stream per node and shard** (`internal/core/link`). Either everything arrives in order or one side
   sees a gap, and then the caller sends all open calls again under a new epoch. One ping per stream covers
   every waiter. Chosen. A new epoch starts with an empty batch, so a wrong guess at the leader does not resend
   6,000 calls every tick.

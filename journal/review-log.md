@@ -1,7 +1,7 @@
 # The log and Raft, read against their libraries
 
 Earlier readings checked what consensus assumes about Raft from memory. This one used the source of `go.etcd.io/raft/v3` 3.7.0 and of
-Pebble 2.1.7, and read all of `internal/wal`. Each bug has a test that failed before its fix.
+Pebble 2.1.7, and read all of `internal/core/wal`. Each bug has a test that failed before its fix.
 
 ## Bugs
 

@@ -23,7 +23,7 @@ Two more were fixed without first seeing a test fail:
 
 ## Odd requests
 
-`TestOddRequests` in `internal/sim` throws 1,200 requests a seed at a whole cluster: every operation, with spoilt bytes,
+`TestOddRequests` in `internal/verify/sim` throws 1,200 requests a seed at a whole cluster: every operation, with spoilt bytes,
 stray fields, reused names, forged attempts and cursors, and administrative commands. Each must end. Then each node is
 killed in turn, and the tuples must stay the same. 250 seeds found nothing. A bug planted in how followers decode
 entries was caught. Its values never put a tuple at exactly the
@@ -41,8 +41,8 @@ size limit, so it would not have found the first bug above.
 
 ## Tidying
 
-Nine waits on a context, three contexts that outlive another and four folder syncs became `internal/pace` and
-`internal/durable`. A function that only a test used was removed, and `deadcode` reports no other.
+Nine waits on a context, three contexts that outlive another and four folder syncs became `internal/sys/pace` and
+`internal/sys/durable`. A function that only a test used was removed, and `deadcode` reports no other.
 
 ## Left as it is
 

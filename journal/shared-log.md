@@ -3,7 +3,7 @@
 **Problem.** A node has 64 to 4,096 Raft groups. It must sync once for all of them, carry 200 MB/s, keep a lone
 operation fast, and stay small when 1,000 nearly idle nodes share a machine.
 
-**Design.** Batches go to reused, pre-written segment files, with one write in flight (`internal/wal`).
+**Design.** Batches go to reused, pre-written segment files, with one write in flight (`internal/core/wal`).
 
 - Only one batch is ever unsynced, and batches start on sector boundaries. A bad batch with a good one behind it is therefore
   damage. Damage to the very last batch looks like a torn write; only the mirror tells them apart, and vouching covers both.

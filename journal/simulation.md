@@ -1,9 +1,9 @@
 # The seeded simulation
 
-`internal/sim` runs the production core of a whole cluster on one goroutine, in virtual time. A seed picks the cluster's shape
+`internal/verify/sim` runs the production core of a whole cluster on one goroutine, in virtual time. A seed picks the cluster's shape
 (1, 3 or 5 replicas, 1 to 16 shards, keyed or not), the work, up to three rounds of faults and every delay. After each round the
 cluster must mend itself and end every request that can end. At last, what it holds is compared with what its clients were told.
-`internal/sim/world` is the machines, disks and network; the tests of `internal/cluster` run in it too.
+`internal/verify/sim/world` is the machines, disks and network; the tests of `internal/core/cluster` run in it too.
 
 ## Keeping it deterministic
 

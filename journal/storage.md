@@ -67,7 +67,7 @@ fewer bytes on the wire and in Pebble's cache.
 
 ## At size
 
-`go test ./internal/store -run - -bench ScaleResults -benchtime 1x -tuples N`. The heap is live data after a collection.
+`go test ./internal/core/store -run - -bench ScaleResults -benchtime 1x -tuples N`. The heap is live data after a collection.
 
 | Results | Disk each | Heap after fill / with an index | Open | First / last takes | Batched drain, loop + background | Disk after the drain |
 |---|---|---|---|---|---|---|

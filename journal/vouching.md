@@ -1,7 +1,7 @@
 # Disks that come back wrong
 
 **Problem.** A replica restored from a backup has forgotten votes and acknowledgements that others still count on. After a reboot
-nothing tells that case from an honest disk. `internal/consensus/vouch.go` has the rule, and `models/vouch.pml` and `vouch_members.pml` check it.
+nothing tells that case from an honest disk. `internal/core/consensus/vouch.go` has the rule, and `models/vouch.pml` and `vouch_members.pml` check it.
 
 **What changed from the first design.**
 

@@ -7,7 +7,7 @@ client (`perf record -e raw_syscalls`) showed the rest. A request crosses seven 
 | Cause | Change |
 |---|---|
 | A reader handed its event to the loop's goroutine, which woke a thread for it | Whoever has an event takes the turn itself, if none is under way (`server/runner.go`) |
-| Every `read` and `write` told the scheduler that it might block, which woke the monitor thread | Socket calls that cannot block skip the scheduler (`internal/tcpio`) |
+| Every `read` and `write` told the scheduler that it might block, which woke the monitor thread | Socket calls that cannot block skip the scheduler (`internal/sys/tcpio`) |
 
 After 8b5bc65 a gateway forwards a request with no `futex` call at all. One worker, old and new in turn on a machine with nothing else on it:
 1,008; 867; 1,022 operations a second before, and 1,134; 1,078; 1,389 after.

@@ -1,6 +1,6 @@
 /*
  * Vouching: one Raft group in which the disks of the first BAD replicas go back in time,
- * each once and at any moment. internal/consensus/vouch.go is the code.
+ * each once and at any moment. internal/core/consensus/vouch.go is the code.
  *
  * Each leader appends one entry, so a log is a set of terms, kept as bits, and the
  * larger highest bit is the more up to date. A vote or an acknowledgement is handed to

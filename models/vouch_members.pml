@@ -1,7 +1,7 @@
 /*
  * Vouching while the members change. Replicas 0, 1 and 2 vote and 3 is a learner. Leaders
  * promote 3 and remove 1 or 2, one change at a time, and replica 0's disk goes back in
- * time. Messages are as in vouch.pml, and internal/consensus/vouch.go is the code.
+ * time. Messages are as in vouch.pml, and internal/core/consensus/vouch.go is the code.
  *
  * A leader appends an empty entry and then changes. Each entry has a bit of its own, in order
  * of term and index, so a log is a set and the larger number is the more up to date. A

@@ -18,12 +18,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/faultcheck"
-	"github.com/shardline/shardline/internal/faultcheck/disk"
-	"github.com/shardline/shardline/internal/faultcheck/rig"
-	"github.com/shardline/shardline/internal/faultcheck/verdict"
-	"github.com/shardline/shardline/internal/limits"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/verify/faultcheck"
+	"github.com/shardline/shardline/internal/verify/faultcheck/disk"
+	"github.com/shardline/shardline/internal/verify/faultcheck/rig"
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
 // A trial's fault comes once the nodes have weighed the load, and the run goes on until the

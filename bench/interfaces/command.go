@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/protocol/notation"
 )
 
 // cliDoor starts a process for each call, and that is in its time.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/notation"
+	"github.com/shardline/shardline/internal/protocol/notation"
 )
 
 // httpDoor keeps its connection open. Its time leaves out making and reading the JSON.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/tuple"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // Every operation is on ("item", number, score, payload), or on ("total", n).

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline/internal/faultcheck/planted"
+	"github.com/shardline/shardline/internal/verify/faultcheck/planted"
 )
 
 func newPlantCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/localcluster"
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 func TestExamples(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/core/node"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // Bounds on Config.MemoryBytes.

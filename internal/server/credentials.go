@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/auth"
+	"github.com/shardline/shardline/internal/server/auth"
 )
 
 const (

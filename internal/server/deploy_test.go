@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/httpapi"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/server/httpapi"
 )
 
 // monitoringPaths are answered even by a node that is full of clients.
@@ -18,8 +18,8 @@ func (w *web) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		out.Header().Set("X-Content-Type-Options", "nosniff")
 		out.Header().Set("X-Frame-Options", "DENY")
-		refusal, _ := r.Context().Value(refusalKey{}).(*fault.Error)
-		if refusal != nil && refusal.Code == fault.Overloaded && slices.Contains(monitoringPaths, r.URL.Path) {
+		refusal, _ := r.Context().Value(refusalKey{}).(*errcode.Error)
+		if refusal != nil && refusal.Code == errcode.Overloaded && slices.Contains(monitoringPaths, r.URL.Path) {
 			out.Header().Set("Connection", "close")
 			refusal = nil
 		}
@@ -36,21 +36,21 @@ func (w *web) guard(next http.Handler) http.Handler {
 }
 
 // crossSite is stricter than http.CrossOriginProtection, which lets every GET through.
-func crossSite(r *http.Request, hasTokens bool) *fault.Error {
+func crossSite(r *http.Request, hasTokens bool) *errcode.Error {
 	// A site can point its own name at 127.0.0.1, and is then the same origin as the
 	// node. With TLS that name fails the certificate, and the page has no token.
 	if host := strings.ToLower((&url.URL{Host: r.Host}).Hostname()); !hasTokens && !loopback(host) {
-		return fault.New(fault.Forbidden, "a node without tokens answers only to localhost and loopback addresses, not to the host %q", host)
+		return errcode.New(errcode.Forbidden, "a node without tokens answers only to localhost and loopback addresses, not to the host %q", host)
 	}
 	if origin := r.Header.Get("Origin"); origin != "" {
 		if from, err := url.Parse(origin); err != nil || !strings.EqualFold(from.Host, r.Host) {
-			return fault.New(fault.Forbidden, "pages from %q may not use this node", origin)
+			return errcode.New(errcode.Forbidden, "pages from %q may not use this node", origin)
 		}
 	}
 	site := r.Header.Get("Sec-Fetch-Site")
 	linkToDashboard := r.Method == http.MethodGet && r.URL.Path == "/" && r.Header.Get("Sec-Fetch-Dest") == "document"
 	if site != "" && site != "same-origin" && site != "none" && !linkToDashboard {
-		return fault.New(fault.Forbidden, "pages from other sites may not use this node")
+		return errcode.New(errcode.Forbidden, "pages from other sites may not use this node")
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 func (f *fixture) status(client *shardline.Client) (status admin.Status) {

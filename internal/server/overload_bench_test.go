@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/localcluster"
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
-	"github.com/shardline/shardline/internal/tuple"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 // These run a fixed load on three real nodes, so use -benchtime 1x.

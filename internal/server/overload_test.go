@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/localcluster"
-	"github.com/shardline/shardline/internal/localcluster/clustertest"
-	"github.com/shardline/shardline/internal/tuple"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 const (
@@ -160,14 +160,14 @@ func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
 				require.NoError(t, f.Signal(node, syscall.SIGCONT))
 			}
 			writers.Wait()
-			answers := map[fault.Code]int{}
+			answers := map[errcode.Code]int{}
 			for i, c := range conns {
 				for range sent[i] {
-					answers[fault.Code(c.reply().Code)]++
+					answers[errcode.Code(c.reply().Code)]++
 				}
 			}
 			// A gateway gives up on writes past its bound for a shard that stays silent.
-			stored, undecided := answers[""], answers[fault.OutcomeUnknown]
+			stored, undecided := answers[""], answers[errcode.OutcomeUnknown]
 			require.EqualValues(t, progress.Load(), stored+undecided, answers)
 			require.Positive(t, stored)
 			counts, err := f.connect().Count(f.ctx, shardline.Pattern{"flood", shardline.Bytes})
@@ -230,7 +230,7 @@ func TestClientsCannotUseUpTheNodesFiles(t *testing.T) {
 	client := f.connect()
 	for id := uint64(1); ; id++ {
 		if welcome := f.dial(0, nil).greet(hello("", id)).welcome; welcome.Code != "" {
-			require.EqualValues(t, fault.Overloaded, welcome.Code)
+			require.EqualValues(t, errcode.Overloaded, welcome.Code)
 			require.Contains(t, welcome.Message, "open files")
 			require.Equal(t, f.Addrs(), welcome.Addrs)
 			break

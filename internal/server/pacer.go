@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/limits"
-	"github.com/shardline/shardline/internal/tuple"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func withAndWithoutTLS(t *testing.T, nodes int, test func(*testing.T, *fixture), args ...string) {
@@ -62,14 +62,14 @@ func TestBadFramesGetAClearErrorAndHurtNobody(t *testing.T) {
 		bystander := f.connect()
 		for _, bad := range []struct {
 			frame   string
-			code    fault.Code
+			code    errcode.Code
 			message string
 		}{
-			{"\x00\x00\x00\x00", fault.Invalid, "malformed frame"},
-			{"\x00\x00\x00\x03abc", fault.Invalid, "malformed frame"},
-			{"\x00\x00\x00\x05\xdf\xff\xff\xff\xff", fault.Invalid, "malformed frame"},
-			{"\x00\x10\x00\x00" + strings.Repeat("\x91", 1<<20), fault.Invalid, "malformed frame"},
-			{"\x7f\xff\xff\xff" + strings.Repeat("x", 100_000), fault.TooLarge, "over the limit"},
+			{"\x00\x00\x00\x00", errcode.Invalid, "malformed frame"},
+			{"\x00\x00\x00\x03abc", errcode.Invalid, "malformed frame"},
+			{"\x00\x00\x00\x05\xdf\xff\xff\xff\xff", errcode.Invalid, "malformed frame"},
+			{"\x00\x10\x00\x00" + strings.Repeat("\x91", 1<<20), errcode.Invalid, "malformed frame"},
+			{"\x7f\xff\xff\xff" + strings.Repeat("x", 100_000), errcode.TooLarge, "over the limit"},
 		} {
 			c := f.open(0)
 			c.write([]byte(bad.frame))
@@ -87,7 +87,7 @@ func TestBadFramesGetAClearErrorAndHurtNobody(t *testing.T) {
 		require.Empty(t, c.call(wire.Request{Op: wire.OpPing}).Code, "a bad request in a good frame leaves the connection open")
 
 		c = f.dial(0, f.tls).greet(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: 99, Client: 1, Token: f.token}))
-		require.EqualValues(t, fault.Version, c.welcome.Code)
+		require.EqualValues(t, errcode.Version, c.welcome.Code)
 		c.requireEnd()
 		f.roundTrip(bystander)
 	})

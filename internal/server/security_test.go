@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/auth"
-	"github.com/shardline/shardline/internal/fault"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/server/auth"
 )
 
 func (f *fixture) newToken(name string, flags ...string) string {
@@ -133,11 +133,11 @@ func TestTokensAreHeldToTheirRoleAndSpaces(t *testing.T) {
 	take := wire.Request{Op: wire.OpInp, Space: theirs, Pattern: encoded(t, `("data", ?string)`)}
 	require.Contains(t, string(owner.call(take).Tuples), "theirs")
 	copycat := f.dial(0, f.tls).greet(hello(tenantToken, clientID))
-	require.EqualValues(t, fault.Forbidden, copycat.call(take).Code)
+	require.EqualValues(t, errcode.Forbidden, copycat.call(take).Code)
 	take.Space = spaces[0].ID
 	require.Contains(t, string(copycat.call(take).Tuples), "mine")
 	take.Seq, take.Space = 2, 12345
-	require.EqualValues(t, fault.NoSpace, copycat.call(take).Code)
+	require.EqualValues(t, errcode.NoSpace, copycat.call(take).Code)
 
 	require.Contains(t, f.mustRefuse("token", "list", "--token", tenantToken), "needs an admin token")
 	require.Contains(t, f.mustRefuse("node", "remove", "127.0.0.1:1", "--token", tenantToken), "needs an admin token")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/env"
-	"github.com/shardline/shardline/internal/wire"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const patience = 20 * time.Second

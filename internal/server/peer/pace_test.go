@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/env"
+	"github.com/shardline/shardline/internal/core/env"
 )
 
 func TestLaterLinksTakeTurnsAndFrozenNodesHoldUpNone(t *testing.T) {

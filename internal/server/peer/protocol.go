@@ -14,7 +14,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/shardline/shardline/internal/env"
+	"github.com/shardline/shardline/internal/core/env"
 )
 
 // Version is the peer protocol that this build speaks.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardline/shardline/internal/auth"
-	"github.com/shardline/shardline/internal/connfile"
+	"github.com/shardline/shardline/internal/protocol/connfile"
+	"github.com/shardline/shardline/internal/server/auth"
 )
 
 const patience = 20 * time.Second

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardline/shardline/internal/tcpio"
+	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
 // A backlog must shrink by chunkBytes every stallTime, or every crowdedStallTime

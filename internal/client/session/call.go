@@ -1,0 +1,260 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// call is a slot and the request that occupies it. It is reused, so that a
+// request allocates nothing here. The session's lock guards it.
+type call struct {
+	slot    uint32
+	seq     uint64
+	request wire.Request
+	reply   wire.Reply
+	err     error
+	// done gets one value when a call that has a caller ends.
+	done chan struct{}
+	// busy is set until the call ends, and sent once a node may have seen it.
+	busy, sent bool
+	// orphan is set when nobody waits for the reply.
+	orphan bool
+	// putsBack is set on the out of tuples that a take won after its caller had left.
+	putsBack bool
+	// cause is why the call was given up, if it was.
+	cause error
+}
+
+// Do is Call with the reply behind a pointer, which is nil after an error.
+func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	reply, err := s.Call(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &reply, nil
+}
+
+// Call runs request to its final reply, through offers and lost connections. A
+// reply's Code becomes the error. It sets Slot, Seq and Stamp on its own copy, and
+// keeps none of the request's memory after it returns.
+//
+// If ctx ends first, Call waits briefly for a write's outcome. It returns the
+// result if the write won, "timeout" or "unavailable" if it is sure to change
+// nothing, and "outcome unknown" otherwise. These errors also match ctx's.
+func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
+	c, err := s.begin(ctx, request)
+	if err != nil {
+		return wire.Reply{}, err
+	}
+	return s.await(ctx, c)
+}
+
+func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, timedOut(err)
+	}
+	if err := checkSize(request); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	if err := s.admit(); err != nil {
+		s.mu.Unlock()
+		return nil, err
+	}
+	c := s.start(request, false)
+	s.unlockAndFlush()
+	return c, nil
+}
+
+func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		if !s.awaitOutcome(c, ctx.Err()) {
+			return wire.Reply{}, outcomeUnknown(ctx.Err())
+		}
+	}
+	reply, err := c.reply, c.err
+	s.mu.Lock()
+	s.recycle(c)
+	s.mu.Unlock()
+	return reply, err
+}
+
+// checkSize refuses a request that no node would read, since it would be resent forever.
+func checkSize(r *wire.Request) error {
+	size := len(r.Tuples) + len(r.Body) + len(r.Cursor) + len(r.Name) + len(r.Error)
+	for i := range r.Updates {
+		u := &r.Updates[i]
+		size += len(u.Pattern) + len(u.Operand) + len(u.Expected) + len(u.Initial)
+	}
+	switch {
+	case len(r.Updates) > limits.Updates:
+		return errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", len(r.Updates), limits.Updates)
+	case len(r.Pattern) > limits.TupleBytes:
+		return errcode.New(errcode.TooLarge, "a pattern of %d bytes is over the limit of %d", len(r.Pattern), limits.TupleBytes)
+	case size > limits.RequestBytes+limits.NameBytes:
+		return errcode.New(errcode.TooLarge, "a request of %d bytes is over the limit of %d", size, limits.RequestBytes)
+	}
+	return nil
+}
+
+func (s *Session) admit() error {
+	if s.err == nil && len(s.free) == 0 && len(s.slots) >= limits.Slots {
+		return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, which is the limit", limits.Slots)
+	}
+	return s.err
+}
+
+// start puts request in a free slot and sends it if there is a connection.
+func (s *Session) start(request *wire.Request, orphan bool) *call {
+	var c *call
+	if last := len(s.free) - 1; last >= 0 {
+		c, s.free = s.free[last], s.free[:last]
+	} else {
+		c = &call{slot: uint32(len(s.slots)), done: make(chan struct{}, 1)}
+		s.slots = append(s.slots, c)
+	}
+	c.seq++
+	c.request = *request
+	c.request.Slot, c.request.Seq = c.slot, c.seq
+	c.busy, c.sent, c.orphan, c.putsBack, c.cause = true, false, orphan, false, nil
+	s.outstanding++
+	s.send(c)
+	return c
+}
+
+// send queues c's request on the connection. With none, reconnecting will.
+func (s *Session) send(c *call) {
+	if s.conn == nil {
+		return
+	}
+	at := now()
+	if !c.sent {
+		c.sent = true
+		c.request.Stamp = s.stamps.next(at)
+		c.request.Attempt = s.hint.use(&c.request, at)
+		c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim
+	}
+	s.conn.queue(&c.request)
+	c.request.Fresh = false
+	s.conn.expectReply(at)
+}
+
+// end hands c's outcome to its caller, or frees the slot if it has none.
+func (s *Session) end(c *call, err error) {
+	c.busy, c.err = false, err
+	if c.orphan {
+		s.recycle(c)
+	} else {
+		c.done <- struct{}{}
+	}
+	s.outstanding--
+	s.signalIfSettled()
+}
+
+func (s *Session) signalIfSettled() {
+	if s.idle() && s.settled != nil {
+		close(s.settled)
+		s.settled = nil
+	}
+}
+
+func (s *Session) recycle(c *call) {
+	c.request, c.reply, c.err = wire.Request{}, wire.Reply{}, nil
+	s.free = append(s.free, c)
+}
+
+// giveUp stops waiting for c's match. It ends c if there is no outcome to learn.
+func (s *Session) giveUp(c *call, cause error) {
+	if c.cause != nil {
+		return
+	}
+	op := c.request.Op
+	switch {
+	case !c.sent && c.orphan:
+		return // an undo, which must still go out
+	case !c.sent:
+		s.end(c, notConnected(cause, s.unreachable))
+		return
+	}
+	c.cause = cause
+	if cancellable(op) {
+		c.request.Cancel = true
+		s.send(c)
+	}
+	switch {
+	case op == wire.OpAdmin:
+		s.end(c, outcomeUnknown(cause))
+	case !op.Writes():
+		s.end(c, timedOut(cause))
+	}
+}
+
+// cancellable reports whether a node may hold op until it hears Cancel.
+func cancellable(op wire.Op) bool {
+	switch op {
+	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue,
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpWait:
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitOutcome gives c up and reports whether it ended in time. If not, c settles
+// in the background and is no longer the caller's.
+func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
+	s.mu.Lock()
+	if c.busy {
+		s.giveUp(c, cause)
+	}
+	s.unlockAndFlushLater()
+	select {
+	case <-c.done:
+		return true
+	case <-time.After(settleWait):
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !c.busy {
+		<-c.done
+		return true
+	}
+	var own wire.Request
+	_, _ = own.UnmarshalMsg(wire.Append(nil, &c.request)) // a deep copy of what was just encoded
+	c.request, c.orphan = own, true
+	return false
+}
+
+func timedOut(cause error) error {
+	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, "timed out with nothing changed"), cause)
+	}
+	return cause
+}
+
+func outcomeUnknown(cause error) error {
+	unknown := errcode.New(errcode.OutcomeUnknown, "the request may or may not have taken effect")
+	if known, ok := errors.AsType[*errcode.Error](cause); ok {
+		// The cause's own code would promise that nothing changed.
+		return fmt.Errorf("%w: %s", unknown, known.Message)
+	}
+	return fmt.Errorf("%w: %w", unknown, cause)
+}
+
+func notConnected(cause, last error) error {
+	if _, ok := errors.AsType[*errcode.Error](cause); ok {
+		return cause
+	}
+	if last == nil {
+		last = cause
+	}
+	return fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "no node could be reached (%v)", last), cause)
+}

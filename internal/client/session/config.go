@@ -1,0 +1,67 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/connfile"
+)
+
+// DefaultAddr is where a development cluster's first node listens.
+const DefaultAddr = "127.0.0.1:7400"
+
+// Config says how to reach a cluster.
+type Config struct {
+	Addrs []string
+	// Token is sent only over TLS or InProcess. No node takes it in any other way.
+	Token string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Dial replaces the TCP dialer. TLS, if set, runs over its connection.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// InProcess says that Dial's connections never leave this process.
+	InProcess bool
+	// FixedAddrs ignores the addresses that nodes suggest.
+	FixedAddrs bool
+	// NoEnvironment makes Resolve ignore the environment.
+	NoEnvironment bool
+}
+
+// Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
+// SHARDLINE_TOKEN, then from the connection file at the path credentials (or
+// SHARDLINE_CREDENTIALS), then with DefaultAddr.
+func (c Config) Resolve(credentials string) (Config, error) {
+	file := &connfile.File{}
+	var err error
+	if path := cmp.Or(credentials, c.getenv("SHARDLINE_CREDENTIALS")); path != "" {
+		if file, err = connfile.Read(path); err != nil {
+			return c, err
+		}
+	}
+	for _, addrs := range [][]string{SplitAddrs(c.getenv("SHARDLINE_ADDR")), file.Addrs, {DefaultAddr}} {
+		if len(c.Addrs) == 0 {
+			c.Addrs = addrs
+		}
+	}
+	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
+	if c.TLS == nil {
+		c.TLS, err = file.TLS()
+	}
+	return c, err
+}
+
+func (c Config) getenv(name string) string {
+	if c.NoEnvironment {
+		return ""
+	}
+	return os.Getenv(name)
+}
+
+// SplitAddrs splits a comma-separated list of addresses.
+func SplitAddrs(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
+}

@@ -1,0 +1,172 @@
+package session
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// replyBytes bounds a reply. Notes and a large cluster's status can outgrow a request.
+const replyBytes = 16 * limits.FrameBytes
+
+// putBackPause is the time between tries to put tuples back while a disk is full.
+const putBackPause = 500 * time.Millisecond
+
+// readReplies serves conn until it fails.
+func (s *Session) readReplies(conn *connection) error {
+	var reply wire.Reply
+	for {
+		body, err := wire.ReadFrame(conn.reader, replyBytes)
+		if err != nil {
+			return err
+		}
+		reply = wire.Reply{}
+		if err := wire.Decode(body, &reply); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if s.conn == conn {
+			s.receive(&reply)
+		}
+		s.unlockAndFlushLater()
+	}
+}
+
+func (s *Session) receive(reply *wire.Reply) {
+	if reply.Stamp != 0 {
+		s.stamps.hear(reply.Stamp, now())
+	}
+	if reply.Seq == pingSeq {
+		if reply.Code == "" { // otherwise it is the node's reason for hanging up
+			s.slack.observe(s.conn.pingedAt, now())
+		}
+		return
+	}
+	s.slack.noteReply(s.conn.askedAt)
+	if int(reply.Slot) >= len(s.slots) {
+		return
+	}
+	switch c := s.slots[reply.Slot]; {
+	case !c.busy || c.seq != reply.Seq:
+	case reply.Final():
+		s.conclude(c, reply)
+	case reply.Move:
+		s.move(c)
+	case !c.request.Cancel:
+		c.request.Attempt, c.request.Stamp = reply.Offer, s.stamps.next(now())
+		s.send(c)
+	}
+}
+
+// conclude applies c's final reply.
+func (s *Session) conclude(c *call, reply *wire.Reply) {
+	request, code := &c.request, errcode.Code(reply.Code)
+	if code == errcode.NoSpace {
+		s.forgetSpaceID(request.Space)
+	}
+	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
+		delete(s.claims, *request.Claim)
+	}
+	if reply.Hint != nil {
+		s.hint.keep(request, reply.Hint, now())
+	}
+	detached := request.Lease != nil && request.Lease.Detached
+	switch {
+	case c.putsBack && code == errcode.DiskFull:
+		s.sendAnew(c)
+		return
+	case c.orphan:
+		s.undo(c, reply, detached)
+		return
+	case !detached:
+		for _, claim := range reply.Claims {
+			s.claims[claim] = struct{}{}
+		}
+	}
+	c.reply = *reply
+	if code == errcode.Timeout && c.cause != nil {
+		s.end(c, timedOut(c.cause))
+	} else {
+		s.end(c, reply.Err())
+	}
+}
+
+// undo ends a call whose caller has left, and hands back what it won. A named take
+// keeps its tuple, and a named detached claim its job, for the retry to collect.
+func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
+	request := c.request
+	s.outstanding++ // so that Close does not see an idle session between the two steps
+	s.end(c, nil)
+	s.outstanding--
+	named := request.Name != ""
+	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 {
+		out := wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.Tuples}
+		if request.Area != wire.Parked { // which cannot be written to
+			out.Area = request.Area
+		}
+		s.start(&out, true).putsBack = true
+	}
+	for _, claim := range reply.Claims {
+		if _, held := s.claims[claim]; !held && (!named || !detached) && (len(s.free) > 0 || len(s.slots) < limits.Slots) {
+			s.start(&wire.Request{Op: wire.OpRelease, Space: request.Space, Claim: &claim}, true)
+		}
+	}
+	s.signalIfSettled()
+}
+
+// sendAnew repeats a refused call as a new request, after a pause.
+func (s *Session) sendAnew(c *call) {
+	c.seq++
+	seq := c.seq
+	c.request.Seq, c.sent = seq, false
+	time.AfterFunc(putBackPause, func() {
+		s.mu.Lock()
+		if c.busy && c.seq == seq && !c.sent {
+			s.send(c)
+		}
+		s.unlockAndFlushLater()
+	})
+}
+
+// hint is the latest Reply.Hint, good for one take. The node judges a claim's hint, so
+// that one may be of any age.
+type hint struct {
+	attempt *wire.Attempt
+	space   uint64
+	area    wire.Area
+	pattern []byte
+	until   time.Duration
+}
+
+func (h *hint) keep(r *wire.Request, attempt *wire.Attempt, at time.Duration) {
+	*h = hint{attempt, r.Space, r.Area, append(h.pattern[:0], r.Pattern...), at + wire.HintMillis*time.Millisecond}
+}
+
+// use returns r's first attempt, or nil.
+func (h *hint) use(r *wire.Request, at time.Duration) *wire.Attempt {
+	usable := r.Op == wire.OpClaim || (r.Op == wire.OpIn || r.Op == wire.OpInp) && at <= h.until
+	if h.attempt == nil || !usable || r.Name != "" ||
+		r.Space != h.space || r.Area != h.area || !bytes.Equal(r.Pattern, h.pattern) {
+		return nil
+	}
+	attempt := h.attempt
+	h.attempt = nil
+	return attempt
+}
+
+// stamps follows the cluster's clock.
+type stamps struct {
+	heard   uint64
+	heardAt time.Duration
+	last    uint64
+}
+
+func (s *stamps) hear(stamp uint64, at time.Duration) { s.heard, s.heardAt = stamp, at }
+
+func (s *stamps) next(at time.Duration) uint64 {
+	s.last = max(s.last, s.heard+uint64((at-s.heardAt).Milliseconds()))
+	return s.last
+}

@@ -1,0 +1,215 @@
+// Package session is the retry engine beneath the Go library: one connection
+// that carries numbered requests and is replaced when it fails.
+//
+// A request takes effect once because it keeps its identity (client, slot, seq)
+// and its last accepted attempt until a final reply, however often it is sent.
+// Its slot is not reused before then, even if its caller has left: shards
+// remember only the latest request of each slot. Replies count only on the
+// current connection, because an offer from an earlier one could replace an
+// attempt that is still undecided.
+package session
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"maps"
+	mathrand "math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// settleWait is how long a caller that gives up, or Close, waits to learn outcomes.
+const settleWait = time.Second
+
+// firstDialWait bounds Dial when its context has no deadline.
+const firstDialWait = 10 * time.Second
+
+// ErrClosed is the cause of errors after Close.
+var ErrClosed = errcode.New(errcode.Unavailable, "the client is closed")
+
+// Session is one client of one cluster. It is safe for concurrent use.
+type Session struct {
+	config Config
+	id     uint64
+	// stop ends reconnection.
+	stop context.CancelFunc
+
+	mu      sync.Mutex
+	conn    *connection // nil while reconnecting
+	addrs   []string    // in the order to try them; the current node is last
+	cluster uint64
+	slots   []*call
+	free    []*call
+	// outstanding counts the slots that await a final reply.
+	outstanding int
+	claims      map[wire.ClaimID]struct{}
+	spaces      map[string]uint64
+	hint        hint
+	stamps      stamps
+	slack       slack
+	moves       moves
+	// unreachable is why the last try to connect failed.
+	unreachable error
+	// err is set once the session accepts no more requests.
+	err error
+	// settled is made by Close, and closed when the last slot is free.
+	settled chan struct{}
+}
+
+// Dial connects to one of the nodes, chosen at random. It tries until ctx's
+// deadline, or for ten seconds if there is none.
+func Dial(ctx context.Context, config Config) (*Session, error) {
+	if len(config.Addrs) == 0 {
+		return nil, errcode.New(errcode.Invalid, "no address to connect to")
+	}
+	for _, addr := range config.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil && config.Dial == nil {
+			return nil, errcode.New(errcode.Invalid, "%v; an address is host:port", err)
+		}
+	}
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // never fails
+	s := &Session{
+		config: config,
+		id:     binary.BigEndian.Uint64(random[:]) | 1,
+		addrs:  slices.Compact(slices.Sorted(slices.Values(config.Addrs))),
+		claims: map[wire.ClaimID]struct{}{},
+		spaces: map[string]uint64{},
+	}
+	mathrand.Shuffle(len(s.addrs), func(i, j int) { s.addrs[i], s.addrs[j] = s.addrs[j], s.addrs[i] })
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, firstDialWait)
+		defer cancel()
+	}
+	conn, err := s.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	life, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	go s.run(life, conn)
+	return s, nil
+}
+
+// run reads replies and replaces failed connections for the session's whole life.
+func (s *Session) run(life context.Context, conn *connection) {
+	for pause := time.Duration(0); ; {
+		opened := now()
+		s.drop(conn, s.readReplies(conn))
+		// Reconnect at once, unless connections keep failing as soon as they are made.
+		if now()-opened > maxBackoff {
+			pause = 0
+		}
+		pace.Sleep(life, jitter(pause))
+		pause = nextBackoff(pause)
+		var err error
+		if conn, err = s.connect(life); err != nil {
+			s.shutDown(err)
+			return
+		}
+	}
+}
+
+// SpaceID returns the ID of the named space. It is cached until a request is
+// refused with "no_space".
+func (s *Session) SpaceID(ctx context.Context, name string) (uint64, error) {
+	s.mu.Lock()
+	id, ok := s.spaces[name]
+	s.mu.Unlock()
+	if ok {
+		return id, nil
+	}
+	reply, err := s.Call(ctx, &wire.Request{Op: wire.OpSpace, Name: name})
+	if err != nil {
+		return 0, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spaces[name] = reply.Space
+	return reply.Space, nil
+}
+
+// ForgetSpace drops the cached ID of the named space.
+func (s *Session) ForgetSpace(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.spaces, name)
+}
+
+func (s *Session) forgetSpaceID(id uint64) {
+	maps.DeleteFunc(s.spaces, func(_ string, cached uint64) bool { return cached == id })
+}
+
+// Addr returns the address of the connected node, or "" while reconnecting.
+func (s *Session) Addr() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		return ""
+	}
+	return s.conn.addr
+}
+
+// Close cancels outstanding requests, waits briefly for their outcomes, and hangs
+// up. It reports "outcome unknown" if a write was still undecided. Claims that are
+// still held run out with their leases.
+func (s *Session) Close() error {
+	s.mu.Lock()
+	if s.err != nil {
+		s.mu.Unlock()
+		return nil
+	}
+	s.err = ErrClosed
+	for _, c := range s.slots {
+		if c.busy {
+			s.giveUp(c, ErrClosed)
+		}
+	}
+	settled := make(chan struct{})
+	s.settled = settled
+	s.signalIfSettled()
+	s.unlockAndFlushLater()
+	select {
+	case <-settled:
+	case <-time.After(settleWait):
+	}
+	if undecided := s.shutDown(ErrClosed); undecided > 0 {
+		return errcode.New(errcode.OutcomeUnknown, "closed with %d requests that may or may not have taken effect", undecided)
+	}
+	return nil
+}
+
+// shutDown ends the session for good, and counts the writes that it leaves undecided.
+func (s *Session) shutDown(cause error) (undecided int) {
+	s.stop()
+	s.mu.Lock()
+	if s.err == nil {
+		s.err = cause
+	}
+	for _, c := range s.slots {
+		if c.busy {
+			s.giveUp(c, s.err)
+		}
+		if c.busy {
+			undecided++
+			s.end(c, outcomeUnknown(s.err))
+		}
+	}
+	conn := s.conn
+	s.mu.Unlock()
+	if conn != nil {
+		s.drop(conn, cause)
+	}
+	return undecided
+}
+
+// idle reports whether no request is outstanding.
+func (s *Session) idle() bool { return s.outstanding == 0 }

@@ -1,0 +1,190 @@
+package session
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	// pingAfter is how long a request may go unanswered before the node is pinged.
+	// Each answered ping doubles the wait, up to blockedPingEvery.
+	pingAfter        = 250 * time.Millisecond
+	blockedPingEvery = 3500 * time.Millisecond
+	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
+	// of what a ping costs a node, and this way one waking answers many clients.
+	pingBeat = 100 * time.Millisecond
+	// idlePingEvery applies when the session has no request and no claim.
+	idlePingEvery = 30 * time.Second
+	// pongWait is how long a pinged node may stay silent, before slack.
+	pongWait = 400 * time.Millisecond
+	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
+	slowLinkPerByte = 250 * time.Nanosecond
+	// lastChance is the least that the reader gets to collect a pong that has arrived.
+	lastChance     = 20 * time.Millisecond
+	maxLastChances = 4
+
+	maxSlack = 10 * time.Second
+	// A prompt reply brings slack down to usualSlack. A busy connection never pings, so
+	// it would otherwise be slower to leave each next node that freezes.
+	usualSlack = time.Second
+	// slackMemory outlasts the gap between pings, so that each slow pong renews the slack.
+	slackMemory = 2 * blockedPingEvery
+
+	// pingSeq marks pings. Requests count from 1.
+	pingSeq = 0
+)
+
+var (
+	errSilent = errors.New("the node stopped answering")
+	errMoved  = errors.New("the node is cut off from its cluster")
+)
+
+// watchdog notices a node that has gone silent. Its one timer is left running
+// between requests, so a busy connection pays for four firings a second rather
+// than for a timer per request.
+type watchdog struct {
+	timer *time.Timer
+	due   time.Duration
+	// askedAt is the first send since the node was last heard, if it is later than that.
+	askedAt         time.Duration
+	unansweredBytes int
+	pingedAt        time.Duration
+	pingEvery       time.Duration
+	lastChances     int
+}
+
+func (c *connection) wakeAt(due, at time.Duration) {
+	c.due = due
+	c.timer.Reset(due - at)
+}
+
+// expectReply notes that a request has just been queued.
+func (c *connection) expectReply(at time.Duration) {
+	if c.askedAt <= time.Duration(c.heardAt.Load()) {
+		c.askedAt = at
+		c.unansweredBytes = len(*c.queued)
+	}
+	c.pingEvery = pingAfter
+	if c.due > at+pingAfter {
+		c.wakeAt(at+pingAfter, at)
+	}
+}
+
+// watch runs when conn's timer fires.
+func (s *Session) watch(conn *connection) {
+	s.mu.Lock()
+	silent := s.conn == conn && !s.checkNode(conn, now())
+	s.unlockAndFlush()
+	if silent {
+		s.drop(conn, errSilent)
+	}
+}
+
+// checkNode pings if that is due and sets the timer. It reports false if the node
+// has missed its chance to answer.
+func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
+	heardAt := time.Duration(conn.heardAt.Load())
+	if conn.pingedAt <= heardAt {
+		if due := s.nextPing(conn, heardAt); at < due {
+			conn.wakeAt(due, at)
+			return true
+		}
+		if conn.askedAt <= heardAt {
+			conn.unansweredBytes = 0
+		}
+		conn.queue(&wire.Request{Op: wire.OpPing, Seq: pingSeq})
+		conn.pingedAt, conn.lastChances = at, 0
+		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
+	}
+	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	if s.idle() && len(s.claims) == 0 {
+		deadline += maxSlack // nothing is at stake
+	}
+	// A timer that fires late shows that this process was starved or paused. The pong
+	// may be waiting unread, so the silence is not yet the node's fault.
+	switch late := at - conn.due; {
+	case at < deadline:
+		conn.wakeAt(deadline, at)
+	case conn.lastChances == 0 || late > lastChance && conn.lastChances < maxLastChances:
+		conn.lastChances++
+		conn.wakeAt(at+min(lastChance+2*late, maxSlack), at)
+	default:
+		s.slack.set(2*s.slack.at(at)+pongWait, at)
+		return false
+	}
+	return true
+}
+
+func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
+	switch {
+	case conn.askedAt > heardAt:
+		return conn.askedAt + pingAfter
+	case !s.idle() && conn.pingEvery < blockedPingEvery:
+		return heardAt + conn.pingEvery
+	case !s.idle():
+		return onBeat(heardAt + conn.pingEvery)
+	case len(s.claims) > 0:
+		return onBeat(heardAt + blockedPingEvery)
+	default:
+		return onBeat(heardAt + idlePingEvery)
+	}
+}
+
+// onBeat is the last beat that is not after at.
+func onBeat(at time.Duration) time.Duration {
+	return at - (time.Duration(epoch.UnixNano())+at)%pingBeat
+}
+
+// slack is extra patience after signs that nodes are slow rather than dead: a slow
+// pong, or a node left for its silence. Without it, the clients of an overloaded
+// cluster would add to the load by hopping between its nodes.
+type slack struct{ extra, until time.Duration }
+
+func (s *slack) at(at time.Duration) time.Duration {
+	if at > s.until {
+		return 0
+	}
+	return s.extra
+}
+
+func (s *slack) set(extra, at time.Duration) {
+	s.extra = min(extra, maxSlack)
+	s.until = at + slackMemory + s.extra
+}
+
+// observe lets slack rise at once and fall by halves.
+func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }
+
+func (s *slack) noteReply(askedAt time.Duration) {
+	if s.extra > usualSlack && now()-askedAt < pingAfter {
+		s.extra = usualSlack
+	}
+}
+
+// moves slows down a session that every node sends elsewhere.
+type moves struct{ pause, lastAt time.Duration }
+
+// move leaves the current node, if there is another and c still needs one.
+func (s *Session) move(c *call) {
+	conn, seq, at := s.conn, c.seq, now()
+	if len(s.addrs) < 2 {
+		return
+	}
+	if at-s.moves.lastAt > 2*maxBackoff {
+		s.moves.pause = 0
+	}
+	time.AfterFunc(jitter(s.moves.pause), func() {
+		s.mu.Lock()
+		needed := s.conn == conn && c.busy && c.seq == seq
+		if needed {
+			s.moves = moves{nextBackoff(2 * s.moves.pause), now()}
+		}
+		s.mu.Unlock()
+		if needed {
+			s.drop(conn, errMoved)
+		}
+	})
+}

@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"encoding/json"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+const (
+	askRepeatGap = 200 * time.Millisecond
+	askTimeout   = 5 * time.Second
+	// directAsks is how often an ask is sent before it also goes through other nodes.
+	directAsks = 2
+	// maxAsks bounds the changes in flight, and the callers that wait for a status.
+	maxAsks = 1024
+)
+
+// asks is this node's requests to the catalog's leader.
+type asks struct {
+	lastID uint64
+	open   []*openAsk
+	// syncing is set while a read is in flight. Callers that come meanwhile need a later one.
+	syncing bool
+	waiting []func(error)
+}
+
+type openAsk struct {
+	ask
+	sentTo           NodeID
+	sends            int
+	sentAt, deadline time.Duration
+	// answer waits until this node's copy has reached its version.
+	answer *answer
+	done   func(catalog.Space, error)
+}
+
+var (
+	errNotJoined = errcode.New(errcode.Unavailable, "this node has not joined a cluster yet")
+	errBusy      = errcode.New(errcode.Overloaded, "too many administrative commands are in progress on this node")
+)
+
+// Sync calls done once View is at least as new as the catalog was at this call,
+// or with an error after a few seconds.
+func (c *Cluster) Sync(done func(error)) {
+	if c.state == nil {
+		done(errNotJoined)
+		return
+	}
+	if c.asks.waiting = append(c.asks.waiting, done); !c.asks.syncing {
+		c.startSync()
+	}
+}
+
+func (c *Cluster) startSync() {
+	callers := c.asks.waiting
+	c.asks.waiting, c.asks.syncing = nil, true
+	c.startAsk(nil, func(_ catalog.Space, err error) {
+		for _, done := range callers {
+			done(err)
+		}
+		if c.asks.syncing = false; len(c.asks.waiting) > 0 {
+			c.startSync()
+		}
+	})
+}
+
+func (c *Cluster) startAsk(change *catalog.Change, done func(catalog.Space, error)) {
+	c.asks.lastID++
+	a := &openAsk{ask: ask{ID: c.asks.lastID, Change: change}, deadline: c.awake + askTimeout, done: done}
+	c.asks.open = append(c.asks.open, a)
+	c.sendAsk(a)
+}
+
+func (c *Cluster) sendAsk(a *openAsk) {
+	a.Version, a.sentTo, a.sentAt = c.state.Version, c.catalogLeader(), c.awake
+	if a.sentTo != 0 {
+		c.post(a.sentTo, kindAsk, &a.ask)
+	}
+	// The leader may keep its majority and still be out of this node's reach.
+	if a.sends++; a.sends > directAsks {
+		if relay := c.Neighbour(); relay != 0 && relay != a.sentTo {
+			relayed := a.ask
+			relayed.Origin = uint64(c.me.ID)
+			c.post(relay, kindAsk, &relayed)
+		}
+	}
+}
+
+func (c *Cluster) onAnswer(m *answer) {
+	if origin := NodeID(m.Origin); origin != 0 && origin != c.me.ID {
+		c.post(origin, kindAnswer, m)
+		return
+	}
+	c.onNews(&m.News)
+	for _, a := range c.asks.open {
+		if a.ID == m.ID {
+			a.answer = m
+		}
+	}
+	c.finishAsks()
+}
+
+func (c *Cluster) tickAsks() {
+	for _, a := range c.asks.open {
+		if late := c.awake-a.sentAt >= askRepeatGap; late || a.sentTo != c.catalogLeader() {
+			c.Refresh(c.state.OwnGroup())
+			c.sendAsk(a)
+		}
+	}
+	c.finishAsks()
+}
+
+func (c *Cluster) finishAsks() {
+	var ended []*openAsk
+	c.asks.open = slices.DeleteFunc(c.asks.open, func(a *openAsk) bool {
+		over := a.answer != nil && a.answer.News.Version <= c.state.Version || c.awake >= a.deadline
+		if over {
+			ended = append(ended, a)
+		}
+		return over
+	})
+	const silent = "a majority of the nodes that keep the catalog cannot be reached; see `shardline status`"
+	for _, a := range ended {
+		switch answered := a.answer != nil && a.answer.News.Version <= c.state.Version; {
+		case answered && a.answer.Code == "":
+			a.done(a.answer.Space, nil)
+		case answered:
+			a.done(catalog.Space{}, &errcode.Error{Code: errcode.Code(a.answer.Code), Message: a.answer.Message})
+		case a.Change == nil:
+			a.done(catalog.Space{}, errcode.New(errcode.Timeout, silent))
+		default:
+			a.done(catalog.Space{}, errcode.New(errcode.OutcomeUnknown, "the change may or may not have been made, and is safe to repeat: "+silent))
+		}
+	}
+}
+
+// Admin runs a command of package admin, other than ListBags. Errors are *errcode.Error.
+// DropSpace and EmptySpace change the catalog only.
+func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err error)) {
+	reply := func(value any, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(json.Marshal(value))
+	}
+	switch {
+	case c.state == nil:
+		reply(nil, errNotJoined)
+	case len(c.asks.open) >= maxAsks || len(c.surveyor.waiting) >= maxAsks:
+		reply(nil, errBusy)
+	case command == admin.GetStatus:
+		c.status(func(status *admin.Status) { reply(status, nil) })
+	case command == admin.ListSpaces:
+		c.Sync(func(err error) { reply(c.View().Spaces(), err) })
+	case command == admin.ListSettings:
+		c.Sync(func(err error) { reply(c.View().Settings(), err) })
+	case isBackupCommand(command):
+		c.backupCommand(command, body, done)
+	case command == admin.VouchNode:
+		c.log.Warn("an operator vouched for this node's disk")
+		c.host.Vouch()
+		reply(struct{}{}, nil)
+	default:
+		change, err := parseChange(command, body)
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		c.startAsk(change, func(space catalog.Space, err error) {
+			if space.ID == 0 {
+				reply(struct{}{}, err)
+			} else {
+				reply(admin.Space(space), err)
+			}
+		})
+	}
+}
+
+var changeKinds = map[string]catalog.Kind{
+	admin.CreateSpace: catalog.CreateSpace, admin.DropSpace: catalog.DropSpace, admin.EmptySpace: catalog.EmptySpace,
+	admin.DrainNode: catalog.Drain, admin.RemoveNode: catalog.Remove,
+	admin.PutSetting: catalog.PutSetting, admin.DeleteSetting: catalog.DeleteSetting,
+}
+
+func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) {
+	kind, ok := changeKinds[command]
+	if !ok {
+		return nil, errcode.New(errcode.Invalid, "there is no administrative command %.64q", command)
+	}
+	var fields struct {
+		admin.Space
+		admin.Setting
+		admin.NodeRef
+	}
+	if err := json.Unmarshal(body, &fields); err != nil {
+		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", command, err)
+	}
+	change := &catalog.Change{Kind: kind}
+	switch kind {
+	case catalog.CreateSpace:
+		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}
+		return change, change.Space.Check()
+	case catalog.DropSpace, catalog.EmptySpace:
+		change.Space = &catalog.Space{ID: fields.ID}
+	case catalog.PutSetting, catalog.DeleteSetting:
+		change.Setting = (*catalog.Setting)(&fields.Setting)
+		return change, change.Setting.Check()
+	default:
+		const longestAddr = 300
+		if len(fields.Addr) > longestAddr {
+			return nil, errcode.New(errcode.Invalid, "%d bytes are too long for a node's address", len(fields.Addr))
+		}
+		id, err := strconv.ParseUint(fields.Node, 16, 64)
+		if fields.Node != "" && (err != nil || id == 0) {
+			return nil, errcode.New(errcode.Invalid, "%.64q is neither a node's host:port nor its ID", fields.Node)
+		}
+		change.Member = &catalog.Member{ID: id, Addr: fields.Addr}
+	}
+	return change, nil
+}

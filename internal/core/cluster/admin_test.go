@@ -1,0 +1,119 @@
+package cluster_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+func TestSpaces(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	a, b := r.nodes[0], r.nodes[1]
+	screen := admin.Space{Name: "screen", Keys: map[string]int{"job": 1}}
+	var made, again, emptied admin.Space
+	require.NoError(t, r.admin(a, admin.CreateSpace, screen, &made))
+	require.NoError(t, r.admin(b, admin.CreateSpace, screen, &again))
+	assert.Equal(t, made, again)
+	require.ErrorIs(t, r.admin(b, admin.CreateSpace, admin.Space{Name: "screen"}, nil), &errcode.Error{Code: errcode.Exists})
+
+	require.NoError(t, r.admin(b, admin.EmptySpace, made, &emptied))
+	require.NoError(t, r.admin(b, admin.EmptySpace, made, nil))
+	assert.True(t, b.View().WasSpace(made.ID))
+	require.NoError(t, r.admin(b, admin.DropSpace, admin.Space{ID: 1}, nil))
+	var spaces []admin.Space
+	require.NoError(t, r.admin(a, admin.ListSpaces, nil, &spaces))
+	assert.Equal(t, []admin.Space{{ID: 3, Name: "screen", Keys: screen.Keys}, {ID: 4, Name: "default"}}, spaces)
+
+	require.NoError(t, r.admin(a, admin.DropSpace, emptied, nil))
+	_, exists := a.View().SpaceByName("screen")
+	assert.False(t, exists)
+	assert.False(t, a.View().WasSpace(5))
+}
+
+func TestBadCommandsChangeNothing(t *testing.T) {
+	r := found(t, 1, cluster.Config{Shards: 1, Replicas: 1})
+	for _, c := range []struct {
+		command string
+		body    any
+		code    errcode.Code
+	}{
+		{admin.CreateSpace, admin.Space{}, errcode.Invalid},
+		{admin.CreateSpace, admin.Space{Name: "a/b"}, errcode.Invalid},
+		{admin.CreateSpace, admin.Space{Name: ".."}, errcode.Invalid},
+		{admin.CreateSpace, admin.Space{Name: strings.Repeat("x", 65)}, errcode.TooLarge},
+		{admin.CreateSpace, admin.Space{Name: "a", Keys: map[string]int{"job": 0}}, errcode.Invalid},
+		{admin.CreateSpace, admin.Space{Name: "a", Keys: map[string]int{"job": 64}}, errcode.Invalid},
+		{admin.CreateSpace, "not an object", errcode.Invalid},
+		{admin.DropSpace, admin.Space{ID: 9}, errcode.NoSpace},
+		{admin.PutSetting, admin.Setting{}, errcode.Invalid},
+		{admin.PutSetting, admin.Setting{Key: "k", Value: strings.Repeat("x", 1<<17)}, errcode.TooLarge},
+		{admin.RemoveNode, admin.NodeRef{Addr: "nowhere:1"}, errcode.Invalid},
+		{admin.RemoveNode, admin.NodeRef{Addr: addr(0)}, errcode.Invalid},
+		{"unheard.of", nil, errcode.Invalid},
+	} {
+		require.ErrorIs(t, r.admin(r.nodes[0], c.command, c.body, nil), &errcode.Error{Code: c.code}, "%s %.40v", c.command, c.body)
+	}
+	assert.Len(t, r.nodes[0].View().Spaces(), 1)
+	assert.Empty(t, r.nodes[0].View().Settings())
+}
+
+func TestSettingsReachEveryNodeAndOutliveTheCatalog(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(2 * time.Second)
+	for _, key := range []string{"b", "a", "c"} {
+		require.NoError(t, r.admin(r.nodes[2], admin.PutSetting, admin.Setting{Key: key, Value: "1"}, nil))
+	}
+	require.NoError(t, r.admin(r.nodes[2], admin.PutSetting, admin.Setting{Key: "b", Value: "2"}, nil))
+	require.NoError(t, r.admin(r.nodes[2], admin.DeleteSetting, admin.Setting{Key: "c"}, nil))
+	r.Run(100 * time.Millisecond)
+	for _, n := range r.nodes {
+		n.PowerOff()
+	}
+	gateway.Start()
+	assert.Equal(t, []admin.Setting{{Key: "a", Value: "1"}, {Key: "b", Value: "2"}}, gateway.View().Settings())
+	require.ErrorIs(t, r.admin(gateway, admin.ListSettings, nil, nil), &errcode.Error{Code: errcode.Timeout})
+	require.ErrorIs(t, r.admin(gateway, admin.DeleteSetting, admin.Setting{Key: "a"}, nil), &errcode.Error{Code: errcode.OutcomeUnknown})
+}
+
+func TestShardsServeWhileTheCatalogIsDown(t *testing.T) {
+	r := found(t, 6, cluster.Config{Shards: 2}) // one shard is beside the catalog, on the first three
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(2 * time.Second)
+	r.Run(time.Second)
+	for _, n := range append(r.nodes[:3:3], gateway, r.leader(1)) {
+		n.Kill()
+	}
+	gateway.Start()
+	assert.EqualValues(t, 1, r.count(1))
+	r.within(2*time.Second, "the gateway finds the leader", func() bool {
+		leader, _ := gateway.Leader(1)
+		return leader == r.leader(1).Self()
+	})
+	assert.Contains(t, strings.Join(r.status(gateway).Advice, "\n"), "catalog has no leader")
+}
+
+// Whichever node leads the catalog, one of these cuts hides it from the asker.
+func TestANodeCutOffFromTheCatalogsLeaderAsksThroughAnother(t *testing.T) {
+	r := found(t, 5, cluster.Config{Shards: 10})
+	asker := r.nodes[4]
+	for i, other := range r.nodes[:3] {
+		heal := r.Net.Split([]*world.Machine{asker.Machine}, []*world.Machine{other.Machine})
+		r.Run(time.Second)
+		require.NoError(t, r.admin(asker, admin.CreateSpace, admin.Space{Name: fmt.Sprint("space", i)}, nil))
+		var spaces []admin.Space
+		require.NoError(t, r.admin(asker, admin.ListSpaces, nil, &spaces))
+		require.Len(t, spaces, i+2)
+		heal()
+		r.Run(time.Second)
+	}
+}

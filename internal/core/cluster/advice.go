@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// A shard is the bottleneck if it runs this many commands a second, and this share of all.
+const bottleneckLoad, bottleneckShare = 2000, 0.3
+
+// advise says what is wrong and what to do about it. groups ends with the catalog's.
+func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus) (advice []string) {
+	say := func(format string, args ...any) { advice = append(advice, fmt.Sprintf(format, args...)) }
+	each := func(test func(surveyed) bool, format string) {
+		if names := name(members, test); names != "" {
+			say(format, names)
+		}
+	}
+	shards := groups[:state.Shards]
+	leaderless, moving := 0, 0
+	for i, shard := range shards {
+		if shard.Leader == "" {
+			leaderless++
+		}
+		if state.Groups[i].Moving() {
+			moving++
+		}
+	}
+	catalogDown := groups[state.OwnGroup()].Leader == ""
+	if leaderless > 0 {
+		say("%d of %d shards have no leader, so their requests wait until a majority of their replicas is back.", leaderless, len(shards))
+	}
+	if catalogDown {
+		say("The catalog has no leader, so spaces, tokens and members cannot change. It is kept by %s.",
+			strings.Join(groups[state.OwnGroup()].Replicas, ", "))
+	}
+	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
+	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
+		"if it is gone for good, add another node and run `shardline node remove ADDR`.")
+	if leaderless > 0 || catalogDown {
+		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 },
+			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
+				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each waiting node.")
+	}
+	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
+		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")
+	each(func(m surveyed) bool { return m.condition != nil && m.Stuck }, "Disk stalling or failing: %s. Check it, or drain the node.")
+	each(func(m surveyed) bool { return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 },
+		"Drained: %s. Run `shardline node remove ADDR` to finish.")
+	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Stranger != "" }); i >= 0 {
+		say("%s hears from %s, which is not of this cluster; check that node's --join and data folder.", members[i].Addr, members[i].Stranger)
+	}
+	if moving > 0 {
+		say("%d shards are moving replicas. Requests go on meanwhile.", moving)
+	}
+	total := 0.0
+	for _, shard := range shards {
+		total += shard.Load
+	}
+	busiest := slices.MaxFunc(shards, func(a, b admin.ShardStatus) int { return cmp.Compare(a.Load, b.Load) })
+	if busiest.Load >= bottleneckLoad && busiest.Load >= total*max(bottleneckShare, 2/float64(len(shards))) {
+		say("Shard %d runs %.0f%% of all commands, so it is the bottleneck that more nodes will not widen. To spread one kind of tuple "+
+			"over all shards, use a keyed space: `shardline space create NAME --key job:1`.", busiest.ID, 100*busiest.Load/total)
+	}
+	return advice
+}
+
+// name lists the first few members that pass a test.
+func name(members []surveyed, test func(surveyed) bool) string {
+	const most = 5
+	var addrs []string
+	for _, m := range members {
+		if test(m) {
+			addrs = append(addrs, m.Addr)
+		}
+	}
+	if len(addrs) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(addrs[:most], ", "), len(addrs)-most)
+	}
+	return strings.Join(addrs, ", ")
+}

@@ -1,0 +1,220 @@
+package cluster
+
+import (
+	"encoding/json"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// The node that a backup's client uses leads the steps of a consensus.Cut, and then passes
+// reads on to the holders (backup_holder.go). It keeps nothing between commands, so the
+// client may move to another node. A lost message fails its command.
+
+// stepPatience is how long a reply may take.
+var stepPatience = map[backupStep]time.Duration{
+	stepPrepare: 5 * time.Second, stepFreeze: 300 * time.Millisecond, stepCapture: 20 * time.Second, stepRead: 10 * time.Second,
+}
+
+// backups is this node's orders to holders, and its work as a holder.
+type backups struct {
+	orders []*openOrder
+	holder
+}
+
+type openOrder struct {
+	id       uint64
+	to       NodeID
+	deadline time.Duration
+	done     func(*backupReply, error)
+}
+
+func isBackupCommand(command string) bool {
+	return slices.Contains([]string{admin.BeginBackup, admin.ReadBackup, admin.KeepBackup, admin.EndBackup}, command)
+}
+
+// backupCommand fails with "unavailable" if the same command may yet succeed.
+func (c *Cluster) backupCommand(command string, body []byte, done func(reply []byte, err error)) {
+	var fields struct {
+		admin.BackupChunk
+		Holders []NodeID `json:"holders"`
+	}
+	switch {
+	case len(c.backups.orders) >= limits.Nodes:
+		done(nil, errBusy)
+	case command == admin.BeginBackup:
+		(&cutting{c: c, id: c.env.Random() | 1, done: done}).start()
+	case json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
+		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
+	case command == admin.ReadBackup:
+		read := backupOrder{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number}
+		c.order(NodeID(fields.Holder), read, func(m *backupReply, err error) { done(m.Chunk, err) })
+	default:
+		step := stepKeep
+		if command == admin.EndBackup {
+			step = stepEnd
+		}
+		c.notify(fields.Holders, fields.ID, step)
+		done([]byte("{}"), nil)
+	}
+}
+
+func (c *Cluster) notify(nodes []NodeID, backup uint64, step backupStep) {
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		c.post(node, kindBackupOrder, &backupOrder{Backup: backup, Step: step})
+	}
+}
+
+// order calls done once, later, with a reply that is never nil.
+func (c *Cluster) order(to NodeID, m backupOrder, done func(*backupReply, error)) {
+	m.ID = c.env.Random() | 1
+	c.backups.orders = append(c.backups.orders, &openOrder{m.ID, to, c.awake + stepPatience[m.Step], done})
+	c.post(to, kindBackupOrder, &m)
+}
+
+func (c *Cluster) onBackupReply(m *backupReply) {
+	for _, o := range c.takeOrders(func(o *openOrder) bool { return o.id == m.ID }) {
+		if m.Failure == "" {
+			o.done(m, nil)
+		} else {
+			o.done(m, errcode.New(errcode.Overloaded, "%s: %s", c.addrOf(o.to), m.Failure))
+		}
+	}
+}
+
+func (c *Cluster) tickBackups() {
+	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.isDown(o.to) }) {
+		o.done(&backupReply{}, errcode.New(errcode.Unavailable, "%s does not answer %s", c.addrOf(o.to), c.me.Addr))
+	}
+	c.dropPins(func(p *pin) bool { return c.awake-p.usedAt > limits.BackupIdle })
+}
+
+func (c *Cluster) takeOrders(match func(*openOrder) bool) (taken []*openOrder) {
+	c.backups.orders = slices.DeleteFunc(c.backups.orders, func(o *openOrder) bool {
+		if !match(o) {
+			return false
+		}
+		taken = append(taken, o)
+		return true
+	})
+	return taken
+}
+
+// cutting is one try at catching the cluster at one instant.
+//
+// The catalog is read before the shards freeze and again after they all have. If its
+// spaces and settings are the same both times, it had them at that instant too.
+type cutting struct {
+	c    *Cluster
+	id   uint64
+	done func(reply []byte, err error) // nil once called
+
+	nodes []NodeID
+	// freezes are the nodes' backupReply.Freeze.
+	freezes map[NodeID]uint64
+	backup  admin.Backup
+}
+
+func (k *cutting) start() {
+	leaders := map[NodeID]bool{}
+	for shard := range k.c.state.Shards {
+		node, ok := k.c.Leader(shard)
+		if leaders[node] = true; !ok {
+			k.lackLeader(shard)
+			return
+		}
+	}
+	k.nodes, k.freezes = slices.Sorted(maps.Keys(leaders)), map[NodeID]uint64{}
+	k.backup.Pin = admin.BackupPin{ID: k.id, Holders: make([]uint64, k.c.state.Shards)}
+	k.round(stepPrepare, nil, func() {
+		k.readCatalog(func(catalog admin.BackupCatalog) {
+			k.backup.Catalog = catalog
+			k.round(stepFreeze, k.noteFrozen, k.capture)
+		})
+	})
+}
+
+// noteFrozen may hear of one shard from two nodes. The deposed one then fails its capture.
+func (k *cutting) noteFrozen(node NodeID, m *backupReply) {
+	k.freezes[node] = m.Freeze
+	for _, shard := range m.Shards {
+		k.backup.Pin.Holders[shard] = uint64(node)
+	}
+}
+
+func (k *cutting) capture() {
+	if shard := slices.Index(k.backup.Pin.Holders, 0); shard >= 0 {
+		k.lackLeader(uint32(shard))
+		return
+	}
+	arrive := k.after(2, func() { k.finish(json.Marshal(k.backup)) })
+	k.round(stepCapture, nil, arrive)
+	k.readCatalog(func(catalog admin.BackupCatalog) {
+		if reflect.DeepEqual(catalog, k.backup.Catalog) {
+			arrive()
+		} else {
+			k.finish(nil, errcode.New(errcode.Overloaded, "a space or token changed at that moment"))
+		}
+	})
+}
+
+// round has every node take a step, and calls next if all succeed.
+func (k *cutting) round(step backupStep, each func(NodeID, *backupReply), next func()) {
+	arrive := k.after(len(k.nodes), next)
+	for _, node := range k.nodes {
+		k.c.order(node, backupOrder{Backup: k.id, Step: step, Freeze: k.freezes[node]}, func(m *backupReply, err error) {
+			if err != nil {
+				k.finish(nil, err)
+			} else if each != nil {
+				each(node, m)
+			}
+			arrive()
+		})
+	}
+}
+
+// after returns a function whose count'th call runs next, unless the try has failed.
+func (k *cutting) after(count int, next func()) func() {
+	return func() {
+		if count--; count == 0 && k.done != nil {
+			next()
+		}
+	}
+}
+
+func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
+	k.c.Sync(func(err error) {
+		if err != nil {
+			k.finish(nil, err)
+			return
+		}
+		view, state := k.c.View(), k.c.state
+		next(admin.BackupCatalog{
+			Cluster: clusterName(state.Cluster), Replicas: state.Replicas,
+			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(),
+		})
+	})
+}
+
+func (k *cutting) lackLeader(shard uint32) {
+	k.finish(nil, errcode.New(errcode.Unavailable, "shard %d has no leader; see `shardline status`", shard))
+}
+
+func (k *cutting) finish(reply []byte, err error) {
+	done := k.done
+	if k.done = nil; done == nil {
+		return
+	}
+	if err != nil {
+		k.c.notify(k.nodes, k.id, stepEnd)
+		for shard := range k.c.state.Shards {
+			k.c.Refresh(shard)
+		}
+	}
+	done(reply, err)
+}

@@ -1,0 +1,162 @@
+package cluster_test
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// passBaton has each shard count one more as soon as the one before it has, round and
+// round. At any one instant, the counts therefore fall by at most one from first to last.
+func (r *rig) passBaton(shards uint32) (laps func() uint64) {
+	var shard uint32
+	var lap uint64
+	var asked *counter
+	var look func()
+	look = func() {
+		r.After(50*time.Microsecond, look)
+		n := r.leader(shard)
+		if n == nil {
+			return
+		}
+		c := n.counters[shard]
+		if c.value > lap {
+			if shard, asked = (shard+1)%shards, nil; shard == 0 {
+				lap++
+			}
+		} else if asked == nil {
+			asked = c
+			n.Life().Post(func() {
+				if !c.group.Propose([]byte{1}) {
+					asked = nil
+				}
+			})
+		}
+	}
+	look()
+	return func() uint64 { return lap }
+}
+
+func (r *rig) readChunk(n *testNode, request admin.BackupChunk) (chunk []byte, err error) {
+	body, _ := json.Marshal(request)
+	answered := false
+	n.Life().Post(func() {
+		n.Admin(admin.ReadBackup, body, func(reply []byte, failure error) { answered, chunk, err = true, reply, failure })
+	})
+	require.True(r.t, r.RunUntil(time.Minute, func() bool { return answered }))
+	return chunk, err
+}
+
+// readBackup returns a backup whose shards have one chunk each, and their counts.
+func (r *rig) readBackup(n *testNode, b admin.Backup) (seed cluster.Seed, counts []uint64) {
+	seed.Catalog = b.Catalog
+	for shard, holder := range b.Pin.Holders {
+		request := admin.BackupChunk{ID: b.Pin.ID, Holder: holder, Shard: uint32(shard)}
+		chunk, err := r.readChunk(n, request)
+		require.NoError(r.t, err)
+		again, _ := r.readChunk(n, request)
+		require.Equal(r.t, chunk, again)
+		last, err := store.CheckChunk(chunk, 0)
+		require.True(r.t, last, err)
+		// The count is the only record, and is followed by the flag and the checksum.
+		counts = append(counts, binary.BigEndian.Uint64(chunk[len(chunk)-17:]))
+		seed.Shards = append(seed.Shards, func(yield func([]byte, error) bool) { yield(chunk, nil) })
+	}
+	return seed, counts
+}
+
+func TestBackupsAreOneInstantHoweverLateTheirOrdersCome(t *testing.T) {
+	const shards = 6
+	r := found(t, 4, cluster.Config{Shards: shards})
+	n := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(5 * time.Second)
+	r.Run(5 * time.Second)
+	laps, taken := r.passBaton(shards), 0
+	for range 30 {
+		before := laps()
+		r.within(5*time.Second, "the baton goes round", func() bool { return laps() > before })
+		r.Net.Weather = world.Fair
+		r.Net.Straggling, r.Net.MaxStraggle, r.Net.Duplication = 0.1, 30*time.Millisecond, 0.01
+		var b admin.Backup
+		err := r.admin(n, admin.BeginBackup, nil, &b)
+		if r.Net.Weather = world.Fair; err != nil {
+			r.Run(100 * time.Millisecond)
+			continue
+		}
+		_, counts := r.readBackup(n, b)
+		slices.Reverse(counts)
+		require.True(t, slices.IsSorted(counts) && counts[shards-1]-counts[0] <= 1 && counts[0] > before, "counts, last first: %v", counts)
+		require.NoError(t, r.admin(n, admin.EndBackup, b.Pin, nil))
+		taken++
+	}
+	require.Greater(t, taken, 15)
+}
+
+func TestAbandonedBackupsAreBoundedAndLetGo(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 3})
+	n, backups := r.nodes[0], make([]admin.Backup, limits.Backups)
+	for i := range backups {
+		require.NoError(t, r.admin(n, admin.BeginBackup, nil, &backups[i]))
+	}
+	require.ErrorContains(t, r.admin(n, admin.BeginBackup, nil, nil), "which is the limit")
+	for range 3 {
+		r.Run(limits.BackupIdle / 2)
+		require.NoError(t, r.admin(n, admin.KeepBackup, backups[0].Pin, nil))
+	}
+	r.readBackup(n, backups[0])
+	_, err := r.readChunk(n, admin.BackupChunk{ID: backups[1].Pin.ID, Holder: backups[1].Pin.Holders[0]})
+	require.ErrorContains(t, err, "let go of the backup")
+	require.NoError(t, r.admin(n, admin.BeginBackup, nil, nil))
+}
+
+func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
+	old := found(t, 3, cluster.Config{Shards: 12})
+	for shard := range uint32(12) {
+		old.count(shard)
+	}
+	var b admin.Backup
+	require.NoError(t, old.admin(old.nodes[1], admin.BeginBackup, nil, &b))
+	seed, _ := old.readBackup(old.nodes[1], b)
+
+	r := &rig{World: world.New(2, nil), t: t, base: old.base}
+	t.Cleanup(r.Close)
+	first := r.add(func(c *cluster.Config) { c.Found = false })
+	first.Kill()
+	first.Disk.Wipe()
+	require.NoError(t, cluster.Restore(first.Disk.FS(), r.base.Dir, seed, r.Rand.Uint64))
+	first.Disk.Restore(first.Disk.Backup())
+	first.Start()
+	r.add(nil)
+	r.Run(10 * time.Second)
+	for _, n := range r.nodes {
+		require.False(t, n.Ready())
+		require.True(t, errors.Is(n.View().Restoring, &errcode.Error{Code: errcode.Unavailable}))
+		require.NotEqual(t, old.nodes[0].View().ClusterID, n.View().ClusterID)
+	}
+
+	third := r.add(nil)
+	r.within(5*time.Second, "copying has begun", func() bool { return third.Cluster != nil && third.Stats().Replicas > 0 })
+	require.NotNil(t, first.View().Restoring)
+	for _, n := range r.nodes {
+		n.PowerOff()
+		n.Start()
+	}
+	r.Run(time.Second)
+	r.within(30*time.Second, "it serves", third.Ready)
+	first.PowerOff()
+	for shard := range uint32(12) {
+		require.EqualValues(t, 2, r.count(shard))
+	}
+}

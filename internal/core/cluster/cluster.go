@@ -1,0 +1,328 @@
+// Package cluster makes one cluster out of many nodes: it knows who the members
+// are and which of them are alive, where each shard's replicas belong, who leads
+// them, and which spaces exist. It runs on the node's loop.
+//
+// Three kinds of traffic keep that knowledge current, and none grows with the square
+// of the cluster. Nodes that share a group exchange heartbeats (peers.go), which
+// drive elections. Every node reports to the leader of the catalog and gets its news
+// (news.go). That leader plans moves (office.go), and each group's own leader
+// carries them out (replicas.go). No request passes through the catalog, so tuples
+// keep flowing while it is down.
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// smallCluster is the most members with which idle traffic is too little to matter.
+const smallCluster = 32
+
+// Cluster is one node's part of a cluster. All methods but View are for the loop.
+type Cluster struct {
+	env    env.Env
+	config Config
+	app    App
+	log    *slog.Logger
+	folder *folder
+	me     identity
+	boot   uint64
+	engine *store.Engine
+	host   *consensus.Host
+	err    error
+
+	// awake is the time for which the loop has been ticking. Silences are measured by
+	// it, so that this node's own pause is not blamed on others.
+	awake, lastTick time.Duration
+	// stirredAt is when a shard last did something, or a peer was lost or found.
+	stirredAt time.Duration
+	// toSelf holds messages from this node to itself until the next Flush.
+	toSelf [][]byte
+
+	// state is nil until the node has joined, and seeker from then on.
+	state  *catalog.State
+	view   atomic.Pointer[topology.View]
+	seeker *seeker
+	// keeper is the local replica of the catalog, if there is one.
+	keeper *keeper
+
+	peers    peers
+	copy     catalogCopy
+	leaders  leaderTable
+	replicas replicas
+	asks     asks
+	surveyor surveyor
+	disk     diskWatch
+	backups  backups
+}
+
+// View returns the catalog as this node last heard it, or nil until it has joined.
+func (c *Cluster) View() *topology.View { return c.view.Load() }
+
+// Self returns this node's ID.
+func (c *Cluster) Self() NodeID { return c.me.ID }
+
+// Packet is a payload for another node's App, with room for its envelope.
+type Packet []byte
+
+// NewPacket copies payload. It may be called off the loop.
+func NewPacket(payload []byte) Packet {
+	var envelope [envelopeBytes]byte
+	return bytes.Join([][]byte{envelope[:], payload}, nil) // which clears no memory first
+}
+
+// Payload may be changed until the packet is sent.
+func (p Packet) Payload() []byte { return p[envelopeBytes:] }
+
+// SendPacket hands p to another node's App, best effort.
+func (c *Cluster) SendPacket(to NodeID, p Packet) {
+	c.stirredAt = c.awake
+	envelope{kindApp, c.me.Cluster, c.me.ID, to}.appendTo(p[:0])
+	c.transmit(to, env.Fast, p)
+}
+
+// Witness speaks for the local replica of a shard, if there is one.
+func (c *Cluster) Witness(shard uint32) consensus.Witness { return c.host.Witness(shard) }
+
+type message interface {
+	msgp.Marshaler
+	msgp.Sizer
+}
+
+// seal starts a message that has room for a body of this size.
+func (c *Cluster) seal(k kind, to NodeID, size int) []byte {
+	return envelope{k, c.me.Cluster, c.me.ID, to}.appendTo(make([]byte, 0, envelopeBytes+size))
+}
+
+// post sends to a member, which may be this node.
+func (c *Cluster) post(to NodeID, k kind, m message) {
+	c.transmit(to, env.Fast, wire.Append(c.seal(k, to, m.Msgsize()), m))
+}
+
+// postAt sends to whichever node has an address.
+func (c *Cluster) postAt(addr string, k kind, m message) {
+	c.env.Send(addr, env.Fast, wire.Append(c.seal(k, 0, m.Msgsize()), m))
+}
+
+func (c *Cluster) transmit(to NodeID, lane env.Lane, msg []byte) {
+	if to == c.me.ID {
+		c.toSelf = append(c.toSelf, msg)
+	} else if p := c.peers.byID[to]; p != nil && p.addr != "" {
+		c.env.Send(p.addr, lane, msg)
+	}
+}
+
+// Receive takes a message from the node that advertises fromAddr, and keeps it.
+func (c *Cluster) Receive(fromAddr string, msg []byte) {
+	e, body, ok := openEnvelope(msg)
+	switch {
+	case c.err != nil:
+	case !ok:
+		c.noteStranger(fromAddr, "it speaks another version of the protocol between nodes")
+	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.Cluster:
+		c.noteStranger(fromAddr, "it belongs to another cluster")
+		if e.kind != kindStranger {
+			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0))
+		}
+	case c.state == nil:
+		c.seeker.receive(fromAddr, e, body)
+	case e.kind == kindHello:
+		decode(c, body, func(m *hello) { c.greet(fromAddr, m) })
+	case e.cluster == 0 || e.from == c.me.ID || e.to != 0 && e.to != c.me.ID:
+	case c.heardFrom(e.from, fromAddr):
+		c.dispatch(e, body)
+	}
+}
+
+func (c *Cluster) dispatch(e envelope, body []byte) {
+	from := e.from
+	switch e.kind {
+	case kindApp:
+		c.stirredAt = c.awake
+		c.app.Deliver(from, body)
+	case kindRaft:
+		c.host.Receive(from, body)
+	case kindHeartbeat:
+		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
+	case kindReport:
+		decode(c, body, func(m *report) { c.onReport(from, m) })
+	case kindPull:
+		decode(c, body, func(m *pull) { c.offerNews(from, m.Version) })
+	case kindNews:
+		decode(c, body, c.onNews)
+	case kindAsk:
+		decode(c, body, func(m *ask) { c.onAsk(from, m) })
+	case kindAnswer:
+		decode(c, body, c.onAnswer)
+	case kindWhoLeads:
+		decode(c, body, func(m *whoLeads) { c.onWhoLeads(from, m) })
+	case kindLeaders:
+		decode(c, body, func(m *leaders) { c.learnLeaders(m.Leaders) })
+	case kindHandover:
+		decode(c, body, c.onHandover)
+	case kindSurvey:
+		decode(c, body, func(m *survey) { c.post(from, kindCondition, c.condition(m.ID)) })
+	case kindCondition:
+		decode(c, body, func(m *condition) { c.onCondition(from, m) })
+	case kindBackupOrder:
+		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
+	case kindBackupReply:
+		decode(c, body, c.onBackupReply)
+	case kindHello, kindReferral, kindStranger:
+	}
+}
+
+func decode[M any, P interface {
+	*M
+	msgp.Unmarshaler
+}](c *Cluster, body []byte, handle func(P)) {
+	m := P(new(M))
+	if err := wire.Decode(body, m); err != nil {
+		c.log.Warn("dropped a message from another node", "error", err)
+		return
+	}
+	handle(m)
+}
+
+// QuietTicks is how many Ticks may be saved up and made together while the node is
+// Quiet. Waking is nearly all that an idle node spends.
+const QuietTicks = 5
+
+// Quiet reports whether the node has had nothing but upkeep to do for a while.
+func (c *Cluster) Quiet() bool {
+	const lull = time.Second
+	return c.state != nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
+}
+
+// Tick is called every env.TickInterval.
+func (c *Cluster) Tick() {
+	now := c.env.Now()
+	c.lastTick = max(c.lastTick, now-(QuietTicks+1)*env.TickInterval)
+	step := min(now-c.lastTick, 2*env.TickInterval)
+	c.awake, c.lastTick = c.awake+step, c.lastTick+step
+	if c.err != nil {
+		return
+	}
+	c.engine.Tick()
+	c.host.Tick()
+	c.watchDisk()
+	if c.state == nil {
+		c.seeker.tick()
+		return
+	}
+	c.tickPeers()
+	c.tickReplicas()
+	c.tickNews()
+	c.tickLeaders()
+	c.tickAsks()
+	c.tickSurvey()
+	c.tickBackups()
+	if office := c.office(); office != nil {
+		office.tick()
+	}
+}
+
+// Flush does the work that the calls since the last Flush have caused. It is cheap
+// when there is none. more asks for another call soon.
+func (c *Cluster) Flush() (more bool) {
+	if c.err != nil {
+		return false
+	}
+	for len(c.toSelf) > 0 {
+		e, body, _ := openEnvelope(c.toSelf[0])
+		c.toSelf = c.toSelf[1:]
+		c.dispatch(e, body)
+	}
+	if c.copy.unapplied {
+		c.applyCatalog()
+	}
+	if office := c.office(); office != nil {
+		office.flush()
+	}
+	more = c.host.Flush()
+	c.announceLeaders()
+	return more || len(c.toSelf) > 0 || c.copy.unapplied
+}
+
+// Err is the failure that must stop the node. See ErrRestart.
+func (c *Cluster) Err() error {
+	if c.err != nil {
+		return c.err
+	}
+	err := c.engine.Err()
+	if err == nil {
+		err = c.host.Err()
+	}
+	if isDamage(err) {
+		c.condemn(err)
+	} else {
+		c.err = err
+	}
+	return c.err
+}
+
+func isDamage(err error) bool {
+	return err != nil && (errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrDamaged))
+}
+
+// condemn stops the node so that it comes back empty, if others hold its data.
+func (c *Cluster) condemn(cause error) {
+	if c.err = c.me.refuseRepair(cause); c.err == nil {
+		c.me.Condemned = cause.Error()
+		c.err = fmt.Errorf("%w to repair itself: %w", ErrRestart, cause)
+	}
+}
+
+// Close releases the data folder, after all env.Go work has ended.
+func (c *Cluster) Close() error {
+	err := errors.Join(c.host.Close(), c.engine.Close())
+	if c.me.Condemned != "" {
+		err = c.folder.writeIdentity(c.me) // damaged data need not close cleanly
+	}
+	return errors.Join(err, c.folder.lock.Close())
+}
+
+// Stats takes time in proportion to the number of local replicas.
+func (c *Cluster) Stats() Stats {
+	host := c.host.Stats()
+	stats := Stats{
+		Peers: len(c.peers.watched), Replicas: host.Replicas, Leaders: len(c.replicas.led),
+		Elections: host.Elections, LeaderMoves: host.Transfers, LogBytes: host.SyncedBytes, Syncs: host.Syncs,
+		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full,
+		Consensus: host,
+	}
+	for _, p := range c.peers.watched {
+		if p.down {
+			stats.PeersDown++
+		}
+	}
+	if c.state != nil {
+		stats.Members, stats.CatalogVersion = len(c.state.Members), c.state.Version
+	}
+	if c.keeper != nil {
+		stats.Replicas--
+	}
+	if c.office() != nil {
+		stats.Leaders--
+	}
+	return stats
+}
+
+// scaled returns perMember for each member, or least if that is longer. Work that
+// involves every member is repeated at such intervals, so its rate stays bounded.
+func (c *Cluster) scaled(least, perMember time.Duration) time.Duration {
+	return max(least, perMember*time.Duration(len(c.state.Members)))
+}

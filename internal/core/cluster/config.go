@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// NodeID names one life of a data folder. It is random and never zero. A node
+// that loses its data comes back under a new one.
+type NodeID = consensus.NodeID
+
+// ErrRestart is in the Err of a node that can repair itself: Close it, then Open
+// it again.
+var ErrRestart = errors.New("the node must restart")
+
+// Config is how a node is started. Addr, Zone, Join and GatewayOnly are saved in
+// the data folder, and the saved values stand in for zero ones.
+type Config struct {
+	// Dir is the data folder, on the Env's Disk.
+	Dir string
+	// Addr is the address that other nodes and clients reach this one at.
+	Addr string
+	// Zone is the node's failure domain, if it is wider than its host.
+	Zone string
+	// MemoryDir is a folder on the Env's Memory. Nodes may share it.
+	MemoryDir string
+	// Join holds addresses of members.
+	Join []string
+	// Found lets an empty node found a cluster of Shards shards with Replicas
+	// replicas each, once every node in Join has answered that it is in none.
+	// Zero sizes are 64 and 3.
+	Found    bool
+	Shards   int
+	Replicas int
+	// GatewayOnly nodes serve clients and hold no replicas.
+	GatewayOnly bool
+	// MemoryBytes bounds the store's memory. Zero is the store's default.
+	MemoryBytes int64
+	// Cores is how many processors the node has, if that is known.
+	Cores int
+	// RebuildAfter is how long a node may stay silent before its replicas are rebuilt
+	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
+	RebuildAfter time.Duration
+	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
+	// kept for replicas that lag. Zero is up to 192 MiB. Tests shrink it to force snapshots.
+	LogBytes int64
+	// PID is shown in the cluster's status.
+	PID int
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// App is the part of a node that serves tuples. Only OpenShard is called before
+// Open returns.
+type App interface {
+	// OpenShard makes the state machine of a local replica.
+	OpenShard(shard uint32, s *store.Shard, g consensus.Group) consensus.Machine
+	// Deliver brings what another node passed to Send. payload is the callee's.
+	Deliver(from NodeID, payload []byte)
+	// LeaderChanged says that Leader(shard) now gives another answer.
+	LeaderChanged(shard uint32)
+	// Load counts the commands that the local leader of shard has applied.
+	Load(shard uint32) uint64
+}
+
+// Stats are a node's counters, since it opened, and its gauges.
+type Stats struct {
+	// Members is how many nodes the cluster has, and Peers how many of them this
+	// node exchanges heartbeats with. PeersDown of those are silent.
+	Members, Peers, PeersDown int
+	// Replicas is how many shards have a replica here. This node leads Leaders of them.
+	Replicas, Leaders int
+	// Elections counts the leaderships that this node has won.
+	Elections uint64
+	// LeaderMoves counts the leaderships that it has offered to other nodes.
+	LeaderMoves uint64
+	// LogBytes and Syncs count what was written to the Raft log.
+	LogBytes, Syncs uint64
+	// Snapshots counts whole replicas copied to and from this node.
+	SnapshotsSent, SnapshotsReceived uint64
+	// CatalogVersion is the View's version.
+	CatalogVersion uint64
+	// DiskFull is set while this node's disk is nearly full.
+	DiskFull bool
+	// Consensus has the details, and counts the catalog's group too.
+	Consensus consensus.Stats
+}

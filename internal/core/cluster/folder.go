@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/sys/durable"
+)
+
+// FormatVersion is the layout of the data folder that this build reads and writes.
+const FormatVersion = 1
+
+// What a data folder holds. All that belongs to one identity is under dataName.
+const (
+	lockName     = "LOCK"
+	identityName = "identity"
+	dataName     = "data"
+	logName      = "log"
+	storeName    = "store"
+	catalogName  = "catalog"
+	asidePrefix  = "set-aside-"
+)
+
+var errDamaged = errors.New("the file is damaged")
+
+// identity is who a node is and how it was last started.
+type identity struct {
+	ID NodeID `json:"id"`
+	// Cluster outlives ID, so that a repaired node goes back to the same cluster.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Joined is set once the catalog has been saved under this ID.
+	Joined bool `json:"joined,omitempty"`
+	// Replicas is the cluster's, kept here in case the catalog is damaged.
+	Replicas int `json:"replicas,omitempty"`
+	// Repaired nodes once had data, so they never found a cluster.
+	Repaired bool `json:"repaired,omitempty"`
+	// Condemned says why the data must be set aside at the next start.
+	Condemned string `json:"condemned,omitempty"`
+	// Known are the addresses of some members.
+	Known []string `json:"known,omitempty"`
+
+	Addr        string   `json:"addr"`
+	Zone        string   `json:"zone,omitempty"`
+	Join        []string `json:"join,omitempty"`
+	GatewayOnly bool     `json:"gateway_only,omitempty"`
+
+	// fresh is set if ID was chosen at this start. It is not saved.
+	fresh bool
+}
+
+// folder is a locked data folder. Its methods block.
+type folder struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+}
+
+func lockFolder(disk vfs.FS, dir string) (*folder, error) {
+	f := &folder{fs: disk, dir: dir}
+	if err := durable.MakeDir(disk, dir); err != nil {
+		return nil, err
+	}
+	var err error
+	if f.lock, err = disk.Lock(f.path(lockName)); err != nil {
+		return nil, fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", dir, err)
+	}
+	return f, nil
+}
+
+func (f *folder) path(names ...string) string {
+	return f.fs.PathJoin(append([]string{f.dir}, names...)...)
+}
+
+// write replaces a file atomically and durably. The first line is a checksum of
+// the rest, and the second is the format.
+func (f *folder) write(path string, content []byte) error {
+	body := append(fmt.Appendf(nil, "%d\n", FormatVersion), content...)
+	file, err := f.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(fmt.Appendf(nil, "%016x\n", xxhash.Sum64(body)), body...))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err = f.fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return durable.SyncDir(f.fs, f.fs.PathDir(path))
+}
+
+func (f *folder) read(path string) ([]byte, error) {
+	file, err := f.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	all, err := io.ReadAll(file)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	sum, body, _ := bytes.Cut(all, []byte("\n"))
+	if string(sum) != fmt.Sprintf("%016x", xxhash.Sum64(body)) {
+		return nil, fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	format, content, _ := bytes.Cut(body, []byte("\n"))
+	if string(format) != strconv.Itoa(FormatVersion) {
+		return nil, fmt.Errorf("%s has format %s, and this build reads format %d", path, format, FormatVersion)
+	}
+	return content, nil
+}
+
+// lost reports whether err from read means that the file is missing or damaged.
+func lost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
+
+func (f *folder) readIdentity() (id identity, err error) {
+	content, err := f.read(f.path(identityName))
+	if err == nil {
+		err = json.Unmarshal(content, &id)
+	}
+	return id, err
+}
+
+func (f *folder) writeIdentity(id identity) error {
+	content, err := json.Marshal(id)
+	if err != nil {
+		return err
+	}
+	return f.write(f.path(identityName), append(content, '\n'))
+}
+
+func (f *folder) readCatalog() (*catalog.State, error) {
+	content, err := f.read(f.path(dataName, catalogName))
+	if err != nil {
+		return nil, err
+	}
+	return decodeState(content)
+}
+
+func (f *folder) writeCatalog(encoded []byte) error {
+	return f.write(f.path(dataName, catalogName), encoded)
+}
+
+func (f *folder) hasData() bool { return f.has(dataName) }
+
+func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
+
+// setAside moves the data out of the way, and keeps it in case no other copy is left.
+func (f *folder) setAside(tag uint64) error {
+	if !f.hasData() {
+		return nil
+	}
+	if err := f.fs.Rename(f.path(dataName), f.path(fmt.Sprintf("%s%016x", asidePrefix, tag))); err != nil {
+		return err
+	}
+	return durable.SyncDir(f.fs, f.dir)
+}
+
+func (f *folder) removeSetAside() error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, asidePrefix) {
+			err = errors.Join(err, f.fs.RemoveAll(f.path(name)))
+		}
+	}
+	return err
+}
+
+func decodeState(encoded []byte) (*catalog.State, error) {
+	state := new(catalog.State)
+	_, err := state.UnmarshalMsg(encoded)
+	return state, err
+}

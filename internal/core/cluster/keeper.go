@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const catalogRecord = "catalog"
+
+// keeper is the state machine of the catalog's group.
+type keeper struct {
+	c     *Cluster
+	shard *store.Shard
+	group consensus.Group
+	// state is nil until the first entry, and may lag behind the node's copy.
+	state   *catalog.State
+	unsaved bool
+	office  *office
+}
+
+func openKeeper(c *Cluster, shard *store.Shard, group consensus.Group) *keeper {
+	k := &keeper{c: c, shard: shard, group: group}
+	if encoded, ok := shard.Get(0, catalogRecord); ok {
+		state, err := decodeState(encoded)
+		if err != nil {
+			c.condemn(fmt.Errorf("reading the catalog's replica: %w", err))
+			return k
+		}
+		k.state = state
+		c.advance(state, nil)
+	}
+	return k
+}
+
+// office returns the leader's duties, if this node leads the catalog.
+func (c *Cluster) office() *office {
+	if c.keeper == nil {
+		return nil
+	}
+	return c.keeper.office
+}
+
+func (k *keeper) Apply(_ uint64, data []byte) {
+	var entry catalog.Entry
+	if _, err := entry.UnmarshalMsg(data); err != nil {
+		k.c.condemn(fmt.Errorf("reading the catalog's log: %w", err))
+	}
+	if k.c.err != nil {
+		return
+	}
+	if k.state == nil {
+		k.state = entry.Genesis
+	}
+	var results []catalog.Result
+	k.state, results = k.state.Apply(entry.Changes)
+	k.unsaved = true
+	k.c.advance(k.state, [][]byte{data})
+	if k.office != nil {
+		k.office.applied(results)
+	}
+}
+
+// propose offers one entry. Until there has been one, the node's copy can only be
+// the first version, and the entry carries it.
+func (k *keeper) propose(changes []catalog.Change) bool {
+	entry := catalog.Entry{Changes: changes}
+	if k.state == nil {
+		entry.Genesis = k.c.state
+	}
+	return k.group.Propose(wire.Append(nil, &entry))
+}
+
+func (k *keeper) Save() {
+	if k.unsaved {
+		k.unsaved = false
+		k.shard.Put(0, catalogRecord, wire.Append(nil, k.state))
+	}
+}
+
+func (k *keeper) Lead(term uint64)        { k.office = newOffice(k, term) }
+func (k *keeper) Follow()                 { k.office = nil }
+func (k *keeper) Confirmed(ticket uint64) { k.office.confirmed(ticket) }
+
+func (k *keeper) Close() {
+	if k.c.keeper == k {
+		k.c.keeper = nil
+	}
+}

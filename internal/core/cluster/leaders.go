@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/env"
+)
+
+const (
+	// A search for leaders asks every searchGap, and more slowly for each further
+	// searchBatch groups in it.
+	searchGap, searchBatch = 2 * env.TickInterval, 64
+	// doubtTime is how long to search after the connection to a leader broke.
+	doubtTime = time.Second
+)
+
+// leaderTable is this node's best guess at each group's leader. It learns from local
+// replicas, from the catalog's leader, and by asking a group's replicas.
+type leaderTable struct {
+	groups []leaderGuess
+	// unknown counts the shards with no guess.
+	unknown int
+	// changed are the shards to tell the App about.
+	changed []uint32
+	// sought are the groups whose guess has a seekUntil.
+	sought                []uint32
+	nextSearch, nextSweep time.Duration
+	sweep                 int
+}
+
+type leaderGuess struct {
+	node      NodeID
+	term      uint64
+	seekUntil time.Duration
+	sought    bool
+}
+
+func (t *leaderTable) open(groups int) {
+	t.groups, t.unknown = make([]leaderGuess, groups), groups-1
+}
+
+// Leader returns the best guess at a shard's leader.
+func (c *Cluster) Leader(shard uint32) (NodeID, bool) {
+	if int(shard) >= len(c.leaders.groups) {
+		return 0, false
+	}
+	node := c.leaders.groups[shard].node
+	return node, node != 0
+}
+
+// Ready reports whether the node has joined and knows a leader for every shard.
+func (c *Cluster) Ready() bool {
+	return c.state != nil && c.leaders.unknown == 0 && c.View().Restoring == nil
+}
+
+func (c *Cluster) catalogLeader() NodeID { return c.leaders.groups[c.state.OwnGroup()].node }
+
+func (c *Cluster) setLeader(group uint32, node NodeID, term uint64) {
+	guess := &c.leaders.groups[group]
+	old := guess.node
+	if node != 0 && term > guess.term {
+		guess.seekUntil = 0
+	}
+	guess.node, guess.term = node, term
+	if old == node || group == c.state.OwnGroup() {
+		return
+	}
+	if old == 0 {
+		c.leaders.unknown--
+	} else if node == 0 {
+		c.leaders.unknown++
+	}
+	c.leaders.changed = append(c.leaders.changed, group)
+}
+
+// noteLocalLeader takes a local replica's belief, unless a later term is known.
+func (c *Cluster) noteLocalLeader(group uint32, node NodeID, term uint64) {
+	if guess := c.leaders.groups[group]; term >= guess.term || guess.node == 0 || guess.node == c.me.ID {
+		c.setLeader(group, node, term)
+	}
+}
+
+// learnLeaders takes what other nodes say. Only this node knows what it leads.
+func (c *Cluster) learnLeaders(list []leadership) {
+	for _, l := range list {
+		if int(l.Group) >= len(c.leaders.groups) || l.Node == 0 || NodeID(l.Node) == c.me.ID {
+			continue
+		}
+		guess := c.leaders.groups[l.Group]
+		// A leader that is out of this node's reach may still be reached through a relay.
+		if l.Term > guess.term || guess.node == 0 && (guess.seekUntil != 0 || !c.isDown(NodeID(l.Node))) {
+			c.setLeader(l.Group, NodeID(l.Node), l.Term)
+		}
+	}
+}
+
+func (c *Cluster) announceLeaders() {
+	for i := 0; i < len(c.leaders.changed); i++ {
+		c.app.LeaderChanged(c.leaders.changed[i])
+	}
+	c.leaders.changed = c.leaders.changed[:0]
+}
+
+// Refresh looks for a shard's leader, because the guess refused or is silent.
+func (c *Cluster) Refresh(shard uint32) {
+	if int(shard) < len(c.leaders.groups) {
+		c.seek(shard, searchGap)
+	}
+}
+
+func (c *Cluster) seek(group uint32, duration time.Duration) {
+	guess := &c.leaders.groups[group]
+	guess.seekUntil = max(guess.seekUntil, c.awake+duration)
+	if !guess.sought {
+		guess.sought, c.leaders.sought = true, append(c.leaders.sought, group)
+	}
+}
+
+// doubtLeader looks for successors of a node whose connection broke.
+func (c *Cluster) doubtLeader(node NodeID) {
+	for group := range c.leaders.groups {
+		if c.leaders.groups[group].node == node && !c.state.Groups[group].Holds(uint64(c.me.ID)) {
+			c.seek(uint32(group), doubtTime)
+		}
+	}
+}
+
+func (c *Cluster) tickLeaders() {
+	t := &c.leaders
+	if t.unknown == 0 || t.nextSweep == 0 {
+		t.nextSweep = c.awake + c.reportGap()
+	} else if c.awake >= t.nextSweep {
+		t.nextSweep = c.awake + c.reportGap()
+		c.sweepLeaders()
+	}
+	if len(t.sought) == 0 || c.awake < t.nextSearch {
+		return
+	}
+	t.nextSearch = c.awake + searchGap*time.Duration(1+len(t.sought)/(searchBatch+2))
+	questions := map[uint64][]uint32{}
+	// A neighbour may see replicas that this node cannot.
+	neighbour := uint64(c.Neighbour())
+	t.sought = slices.DeleteFunc(t.sought, func(group uint32) bool {
+		guess := &t.groups[group]
+		if guess.seekUntil != 0 {
+			for _, node := range c.state.Groups[group].Holders() {
+				questions[node] = append(questions[node], group)
+			}
+			if neighbour != 0 && !c.state.Groups[group].Holds(neighbour) {
+				questions[neighbour] = append(questions[neighbour], group)
+			}
+		}
+		if guess.sought = guess.seekUntil > t.nextSearch; !guess.sought {
+			guess.seekUntil = 0
+		}
+		return !guess.sought
+	})
+	delete(questions, uint64(c.me.ID))
+	for _, node := range slices.Sorted(maps.Keys(questions)) {
+		c.post(NodeID(node), kindWhoLeads, &whoLeads{Version: c.state.Version, Groups: questions[node]})
+	}
+}
+
+// sweepLeaders asks after some of the shards whose leader has stayed unknown. The
+// catalog's leader may be down, and it tells of each leadership only once.
+func (c *Cluster) sweepLeaders() {
+	t := &c.leaders
+	for seen, asked := 0, 0; seen < len(t.groups) && asked < min(t.unknown, searchBatch); seen++ {
+		if t.sweep = (t.sweep + 1) % int(c.state.Shards); t.groups[t.sweep].node == 0 {
+			c.Refresh(uint32(t.sweep))
+			asked++
+		}
+	}
+}
+
+func (c *Cluster) onWhoLeads(from NodeID, m *whoLeads) {
+	var known leaders
+	for _, group := range m.Groups {
+		if node, ok := c.Leader(group); ok {
+			known.Leaders = append(known.Leaders, leadership{group, c.leaders.groups[group].term, uint64(node)})
+		}
+	}
+	c.offerNews(from, m.Version)
+	if len(known.Leaders) > 0 {
+		c.post(from, kindLeaders, &known)
+	}
+}

@@ -1,0 +1,194 @@
+package cluster
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+//msgp:ignore envelope kind
+//msgp:tuple heartbeat leadership ledGroup cursor
+
+// peerProtocol is the version of all that nodes say to each other.
+const peerProtocol = 1
+
+// kind says what follows an envelope.
+type kind uint8
+
+const (
+	kindApp         kind = iota + 1 // the App's bytes
+	kindRaft                        // package consensus's bytes
+	kindHeartbeat                   // heartbeat
+	kindHello                       // hello
+	kindReferral                    // referral
+	kindStranger                    // nothing: the sender is in another cluster
+	kindReport                      // report
+	kindPull                        // pull
+	kindNews                        // news
+	kindAsk                         // ask
+	kindAnswer                      // answer
+	kindWhoLeads                    // whoLeads
+	kindLeaders                     // leaders
+	kindHandover                    // leaders, as they should be
+	kindSurvey                      // survey
+	kindCondition                   // condition
+	kindBackupOrder                 // backupOrder
+	kindBackupReply                 // backupReply
+)
+
+// envelope starts every message, so that none is taken for another cluster's or
+// for one to an earlier owner of the address.
+type envelope struct {
+	kind    kind
+	cluster uint64 // zero from a node that is in none
+	from    NodeID
+	to      NodeID // zero for whoever has the address
+}
+
+const envelopeBytes = 2 + 3*8
+
+func (e envelope) appendTo(dst []byte) []byte {
+	dst = append(dst, peerProtocol, byte(e.kind))
+	dst = binary.BigEndian.AppendUint64(dst, e.cluster)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(e.from))
+	return binary.BigEndian.AppendUint64(dst, uint64(e.to))
+}
+
+func openEnvelope(msg []byte) (e envelope, body []byte, ok bool) {
+	if len(msg) < envelopeBytes || msg[0] != peerProtocol {
+		return e, nil, false
+	}
+	return envelope{
+		kind: kind(msg[1]), cluster: binary.BigEndian.Uint64(msg[2:]),
+		from: NodeID(binary.BigEndian.Uint64(msg[10:])), to: NodeID(binary.BigEndian.Uint64(msg[18:])),
+	}, msg[envelopeBytes:], true
+}
+
+// heartbeat passes between nodes that share a group.
+type heartbeat struct {
+	Boot uint64
+	// Serial grows with each heartbeat. Echo is the last one heard from the receiver.
+	Serial, Echo uint64
+	// Millis is the sender's interval between heartbeats.
+	Millis  uint32
+	Version uint64
+	// Urgent asks for a heartbeat in return at once. A Reply needs none.
+	Urgent, Reply bool
+	// Resigning is set while the sender is stopping.
+	Resigning, DiskFull bool
+}
+
+// hello comes from a node that has not joined.
+type hello struct {
+	Member catalog.Member
+	// Founder is set if the sender would found a cluster.
+	Founder bool
+	// Dialed is the address that the first hello of a pair was sent to.
+	Dialed string
+	Reply  bool
+	// Ticket repeats referral.Ticket.
+	Ticket uint64
+}
+
+// referral answers a hello from a member.
+type referral struct {
+	// Leader is the address of the catalog's leader, if it is known.
+	Leader string
+	// Ticket comes from the leader itself, and is its clock.
+	Ticket uint64
+	// Refusal says why the node cannot join.
+	Refusal string
+}
+
+// leadership says who leads a group in a term.
+type leadership struct {
+	Group uint32
+	Term  uint64
+	Node  uint64
+}
+
+// ledGroup is a group as its leader sees it.
+type ledGroup struct {
+	Group uint32
+	Term  uint64
+	// Load is commands per second, and negative until it has been measured.
+	Load float32
+	// In a condition only. Copying are the members that wait for a snapshot.
+	Voters, Learners, Copying []uint64
+}
+
+// cursor is a place in the stream of leaderships that one catalog leader has learned.
+type cursor struct {
+	Term, Serial uint64
+}
+
+// report goes from every member to the catalog's leader, which answers with news.
+type report struct {
+	Boot      uint64
+	Version   uint64
+	Cursor    cursor
+	Zone      string
+	DiskFull  bool
+	Unsteady  bool // stuck, resigning or not vouched for
+	LedGroups []ledGroup
+	// Settles are the moves that the sender has finished.
+	Settles []catalog.Change
+}
+
+// pull asks any member for news.
+type pull struct {
+	Version uint64
+}
+
+// news brings a copy of the catalog up to Version, either whole or by the log
+// entries that end there.
+type news struct {
+	Version uint64
+	State   []byte
+	Entries [][]byte
+	// From the catalog's leader: the leaderships that it learned between two cursors.
+	Since, Cursor cursor
+	Leaders       []leadership
+}
+
+// ask goes to the catalog's leader. With no Change it is a linearizable read.
+type ask struct {
+	ID      uint64
+	Version uint64
+	Change  *catalog.Change
+	// Origin is the asker, if the ask and its answer go through another node.
+	Origin uint64
+}
+
+type answer struct {
+	ID, Origin    uint64
+	News          news
+	Space         catalog.Space
+	Code, Message string
+}
+
+type whoLeads struct {
+	Version uint64
+	Groups  []uint32
+}
+
+type leaders struct {
+	Leaders []leadership
+}
+
+// survey asks a node for its condition, for a status.
+type survey struct {
+	ID uint64
+}
+
+type condition struct {
+	ID              uint64
+	PID             int
+	DiskFull, Stuck bool
+	Unvouched       int
+	LedGroups       []ledGroup
+	// Stranger is the address of a node of another cluster that was heard lately.
+	Stranger string
+}

@@ -1,0 +1,255 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	// Members report every reportGap, or more slowly if the catalog's leader would
+	// then hear more than one report in reportGapPerMember.
+	reportGap, reportGapPerMember = 500 * time.Millisecond, 2 * time.Millisecond
+	// missedReports of silence make a member down, for planning.
+	missedReports = 4
+	pullGap       = 100 * time.Millisecond
+	// historyEntries and historyBytes bound the entries kept for copies that lag.
+	historyEntries, historyBytes = 512, 1 << 20
+	// farewellTime lets a removed node answer the command that removed it.
+	farewellTime = 250 * time.Millisecond
+	saveRetryGap = time.Second
+)
+
+var (
+	errForgotten = errors.New("another node has taken this one's place in the cluster")
+	errRemoved   = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
+)
+
+// catalogCopy keeps Cluster.state current, in memory and on disk. News comes from the
+// catalog's leader, or from any member that is ahead.
+type catalogCopy struct {
+	// history holds the entries that led to the latest version, oldest first.
+	history      [][]byte
+	historyBytes int
+	encoded      []byte // the latest version, if it has been asked for
+	// unapplied is set until the local replicas have been told of the latest version.
+	unapplied bool
+
+	saved    uint64
+	saving   bool
+	nextSave time.Duration
+
+	// leaveAt is when to stop, once the node has been removed.
+	leaveAt time.Duration
+
+	cursor cursor
+	// freshAt is when the catalog's leader was last heard.
+	freshAt time.Duration
+	// urgent brings the next report forward.
+	urgent               bool
+	lastReport, nextPull time.Duration
+	reportedTo           NodeID
+	nextSource           int
+}
+
+// adopt makes state the latest version. It may be called from inside the Host.
+func (c *Cluster) adopt(state *catalog.State) {
+	if state.Member(uint64(c.me.ID)) == nil {
+		if former := state.FormerMember(uint64(c.me.ID)); former == nil || former.State != catalog.Removed {
+			c.me.remember(state)
+			c.condemn(errForgotten)
+			return
+		}
+		c.copy.leaveAt = cmp.Or(c.copy.leaveAt, c.awake+farewellTime)
+	}
+	if c.state == nil {
+		c.leaders.open(len(state.Groups))
+	} else if len(state.Members) < len(c.state.Members) {
+		c.log.Info("a former node has left the cluster for good", "nodes", len(state.Members))
+	}
+	c.state, c.copy.encoded, c.copy.unapplied = state, nil, true
+	c.view.Store(topology.NewView(state))
+	c.listPeers()
+}
+
+// advance adopts state if it is news. entries are the last of those that made it.
+func (c *Cluster) advance(state *catalog.State, entries [][]byte) {
+	if state.Version <= c.state.Version || c.err != nil {
+		return
+	}
+	if state.Version != c.state.Version+uint64(len(entries)) {
+		c.copy.history, c.copy.historyBytes = nil, 0
+	}
+	for _, entry := range entries {
+		c.copy.history, c.copy.historyBytes = append(c.copy.history, entry), c.copy.historyBytes+len(entry)
+	}
+	for len(c.copy.history) > historyEntries || c.copy.historyBytes > historyBytes {
+		c.copy.history, c.copy.historyBytes = c.copy.history[1:], c.copy.historyBytes-len(c.copy.history[0])
+	}
+	c.adopt(state)
+}
+
+func (c *Cluster) encodedState() []byte {
+	if c.copy.encoded == nil {
+		c.copy.encoded = wire.Append(nil, c.state)
+	}
+	return c.copy.encoded
+}
+
+// newsSince returns what a copy at version lacks.
+func (c *Cluster) newsSince(version uint64) *news {
+	m := &news{Version: c.state.Version}
+	switch behind := int(c.state.Version - version); {
+	case version >= c.state.Version:
+	case version > 0 && behind <= len(c.copy.history):
+		m.Entries = c.copy.history[len(c.copy.history)-behind:]
+	default:
+		m.State = c.encodedState()
+	}
+	return m
+}
+
+func (c *Cluster) offerNews(to NodeID, version uint64) {
+	if version < c.state.Version {
+		c.post(to, kindNews, c.newsSince(version))
+	}
+}
+
+func (c *Cluster) onNews(m *news) {
+	if err := c.catchUp(m); err != nil {
+		c.log.Warn("dropped news of the catalog", "error", err)
+		return
+	}
+	c.learnLeaders(m.Leaders)
+	if m.Cursor.Term == 0 {
+		return
+	}
+	if m.Since == c.copy.cursor || m.Since == (cursor{}) {
+		c.copy.cursor = m.Cursor
+	}
+	if m.Version == c.state.Version {
+		c.copy.freshAt = c.awake
+	}
+	c.copy.urgent = c.copy.urgent || m.Version > c.state.Version
+}
+
+func (c *Cluster) catchUp(m *news) error {
+	behind := int(m.Version - c.state.Version)
+	switch {
+	case m.Version <= c.state.Version:
+	case len(m.State) > 0:
+		state, err := decodeState(m.State)
+		if err != nil {
+			return err
+		}
+		c.advance(state, nil)
+	case behind <= len(m.Entries):
+		state, entries := c.state, m.Entries[len(m.Entries)-behind:]
+		for _, data := range entries {
+			var entry catalog.Entry
+			if _, err := entry.UnmarshalMsg(data); err != nil {
+				return err
+			}
+			state, _ = state.Apply(entry.Changes)
+		}
+		c.advance(state, entries)
+	}
+	return nil
+}
+
+// notePeerVersion pulls from a peer that is ahead, if the catalog's leader is not
+// keeping this node informed.
+func (c *Cluster) notePeerVersion(from NodeID, version uint64) {
+	if version > c.state.Version && c.awake >= c.copy.nextPull && c.outOfTouch() {
+		c.copy.nextPull = c.awake + pullGap
+		c.post(from, kindPull, &pull{c.state.Version})
+	}
+}
+
+func (c *Cluster) reportGap() time.Duration { return c.scaled(reportGap, reportGapPerMember) }
+
+func (c *Cluster) outOfTouch() bool {
+	return c.copy.freshAt == 0 || c.awake-c.copy.freshAt > c.reportGap()*3/2
+}
+
+func (c *Cluster) tickNews() {
+	if c.copy.leaveAt != 0 && c.awake >= c.copy.leaveAt {
+		c.err = errRemoved
+		return
+	}
+	c.saveCopy()
+	leader, gap := c.catalogLeader(), c.reportGap()
+	if c.copy.urgent || leader != c.copy.reportedTo {
+		gap /= 16
+	} else if c.outOfTouch() {
+		gap /= 2
+	}
+	if c.awake-c.copy.lastReport < gap {
+		return
+	}
+	if c.outOfTouch() && (leader == 0 || leader == c.copy.reportedTo) {
+		c.Refresh(c.state.OwnGroup())
+		c.pullFromAnyone()
+	}
+	c.copy.lastReport, c.copy.reportedTo, c.copy.urgent = c.awake, leader, false
+	if leader != 0 {
+		c.post(leader, kindReport, &report{
+			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
+			Unsteady:  c.replicas.resigning || c.host.Stuck() || c.host.Unvouched() > 0,
+			LedGroups: c.ledGroups(false), Settles: c.settles(),
+		})
+	}
+}
+
+// pullFromAnyone tries one member and one address of Join, in turn. It finds the
+// cluster again after the catalog, or every node, has moved.
+func (c *Cluster) pullFromAnyone() {
+	c.copy.nextSource++
+	turn := c.copy.nextSource + int(c.boot>>40)
+	if id := NodeID(c.state.Members[turn%len(c.state.Members)].ID); id != c.me.ID {
+		c.post(id, kindPull, &pull{c.state.Version})
+	}
+	if len(c.me.Join) > 0 {
+		if addr := c.me.Join[turn%len(c.me.Join)]; addr != c.me.Addr {
+			c.postAt(addr, kindPull, &pull{c.state.Version})
+		}
+	}
+}
+
+func (c *Cluster) onReport(from NodeID, m *report) {
+	if office := c.office(); office != nil && c.state.Member(uint64(from)) != nil {
+		office.hear(from, m)
+		return
+	}
+	c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
+}
+
+// saveCopy writes the latest version. Nothing waits for it: an older one is only a
+// worse starting point after a restart.
+func (c *Cluster) saveCopy() {
+	if c.copy.saving || c.copy.saved == c.state.Version || c.awake < c.copy.nextSave {
+		return
+	}
+	c.copy.saving, c.copy.nextSave = true, c.awake+c.scaled(0, 5*time.Millisecond)
+	state, me := c.state, c.me
+	me.remember(state)
+	moved := !slices.Equal(me.Known, c.me.Known)
+	var err error
+	c.env.Go(func() {
+		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil && moved {
+			err = c.folder.writeIdentity(me)
+		}
+	}, func() {
+		if c.copy.saving = false; err == nil {
+			c.copy.saved, c.me.Known = state.Version, me.Known
+			return
+		}
+		c.copy.nextSave = c.awake + saveRetryGap
+		c.log.Warn("cannot save the catalog", "error", err)
+	})
+}

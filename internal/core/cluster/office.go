@@ -1,0 +1,282 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+const (
+	// maxQueued bounds the changes and the reads that wait. Senders repeat what is dropped.
+	maxQueued = 2 * limits.Shards
+	// entryBytes ends a batch of changes.
+	entryBytes = 1 << 20
+	// In a large cluster, versions are made and pushed less often.
+	proposalGapPerMember, pushGapPerMember = 100 * time.Microsecond, time.Millisecond
+	reinstateAfter                         = 2 * time.Second
+	ticketLife                             = 5 * time.Second
+)
+
+// office is the catalog leader's duties: it orders changes, confirms reads, tells
+// every member the news, and plans. It lives for one term, in memory only.
+type office struct {
+	c      *Cluster
+	keeper *keeper
+	term   uint64
+	since  time.Duration
+
+	// queued wait for proposed, the one entry in flight.
+	queued, proposed []petition
+	joining          map[uint64]bool
+	reads            []read
+	ticket           uint64
+	unconfirmed      bool // some read has no ticket yet
+
+	members map[NodeID]*attendee
+	groups  []groupReport
+	// serial counts the leaderships learned.
+	serial uint64
+
+	pushed                 cursor
+	pushedVersion          uint64
+	nextProposal, nextPush time.Duration
+	planner                planner
+}
+
+// petition is a change and, if someone waits for its result, the ask that brought it.
+type petition struct {
+	change catalog.Change
+	from   NodeID
+	ask    *ask
+}
+
+type read struct {
+	from   NodeID
+	ask    *ask
+	ticket uint64
+}
+
+// attendee is a member that has reported in this term.
+type attendee struct {
+	boot               uint64
+	heard, steadySince time.Duration
+	// backSince is its first report as a replaced member since its successor was last heard.
+	backSince time.Duration
+	diskFull  bool
+	// version and cursor are as far as it has been told.
+	version uint64
+	cursor  cursor
+}
+
+type groupReport struct {
+	leader       NodeID
+	term, serial uint64
+	load         float64
+	// pinnedUntil keeps the planner from moving the leader again. heir is where it last sent it.
+	pinnedUntil time.Duration
+	heir        NodeID
+}
+
+func newOffice(k *keeper, term uint64) *office {
+	return &office{
+		c: k.c, keeper: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
+		members: map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
+	}
+}
+
+func (o *office) enqueue(p petition) bool {
+	if len(o.queued) >= maxQueued {
+		return false
+	}
+	o.queued = append(o.queued, p)
+	return true
+}
+
+// admit lets a node join once it has shown, by returning a ticket, that it gets the
+// mail for its address. So neither a late hello nor a wrong --advertise can replace a
+// living member.
+func (o *office) admit(fromAddr string, m *hello) {
+	c, issued := o.c, time.Duration(m.Ticket)
+	valid := issued > o.since && issued <= c.awake+1 && c.awake-issued < ticketLife && m.Member.Addr == fromAddr
+	old := c.state.MemberAt(fromAddr)
+	if old != nil && (NodeID(old.ID) == c.me.ID || c.peer(NodeID(old.ID)).addr == fromAddr && c.peer(NodeID(old.ID)).heard >= issued) {
+		valid = false
+	}
+	switch {
+	case c.state.FormerMember(m.Member.ID) != nil:
+		c.postAt(fromAddr, kindNews, c.newsSince(0))
+	case old == nil && len(c.state.Members) >= limits.Nodes:
+		c.postAt(fromAddr, kindReferral, &referral{Refusal: "it has the largest number of nodes already"})
+	case !valid:
+		c.postAt(fromAddr, kindReferral, &referral{Leader: c.me.Addr, Ticket: uint64(c.awake + 1)})
+	case !o.joining[m.Member.ID]:
+		o.joining[m.Member.ID] = o.enqueue(petition{change: catalog.Change{Kind: catalog.Join, Member: &m.Member}})
+	}
+}
+
+// asker is the node that made an ask which came from that one.
+func (m *ask) asker(from NodeID) NodeID { return cmp.Or(NodeID(m.Origin), from) }
+
+func (c *Cluster) onAsk(from NodeID, m *ask) {
+	o := c.office()
+	switch {
+	case o == nil && NodeID(m.Origin) == from && c.catalogLeader() != 0:
+		c.post(c.catalogLeader(), kindAsk, m)
+	case o == nil:
+		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
+	case m.Change != nil:
+		same := func(p petition) bool { return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from) }
+		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) {
+			o.enqueue(petition{*m.Change, from, m})
+		}
+	case len(o.reads) < maxQueued:
+		o.reads, o.unconfirmed = append(o.reads, read{from, m, o.ticket + 1}), true
+	}
+}
+
+func (o *office) hear(from NodeID, m *report) {
+	c := o.c
+	a := o.members[from]
+	if a == nil {
+		a = &attendee{}
+		o.members[from] = a
+	}
+	if a.boot != m.Boot || m.Unsteady || !o.isUp(from) {
+		a.steadySince = c.awake
+	}
+	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
+	for _, led := range m.LedGroups {
+		o.noteLeader(from, led)
+	}
+	for _, settle := range m.Settles {
+		if group := &c.state.Groups[settle.Group]; group.Moving() && group.Epoch == settle.Epoch {
+			o.enqueue(petition{change: settle})
+		}
+	}
+	if listed, addr := c.state.Member(uint64(from)), c.addrOf(from); listed.Addr != addr || listed.Zone != m.Zone {
+		o.enqueue(petition{change: catalog.Change{Kind: catalog.Relocate, Member: &catalog.Member{ID: listed.ID, Addr: addr, Zone: m.Zone}}})
+	}
+	o.considerReinstating(from, a)
+	o.tell(from, a)
+}
+
+// considerReinstating handles a folder that is back at its address before an empty one had
+// taken over from it. The successor can then never finish, and this one has the data.
+func (o *office) considerReinstating(id NodeID, a *attendee) {
+	c, member := o.c, o.c.state.Member(uint64(id))
+	successor := c.state.MemberAt(member.Addr)
+	if member.State != catalog.Replaced || successor == nil || NodeID(successor.ID) == c.me.ID {
+		a.backSince = 0
+		return
+	}
+	// One report may be a straggler from its former life.
+	if a.backSince <= c.peer(NodeID(successor.ID)).heard {
+		a.backSince = c.awake
+	} else if c.awake-a.backSince >= reinstateAfter {
+		o.enqueue(petition{change: catalog.Change{Kind: catalog.Reinstate, Member: &catalog.Member{ID: member.ID}}})
+	}
+}
+
+func (o *office) isUp(id NodeID) bool {
+	a := o.members[id]
+	return a != nil && o.c.awake-a.heard < missedReports*o.c.reportGap() && !o.c.isDown(id)
+}
+
+func (o *office) noteLeader(node NodeID, led ledGroup) {
+	group := &o.groups[led.Group]
+	if led.Term < group.term {
+		return
+	}
+	if led.Term > group.term {
+		o.serial++
+		group.leader, group.term, group.serial = node, led.Term, o.serial
+		if node == group.heir && group.isBusy() {
+			group.pinnedUntil = o.c.awake + busyPinTime
+		}
+		group.heir = 0
+	}
+	if led.Load >= 0 {
+		group.load = float64(led.Load)
+	}
+}
+
+// tell sends a member what it has not been told.
+func (o *office) tell(id NodeID, a *attendee) {
+	m := o.c.newsSince(a.version)
+	if m.Cursor = (cursor{o.term, o.serial}); a.cursor.Term == o.term {
+		m.Since = a.cursor
+	}
+	for number := 0; m.Since != m.Cursor && number < len(o.groups); number++ {
+		if group := &o.groups[number]; group.serial > m.Since.Serial {
+			m.Leaders = append(m.Leaders, leadership{uint32(number), group.term, uint64(group.leader)})
+		}
+	}
+	a.version, a.cursor = m.Version, m.Cursor
+	o.c.post(id, kindNews, m)
+}
+
+func (o *office) flush() {
+	c := o.c
+	if o.unconfirmed {
+		o.ticket++
+		o.unconfirmed = false
+		o.keeper.group.Confirm(o.ticket)
+	}
+	if len(o.queued) > 0 && len(o.proposed) == 0 && c.awake+time.Millisecond >= o.nextProposal {
+		o.propose()
+	}
+	latest := cursor{o.term, o.serial}
+	if (o.pushed != latest || o.pushedVersion != c.state.Version) && c.awake+pushGapPerMember*8 >= o.nextPush {
+		o.pushed, o.pushedVersion, o.nextPush = latest, c.state.Version, c.awake+c.scaled(0, pushGapPerMember)
+		for _, member := range c.state.Members {
+			id := NodeID(member.ID)
+			if a := o.members[id]; o.isUp(id) && (a.cursor != latest || a.version < c.state.Version) {
+				o.tell(id, a)
+			}
+		}
+	}
+}
+
+func (o *office) propose() {
+	var changes []catalog.Change
+	for size := 0; len(changes) < len(o.queued) && size < entryBytes; {
+		change := o.queued[len(changes)].change
+		changes, size = append(changes, change), size+change.Msgsize()
+	}
+	if o.keeper.propose(changes) {
+		o.proposed, o.queued = o.queued[:len(changes):len(changes)], o.queued[len(changes):]
+		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
+	}
+}
+
+// applied answers for the entry in flight. A leader applies no other.
+func (o *office) applied(results []catalog.Result) {
+	c := o.c
+	for i, p := range o.proposed {
+		if p.change.Kind == catalog.Join {
+			delete(o.joining, p.change.Member.ID)
+			c.log.Info("a node joined", "addr", p.change.Member.Addr)
+			c.offerNews(NodeID(p.change.Member.ID), 0)
+		}
+		if p.ask == nil {
+			continue
+		}
+		m := &answer{ID: p.ask.ID, Origin: p.ask.Origin, News: *c.newsSince(p.ask.Version), Space: results[i].Space}
+		if err := results[i].Err; err != nil {
+			m.Code, m.Message = string(err.Code), err.Message
+		}
+		c.post(p.from, kindAnswer, m)
+	}
+	o.proposed = nil
+}
+
+func (o *office) confirmed(ticket uint64) {
+	for len(o.reads) > 0 && o.reads[0].ticket <= ticket {
+		r := o.reads[0]
+		o.reads = o.reads[1:]
+		o.c.post(r.from, kindAnswer, &answer{ID: r.ask.ID, Origin: r.ask.Origin, News: *o.c.newsSince(r.ask.Version)})
+	}
+}

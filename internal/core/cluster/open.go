@@ -1,0 +1,207 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+const (
+	defaultReplicas     = 3
+	defaultRebuildAfter = time.Minute
+	// knownAddrs bounds identity.Known.
+	knownAddrs = 16
+)
+
+// Open starts a node from its data folder, and repairs the folder if it must. It
+// never waits for the network.
+func Open(e env.Env, config Config, app App) (*Cluster, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	f, err := lockFolder(e.Disk(), config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c, err := open(e, config, app, f, nil)
+	if isDamage(err) {
+		c, err = open(e, config, app, f, err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.lock.Close())
+	}
+	return c, nil
+}
+
+func (c *Config) complete() error {
+	c.Shards, c.Replicas = cmp.Or(c.Shards, limits.DefaultShards), cmp.Or(c.Replicas, defaultReplicas)
+	c.RebuildAfter = cmp.Or(c.RebuildAfter, defaultRebuildAfter)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	switch {
+	case c.Shards < 1 || c.Shards > limits.Shards:
+		return fmt.Errorf("a cluster has from 1 to %d shards, not %d", limits.Shards, c.Shards)
+	case c.Replicas < 1 || c.Replicas > limits.Replicas:
+		return fmt.Errorf("a shard has from 1 to %d replicas, not %d", limits.Replicas, c.Replicas)
+	case c.RebuildAfter < 0:
+		return errors.New("the time before a dead node's replicas are rebuilt cannot be negative")
+	}
+	return nil
+}
+
+// checkpointBytes returns how much log, and how much unsaved state, call for a checkpoint.
+// The second is well before a small store would stop for one. The first is larger, because
+// a campaign's results are mostly collected before they need saving.
+func (c *Config) checkpointBytes() (log, unsaved int64) {
+	const largestDefault = 64 << 20
+	unsaved = min(c.MemoryBytes/16, largestDefault)
+	return cmp.Or(c.LogBytes, 3*unsaved), cmp.Or(c.LogBytes, unsaved)
+}
+
+// open makes one attempt. damage is what the attempt before it found.
+func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster, error) {
+	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
+	c.peers = peers{byID: map[NodeID]*peer{}, serial: e.Random() >> 2}
+	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
+	state, err := c.loadFolder(damage)
+	if err != nil {
+		return nil, err
+	}
+	if state != nil {
+		c.adopt(state)
+		c.copy.saved = state.Version
+	} else {
+		c.seeker = newSeeker(c)
+	}
+	c.engine, err = store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: config.MemoryBytes, Cores: config.Cores, Log: c.log})
+	if err != nil {
+		return nil, err
+	}
+	logBytes, unsavedBytes := config.checkpointBytes()
+	c.host, err = consensus.Open(e, consensus.Config{
+		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
+		MemoryDir: config.MemoryDir, Headroom: envelopeBytes, Log: c.log,
+		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
+		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
+	}, c.engine, owner{c})
+	if err != nil {
+		for _, machine := range c.replicas.opening {
+			machine.Close()
+		}
+		_ = c.engine.Close() // the first error says what is wrong
+		return nil, err
+	}
+	c.replicas.opening = nil
+	return c, nil
+}
+
+// loadFolder sets c.me, and returns the saved catalog if the node has joined.
+func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
+	if err := c.folder.refuseUnfinishedRestore(); err != nil {
+		return nil, err
+	}
+	state, stateErr := c.folder.readCatalog()
+	if stateErr != nil && !lost(stateErr) {
+		return nil, stateErr
+	}
+	me, err := c.folder.readIdentity()
+	switch {
+	case err != nil && !lost(err):
+		return nil, err
+	case err != nil:
+		me = identity{ID: c.newID(), fresh: true}
+		if c.folder.hasData() {
+			damage = err
+		}
+	case me.Condemned != "":
+		damage = errors.New(me.Condemned)
+	case me.Joined && stateErr != nil:
+		damage = stateErr
+	}
+	if state != nil && (me.Joined || damage != nil) {
+		me.remember(state)
+	}
+	if err = me.takeFlags(&c.config); err != nil {
+		return nil, err
+	}
+	if damage != nil {
+		if me, err = c.startAfresh(me, damage); err != nil {
+			return nil, err
+		}
+	}
+	if c.me = me; !me.Joined {
+		state = nil
+	}
+	if err = c.folder.writeIdentity(me); err != nil {
+		if !me.Joined {
+			return nil, err
+		}
+		c.log.Warn("cannot save the node's flags", "error", err) // a full disk must not keep a node from starting
+	}
+	return state, c.folder.makeData()
+}
+
+func (c *Cluster) newID() NodeID { return NodeID(max(c.env.Random(), 1)) }
+
+// startAfresh gives up an identity and its data. Raft assumes that a member never
+// forgets, so the node can only go on as another one.
+func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
+	if err := me.refuseRepair(damage); err != nil {
+		return me, err
+	}
+	c.log.Warn("setting this node's data aside; it will rejoin as a new node and copy its replicas from the others", "cause", damage)
+	me.ID, me.fresh, me.Joined, me.Repaired, me.Condemned = c.newID(), true, false, true, damage.Error()
+	if err := c.folder.writeIdentity(me); err != nil {
+		return me, err
+	}
+	me.Condemned = ""
+	return me, c.folder.setAside(uint64(me.ID))
+}
+
+// refuseRepair keeps the data in place if the cluster cannot go on without it.
+func (me *identity) refuseRepair(damage error) error {
+	if me.Replicas == 0 || me.Replicas >= 3 || me.GatewayOnly || errors.Is(damage, errForgotten) || me.Condemned != "" {
+		return nil
+	}
+	return fmt.Errorf("%w. With --replicas %d the other nodes cannot rebuild it, so the data folder was left as it is", damage, me.Replicas)
+}
+
+// remember keeps enough of the catalog to find the cluster again without it.
+func (me *identity) remember(state *catalog.State) {
+	me.Cluster, me.Replicas, me.Known = state.Cluster, state.Replicas, nil
+	for _, id := range state.Groups[state.OwnGroup()].Voters {
+		me.Known = append(me.Known, state.Member(id).Addr)
+	}
+	for _, member := range state.Members {
+		if len(me.Known) < knownAddrs && !slices.Contains(me.Known, member.Addr) {
+			me.Known = append(me.Known, member.Addr)
+		}
+	}
+}
+
+func (me *identity) takeFlags(config *Config) error {
+	me.Addr, me.Zone = cmp.Or(config.Addr, me.Addr), cmp.Or(config.Zone, me.Zone)
+	if len(config.Join) > 0 {
+		me.Join = config.Join
+	}
+	switch {
+	case me.Addr == "":
+		return errors.New("a new node needs an address")
+	case config.GatewayOnly && !me.GatewayOnly && me.Joined:
+		return errors.New("a node that holds replicas cannot become a gateway only; remove it, and start one from an empty folder")
+	}
+	me.GatewayOnly = me.GatewayOnly || config.GatewayOnly
+	return nil
+}
+
+func (me *identity) member() catalog.Member {
+	return catalog.Member{ID: uint64(me.ID), Addr: me.Addr, Zone: me.Zone, GatewayOnly: me.GatewayOnly}
+}

@@ -1,0 +1,210 @@
+// Package placement decides where replicas and leaders should be. It is pure: the
+// same input gives the same plan.
+package placement
+
+import (
+	"cmp"
+	"net"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+)
+
+// Health is what the catalog's leader knows of a member.
+type Health struct {
+	// Up members were heard from just now. Lost ones have been silent for so long that
+	// their replicas should be rebuilt elsewhere.
+	Up, Lost bool
+	// Steady members have been up for long enough to be handed leaderships.
+	Steady   bool
+	DiskFull bool
+}
+
+// Bounds on the moves in progress, so that copying never crowds out requests.
+const (
+	maxArriving = 16
+	maxLeaving  = 64
+)
+
+// sameZone outweighs any number of shared hosts within one group.
+const sameZone = 100
+
+type node struct {
+	id         uint64
+	host, zone int // numbered from 1; zone 0 is none
+	// keeps is false if the node's replicas must go, and takes if it can be given none.
+	keeps, takes      bool
+	up                bool
+	replicas          int
+	arriving, leaving int
+}
+
+// layout is the members with their counts of replicas.
+type layout struct {
+	nodes []*node
+	byID  map[uint64]*node
+}
+
+func newLayout(members []catalog.Member, health func(id uint64) Health) *layout {
+	l := &layout{byID: make(map[uint64]*node, len(members))}
+	numbers := map[string]int{"": 0}
+	number := func(name string) int {
+		if _, ok := numbers[name]; !ok {
+			numbers[name] = len(numbers)
+		}
+		return numbers[name]
+	}
+	for i := range members {
+		member, h := &members[i], health(members[i].ID)
+		host, _, _ := net.SplitHostPort(member.Addr) // an odd address counts as the unnamed host
+		n := &node{
+			id: member.ID, host: number(host), zone: number(member.Zone), up: h.Up,
+			keeps: member.Stores() && !h.Lost, takes: member.Stores() && h.Up && !h.DiskFull,
+		}
+		l.nodes, l.byID[n.id] = append(l.nodes, n), n
+	}
+	return l
+}
+
+// crowding says how much n has in common with the other replicas of its group.
+func (n *node) crowding(others []*node) (score int) {
+	for _, other := range others {
+		if n.zone != 0 && n.zone == other.zone {
+			score += sameZone
+		}
+		if n.host == other.host {
+			score++
+		}
+	}
+	return score
+}
+
+// best returns the node to put beside others: the least crowded, then the
+// emptiest. Ties go to the first, which keeps the same nodes together in many
+// groups, and so keeps each node's number of peers small.
+func (l *layout) best(others []*node, except *node) (best *node, crowding int) {
+	for _, n := range l.nodes {
+		if !n.takes || n == except || best != nil && crowding == 0 && n.replicas >= best.replicas || slices.Contains(others, n) {
+			continue
+		}
+		if c := n.crowding(others); best == nil || c < crowding || c == crowding && n.replicas < best.replicas {
+			best, crowding = n, c
+		}
+	}
+	return best, crowding
+}
+
+// Initial places groups of replicas voters each on members, of which at least that
+// many must store. The first voter of each group should be its first leader.
+func Initial(members []catalog.Member, groups, replicas int) [][]uint64 {
+	l := newLayout(members, func(uint64) Health { return Health{Up: true} })
+	leads := map[uint64]int{}
+	rows := make([][]uint64, groups)
+	for g := range rows {
+		var chosen []*node
+		for range replicas {
+			n, _ := l.best(chosen, nil)
+			n.replicas++
+			chosen, rows[g] = append(chosen, n), append(rows[g], n.id)
+		}
+		slices.SortStableFunc(rows[g], func(a, b uint64) int { return cmp.Compare(leads[a], leads[b]) })
+		leads[rows[g][0]]++
+	}
+	return rows
+}
+
+// MoveReplicas returns the Retarget changes to make now. It first replaces voters
+// that must go. Then, in groups that are whole and at rest, quietest first, it
+// separates replicas that share a zone or host and evens out the nodes' counts. Each
+// such move lowers the crowding or the spread of counts, so the moves come to an end.
+func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shard) []catalog.Change {
+	l := newLayout(s.Members, health)
+	order := make([]int, len(s.Groups))
+	for g := range s.Groups {
+		order[g] = g
+		l.count(&s.Groups[g])
+	}
+	if changes, lacking := l.replicate(s); lacking {
+		return changes
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shards[a].Load, shards[b].Load) })
+
+	var changes []catalog.Change
+	moved := make([]bool, len(s.Groups))
+	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.improve} {
+		for _, g := range order {
+			if moved[g] {
+				continue
+			}
+			group := &s.Groups[g]
+			voters := l.lookUp(group.Voters)
+			place, to := choose(group, voters)
+			if to == nil || to.arriving >= maxArriving {
+				continue
+			}
+			voters[place].replicas--
+			voters[place].leaving++
+			to.replicas++
+			to.arriving++
+			ids := slices.Clone(group.Voters)
+			ids[place], moved[g] = to.id, true
+			changes = append(changes, catalog.Change{Kind: catalog.Retarget, Group: uint32(g), Epoch: group.Epoch, Voters: ids})
+		}
+	}
+	return changes
+}
+
+// count adds a group to the nodes' counts. The catalog does not say which voter of
+// a moving group is the new one, so all are counted as receiving.
+func (l *layout) count(group *catalog.Group) {
+	for _, n := range l.lookUp(group.Voters) {
+		n.replicas++
+		if group.Moving() {
+			n.arriving++
+		}
+	}
+	for _, n := range l.lookUp(group.Leaving) {
+		n.leaving++
+	}
+}
+
+func (l *layout) lookUp(ids []uint64) []*node {
+	nodes := make([]*node, len(ids))
+	for i, id := range ids {
+		nodes[i] = l.byID[id]
+	}
+	return nodes
+}
+
+func without(nodes []*node, place int) []*node { return slices.Concat(nodes[:place], nodes[place+1:]) }
+
+func (l *layout) repair(_ *catalog.Group, voters []*node) (place int, to *node) {
+	place = slices.IndexFunc(voters, func(n *node) bool { return !n.keeps })
+	if place < 0 {
+		return 0, nil
+	}
+	to, _ = l.best(without(voters, place), voters[place])
+	return place, to
+}
+
+func (l *layout) improve(group *catalog.Group, voters []*node) (place int, to *node) {
+	if group.Moving() || slices.ContainsFunc(voters, func(n *node) bool { return !n.up }) {
+		return 0, nil
+	}
+	bestRelief, bestGap := 0, 1
+	for i, from := range voters {
+		if from.leaving >= maxLeaving {
+			continue
+		}
+		others := without(voters, i)
+		candidate, crowding := l.best(others, from)
+		if candidate == nil {
+			continue
+		}
+		relief, gap := from.crowding(others)-crowding, from.replicas-candidate.replicas
+		if relief > bestRelief || relief == bestRelief && gap > bestGap {
+			place, to, bestRelief, bestGap = i, candidate, relief, gap
+		}
+	}
+	return place, to
+}

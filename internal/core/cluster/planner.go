@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/cluster/placement"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+)
+
+const (
+	planGap, planGapPerMember = 250 * time.Millisecond, 500 * time.Microsecond
+	// steadyTime is how long a node must be up before it is handed leaderships.
+	steadyTime = 3 * time.Second
+	// busyPinTime is how long a busy shard's leader stays after a move.
+	busyPinTime = 30 * time.Second
+)
+
+// planner runs package placement for the office, off the loop.
+type planner struct {
+	running bool
+	next    time.Duration
+	// Replicas are planned again only when one of these has changed.
+	idleVersion uint64
+	idleHealth  map[uint64]placement.Health
+}
+
+func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad }
+
+func (o *office) tick() {
+	c, p := o.c, &o.planner
+	// Until all have had time to report, silence means nothing.
+	if p.running || c.awake < p.next || len(o.members) < len(c.state.Members) && c.awake-o.since < c.reportGap() {
+		return
+	}
+	p.running, p.next = true, c.awake+c.scaled(planGap, planGapPerMember)
+	state, health, shards := c.state, o.health(), o.shards()
+	planReplicas := state.Version != p.idleVersion || !maps.Equal(health, p.idleHealth)
+	var changes []catalog.Change
+	var handovers []placement.Handover
+	c.env.Go(func() {
+		lookUp := func(id uint64) placement.Health { return health[id] }
+		if planReplicas {
+			changes = placement.MoveReplicas(state, lookUp, shards)
+		}
+		handovers = placement.MoveLeaders(state, lookUp, shards)
+	}, func() {
+		if p.running = false; c.office() != o {
+			return
+		}
+		if len(changes) == 0 {
+			p.idleVersion, p.idleHealth = state.Version, health
+		}
+		// A plan counts moves that the catalog shows, so it must not pile on one that it does not show yet.
+		if !slices.ContainsFunc(slices.Concat(o.queued, o.proposed), func(p petition) bool { return p.change.Kind == catalog.Retarget }) {
+			for _, change := range changes {
+				o.enqueue(petition{change: change})
+			}
+		}
+		o.requestHandovers(handovers)
+	})
+}
+
+func (o *office) health() map[uint64]placement.Health {
+	c := o.c
+	maps.DeleteFunc(o.members, func(id NodeID, _ *attendee) bool { return c.state.Member(uint64(id)) == nil })
+	health := make(map[uint64]placement.Health, len(c.state.Members))
+	for _, member := range c.state.Members {
+		id := NodeID(member.ID)
+		a := o.members[id]
+		if a == nil {
+			// Its silence counts from now.
+			a = &attendee{heard: c.awake - missedReports*c.reportGap()}
+			o.members[id] = a
+		}
+		up := o.isUp(id)
+		health[member.ID] = placement.Health{
+			Up: up, Steady: up && c.awake-a.steadySince >= steadyTime, DiskFull: a.diskFull,
+			Lost: c.awake-a.heard > c.config.RebuildAfter+missedReports*c.reportGap(),
+		}
+	}
+	return health
+}
+
+// shards shows a leadership that is being handed over as if it had arrived.
+func (o *office) shards() []placement.Shard {
+	shards := make([]placement.Shard, len(o.groups))
+	for i, group := range o.groups {
+		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil}
+		if group.heir != 0 && shards[i].Pinned {
+			shards[i].Leader = uint64(group.heir)
+		}
+	}
+	return shards
+}
+
+func (o *office) requestHandovers(handovers []placement.Handover) {
+	requests := map[uint64][]leadership{}
+	for _, h := range handovers {
+		group := &o.groups[h.Group]
+		group.heir, group.pinnedUntil = NodeID(h.To), o.c.awake+missedReports*o.c.reportGap()
+		requests[h.From] = append(requests[h.From], leadership{h.Group, group.term, h.To})
+	}
+	for _, from := range slices.Sorted(maps.Keys(requests)) {
+		o.c.post(NodeID(from), kindHandover, &leaders{requests[from]})
+	}
+}

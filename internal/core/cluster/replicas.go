@@ -1,0 +1,362 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+)
+
+const (
+	loadSampleGap = time.Second
+	// leastTerm lets a leader that must go first serve the calls that waited for its election.
+	leastTerm = 2 * time.Second
+	// giveUpAfter is the silence that tells a dead node from one that restarts while it is removed.
+	giveUpAfter = 10 * time.Second
+)
+
+// replicas is the groups that this node leads, and its work on them.
+type replicas struct {
+	led []*replica // by group
+	// stirred is set when some led group may not be where the catalog wants it.
+	stirred    bool
+	resigning  bool
+	nextSample time.Duration
+	// opening holds the machines made while the Host opens.
+	opening []consensus.Machine
+}
+
+// replica wraps a Machine to learn when it leads.
+type replica struct {
+	consensus.Machine
+	c     *Cluster
+	group uint32
+
+	term  uint64
+	since time.Duration
+	// unsettled is set until the group's members are known to be the catalog's Voters.
+	unsettled bool
+	settle    *catalog.Change
+
+	load      float64
+	commands  uint64
+	sampledAt time.Duration
+}
+
+func (r *replica) Apply(index uint64, data []byte) {
+	r.c.stirredAt = r.c.awake
+	r.Machine.Apply(index, data)
+}
+
+func (r *replica) Lead(term uint64) {
+	*r = replica{Machine: r.Machine, c: r.c, group: r.group, term: term, since: r.c.awake, unsettled: true, load: -1}
+	at, _ := r.c.ledIndex(r.group)
+	r.c.replicas.led = slices.Insert(r.c.replicas.led, at, r)
+	r.c.replicas.stirred, r.c.copy.urgent = true, true
+	r.Machine.Lead(term)
+}
+
+func (r *replica) Follow() {
+	if at, ok := r.c.ledIndex(r.group); ok {
+		r.c.replicas.led = slices.Delete(r.c.replicas.led, at, at+1)
+	}
+	r.Machine.Follow()
+}
+
+func (c *Cluster) ledIndex(group uint32) (int, bool) {
+	return slices.BinarySearchFunc(c.replicas.led, group, func(r *replica, group uint32) int { return cmp.Compare(r.group, group) })
+}
+
+// owner is the Cluster as its consensus.Host sees it.
+type owner struct{ c *Cluster }
+
+func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) consensus.Machine {
+	c := o.c
+	r := &replica{c: c, group: group}
+	if group == c.state.OwnGroup() {
+		c.keeper = openKeeper(c, s, g)
+		r.Machine = c.keeper
+	} else {
+		r.Machine = c.app.OpenShard(group, s, g)
+	}
+	if c.host == nil {
+		c.replicas.opening = append(c.replicas.opening, r)
+	}
+	c.peers.stale = true
+	return r
+}
+
+func (r *replica) Fetch(entries [][]byte, ready func()) bool {
+	fetcher, ok := r.Machine.(consensus.Fetcher)
+	return ok && fetcher.Fetch(entries, ready)
+}
+
+func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
+	envelope{kindRaft, o.c.me.Cluster, o.c.me.ID, to}.appendTo(msg[:0])
+	o.c.transmit(to, lane, msg)
+}
+
+func (o owner) LeaderChanged(group uint32, leader NodeID, term uint64) {
+	o.c.stirredAt = o.c.awake
+	o.c.noteLocalLeader(group, leader, term)
+}
+
+func (o owner) MembersChanged(group uint32) {
+	c := o.c
+	c.peers.stale, c.stirredAt = true, c.awake
+	if c.leaders.groups[group].node == 0 {
+		c.Refresh(group) // a deleted replica hears no more
+	}
+	if at, ok := c.ledIndex(group); ok {
+		c.replicas.led[at].unsettled, c.replicas.stirred = true, true
+	}
+}
+
+// applyCatalog acts on the latest version.
+func (c *Cluster) applyCatalog() {
+	c.copy.unapplied = false
+	self, local := uint64(c.me.ID), c.host.Groups()
+	for _, number := range slices.Clone(local) {
+		if group := &c.state.Groups[number]; !group.Holds(self) {
+			c.host.Prune(number, membership(group.Settled))
+		}
+	}
+	for number := range c.state.Groups {
+		first := c.state.Groups[number].Settled
+		if first.Index != 0 || !slices.Contains(first.Replicas, catalog.Replica{Node: self}) {
+			continue
+		}
+		founders := make([]NodeID, len(first.Replicas))
+		for i, founder := range first.Replicas {
+			founders[i] = NodeID(founder.Node)
+		}
+		if err := c.host.Bootstrap(uint32(number), founders); err != nil {
+			c.err = err
+			return
+		}
+	}
+	for _, r := range c.replicas.led {
+		r.unsettled, r.settle, c.replicas.stirred = true, nil, true
+	}
+	c.rewatch()
+	c.finishAsks()
+}
+
+func membership(settled catalog.Configuration) consensus.Membership {
+	m := consensus.Membership{Index: settled.Index}
+	for _, r := range settled.Replicas {
+		m.Members = append(m.Members, consensus.Member{ID: r.ID, Node: NodeID(r.Node)})
+	}
+	return m
+}
+
+func (c *Cluster) tickReplicas() {
+	if c.awake >= c.replicas.nextSample {
+		c.replicas.nextSample = c.awake + loadSampleGap
+		for _, r := range c.replicas.led {
+			r.sampleLoad()
+		}
+	}
+	if !c.replicas.stirred {
+		return
+	}
+	c.replicas.stirred = false
+	for _, r := range slices.Clone(c.replicas.led) {
+		// A new leader first hears from the catalog, or it might undo a move that it has missed.
+		if r.unsettled && c.copy.freshAt > r.since {
+			r.steer()
+		}
+		c.replicas.stirred = c.replicas.stirred || r.unsettled
+	}
+}
+
+func (r *replica) sampleLoad() {
+	if r.group == r.c.state.OwnGroup() {
+		return
+	}
+	commands, now := r.c.app.Load(r.group), r.c.env.Now()
+	if r.sampledAt != 0 && now > r.sampledAt && commands >= r.commands {
+		rate := float64(commands-r.commands) / (now - r.sampledAt).Seconds()
+		if r.load < 0 {
+			r.load = rate
+		}
+		r.load += (rate - r.load) / 2
+	}
+	r.commands, r.sampledAt = commands, now
+}
+
+// steer takes one step towards the catalog's Voters. A voter that may be needed again is
+// removed only after its successor votes, so a move never costs redundancy. One that was given
+// up goes just before: beside it, the rest would be too few to vouch for a successor that
+// reboots. Steps that fail are taken again on the next tick.
+func (r *replica) steer() {
+	c, want := r.c, &r.c.state.Groups[r.group]
+	status, _ := c.host.Status(r.group)
+	if status.Busy {
+		return
+	}
+	var extra []consensus.Member
+	voters := 0
+	for _, member := range status.Members {
+		if !slices.Contains(want.Voters, uint64(member.Node)) {
+			extra = append(extra, member)
+		}
+		if !member.Learner {
+			voters++
+		}
+	}
+	slices.SortStableFunc(extra, func(a, b consensus.Member) int { return cmp.Compare(c.worth(a), c.worth(b)) })
+	if len(extra) > 0 {
+		successorReady := slices.ContainsFunc(status.Progress, func(p consensus.Progress) bool { return p.Learner && p.CaughtUp })
+		if worth := c.worth(extra[0]); worth == worthless || worth == givenUp && successorReady || voters > len(want.Voters) {
+			r.dismiss(extra[0].Node, want.Voters)
+			return
+		}
+	}
+	reached := len(extra) == 0
+	for _, id := range want.Voters {
+		switch member, ok := status.On(NodeID(id)); {
+		case !ok:
+			_ = c.host.AddLearner(r.group, NodeID(id))
+			return
+		case member.Learner:
+			if reached = false; c.host.Promote(r.group, member.Node) == nil {
+				return
+			}
+		}
+	}
+	if !reached {
+		return
+	}
+	if r.unsettled = false; want.Moving() {
+		settled := &catalog.Configuration{Index: status.Index}
+		for _, member := range status.Members {
+			settled.Replicas = append(settled.Replicas, catalog.Replica{ID: member.ID, Node: uint64(member.Node)})
+		}
+		r.settle, c.copy.urgent = &catalog.Change{Kind: catalog.Settle, Group: r.group, Epoch: want.Epoch, Settled: settled}, true
+	}
+}
+
+// What an unwanted member is still worth to its group, in the order of removal.
+const (
+	worthless = iota // it does not vote, or never will again
+	givenUp          // it is long silent, and the operator has removed it
+	unreachable
+	useful
+	leading
+)
+
+func (c *Cluster) worth(member consensus.Member) int {
+	listed := c.state.Member(uint64(member.Node))
+	switch down := c.isDown(member.Node); {
+	case member.Learner || down && listed == nil:
+		return worthless
+	case listed != nil && listed.State == catalog.Replaced && (down || c.displaced(listed)):
+		return worthless
+	case down && listed.State == catalog.Removed && c.awake-c.peer(member.Node).heard > giveUpAfter:
+		return givenUp
+	case down:
+		return unreachable
+	case member.Node != c.me.ID:
+		return useful
+	}
+	return leading
+}
+
+// displaced reports whether a replaced member's successor has spoken since it last did. They
+// share an address, so if both were voters, losing one machine would lose two votes of four.
+func (c *Cluster) displaced(member *catalog.Member) bool {
+	successor := c.state.MemberAt(member.Addr)
+	if successor == nil || NodeID(member.ID) == c.me.ID {
+		return false
+	}
+	return NodeID(successor.ID) == c.me.ID || c.peer(NodeID(successor.ID)).heard > c.peer(NodeID(member.ID)).heard
+}
+
+func (r *replica) dismiss(node NodeID, successors []uint64) {
+	if node != r.c.me.ID {
+		_ = r.c.host.Remove(r.group, node)
+		return
+	}
+	if r.c.awake-r.since >= leastTerm {
+		r.handOver(successors, 0)
+	}
+}
+
+// handOver starts a transfer to the first of successors, from offset on, that can
+// take it, and reports whether any of them is there to take it.
+func (r *replica) handOver(successors []uint64, offset int) (possible bool) {
+	c := r.c
+	for i := range successors {
+		id := NodeID(successors[(i+offset)%len(successors)])
+		if p := c.peers.byID[id]; p != nil && p.watched && !p.down && !p.resigning {
+			if possible = true; c.host.Transfer(r.group, id) == nil {
+				break
+			}
+		}
+	}
+	return possible
+}
+
+func (c *Cluster) onHandover(m *leaders) {
+	for _, l := range m.Leaders {
+		if at, ok := c.ledIndex(l.Group); ok && c.replicas.led[at].term == l.Term {
+			c.replicas.led[at].handOver([]uint64{l.Node}, 0)
+		}
+	}
+}
+
+// Resign hands every leadership away before a planned stop. It is called each tick
+// until it is done, which it also is if no other node can take over.
+func (c *Cluster) Resign() (done bool) {
+	if c.state == nil || c.err != nil {
+		return true
+	}
+	if !c.replicas.resigning {
+		c.replicas.resigning, c.copy.urgent, c.peers.nextHeartbeat = true, true, 0
+	}
+	done = true
+	for i, r := range slices.Clone(c.replicas.led) {
+		if r.handOver(c.state.Groups[r.group].Holders(), i) {
+			done = false
+		}
+	}
+	return done
+}
+
+// ledGroups describes what this node leads, with the groups' members if asked.
+func (c *Cluster) ledGroups(withMembers bool) []ledGroup {
+	groups := make([]ledGroup, len(c.replicas.led))
+	for i, r := range c.replicas.led {
+		group := &groups[i]
+		group.Group, group.Term, group.Load = r.group, r.term, float32(r.load)
+		if !withMembers {
+			continue
+		}
+		status, _ := c.host.Status(r.group)
+		for _, member := range status.Progress {
+			if member.Snapshot {
+				group.Copying = append(group.Copying, uint64(member.Node))
+			}
+			if member.Learner {
+				group.Learners = append(group.Learners, uint64(member.Node))
+			} else {
+				group.Voters = append(group.Voters, uint64(member.Node))
+			}
+		}
+	}
+	return groups
+}
+
+func (c *Cluster) settles() (changes []catalog.Change) {
+	for _, r := range c.replicas.led {
+		if r.settle != nil {
+			changes = append(changes, *r.settle)
+		}
+	}
+	return changes
+}

@@ -1,0 +1,184 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/durable"
+)
+
+// A restore makes, offline, the data folder of a new cluster's first node, which is the
+// only voter of every group. Other nodes join as they would any cluster, and get their
+// replicas by ordinary moves. Clients are refused until every group has all of them.
+
+const (
+	// restoringName marks a folder whose restore has not ended.
+	restoringName      = "restoring"
+	restoreMemoryBytes = 64 << 20
+)
+
+// Seed is what a cluster is restored from.
+type Seed struct {
+	Catalog admin.BackupCatalog
+	// Shards yield the chunks of each shard's snapshot. An error is the last item.
+	Shards []iter.Seq2[[]byte, error]
+}
+
+// Restore fills a data folder that has never held a node. It blocks. random gives the new
+// cluster and its node their IDs. After a failure, the folder holds no node.
+func Restore(disk vfs.FS, dir string, seed Seed, random func() uint64) (err error) {
+	config := Config{Shards: len(seed.Shards), Replicas: seed.Catalog.Replicas}
+	if err := config.complete(); err != nil {
+		return err
+	}
+	f, err := lockFolder(disk, dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.lock.Close()) }()
+	if !f.has(restoringName) && (f.has(identityName) || f.hasData()) {
+		return fmt.Errorf("%s already holds a node; restore into an empty folder", dir)
+	}
+	if err := f.write(f.path(restoringName), nil); err != nil {
+		return err
+	}
+	if err := f.removeNode(); err != nil {
+		return err
+	}
+	failure := f.fill(&offline{disk: disk, random: random}, seed)
+	if failure != nil {
+		if err := f.removeNode(); err != nil {
+			return errors.Join(failure, err)
+		}
+	}
+	return errors.Join(failure, disk.Remove(f.path(restoringName)), durable.SyncDir(f.fs, dir))
+}
+
+func (f *folder) has(name string) bool {
+	_, err := f.fs.Stat(f.path(name))
+	return err == nil
+}
+
+func (f *folder) refuseUnfinishedRestore() error {
+	if f.has(restoringName) {
+		return fmt.Errorf("the restore into %s was interrupted; run it again", f.dir)
+	}
+	return nil
+}
+
+func (f *folder) removeNode() error {
+	return errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(dataName)), durable.SyncDir(f.fs, f.dir))
+}
+
+func (f *folder) fill(e *offline, seed Seed) error {
+	me := identity{ID: NodeID(max(e.Random(), 1)), Joined: true}
+	header, members := consensus.SoleHeader(me.ID)
+	if err := f.makeData(); err != nil {
+		return err
+	}
+	engine, err := store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: restoreMemoryBytes})
+	if err != nil {
+		return err
+	}
+	// With nothing in the store yet, this only makes the log.
+	host, err := consensus.Open(e, consensus.Config{Self: me.ID, Dir: f.path(dataName, logName), Create: true}, engine, nil)
+	if err == nil {
+		e.run()
+		err = host.Close()
+	}
+	if err == nil {
+		err = importShards(e, engine, seed.Shards, header)
+	}
+	if err = errors.Join(err, engine.Close()); err != nil {
+		return err
+	}
+	state := restoredCatalog(max(e.Random(), 1), seed, members)
+	me.Cluster, me.Replicas = state.Cluster, state.Replicas
+	if err := f.writeCatalog(wire.Append(nil, state)); err != nil {
+		return err
+	}
+	return f.writeIdentity(me)
+}
+
+// importShards installs the snapshots, and then replaces their headers.
+func importShards(e *offline, engine *store.Engine, snapshots []iter.Seq2[[]byte, error], header []byte) (err error) {
+	shards, headers := make([]*store.Shard, len(snapshots)), make([][]byte, len(snapshots))
+	for i, chunks := range snapshots {
+		importer, err := engine.Import(uint32(i))
+		for chunk, failure := range chunks {
+			if err = cmp.Or(err, failure); err == nil {
+				err = importer.Write(chunk)
+			}
+			if err != nil {
+				break
+			}
+		}
+		if err != nil {
+			importer.Abort()
+			return err
+		}
+		engine.Install(importer, func(s *store.Shard, failure error) { shards[i], headers[i], err = s, header, failure })
+		if e.run(); err != nil {
+			return err
+		}
+	}
+	engine.Checkpoint(shards, headers, func(failure error) { err = failure })
+	e.run()
+	return err
+}
+
+// restoredCatalog lists the node with no address. It reports one when it starts.
+func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *catalog.State {
+	self := catalog.Replica{ID: members.Members[0].ID, Node: uint64(members.Members[0].Node)}
+	voters := make([][]uint64, len(seed.Shards)+1)
+	for i := range voters {
+		voters[i] = []uint64{self.Node}
+	}
+	state := catalog.New(cluster, []catalog.Member{{ID: self.Node}}, voters)
+	// The shards count as started, so that nothing ever founds one empty.
+	for shard := range state.Shards {
+		state.Groups[shard].Settled = catalog.Configuration{Index: members.Index, Replicas: []catalog.Replica{self}}
+	}
+	state.Replicas, state.LastSpace, state.Spaces = seed.Catalog.Replicas, seed.Catalog.LastSpace, nil
+	for _, space := range seed.Catalog.Spaces {
+		state.Spaces = append(state.Spaces, catalog.Space(space))
+	}
+	for _, setting := range seed.Catalog.Settings {
+		state.Settings = append(state.Settings, catalog.Setting(setting))
+	}
+	return state
+}
+
+// offline is an Env with no loop, network or time. Work waits for run.
+type offline struct {
+	disk   vfs.FS
+	random func() uint64
+	queue  []func()
+}
+
+func (e *offline) run() {
+	for len(e.queue) > 0 {
+		next := e.queue[0]
+		e.queue = e.queue[1:]
+		next()
+	}
+}
+
+func (e *offline) Go(work, done func())        { e.queue = append(e.queue, work, done) }
+func (e *offline) Random() uint64              { return e.random() }
+func (e *offline) Disk() vfs.FS                { return e.disk }
+func (*offline) Memory() vfs.FS                { return nil }
+func (*offline) Now() time.Duration            { return 0 }
+func (*offline) Wall() time.Time               { return time.Time{} }
+func (*offline) Send(string, env.Lane, []byte) {}

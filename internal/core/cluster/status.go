@@ -1,0 +1,192 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+const (
+	surveyTime, surveyTimePerMember = 600 * time.Millisecond, 3 * time.Millisecond
+	// surveyRounds is how often a silent member is asked within that time.
+	surveyRounds = 3
+	// A large cluster answers from its last survey for a while.
+	statusLifePerMember = time.Millisecond
+)
+
+// surveyor builds a status by asking every member, so that it shows what the nodes
+// themselves say, with or without a catalog.
+type surveyor struct {
+	lastID  uint64
+	waiting []func(*admin.Status)
+	// conditions is nil while no survey runs.
+	conditions map[NodeID]*condition
+	// silent are the members that have yet to answer.
+	silent    []NodeID
+	round     int
+	nextRound time.Duration
+
+	last      *admin.Status
+	lastUntil time.Duration
+}
+
+func (c *Cluster) status(done func(*admin.Status)) {
+	s := &c.surveyor
+	if c.awake < s.lastUntil {
+		done(s.last)
+		return
+	}
+	if s.waiting = append(s.waiting, done); s.conditions != nil {
+		return
+	}
+	s.lastID++
+	s.conditions, s.silent, s.round = map[NodeID]*condition{}, nil, 0
+	for _, member := range c.state.Members {
+		if member.State != catalog.Replaced {
+			s.silent = append(s.silent, NodeID(member.ID))
+		}
+	}
+	c.surveyRound()
+}
+
+func (c *Cluster) surveyRound() {
+	s := &c.surveyor
+	s.round, s.nextRound = s.round+1, c.awake+c.scaled(surveyTime, surveyTimePerMember)/surveyRounds
+	for _, id := range s.silent {
+		if p := c.peers.byID[id]; p != nil && !p.watched && s.round == 1 {
+			p.closed = false // it may have come back
+		}
+		c.post(id, kindSurvey, &survey{s.lastID})
+	}
+}
+
+func (c *Cluster) condition(id uint64) *condition {
+	m := &condition{
+		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
+		LedGroups: c.ledGroups(true),
+	}
+	if c.awake-c.peers.strangerAt <= strangerMemory {
+		m.Stranger = c.peers.stranger
+	}
+	return m
+}
+
+func (c *Cluster) onCondition(from NodeID, m *condition) {
+	if s := &c.surveyor; s.conditions != nil && m.ID == s.lastID {
+		s.conditions[from] = m
+		s.silent = slices.DeleteFunc(s.silent, func(id NodeID) bool { return id == from })
+		c.checkSurvey()
+	}
+}
+
+func (c *Cluster) tickSurvey() {
+	switch s := &c.surveyor; {
+	case s.conditions == nil:
+	case c.awake < s.nextRound:
+		c.checkSurvey()
+	case s.round < surveyRounds:
+		c.surveyRound()
+	default:
+		c.endSurvey()
+	}
+}
+
+// checkSurvey ends a survey that only waits for nodes that are known to be down.
+func (c *Cluster) checkSurvey() {
+	if s := &c.surveyor; s.conditions != nil && !slices.ContainsFunc(s.silent, func(id NodeID) bool { return !c.isDown(id) }) {
+		c.endSurvey()
+	}
+}
+
+func (c *Cluster) endSurvey() {
+	s := &c.surveyor
+	status, waiting := c.describe(s.conditions), s.waiting
+	s.conditions, s.waiting = nil, nil
+	if len(c.state.Members) > smallCluster {
+		s.last, s.lastUntil = status, c.awake+c.scaled(0, statusLifePerMember)
+	}
+	for _, done := range waiting {
+		done(status)
+	}
+}
+
+func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
+	status := &admin.Status{Cluster: clusterName(c.state.Cluster)}
+	groups := make([]admin.ShardStatus, len(c.state.Groups))
+	for i := range groups {
+		groups[i] = admin.ShardStatus{ID: uint32(i), Replicas: c.addrsOf(c.state.Groups[i].Voters)}
+	}
+	var members []surveyed
+	led := make([]ledGroup, len(groups))
+	for _, member := range c.state.Members {
+		m := surveyed{member, conditions[NodeID(member.ID)]}
+		if member.State == catalog.Replaced {
+			continue
+		}
+		m.Addr = c.addrOf(NodeID(member.ID))
+		if members = append(members, m); m.condition == nil {
+			continue
+		}
+		for _, g := range m.LedGroups {
+			if g.Term > led[g.Group].Term {
+				led[g.Group], groups[g.Group] = g, admin.ShardStatus{
+					ID: g.Group, Leader: m.Addr, Term: g.Term, Load: max(float64(g.Load), 0),
+					Replicas: c.addrsOf(g.Voters), Learners: c.addrsOf(g.Learners),
+				}
+			}
+		}
+	}
+	copying := map[uint64]bool{}
+	for i, group := range c.state.Groups {
+		for _, id := range group.Voters {
+			arrived := slices.Contains(led[i].Voters, id) && !slices.Contains(led[i].Copying, id)
+			if !arrived && (led[i].Term != 0 || group.Moving()) {
+				copying[id] = true
+			}
+		}
+	}
+	slices.SortStableFunc(members, func(a, b surveyed) int {
+		return cmp.Or(cmp.Compare(len(a.Addr), len(b.Addr)), cmp.Compare(a.Addr, b.Addr))
+	})
+	for _, m := range members {
+		status.Nodes = append(status.Nodes, m.describe(copying[m.Member.ID]))
+	}
+	status.Shards, status.Advice = groups[:c.state.Shards], advise(c.state, members, groups)
+	return status
+}
+
+func (c *Cluster) addrsOf(ids []uint64) (addrs []string) {
+	for _, id := range ids {
+		if member := c.state.Member(id); member != nil && member.State != catalog.Replaced {
+			addrs = append(addrs, c.addrOf(NodeID(id)))
+		}
+	}
+	return addrs
+}
+
+// surveyed is a member and its answer, which is nil if it gave none.
+type surveyed struct {
+	catalog.Member
+	*condition
+}
+
+func (m surveyed) describe(copying bool) admin.NodeStatus {
+	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
+	if node.Up {
+		node.PID, node.DiskFull = m.PID, m.DiskFull
+	}
+	switch {
+	case node.Up && m.Unvouched > 0:
+		node.State = "unvouched"
+	case m.State != catalog.Active:
+		node.State = "draining"
+	case node.Up && copying:
+		node.State = "copying"
+	case m.GatewayOnly:
+		node.State = "gateway"
+	}
+	return node
+}

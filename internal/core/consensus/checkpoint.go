@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+const (
+	headerVersion = 1
+	// checkpointTicks is the longest that applied entries go without a checkpoint.
+	checkpointTicks = 750
+	// wantedGapTicks lets checkpoints that are asked for, as for snapshots, gather.
+	wantedGapTicks       = 2
+	checkpointRetryTicks = 25
+)
+
+// header is saved with a group's state, and heads its snapshots.
+type header struct {
+	Version    int    `json:"version"`
+	Applied    uint64 `json:"applied"`
+	Term       uint64 `json:"term"`
+	Membership `json:"membership"`
+}
+
+func parseHeader(b []byte) (header, error) {
+	var h header
+	if err := json.Unmarshal(b, &h); err != nil {
+		return h, fmt.Errorf("%w: bad checkpoint header: %w", ErrDamaged, err)
+	}
+	if h.Version != headerVersion {
+		return h, fmt.Errorf("%w: checkpoint header %d, where this program reads %d", ErrVersion, h.Version, headerVersion)
+	}
+	return h, nil
+}
+
+type checkpoints struct {
+	running, failing bool
+	// wanted asks for one soon. unsaved is set since tick unsavedSince.
+	wanted, unsaved bool
+	unsavedSince    int
+	// ended is the tick at which the last one ended, and logBytes the log written when it began.
+	ended    int
+	logBytes uint64
+	// early is by how many percent the next one comes before it must. Nodes with equal loads
+	// would otherwise all write at once, and leave no majority with a free disk.
+	early int
+}
+
+func (c *checkpoints) noteApplied(tick int) {
+	if !c.unsaved {
+		c.unsaved, c.unsavedSince = true, tick
+	}
+}
+
+func (h *Host) checkpointDue() bool {
+	c := &h.checkpoints
+	switch {
+	case c.running:
+		return false
+	case h.cut.timesCheckpoints():
+		return h.cut.stage == capturing
+	case c.failing:
+		return h.ticks-c.ended >= checkpointRetryTicks
+	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):
+		return true
+	default:
+		limit, ticks := h.config.CheckpointBytes/100*int64(100-c.early), checkpointTicks*(100-c.early)/100
+		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.config.UnsavedBytes ||
+			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= ticks)
+	}
+}
+
+// checkpointIfDue saves every replica that has applied something since its last checkpoint.
+func (h *Host) checkpointIfDue() {
+	if !h.checkpointDue() {
+		return
+	}
+	var (
+		replicas []*replica
+		shards   []*store.Shard
+		headers  []header
+		encoded  [][]byte
+	)
+	for _, r := range h.inOrder() {
+		if r.applied.index == r.saved.Applied || r.installing || r.removed {
+			continue
+		}
+		r.machine.Save()
+		next := header{headerVersion, r.applied.index, r.applied.term, r.members}
+		b, _ := json.Marshal(next) // It holds only numbers and booleans.
+		replicas, shards = append(replicas, r), append(shards, r.shard)
+		headers, encoded = append(headers, next), append(encoded, b)
+	}
+	c := &h.checkpoints
+	c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
+	c.early = int(h.env.Random() % 40)
+	if len(replicas) == 0 {
+		c.failing = false
+		return
+	}
+	c.running = true
+	h.engine.Checkpoint(shards, encoded, func(err error) {
+		if err != nil && !c.failing {
+			h.config.Log.Error("cannot write a checkpoint; trying again until it works", "error", err)
+		}
+		c.running, c.failing, c.ended = false, err != nil, h.ticks
+		if err == nil {
+			h.stats.Checkpoints++
+			for i, r := range replicas {
+				r.checkpointed(headers[i])
+			}
+			h.releaseLog()
+		}
+	})
+}
+
+func (r *replica) checkpointed(saved header) {
+	first := r.saved.Applied == 0
+	r.saved = saved
+	switch {
+	case r.retired:
+	case first:
+		r.saveState()
+		r.begin()
+	case r.leadership != nil:
+		r.leadership.checkpointed()
+	}
+}

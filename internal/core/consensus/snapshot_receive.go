@@ -1,0 +1,199 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+type snapshotReceive struct {
+	from     NodeID
+	group    uint32
+	offer    *message
+	header   header
+	importer *store.Importer
+	// window holds the chunks that have come, from number next on.
+	window           [chunkWindow]*message
+	next             uint64
+	silent           int
+	writing, aborted bool
+}
+
+func (h *Host) receiveOf(group uint32) *snapshotReceive {
+	if i := slices.IndexFunc(h.receiving, func(s *snapshotReceive) bool { return s.group == group }); i >= 0 {
+		return h.receiving[i]
+	}
+	return nil
+}
+
+// refuse ends the sender's stream.
+func (h *Host) refuse(to NodeID, m *message) {
+	refusal := m.reply(msgChunkAck)
+	refusal.flag = true
+	h.send(to, refusal)
+}
+
+func (h *Host) cannotStore(group uint32, err error) {
+	h.config.Log.Error("cannot store a snapshot; trying again soon", "group", group, "error", err)
+	h.refuseUntil = h.ticks + refuseTicks
+}
+
+func (h *Host) acknowledge(s *snapshotReceive) {
+	ack := s.offer.reply(msgChunkAck)
+	ack.index = s.next
+	h.send(s.from, ack)
+}
+
+func (h *Host) receiveOffer(from NodeID, m *message) {
+	if s := h.receiveOf(m.group); s != nil && s.offer.token == m.token && !s.aborted {
+		h.acknowledge(s)
+		return
+	} else if s != nil && s.offer.term <= m.term {
+		h.abortReceive(m.group)
+	}
+	offered, err := parseHeader(m.body)
+	self, _ := offered.On(h.config.Self)
+	if err != nil || self.ID != m.to || h.receiveOf(m.group) != nil || len(h.receiving) >= maxReceiving ||
+		h.ticks < h.refuseUntil || !h.needsSnapshot(m, offered) {
+		h.refuse(from, m)
+		return
+	}
+	importer, err := h.engine.Import(m.group)
+	if err != nil {
+		h.cannotStore(m.group, err)
+		h.refuse(from, m)
+		return
+	}
+	s := &snapshotReceive{from: from, group: m.group, offer: m, header: offered, importer: importer}
+	h.receiving = append(h.receiving, s)
+	h.acknowledge(s)
+}
+
+// needsSnapshot reports whether the offered state may replace the replica's, log
+// and all. That is safe whoever sent it, because it is committed, unless the log has
+// its last entry: later entries may then have been acknowledged and be committed too.
+func (h *Host) needsSnapshot(offer *message, offered header) bool {
+	r := h.replicas[offer.group]
+	if h.storeBusy[offer.group] || r == nil {
+		return !h.storeBusy[offer.group] && !h.wasRemoved(offer.group, offer.to)
+	}
+	if r.advance(); r.id != offer.to || r.raft == nil || r.removed {
+		return false
+	}
+	if offered.Applied > r.state.Commit && r.log.term(offered.Applied) != offered.Term {
+		return true
+	}
+	r.step((&message{
+		kind: pb.MsgApp, from: offer.from, to: r.id, term: offer.term,
+		index: offered.Applied, logTerm: offered.Term, commit: offered.Applied,
+	}).toRaft())
+	return false
+}
+
+func (h *Host) receiveChunk(from NodeID, m *message) {
+	s := h.receiveOf(m.group)
+	if s == nil || s.offer.token != m.token || s.aborted {
+		h.refuse(from, m)
+		return
+	}
+	s.silent = 0
+	if slot := m.index - s.next; m.index >= s.next && slot < chunkWindow && s.window[slot] == nil {
+		s.window[slot] = m
+		h.writeChunk(s)
+		return
+	}
+	h.acknowledge(s)
+}
+
+func (h *Host) writeChunk(s *snapshotReceive) {
+	chunk := s.window[0]
+	if s.writing || chunk == nil {
+		return
+	}
+	var err error
+	s.writing = true
+	h.env.Go(func() { err = s.importer.Write(chunk.body) }, func() {
+		s.writing = false
+		if err != nil {
+			h.cannotStore(s.group, err)
+		}
+		if err != nil || s.aborted {
+			h.abortReceive(s.group)
+			return
+		}
+		copy(s.window[:], s.window[1:])
+		s.window[chunkWindow-1], s.silent = nil, 0
+		s.next++
+		h.acknowledge(s)
+		if chunk.flag {
+			h.install(s)
+		} else {
+			h.writeChunk(s)
+		}
+	})
+}
+
+func (h *Host) abortReceive(group uint32) {
+	s := h.receiveOf(group)
+	if s == nil {
+		return
+	}
+	if s.aborted = true; !s.writing {
+		h.forgetReceive(s)
+		h.env.Go(func() { s.importer.Abort() }, func() {})
+	}
+}
+
+func (h *Host) forgetReceive(s *snapshotReceive) {
+	h.receiving = slices.DeleteFunc(h.receiving, func(other *snapshotReceive) bool { return other == s })
+}
+
+// install stops the replica, if there is one, and makes a new one from the snapshot.
+func (h *Host) install(s *snapshotReceive) {
+	group := s.group
+	if !h.needsSnapshot(s.offer, s.header) {
+		h.abortReceive(group)
+		return
+	}
+	h.forgetReceive(s)
+	h.storeBusy[group] = true
+	old := h.replicas[group]
+	if old != nil {
+		old.installing = true
+		old.stopRaft()
+		old.followIfDeposed()
+	}
+	h.engine.Install(s.importer, func(shard *store.Shard, err error) {
+		delete(h.storeBusy, group)
+		if err == nil {
+			h.installed(s, shard, old)
+			return
+		}
+		h.cannotStore(group, err)
+		if old != nil {
+			old.installing = false
+			h.checkpoints.noteApplied(h.ticks)
+			old.begin()
+		}
+	})
+}
+
+func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
+	state := h.firstState(s.offer.to)
+	if old != nil {
+		state = old.state
+		h.retire(old)
+	}
+	r := h.newReplica(s.group, shard, s.header, state)
+	if old != nil {
+		r.floor, r.removed = old.floor, old.removed
+	}
+	h.stats.SnapshotsReceived++
+	h.adopt(r)
+	h.log.Reset(r.group)
+	r.saveState()
+	r.trustWritten = r.written
+	r.begin()
+}

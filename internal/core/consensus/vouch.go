@@ -1,0 +1,323 @@
+package consensus
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/shardline/shardline/internal/core/wal"
+)
+
+// Raft assumes that a disk never goes back in time. One that does makes its replica
+// forget votes and acknowledgements that others still count on. So unless the log's
+// mirror shows that only the process was restarted, a replica does not start Raft until
+// its peers have told it the most that it can have promised (models/vouch.pml). Other
+// disks may have gone back too, as long as every majority keeps a sound one.
+//
+// It needs a sound disk's answer from every majority that it was part of. So either all
+// other voters answer, which is how a whole cluster returns after a power cut, or a majority
+// that are not in doubt themselves. Half would not do: it misses what the membership before committed.
+//
+// Whoever holds a forgotten promise may still be completing its majority, after the rest
+// have answered. Its own answer covers that, unless it is silent, has been removed, or has
+// since forgotten too. Its term is then at most one above the highest answered, because nobody
+// runs for a term until a majority has reached the one before. So the replica has the others
+// move to that term, the fence, and asks again. Whatever was completed is then in an answer.
+//
+// It then starts in the highest term answered, with that term's vote spent. Until
+// its own log is as up to date as the best one answered, the floor, it does not run for
+// leader and backs no candidate below the floor.
+//
+// An old disk may also hold an old membership, so answers carry theirs, and learners are
+// asked too (models/vouch_members.pml). The rule must be met for the newest one known to be
+// committed, and for any later one in somebody's log. Whoever tells of a membership
+// also raises the floor to it, which stands for all that earlier voters committed.
+//
+// A node that has never had its replica, or has forgotten it, gives an empty answer, which
+// counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the
+// mirror says it is older.
+
+// A replica's doubt is kept in the log until it has reached its floor, so that a
+// restart does not end it.
+const (
+	trusted      = uint8(wal.Current)
+	doubtUnknown = uint8(wal.Unknown)
+	doubtOlder   = uint8(wal.Older)
+)
+
+const (
+	// askTicks doubles with each repeat, up to maxBackoff times.
+	askTicks = 4
+	// fenceTicks is how long to wait for a silent voter on a reachable node, since a
+	// fence costs an election.
+	fenceTicks = 50
+	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
+	oneBadDiskVoters = 3
+)
+
+type vouching struct {
+	r *replica
+	// token tells this round's answers from earlier ones. fence is zero in the first round.
+	token, fence uint64
+	answers      map[uint64]answer
+	// memberships are the newest one committed, and then those in some log after it.
+	memberships        []Membership
+	ticks, wait, tries int
+}
+
+type answer struct {
+	term uint64
+	// sound is set if the sender has its replica and is not in doubt.
+	sound bool
+	// last is a voter's last entry, or a learner's last committed one.
+	last        entryID
+	memberships []Membership
+}
+
+// Unvouched counts the replicas that hold back because the disk may be older. It
+// is briefly above zero after a reboot and for new replicas. If it stays so, another
+// replica is missing, and the remedy is that node's return or Vouch.
+func (h *Host) Unvouched() int { return h.unvouched }
+
+// Vouch is the operator's word that this node's disk has not gone back in time.
+func (h *Host) Vouch() {
+	for _, r := range h.inOrder() {
+		if r.state.Doubt == trusted || r.raft == nil && r.vouching == nil {
+			continue
+		}
+		r.advance()
+		r.floor = entryID{term: 1}
+		r.saveState()
+		if r.vouching != nil {
+			r.vouching = nil
+			r.begin()
+		}
+	}
+}
+
+func (r *replica) seekVouchers() {
+	v := &vouching{r: r, memberships: r.knownMemberships()}
+	r.vouching = v
+	r.keepTicking()
+	v.startRound(0)
+	v.decide()
+}
+
+// recheckFloor asks everyone again while there is no leader, because the log that set
+// the floor may be gone, and then no candidate would ever reach it.
+func (r *replica) recheckFloor() {
+	if r.floor == (entryID{}) {
+		return
+	}
+	if r.recheck == nil {
+		r.recheck = &vouching{r: r, memberships: r.knownMemberships()}
+		r.recheck.startRound(0)
+	} else {
+		r.recheck.ask()
+	}
+}
+
+// knownMemberships returns the last one committed, and one for each change after it in the log.
+func (r *replica) knownMemberships() []Membership {
+	known := []Membership{r.members}
+	for _, c := range r.log.changes {
+		if next, id := known[len(known)-1].with(c); c.index <= r.state.Commit {
+			known[0] = next
+		} else if id != 0 {
+			known = append(known, next)
+		}
+	}
+	return known
+}
+
+func (v *vouching) startRound(fence uint64) {
+	v.token, v.fence, v.answers, v.tries = v.r.host.env.Random(), fence, map[uint64]answer{}, 0
+	v.ask()
+}
+
+// ask repeats the question, also to those that have answered: they may since have
+// learnt of a newer membership. So may a learner, or a leader that is in none of the known ones.
+func (v *vouching) ask() {
+	r := v.r
+	v.wait = askTicks << min(v.tries, maxBackoff)
+	v.tries++
+	members := []Member{r.stranger}
+	for _, membership := range v.memberships {
+		members = append(members, membership.Members...)
+	}
+	asked := []uint64{0, r.id}
+	for _, m := range members {
+		// A node that is asked for a replica deletes any earlier one, so the ID must be committed.
+		committed := !m.Learner || m.ID <= v.memberships[0].Index
+		if committed && !slices.Contains(asked, m.ID) {
+			asked = append(asked, m.ID)
+			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
+		}
+	}
+}
+
+func (v *vouching) tick() {
+	v.ticks++
+	if v.wait--; v.wait <= 0 {
+		v.ask()
+		v.decide()
+	}
+}
+
+// answer tells a replica in doubt how far this one has got. It waits until that is
+// durable, so that no floor is set by entries that a crash could take back.
+func (r *replica) answer(to NodeID, ask *message) {
+	r.advance()
+	deposed := ask.term > r.state.Term && r.role != raft.StateFollower
+	if r.raiseTerm(ask.term); deposed {
+		r.campaign()
+	}
+	if l := r.leadership; l != nil {
+		if f := l.follower(ask.from); f != nil {
+			f.applied = 0
+			l.beatSoon()
+		}
+	}
+	reply, known := ask.reply(msgAnswer), r.knownMemberships()
+	reply.term, reply.flag = r.state.Term, r.state.Doubt == trusted
+	last := r.log.last()
+	if !r.members.votes(r.id) && !known[0].votes(r.id) {
+		// A learner cannot run for leader, so nobody might ever reach its uncommitted entries. No
+		// commit counts on them either: it hears of its promotion with the first entry that does.
+		last = entryID{r.log.term(r.state.Commit), r.state.Commit}
+	}
+	reply.logTerm, reply.index = last.term, last.index
+	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
+	r.host.whenDurable(r.written, func() { r.host.send(to, reply) })
+}
+
+func (v *vouching) receive(m *message) {
+	if m.token != v.token {
+		return
+	}
+	a := answer{term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}}
+	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
+		return
+	}
+	v.answers[m.from] = a
+	before := v.memberships[0].Index
+	v.gatherMemberships()
+	if v.memberships[0].Index > before {
+		v.wait = 0
+	}
+	if v.r.removedIn(v.memberships[0]) {
+		v.r.remove()
+		return
+	}
+	v.decide()
+}
+
+// accounts returns this replica's account of itself, and then the answers.
+func (v *vouching) accounts() []answer {
+	r := v.r
+	accounts := []answer{{term: r.state.Term, last: r.log.last(), memberships: r.knownMemberships()}}
+	for _, id := range slices.Sorted(maps.Keys(v.answers)) {
+		accounts = append(accounts, v.answers[id])
+	}
+	return accounts
+}
+
+// gatherMemberships finds the newest committed membership, and those that may yet
+// follow it. Changes in a log that lacks the newest one can never be committed.
+// What earlier answers told is dropped, since they no longer count towards the floor.
+func (v *vouching) gatherMemberships() {
+	accounts := v.accounts()
+	newest := accounts[0].memberships[0]
+	for _, a := range accounts {
+		if len(a.memberships) > 0 && a.memberships[0].Index > newest.Index {
+			newest = a.memberships[0]
+		}
+	}
+	v.memberships = []Membership{newest}
+	for _, a := range accounts {
+		if i := slices.IndexFunc(a.memberships, func(m Membership) bool {
+			return m.Index == newest.Index && slices.Equal(m.Members, newest.Members)
+		}); i >= 0 {
+			v.memberships = append(v.memberships, a.memberships[i+1:]...)
+		}
+	}
+}
+
+// silent reports whether m is another replica that has not answered.
+func (v *vouching) silent(m Member) bool {
+	_, answered := v.answers[m.ID]
+	return !answered && m.ID != v.r.id
+}
+
+// weigh reports whether the answers are enough for one membership, and whether they
+// count only after a fence.
+func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
+	r := v.r
+	voters, silent := membership.voters(), membership.countVoters(v.silent)
+	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
+	enough = silent == 0 || sound > voters/2
+	switch {
+	case !membership.votes(r.id):
+		return enough, false
+	case voters == 1:
+		return r.state.Doubt != doubtOlder, false
+	}
+	mayHaveForgotten := voters > oneBadDiskVoters && sound < voters-1
+	mayBeRemoved := v.memberships[0].Index > r.members.Index
+	return enough, silent > 0 || mayHaveForgotten || mayBeRemoved
+}
+
+// expectsMore reports whether a voter on a reachable node has yet to answer.
+func (v *vouching) expectsMore() bool {
+	return slices.ContainsFunc(v.memberships, func(membership Membership) bool {
+		return membership.countVoters(func(m Member) bool { return v.silent(m) && !v.r.host.unreachable[m.Node] }) > 0
+	})
+}
+
+func (v *vouching) decide() {
+	r, unfenced := v.r, false
+	for _, membership := range v.memberships {
+		enough, needsFence := v.weigh(membership)
+		if !enough {
+			return
+		}
+		unfenced = unfenced || needsFence && v.fence == 0
+	}
+	term, floor := v.fence, entryID{}
+	for _, a := range v.accounts() {
+		if term = max(term, a.term); a.last.compare(floor) > 0 {
+			floor = a.last
+		}
+	}
+	switch {
+	case v == r.recheck && floor.compare(r.floor) >= 0:
+	case unfenced:
+		if v == r.recheck || !v.expectsMore() || v.ticks >= fenceTicks {
+			v.startRound(term + 1)
+		}
+	case v == r.recheck:
+		r.floor = floor
+		r.saveState()
+	default:
+		r.endVouching(term, floor)
+	}
+}
+
+func (r *replica) endVouching(term uint64, floor entryID) {
+	if term > r.state.Term || r.state.Vote == 0 {
+		r.state.Term, r.state.Vote = term, r.id
+	}
+	r.vouching, r.floor = nil, floor
+	r.saveState()
+	r.begin()
+}
+
+// clearDoubtAtFloor ends the doubt in the same write as the entries that justify it.
+func (r *replica) clearDoubtAtFloor() {
+	if r.floor != (entryID{}) && r.log.last().compare(r.floor) >= 0 {
+		r.floor, r.recheck, r.state.Doubt = entryID{}, nil, trusted
+		r.host.unvouched--
+	}
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// inspectPatience is how long a list of bags waits for a shard.
+const inspectPatience = time.Second
+
+func (t *task) administer() {
+	switch t.Name {
+	case admin.ListBags:
+		t.listBags()
+	case admin.DropSpace, admin.EmptySpace:
+		t.dropSpace()
+	default:
+		t.askCatalog()
+	}
+}
+
+func (t *task) askCatalog() {
+	t.ask(t.Name, t.Body, func(body []byte, err error) {
+		if err != nil {
+			t.fail(err)
+		} else {
+			t.reply(&wire.Reply{Body: body})
+		}
+	})
+}
+
+// ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
+// out a lost majority as other requests do. The others are an operator's, who is told the cause.
+func (t *task) ask(command string, body []byte, done func([]byte, error)) {
+	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, t.Name)
+	t.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
+		switch {
+		case t.ended:
+		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):
+			t.client.send(t.Request, &wire.Reply{Move: true})
+			t.ask(command, body, done)
+		default:
+			done(reply, err)
+		}
+	})
+}
+
+func (t *task) listBags() {
+	shards := t.gateway.cluster.View().Shards
+	reports := map[uint32]*admin.Bags{}
+	answer := func() {
+		body, _ := json.Marshal(sumBags(reports, shards)) // plain data
+		t.reply(&wire.Reply{Body: body})
+	}
+	inspect := &command.Command{Kind: command.Inspect}
+	for shard := range shards {
+		t.call(shard, inspect, func(a *command.Answer) {
+			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = report
+			}
+			if len(reports) == int(shards) {
+				answer()
+			}
+		})
+	}
+	t.after(inspectPatience, answer)
+}
+
+func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
+	total := admin.Bags{Bags: []admin.Bag{}, Blocked: []admin.Blocked{}}
+	bags, blocked := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}
+	for shard := range shards {
+		report := reports[shard]
+		if report == nil {
+			total.Missing = append(total.Missing, shard)
+			continue
+		}
+		total.Reservations, total.Outbox = total.Reservations+report.Reservations, total.Outbox+report.Outbox
+		total.Cut = total.Cut || report.Cut
+		total.Inserts, total.WakeUps = total.Inserts+report.Inserts, total.WakeUps+report.WakeUps
+		for _, bag := range report.Bags {
+			key := queryKey{space: bag.Space, pattern: string(bag.Pattern)}
+			sum := bags[key]
+			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
+			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
+			bags[key] = bag
+		}
+		// An open pattern waits on many shards at once, so the counts are not added.
+		for _, row := range report.Blocked {
+			key := queryKey{space: row.Space, pattern: string(row.Pattern)}
+			row.Waiters = max(row.Waiters, blocked[key].Waiters)
+			blocked[key] = row
+		}
+	}
+	total.Bags, total.Blocked = appendSorted(total.Bags, bags), appendSorted(total.Blocked, blocked)
+	return total
+}
+
+func appendSorted[Row any](dst []Row, rows map[queryKey]Row) []Row {
+	for _, key := range slices.SortedFunc(maps.Keys(rows), func(a, b queryKey) int {
+		return cmp.Or(cmp.Compare(a.space, b.space), cmp.Compare(a.pattern, b.pattern))
+	}) {
+		dst = append(dst, rows[key])
+	}
+	return dst
+}

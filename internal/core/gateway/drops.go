@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"encoding/json"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// Dropping or emptying a space has three steps, each safe to repeat. The catalog notes the
+// intent in a setting, every shard logs the drop, and the catalog forgets the space and the
+// note together. The node that leads shard 0 finishes any drop whose note it finds.
+
+const resumeDropsEvery = uint64(2 * time.Second / env.TickInterval)
+
+func (t *task) dropSpace() {
+	var target admin.Space
+	if err := json.Unmarshal(t.Body, &target); err != nil {
+		t.fail(err)
+		return
+	}
+	g := t.gateway
+	t.afterSync(func() {
+		if _, exists := g.cluster.View().SpaceByID(target.ID); !exists {
+			t.askCatalog()
+			return
+		}
+		note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: t.Name}) // plain data
+		t.ask(admin.PutSetting, note, func(_ []byte, err error) {
+			switch {
+			case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
+				t.fail(err)
+			default:
+				g.dropOnShards(target.ID, t.call, t.askCatalog)
+			}
+		})
+	})
+}
+
+func (g *Gateway) dropOnShards(space uint64, call func(uint32, *command.Command, link.Handler), done func()) {
+	pending, drop := g.cluster.View().Shards, &command.Command{Kind: command.Drop, Space: space}
+	for shard := range pending {
+		call(shard, drop, func(*command.Answer) {
+			if pending--; pending == 0 {
+				done()
+			}
+		})
+	}
+}
+
+// resumeDrops takes up one noted drop at a time. One that is still running loses nothing by that.
+func (g *Gateway) resumeDrops() {
+	view := g.cluster.View()
+	if g.ticks%resumeDropsEvery != 0 || g.resumingDrop || view == nil || !g.links.Leads(0) {
+		return
+	}
+	for _, note := range view.Settings() {
+		number, isNote := strings.CutPrefix(note.Key, admin.DropPrefix)
+		id, err := strconv.ParseUint(number, 10, 64)
+		_, exists := view.SpaceByID(id)
+		if !isNote || err != nil || !exists && !view.WasSpace(id) || note.Value != admin.DropSpace && note.Value != admin.EmptySpace {
+			continue
+		}
+		g.resumingDrop = true
+		call := func(shard uint32, c *command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
+		g.dropOnShards(id, call, func() {
+			body, _ := json.Marshal(admin.Space{ID: id}) // plain data
+			g.cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })
+		})
+		return
+	}
+}

@@ -1,0 +1,23 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
+	pattern, err := tuple.Append(nil, "job", tuple.Int)
+	require.NoError(t, err)
+	for _, area := range []wire.Area{wire.Waiting, wire.Parked, wire.Loading} {
+		digestOf := func(op wire.Op) uint64 {
+			p := &Request{Request: &wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, placement: tuple.Placement{Shards: 1}}
+			require.NoError(t, p.check())
+			return p.digest
+		}
+		require.Equal(t, digestOf(wire.OpInp), digestOf(wire.OpAcknowledge))
+	}
+}

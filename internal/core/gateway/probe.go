@@ -1,0 +1,179 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// One pass over the shards cannot prove "none": a match may appear on a shard already
+// asked and vanish from one not yet asked. So round one leaves a watch on each shard,
+// and any match answers it. Round two starts when all have said Dry, and has each
+// leader confirm, through a read barrier, that its watch still waits. Then no shard
+// held a match at the instant between the rounds. models/ checks this.
+//
+// A watch ends with its leader, and while leaders keep moving, some shard's would end in
+// every try. So then round one logs a mark with each watch, which any leader can confirm.
+//
+// Requests with one pattern share a probe that starts after they came.
+
+// unsettledTime is how long after a stream has started again that probes log marks.
+const unsettledTime = 3 * time.Second
+
+type probeMode uint8
+
+const (
+	// probeUntilMatch is round one alone, and ends with a match.
+	probeUntilMatch probeMode = iota + 1
+	// probeOnce ends with a match or None.
+	probeOnce
+	// probeWork is probeOnce, but takes claimed and finishing jobs for matches too.
+	probeWork
+)
+
+// probeQueue is the probes of one query. At most one starts in a tick while another runs.
+type probeQueue struct {
+	running int
+	next    *probe
+}
+
+type probe struct {
+	gateway *Gateway
+	key     queryKey
+	queue   *probeQueue
+	shards  []uint32
+
+	members []probeMember
+	// left counts the members that still wait.
+	left    int
+	fan     *fan
+	calls   []*link.Call
+	tokens  []uint64
+	pending int
+	started bool
+}
+
+type probeMember struct {
+	task *task
+	done func(*command.Outcome)
+}
+
+func (t *task) query() queryKey {
+	return queryKey{space: t.Space, area: t.Area, pattern: string(t.Pattern)}
+}
+
+// probeFor calls done with a match, None or a refusal, unless t leaves first.
+func (g *Gateway) probeFor(t *task, key queryKey, shards []uint32, mode probeMode, done func(*command.Outcome)) {
+	key.mode = mode
+	queue := g.probes[key]
+	if queue == nil {
+		queue = &probeQueue{}
+		g.probes[key] = queue
+	}
+	p := queue.next
+	if p == nil {
+		p = &probe{gateway: g, key: key, queue: queue, shards: shards}
+		if queue.next = p; queue.running > 0 {
+			g.after(0, p.start)
+		}
+	}
+	t.probe, p.members, p.left = p, append(p.members, probeMember{t, done}), p.left+1
+	if queue.running == 0 {
+		p.start()
+	}
+}
+
+func (p *probe) leave(t *task) {
+	t.probe = nil
+	if p.left--; p.left == 0 && p.started {
+		p.finish(nil)
+	}
+}
+
+func (p *probe) start() {
+	if p.started {
+		return
+	}
+	p.started, p.queue.next = true, nil
+	if p.queue.running++; p.left == 0 {
+		p.finish(nil)
+	} else {
+		p.roundOne()
+	}
+}
+
+func (p *probe) roundOne() {
+	unsettled := p.tokens != nil || p.gateway.links.RestartedWithin(unsettledTime)
+	p.withdraw()
+	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
+	watch := &command.Command{
+		Kind: command.Watch, Space: p.key.space, Area: p.key.area, Pattern: []byte(p.key.pattern),
+		InProgress: p.key.mode == probeWork,
+	}
+	if p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled {
+		watch.Kind = command.Mark
+	}
+	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
+		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
+			if a.Outcome.Status != command.Dry {
+				p.finish(&a.Outcome)
+				return
+			}
+			// A watch says Dry again to each new leader. Round two carries the tokens that
+			// it started with, so a later one cannot confirm it.
+			first := p.tokens[i] == 0
+			if p.tokens[i] = a.Token; first {
+				p.fan.advance()
+				if p.pending--; p.pending == 0 && p.key.mode != probeUntilMatch {
+					p.roundTwo()
+				}
+			}
+		}))
+	})
+}
+
+func (p *probe) roundTwo() {
+	none := &command.Outcome{Status: command.None}
+	if len(p.shards) == 1 {
+		p.finish(none)
+		return
+	}
+	pending, tokens := len(p.shards), slices.Clone(p.tokens)
+	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
+		recheck := &command.Command{Kind: command.Recheck, Space: p.key.space, Token: tokens[i]}
+		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
+			if p.fan.advance(); a.Outcome.Status != command.None {
+				p.roundOne()
+			} else if pending--; pending == 0 {
+				p.finish(none)
+			}
+		}))
+	})
+}
+
+func (p *probe) withdraw() {
+	if p.fan != nil {
+		p.fan.stop()
+	}
+	for _, call := range p.calls {
+		p.gateway.links.Withdraw(call, nil)
+	}
+	p.calls = nil
+}
+
+func (p *probe) finish(outcome *command.Outcome) {
+	p.withdraw()
+	if p.queue.running--; p.queue.next != nil {
+		p.queue.next.start()
+	} else if p.queue.running == 0 {
+		delete(p.gateway.probes, p.key)
+	}
+	for _, member := range p.members {
+		if member.task.probe == p {
+			member.task.probe = nil
+			member.done(outcome)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// checkUpdate returns an update's shard, once it is sure that the update cannot
+// change a tuple's signature or move it to another shard.
+func checkUpdate(u *wire.Update, placement *tuple.Placement) (shard uint32, err error) {
+	pattern, err := tuple.ParsePattern(u.Pattern)
+	if err != nil {
+		return 0, err
+	}
+	shards, directed := placement.Candidates(pattern)
+	signature, typed := pattern.Signature()
+	if !directed || !typed {
+		return 0, errcode.New(errcode.Invalid,
+			"an update needs a directed pattern: a value first, and for the space's key if it has one, and a type for every other field")
+	}
+	key := placement.KeyField(pattern.Fields)
+	fits := func(role string, encoded []byte) error {
+		var scratch [8]tuple.Field
+		var buffer [64]byte
+		fields, err := readOne(role, encoded, scratch[:])
+		if err == nil && (!bytes.Equal(tuple.AppendSignature(buffer[:0], fields), signature) || !pattern.Fields[key].Accepts(&fields[key])) {
+			err = errcode.New(errcode.Invalid, "the %s tuple must have the pattern's types, first field and key", role)
+		}
+		return err
+	}
+	if len(u.Initial) > 0 {
+		if err := fits("initial", u.Initial); err != nil {
+			return 0, err
+		}
+		if !pattern.Matches(u.Initial) {
+			return 0, errcode.New(errcode.Invalid, "the initial tuple must match the pattern")
+		}
+	}
+	switch u.Kind {
+	case wire.Swap:
+		if err = fits("expected", u.Expected); err == nil {
+			err = fits("new", u.Operand)
+		}
+	case wire.Add:
+		if err = checkNumeric(pattern, u.Field, key); err == nil {
+			err = checkDelta(u.Operand, pattern.Fields[u.Field].Kind)
+		}
+	case wire.KeepMax, wire.KeepMin:
+		if err = checkNumeric(pattern, u.Field, key); err == nil {
+			err = fits("new", u.Operand)
+		}
+	default:
+		err = errcode.New(errcode.Invalid, "unknown kind of update %d", u.Kind)
+	}
+	return shards[0], err
+}
+
+func readOne(role string, encoded []byte, scratch []tuple.Field) ([]tuple.Field, error) {
+	fields, rest, err := tuple.ReadInput(encoded, scratch)
+	if err == nil {
+		err = tuple.CheckValues(fields)
+	}
+	switch {
+	case err != nil:
+		return nil, errcode.New(errcode.From(err).Code, "the %s tuple: %v", role, err)
+	case len(rest) > 0:
+		return nil, errcode.New(errcode.Invalid, "stray bytes follow the %s tuple", role)
+	}
+	return fields, nil
+}
+
+func checkNumeric(pattern *tuple.Pattern, field uint32, key int) error {
+	switch {
+	case int(field) >= len(pattern.Fields):
+		return errcode.New(errcode.Invalid, "the pattern has no field %d; fields count from 0", field)
+	case field == 0 || int(field) == key:
+		return errcode.New(errcode.Invalid, "field %d places the tuple, so an update cannot change it", field)
+	case !numeric(pattern.Fields[field].Kind):
+		return errcode.New(errcode.Invalid, "field %d is a %s, not an int or float", field, pattern.Fields[field].Kind)
+	}
+	return nil
+}
+
+func checkDelta(operand []byte, kind tuple.Kind) error {
+	var scratch [1]tuple.Field
+	delta, err := readOne("amount's", operand, scratch[:])
+	if err == nil && (len(delta) != 1 || delta[0].Kind != kind && delta[0].Kind != tuple.Int) {
+		return errcode.New(errcode.Invalid, "a %s cannot be added to a field of type %s", delta[0].Kind, kind)
+	}
+	return err
+}
+
+func numeric(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Float }

@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func (t *task) out() {
+	if t.refuseIfStuck() {
+		return
+	}
+	pending, stored := len(t.parcels), false
+	var refusal *command.Outcome
+	answered := func(a *command.Answer) {
+		if a.Outcome.Status == command.Done {
+			stored = true
+		} else if refusal == nil {
+			refusal = new(a.Outcome)
+		}
+		switch pending--; {
+		case pending > 0:
+		case refusal == nil:
+			t.reply(&wire.Reply{})
+		case stored && refusal.Code != string(errcode.NoSpace):
+			t.fail(errcode.New(errcode.OutcomeUnknown, "only some shards stored their tuples: %s", refusal.Message))
+		default:
+			t.conclude(0, refusal)
+		}
+	}
+	for i := range t.parcels {
+		out := t.identify(command.Out)
+		out.Parcels = t.parcels[i : i+1]
+		t.call(t.parcels[i].Shard, out, answered)
+	}
+	if len(t.parcels) == 0 {
+		t.reply(&wire.Reply{})
+	}
+}
+
+// refuseIfStuck ends a write for which there is no room. It may be a retry, so its
+// outcome is not known.
+func (t *task) refuseIfStuck() bool {
+	links := t.gateway.links
+	if links.StuckBytes() < t.gateway.maxStuckBytes {
+		return false
+	}
+	silent := t.Op == wire.OpFinish && links.IsStuck(t.Claim.Shard) ||
+		slices.ContainsFunc(t.parcels, func(p command.Parcel) bool { return links.IsStuck(p.Shard) })
+	if silent {
+		t.fail(errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer"))
+	}
+	return silent
+}
+
+var claimCommands = map[wire.Op]command.Kind{
+	wire.OpFinish: command.Finish, wire.OpRelease: command.Release, wire.OpFail: command.Fail, wire.OpRenew: command.Renew,
+}
+
+func (t *task) settleClaim() {
+	if len(t.parcels)+len(t.letters) > 0 && t.refuseIfStuck() {
+		return
+	}
+	claim := *t.Claim
+	c := t.identify(claimCommands[t.Op])
+	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
+	if t.supply = t.gateway.supplyFor(t); t.claimsNext() {
+		c.Pattern, c.Lease = t.Pattern, t.lease()
+		if t.supply != nil {
+			c.Patience = command.Once // asks for the stock
+		}
+	}
+	t.call(claim.Shard, c, func(a *command.Answer) {
+		if c.Patience == command.Once {
+			t.supply.hear(claim.Shard, a.Stock)
+		}
+		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
+			t.gateway.holds.remove(claim)
+		}
+		t.conclude(claim.Shard, &a.Outcome)
+	})
+}
+
+// claimsNext reports whether a finish is to claim the next job on its own shard.
+func (t *task) claimsNext() bool {
+	if t.supply != nil {
+		return t.supply.keepsWorker(t.Claim.Shard)
+	}
+	return t.pattern != nil && (!t.directed || t.shards[0] == t.Claim.Shard)
+}

@@ -1,0 +1,114 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// Handler receives a call's Dry notices and then its one answer. It may keep the
+// answer's slices, but not the answer.
+type Handler func(*command.Answer)
+
+// Call is a command that has not been answered yet.
+type Call struct {
+	command *command.Command
+	handler Handler
+	stream  *stream
+	// id is a serial number above the index in callers.open. It is 0 once answered.
+	id uint64
+	// written is set once the call has been sent in this epoch.
+	written bool
+	// index is the place in the stream's calls.
+	index     int
+	bytes     int
+	withdrawn bool
+}
+
+// Shard is where the call goes.
+func (c *Call) Shard() uint32 { return c.stream.shard }
+
+// Waiting reports whether the call is still unanswered.
+func (c *Call) Waiting() bool { return c.id != 0 }
+
+// Call sends c to a shard's leader, and again to each new one, until it is
+// answered. c must not change meanwhile. A nil handler ignores the answer.
+func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
+	s := l.stream(shard)
+	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls)}
+	if c.Kind == command.Out || c.Kind == command.Finish {
+		call.bytes = c.ParcelBytes()
+	}
+	l.account(s, call.bytes)
+	l.number(call)
+	s.calls = append(s.calls, call)
+	if !s.isBusy {
+		s.isBusy = true
+		l.busy = append(l.busy, s)
+	}
+	if s.session != 0 {
+		l.offer(s, call)
+	} else if s.epoch == 0 && !s.waiting {
+		l.greet(s)
+	}
+	return call
+}
+
+// Withdraw gives up a call, which may have run or may still run. If it is answered
+// all the same, late gets the answer in place of the call's handler.
+func (l *Links) Withdraw(call *Call, late Handler) {
+	if !call.Waiting() || call.withdrawn {
+		return
+	}
+	call.handler, call.withdrawn = late, true
+	if call.written {
+		l.write(call.stream, call)
+	}
+	if late == nil && call.bytes == 0 || !call.written {
+		l.forget(call)
+	}
+}
+
+func (l *Links) forget(call *Call) {
+	l.account(call.stream, -call.bytes)
+	s := call.stream
+	if call.written {
+		s.writtenBytes -= call.bytes
+	}
+	last := len(s.calls) - 1
+	s.calls[last].index = call.index
+	s.calls[call.index] = s.calls[last]
+	s.calls[last], s.calls = nil, s.calls[:last]
+	l.open[call.id&placeMask] = nil
+	l.vacant = append(l.vacant, uint32(call.id&placeMask))
+	call.id = 0
+}
+
+// The low bits of a call's ID are its place in callers.open.
+const (
+	placeBits = 26
+	placeMask = 1<<placeBits - 1
+)
+
+func (l *Links) number(call *Call) {
+	if len(l.vacant) == 0 {
+		l.vacant, l.open = append(l.vacant, uint32(len(l.open))), append(l.open, nil)
+	}
+	place := l.vacant[len(l.vacant)-1]
+	l.vacant = l.vacant[:len(l.vacant)-1]
+	l.serial = l.serial%(1<<(64-placeBits)-1) + 1
+	l.open[place], call.id = call, l.serial<<placeBits|uint64(place)
+}
+
+// find returns an unanswered call, or nil.
+func (l *Links) find(id uint64) *Call {
+	if place := id & placeMask; place < uint64(len(l.open)) && l.open[place] != nil && l.open[place].id == id {
+		return l.open[place]
+	}
+	return nil
+}
+
+func (s *stream) oldestFirst() []*Call {
+	return slices.SortedFunc(slices.Values(s.calls), func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
+}

@@ -1,0 +1,231 @@
+package link
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// sessionTimeout is the silence after which a node's waiters are dropped.
+const sessionTimeout = 5 * lastPing / 2
+
+// Server is a shard's leader, as a Desk sees it.
+type Server interface {
+	// Serve takes the call whose command starts encoded, and returns what follows that.
+	// It may keep the bytes, and must answer unless the desk closes first.
+	// witness was made after the call began.
+	Serve(ticket Ticket, witness consensus.Witness, encoded []byte) (rest []byte, err error)
+}
+
+// Waiter is a call that can be withdrawn.
+type Waiter interface{ Withdraw() }
+
+// Desk is the leader's end of one shard's streams.
+type Desk struct {
+	links    *Links
+	shard    uint32
+	server   Server
+	sessions map[party]*session
+}
+
+type session struct {
+	desk        *Desk
+	caller      route
+	epoch, id   uint64
+	sent, heard uint64
+	heardAt     time.Duration
+	shared      []byte
+	waiters     map[uint64]Waiter
+	out         buffer
+	isDirty     bool
+	closed      bool
+}
+
+// Ticket is the way back to a caller.
+type Ticket struct {
+	session *session
+	call    uint64
+}
+
+// greeting is a stream's first batch, which holds no call. One that comes between this
+// node's election and its first commit waits for the desk, since a caller that is turned
+// away tries again only at its next tick.
+type greeting struct {
+	from   route
+	header header
+}
+
+// maxEarly bounds the greetings that wait for one desk.
+const maxEarly = 256
+
+// OpenDesk passes a shard's calls to server until the desk is closed.
+func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
+	d := &Desk{links: l, shard: shard, server: server, sessions: map[party]*session{}}
+	l.desks[shard] = d
+	for _, early := range l.early[shard] {
+		l.receiveCalls(early.from, &early.header, nil)
+	}
+	delete(l.early, shard)
+	return d
+}
+
+// Close sends the answers given so far and tells all callers to look elsewhere. No
+// waiter is withdrawn: the server is expected to go too.
+func (d *Desk) Close() {
+	delete(d.links.desks, d.shard)
+	for _, s := range inOrder(slices.Collect(maps.Values(d.sessions))) {
+		if len(s.out) > 0 {
+			s.flush()
+		}
+		s.closed = true
+		d.links.reset(s.caller, d.shard, s.epoch)
+	}
+}
+
+// DropSilent withdraws the waiters of nodes that have stopped pinging.
+func (d *Desk) DropSilent() {
+	var silent []*session
+	for _, s := range d.sessions {
+		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout*d.links.patience() {
+			silent = append(silent, s)
+		}
+	}
+	for _, s := range inOrder(silent) {
+		s.close()
+	}
+}
+
+func inOrder(sessions []*session) []*session {
+	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.id, b.id) })
+	return sessions
+}
+
+func (l *Links) reset(to route, shard uint32, epoch uint64) {
+	l.send(to, header{Flags: isAnswer | isReset, Shard: shard, Epoch: epoch}, nil)
+}
+
+func (l *Links) receiveCalls(from route, h *header, items []byte) {
+	d := l.desks[h.Shard]
+	if d == nil {
+		if leader, _ := l.router.Leader(h.Shard); leader == l.router.Self() && h.Seq == 1 && len(l.early[h.Shard]) < maxEarly {
+			l.early[h.Shard] = append(l.early[h.Shard], greeting{from, *h})
+		} else {
+			l.reset(from, h.Shard, h.Epoch)
+		}
+		return
+	}
+	s := d.sessions[from.party]
+	if h.Seq == 1 && (s == nil || s.epoch != h.Epoch) {
+		if s != nil {
+			s.close()
+		}
+		s = &session{desk: d, caller: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
+		d.sessions[from.party] = s
+	}
+	switch {
+	case s == nil || s.epoch != h.Epoch || h.Seq > s.heard+1:
+		l.reset(from, h.Shard, h.Epoch)
+	case h.Seq == s.heard+1:
+		s.heard, s.heardAt, s.caller = h.Seq, l.env.Now(), from
+		if h.Flags&isPing != 0 {
+			s.markDirty()
+		}
+		if err := s.serve(h.Witness, items); err != nil {
+			s.close()
+		}
+	}
+}
+
+func (s *session) serve(witness consensus.Witness, items []byte) error {
+	for len(items) > 0 {
+		call, rest, err := msgp.ReadUint64Bytes(items)
+		if err != nil {
+			return err
+		}
+		if msgp.IsNil(rest) {
+			items = rest[1:]
+			if waiter := s.waiters[call]; waiter != nil {
+				waiter.Withdraw()
+			}
+			continue
+		}
+		if items, err = s.desk.server.Serve(Ticket{s, call}, witness, rest); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) close() {
+	s.closed = true
+	delete(s.desk.sessions, s.caller.party)
+	for _, call := range slices.Sorted(maps.Keys(s.waiters)) {
+		if waiter := s.waiters[call]; waiter != nil {
+			waiter.Withdraw()
+		}
+	}
+}
+
+func (s *session) markDirty() {
+	if !s.isDirty {
+		s.isDirty = true
+		s.desk.links.sessions = append(s.desk.links.sessions, s)
+	}
+}
+
+func (s *session) flush() {
+	s.sent++
+	h := header{Flags: isAnswer, Shard: s.desk.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
+	s.out = s.desk.links.send(s.caller, h, s.out)
+}
+
+func (l *Links) flushAnswers() {
+	for _, s := range l.sessions {
+		if s.isDirty = false; !s.closed {
+			s.flush()
+		}
+	}
+	clear(l.sessions)
+	l.sessions = l.sessions[:0]
+}
+
+// Await has w withdrawn if, before the answer, the caller gives up or goes away.
+func (t Ticket) Await(w Waiter) { t.session.waiters[t.call] = w }
+
+// isSharable picks out the answers that are sent once for a run of calls. Otherwise one
+// large tuple that wakes thousands of readers would hold up the node for seconds.
+func isSharable(outcome *command.Outcome) bool {
+	return outcome.Count == 1 && len(outcome.Tuples) >= 4<<10
+}
+
+// Answer sends a notice or the answer, and may change a. Its tuples must never change.
+// It does nothing on the zero Ticket.
+func (t Ticket) Answer(a *command.Answer) {
+	s := t.session
+	if s == nil || s.closed {
+		return
+	}
+	if a.Outcome.Status != command.Dry && len(s.waiters) > 0 {
+		delete(s.waiters, t.call)
+	}
+	if tuples := a.Outcome.Tuples; isSharable(&a.Outcome) {
+		if bytes.Equal(tuples, s.shared) {
+			a.Outcome.Tuples, a.SameTuples = nil, true
+		}
+		s.shared = tuples
+	}
+	s.out = wire.Append(msgp.AppendUint64(s.out.open(), t.call), a)
+	if len(s.out) >= batchBytes {
+		s.flush()
+	} else {
+		s.markDirty()
+	}
+}

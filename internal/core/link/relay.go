@@ -1,0 +1,88 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology"
+)
+
+// A leader can keep its majority and still be out of this node's reach. Clients could
+// move, but an outbox cannot. So a stream that stays silent sends echoes by another way,
+// directly or through another node, and takes that way if it is much quicker than the
+// silence has been long. A leader that is merely far or busy is as slow either way, so its
+// streams stay put. Answers come back the way that the calls came.
+
+const (
+	rerouteAfter = 300 * time.Millisecond
+	// echoEvery is how often a relayed stream tries whether the direct way has healed.
+	echoEvery = time.Second
+)
+
+// party is a node's gateway, or its shard leaders.
+type party struct {
+	node    topology.NodeID
+	gateway bool
+}
+
+// route is a party, and the node through which it is reached, if any.
+type route struct {
+	party
+	via topology.NodeID
+}
+
+// relaysFor returns the nodes to try as relays: the shard's other replicas and a neighbour.
+func (l *Links) relaysFor(s *stream) []topology.NodeID {
+	relays := l.router.View().Replicas(s.shard)
+	if neighbour := l.router.Neighbour(); neighbour != 0 && !slices.Contains(relays, neighbour) {
+		relays = append(relays, neighbour)
+	}
+	return slices.DeleteFunc(relays, func(node topology.NodeID) bool { return node == s.leader.node || node == l.router.Self() })
+}
+
+// routeSilence is how long the stream's route has carried nothing that was asked for.
+func (l *Links) routeSilence(s *stream) time.Duration {
+	if !s.waiting {
+		return 0
+	}
+	return l.env.Now() - max(s.silentSince, s.routedAt)
+}
+
+func (l *Links) tickRoute(s *stream) {
+	now := l.env.Now()
+	if now < s.echoAt || s.leader.node == l.router.Self() {
+		return
+	}
+	echo := header{Flags: isEcho, Shard: s.shard, Seq: uint64(now)}
+	if s.leader.via != 0 {
+		s.echoAt = now + echoEvery
+		l.send(route{party: s.leader.party}, echo, nil)
+	}
+	if after := rerouteAfter * l.patience(); l.routeSilence(s) >= after {
+		s.echoAt = now + after
+		for _, via := range l.relaysFor(s) {
+			l.send(route{s.leader.party, via}, echo, nil)
+		}
+	}
+}
+
+// forward passes on a batch for h.Far.
+func (l *Links) forward(from topology.NodeID, h header, batch []byte) {
+	to := h.Far
+	h.Flags, h.Far = h.Flags&^isForRelay, from
+	h.put(batch)
+	l.router.Send(to, batch)
+}
+
+func (l *Links) receiveEcho(from route, h *header) {
+	if h.Flags&isAnswer == 0 {
+		l.send(from, header{Flags: isEcho | isAnswer, Shard: h.Shard, Seq: h.Seq}, nil)
+		return
+	}
+	s, now := l.stream(h.Shard), l.env.Now()
+	took := now - time.Duration(h.Seq)
+	healed := from.via == 0 && took < rerouteAfter
+	if s.leader.node == from.node && s.leader.via != from.via && (healed || l.routeSilence(s) >= rerouteAfter+2*took) {
+		s.leader.via, s.routedAt, s.pingAt = from.via, now, now
+	}
+}

@@ -1,0 +1,291 @@
+package link
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	// A stream with unanswered calls pings after firstPing, and less often while it
+	// stays quiet, down to lastPing.
+	firstPing = 100 * time.Millisecond
+	lastPing  = time.Second
+	// suspectAfter is the silence after which the leader is looked for again.
+	suspectAfter = 100 * time.Millisecond
+	// stuckAfter is the silence after which a stream's calls no longer count as
+	// backlog, so that one dead shard cannot hold back the rest.
+	stuckAfter = time.Second
+)
+
+type callers struct {
+	streams []*stream // by shard
+	busy    []*stream // those that had calls at the last tick or since
+	dirty   []*stream
+	// open holds the unanswered calls, and vacant its free places.
+	open   []*Call
+	vacant []uint32
+	serial uint64
+	answer command.Answer
+	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
+	backlog    atomic.Int64
+	stuckBytes int
+	// restartedAt is when an answered stream last began a new epoch, or 0.
+	restartedAt time.Duration
+}
+
+type stream struct {
+	shard  uint32
+	leader route
+	calls  []*Call // in no order
+	bytes  int
+	// queued are calls that wait for writtenBytes to fall below the window.
+	queued       []*Call
+	writtenBytes int
+	out          buffer
+
+	// shared is what an answer with SameTuples stands for.
+	shared []byte
+
+	// epoch is 0 until the stream has a leader to greet, and session until it answers.
+	epoch, session uint64
+	sent, heard    uint64
+
+	pingAt, pingEvery time.Duration
+	// silentSince is when the first unanswered ping was due, if waiting is set.
+	silentSince time.Duration
+	waiting     bool
+	ping        bool
+	// routedAt is when the route last changed or carried something.
+	routedAt, echoAt time.Duration
+
+	isBusy, isDirty, isStuck bool
+}
+
+func (l *Links) patience() time.Duration { return l.router.View().Patience() }
+
+func (l *Links) firstPing() time.Duration { return firstPing * l.patience() }
+
+// Silence is how long a shard has left this node without a reply.
+func (l *Links) Silence(shard uint32) time.Duration {
+	if s := l.stream(shard); s.waiting {
+		return l.env.Now() - s.silentSince
+	}
+	return 0
+}
+
+// LongestSilence is the highest Silence of any shard.
+func (l *Links) LongestSilence() (longest time.Duration) {
+	for _, s := range l.busy {
+		longest = max(longest, l.Silence(s.shard))
+	}
+	return longest
+}
+
+// RestartedWithin reports whether some leader has lost this node's waiters in the last d.
+func (l *Links) RestartedWithin(d time.Duration) bool {
+	return l.restartedAt != 0 && l.env.Now()-l.restartedAt < d
+}
+
+// Leads reports whether this node is thought to lead a shard.
+func (l *Links) Leads(shard uint32) bool {
+	leader, ok := l.router.Leader(shard)
+	return ok && leader == l.router.Self()
+}
+
+// LeaderChanged moves a shard's stream to its new leader.
+func (l *Links) LeaderChanged(shard uint32) {
+	if leader, _ := l.router.Leader(shard); leader != l.router.Self() {
+		delete(l.early, shard)
+	}
+	if int(shard) >= len(l.streams) || l.streams[shard] == nil {
+		return
+	}
+	s := l.streams[shard]
+	if leader, ok := l.router.Leader(shard); ok && (leader != s.leader.node || s.session == 0) {
+		l.restart(s)
+	}
+}
+
+func (l *Links) stream(shard uint32) *stream {
+	if missing := int(shard) + 1 - len(l.streams); missing > 0 {
+		l.streams = append(l.streams, make([]*stream, missing)...)
+	}
+	if l.streams[shard] == nil {
+		l.streams[shard] = &stream{shard: shard}
+	}
+	return l.streams[shard]
+}
+
+// restart abandons the stream's epoch.
+func (l *Links) restart(s *stream) {
+	if s.session != 0 {
+		l.restartedAt = l.env.Now()
+	}
+	s.epoch, s.session, s.out = 0, 0, s.out[:0]
+	for _, call := range slices.Clone(s.calls) {
+		if call.withdrawn {
+			l.forget(call)
+		}
+		call.written = false
+	}
+	s.queued, s.writtenBytes = nil, 0
+	if len(s.calls) > 0 {
+		l.greet(s)
+	}
+}
+
+// greet opens an epoch with an empty batch. The calls follow once it is answered,
+// so that a wrong guess at the leader costs little however many wait.
+func (l *Links) greet(s *stream) {
+	l.expectReply(s)
+	leader, ok := l.router.Leader(s.shard)
+	if !ok {
+		l.router.Refresh(s.shard)
+		return
+	}
+	if leader != s.leader.node {
+		s.leader, s.routedAt = route{party: party{node: leader}}, l.env.Now()
+	}
+	s.epoch, s.sent, s.heard = l.env.Random()|1, 0, 0
+	s.ping, s.pingEvery = true, l.firstPing()
+	l.markDirty(s)
+}
+
+func (l *Links) expectReply(s *stream) {
+	if !s.waiting {
+		s.waiting, s.silentSince = true, l.env.Now()
+	}
+}
+
+func (l *Links) write(s *stream, call *Call) {
+	s.out = msgp.AppendUint64(s.out.open(), call.id)
+	if call.withdrawn {
+		s.out = msgp.AppendNil(s.out)
+	} else {
+		s.out = wire.Append(s.out, call.command)
+	}
+	if first := l.firstPing(); s.pingEvery != first || len(s.calls) == 1 {
+		s.pingEvery, s.pingAt = first, l.env.Now()+first
+	}
+	if len(s.out) >= batchBytes {
+		l.sendCalls(s)
+	} else {
+		l.markDirty(s)
+	}
+}
+
+func (l *Links) markDirty(s *stream) {
+	if !s.isDirty {
+		s.isDirty = true
+		l.dirty = append(l.dirty, s)
+	}
+}
+
+func (l *Links) flushCalls() {
+	for _, s := range l.dirty {
+		if s.isDirty = false; s.epoch != 0 && (s.ping || len(s.out) > 0) {
+			l.sendCalls(s)
+		}
+	}
+	l.dirty = l.dirty[:0]
+}
+
+func (l *Links) sendCalls(s *stream) {
+	s.sent++
+	h := header{Shard: s.shard, Epoch: s.epoch, Seq: s.sent}
+	if s.ping {
+		h.Flags, s.ping, s.pingAt = isPing, false, l.env.Now()+s.pingEvery
+	}
+	s.out = l.send(s.leader, h, s.out)
+}
+
+// Tick pings the streams that have calls, and looks for the leaders of silent ones.
+func (l *Links) Tick() {
+	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
+		if s.isBusy = len(s.calls) > 0; !s.isBusy {
+			s.waiting = false
+			l.setStuck(s, false)
+		}
+		return !s.isBusy
+	})
+	for _, s := range l.busy {
+		silence := l.Silence(s.shard)
+		l.setStuck(s, silence >= stuckAfter)
+		if silence >= suspectAfter*l.patience() {
+			l.router.Refresh(s.shard)
+		}
+		if s.epoch != 0 {
+			l.tickRoute(s)
+		}
+		switch {
+		case s.epoch == 0:
+			l.greet(s)
+		case l.env.Now() >= s.pingAt:
+			if !s.waiting {
+				s.pingEvery = min(2*s.pingEvery, lastPing*l.patience())
+			} else {
+				s.pingEvery = l.firstPing()
+			}
+			s.ping = true
+			l.expectReply(s)
+			l.markDirty(s)
+		}
+	}
+}
+
+func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
+	s := l.stream(h.Shard)
+	if h.Epoch != s.epoch || from != s.leader.node {
+		return
+	}
+	s.routedAt = l.env.Now()
+	switch {
+	case h.Flags&isReset != 0 && s.session == 0:
+		s.epoch = 0 // greeted again at the next tick
+		l.router.Refresh(s.shard)
+		return
+	case h.Flags&isReset == 0 && h.Session == s.session && h.Seq <= s.heard:
+		return
+	case h.Flags&isReset != 0 || h.Seq != s.heard+1 || s.session != 0 && h.Session != s.session:
+		l.restart(s)
+		return
+	}
+	s.heard, s.waiting = h.Seq, false
+	if s.session == 0 {
+		s.session = h.Session
+		for _, call := range s.oldestFirst() {
+			l.offer(s, call)
+		}
+	}
+	defer l.openWindow(s)
+	for len(items) > 0 {
+		id, rest, err := msgp.ReadUint64Bytes(items)
+		if l.answer = (command.Answer{}); err == nil {
+			items, err = l.answer.UnmarshalMsg(rest)
+		}
+		if err != nil {
+			l.restart(s)
+			return
+		}
+		if l.answer.SameTuples {
+			l.answer.Outcome.Tuples = s.shared
+		} else if isSharable(&l.answer.Outcome) {
+			s.shared = l.answer.Outcome.Tuples
+		}
+		if call := l.find(id); call != nil {
+			if l.answer.Outcome.Status != command.Dry {
+				l.forget(call)
+			}
+			if call.handler != nil {
+				call.handler(&l.answer)
+			}
+		}
+	}
+}

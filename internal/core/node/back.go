@@ -1,0 +1,78 @@
+package node
+
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/leader"
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// back is the half of a node that holds replicas and faces other nodes.
+type back struct {
+	*cluster.Cluster
+	links *link.Links
+	host  *leader.Host
+	front *front
+	mailbox
+}
+
+// flushRounds bounds how often one turn follows the work that it makes for itself.
+const flushRounds = 8
+
+// flush reports whether it has more to do, and whether it has mailed the front.
+func (b *back) flush() (more, mailed bool) {
+	b.open()
+	more = b.work() || b.unopened()
+	b.front.self.Store(uint64(b.Self()))
+	// After a failure, nothing that was read from the disk can be trusted.
+	return more, b.Err() == nil && b.passTo(&b.front.mailbox)
+}
+
+func (b *back) work() (more bool) {
+	for range flushRounds {
+		b.links.Flush()
+		b.host.Flush()
+		more = b.Flush()
+		if b.host.Flush() {
+			more = b.Flush()
+		}
+		if again := b.links.Flush(); more || !again {
+			return more || again || b.host.Busy()
+		}
+	}
+	return true
+}
+
+// Send makes the back a link.Router. What it sends to its own node is for the gateway.
+func (b *back) Send(to cluster.NodeID, payload []byte) {
+	if to == b.Self() {
+		b.Deliver(to, bytes.Clone(payload))
+	} else {
+		b.SendPacket(to, cluster.NewPacket(payload))
+	}
+}
+
+// The rest is the node as the cluster sees it.
+
+func (b *back) OpenShard(shard uint32, s *store.Shard, group consensus.Group) consensus.Machine {
+	return b.host.Open(shard, s, group)
+}
+
+func (b *back) Deliver(from cluster.NodeID, payload []byte) {
+	if link.IsForGateway(payload) {
+		b.post(func() { b.front.links.Receive(from, payload) })
+	} else {
+		b.receive(func() { b.links.Receive(from, payload) })
+	}
+}
+
+func (b *back) LeaderChanged(shard uint32) {
+	b.links.LeaderChanged(shard)
+	leader, _ := b.Leader(shard)
+	b.post(func() { b.front.leaderChanged(shard, leader) })
+}
+
+func (b *back) Load(shard uint32) uint64 { return b.host.Load(shard) }

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/topology"
+)
+
+// front is the half of a node that faces clients. It shares nothing with the other
+// half, the back, but the catalog's immutable views and the mail that passes between
+// them. So the two can take their turns at the same time.
+type front struct {
+	links   *link.Links
+	gateway *gateway.Gateway
+	// cluster belongs to the back. Only View may be called from here.
+	cluster *cluster.Cluster
+	back    *back
+
+	self    atomic.Uint64
+	leaders map[uint32]cluster.NodeID
+	mailbox
+}
+
+// flush reports whether it has mailed the back.
+func (f *front) flush() bool {
+	f.open()
+	f.gateway.Flush()
+	f.links.Flush()
+	return f.passTo(&f.back.mailbox)
+}
+
+func (f *front) tick() {
+	f.links.Tick()
+	f.gateway.Tick()
+}
+
+func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {
+	f.leaders[shard] = leader
+	f.links.LeaderChanged(shard)
+}
+
+// The rest stands in for the cluster, as a link.Router and a gateway.Cluster.
+
+func (f *front) View() *topology.View { return f.cluster.View() }
+func (f *front) Self() cluster.NodeID { return cluster.NodeID(f.self.Load()) }
+
+func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
+	return f.leaders[shard], f.leaders[shard] != 0
+}
+
+// Neighbour has no answer: a gateway that sees no replica sends its clients elsewhere.
+func (f *front) Neighbour() cluster.NodeID { return 0 }
+
+func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard) }) }
+
+func (f *front) Send(to cluster.NodeID, payload []byte) {
+	packet := cluster.NewPacket(payload)
+	f.post(func() {
+		if batch := packet.Payload(); to == f.Self() {
+			f.back.links.Receive(to, batch)
+		} else {
+			link.AddWitness(batch, f.cluster.Witness)
+			f.cluster.SendPacket(to, packet)
+		}
+	})
+}
+
+func (f *front) Sync(done func(error)) {
+	f.post(func() {
+		f.cluster.Sync(func(err error) { f.back.post(func() { done(err) }) })
+	})
+}
+
+func (f *front) Admin(command string, body []byte, done func([]byte, error)) {
+	f.post(func() {
+		f.cluster.Admin(command, body, func(reply []byte, err error) { f.back.post(func() { done(reply, err) }) })
+	})
+}
+
+// frontEnv gives the front a source of chance of its own.
+type frontEnv struct {
+	env.Env
+	random func() uint64
+}
+
+func (e frontEnv) Random() uint64 { return e.random() }

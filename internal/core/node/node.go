@@ -1,0 +1,103 @@
+// Package node wires a node's core together: the gateway, the shard replicas, the
+// links between them and the cluster.
+//
+// The core is deterministic and is driven by one goroutine, the loop. A turn of the
+// loop is any number of events and then Flush, so batches form across clients by themselves.
+package node
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/gateway"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/leader"
+)
+
+// Config is a node's settings.
+type Config = cluster.Config
+
+// Node is one member of a cluster.
+type Node struct {
+	front front
+	back  back
+}
+
+// Stats is what a node has done, for metrics.
+type Stats struct {
+	Cluster cluster.Stats
+	Gateway gateway.Stats
+	Shards  leader.Stats
+}
+
+// Open starts a node from its data folder. It does not wait for the network.
+func Open(e env.Env, config Config) (*Node, error) {
+	n := &Node{}
+	f, b := &n.front, &n.back
+	f.back, b.front, f.leaders = b, f, map[uint32]cluster.NodeID{}
+	b.links = link.New(e, b)
+	b.host = leader.NewHost(e, b.links, func(shard uint32) bool { return b.DiskFull(shard) })
+	var err error
+	if b.Cluster, err = cluster.Open(e, config, b); err != nil {
+		return nil, err
+	}
+	var seed []byte
+	for len(seed) < 32 {
+		seed = binary.BigEndian.AppendUint64(seed, e.Random())
+	}
+	own := frontEnv{e, rand.NewChaCha8([32]byte(seed)).Uint64}
+	f.cluster, f.links = b.Cluster, link.NewForGateway(own, f)
+	f.gateway = gateway.New(own, f.links, f, config.MemoryBytes)
+	f.self.Store(uint64(b.Self()))
+	return n, nil
+}
+
+// Receive takes a message from another node, and keeps it.
+func (n *Node) Receive(fromAddr string, msg []byte) {
+	n.front.gateway.HeardFromPeer()
+	n.back.Receive(fromAddr, msg)
+}
+
+// PeerClosed says that a connection to another node broke or was refused.
+func (n *Node) PeerClosed(addr string) { n.back.PeerClosed(addr) }
+
+// Tick is called every env.TickInterval.
+func (n *Node) Tick() {
+	n.back.Tick()
+	n.back.links.Tick()
+	n.back.host.Tick()
+	n.back.post(n.front.tick)
+}
+
+// Flush ends a turn. If it reports more, the next turn should not wait for an event.
+func (n *Node) Flush() (more bool) {
+	n.front.flush()
+	more, _ = n.back.flush()
+	return n.front.flush() || more
+}
+
+// FlushBack and FlushFront are Flush in two halves, for a node that needs two cores.
+// The front is the Gateway, and may run on another goroutine than the rest. Each half
+// reports whether it has mailed the other, which must then take a turn.
+func (n *Node) FlushBack() (more, mailed bool) { return n.back.flush() }
+
+// FlushFront is described with FlushBack.
+func (n *Node) FlushFront() (mailed bool) { return n.front.flush() }
+
+// Err is a failure that the node cannot go on after. It must be checked after Flush,
+// before the turn's messages and replies leave.
+func (n *Node) Err() error { return n.back.Err() }
+
+// Close is called once all of env.Go's work has ended.
+func (n *Node) Close() error { return n.back.Close() }
+
+// Cluster is the node's view of its cluster.
+func (n *Node) Cluster() *cluster.Cluster { return n.back.Cluster }
+
+// Gateway is where clients connect.
+func (n *Node) Gateway() *gateway.Gateway { return n.front.gateway }
+
+// Stats returns the node's counters.
+func (n *Node) Stats() Stats { return Stats{n.back.Stats(), n.front.gateway.Stats, n.back.host.Stats} }

@@ -1,0 +1,67 @@
+package command
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/minio/minlz"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A letter is copied some thirty times on its way through two logs, and a job's results
+// repeat most of their bytes. So a parcel of tuples alone, within these sizes, travels as a
+// MinLZ block. That starts with a zero byte, which no encoded Parcel does.
+const leastPacked, mostPacked = 256, 16 << 10
+
+type sealing struct{ plain, packed []byte }
+
+var sealings = sync.Pool{New: func() any { return &sealing{packed: make([]byte, minlz.MaxEncodedLen(mostPacked))} }}
+
+// Seal returns the letter that carries a parcel.
+func Seal(space uint64, p *Parcel) Letter {
+	letter := Letter{Shard: p.Shard, Space: space}
+	if size := p.Msgsize(); len(p.Updates) > 0 || size < leastPacked || size > mostPacked {
+		letter.Parcel = wire.Append(nil, p)
+		return letter
+	}
+	s := sealings.Get().(*sealing)
+	defer sealings.Put(s)
+	s.plain = wire.Append(s.plain[:0], p)
+	packed, _ := minlz.Encode(s.packed, s.plain, minlz.LevelFastest) // fails only for megabytes
+	letter.Parcel = bytes.Clone(packed)
+	return letter
+}
+
+// IsPacked reports whether the letter is compressed, and so holds no update.
+func (l *Letter) IsPacked() bool { return len(l.Parcel) > 0 && l.Parcel[0] == 0 }
+
+// Size is that of the encoded parcel, once opened.
+func (l *Letter) Size() int {
+	if !l.IsPacked() {
+		return len(l.Parcel)
+	}
+	size, _ := minlz.DecodedLen(l.Parcel) // Open reports the same failure
+	return size
+}
+
+// Opener opens letters with memory that it reuses.
+type Opener struct {
+	parcel   Parcel
+	unpacked []byte
+}
+
+// Open returns a parcel that is valid until the next call. Its updates point into the letter.
+func (o *Opener) Open(l *Letter) (*Parcel, error) {
+	encoded := l.Parcel
+	if l.IsPacked() {
+		var err error
+		if o.unpacked, err = minlz.Decode(o.unpacked[:cap(o.unpacked)], encoded); err != nil {
+			return nil, err
+		}
+		encoded = o.unpacked
+	}
+	o.parcel.Reset()
+	_, err := o.parcel.UnmarshalMsg(encoded)
+	return &o.parcel, err
+}

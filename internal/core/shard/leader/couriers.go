@@ -1,0 +1,160 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+const (
+	deliveryBytes      = 512 << 10
+	deliveriesInFlight = 4
+)
+
+// courier delivers the outbox for one other shard.
+type courier struct {
+	shard uint32
+	// Letters up to `sent` are on their way, those up to `arrived` are stored there, and
+	// those up to `logged` have been proposed for dropping here.
+	sent, arrived, logged uint64
+	inFlight              []*link.Call
+	// finishes wait for their letters on this shard.
+	finishes []*pendingFinish
+	// paused holds a courier that was turned away until the next tick.
+	paused, isDue, isActive bool
+}
+
+type pendingFinish struct {
+	ticket  link.Ticket
+	outcome command.Outcome
+	stock   uint64
+}
+
+type couriers struct {
+	byShard map[uint32]*courier
+	// due may have letters to send, and active have some that are not dropped yet.
+	due, active []*courier
+}
+
+func (l *leader) startCouriers() {
+	l.couriers.byShard = map[uint32]*courier{}
+	for _, shard := range l.machine.Destinations() {
+		l.markDue(l.courier(shard))
+	}
+}
+
+func (l *leader) stopCouriers() {
+	for _, c := range l.couriers.active {
+		for _, delivery := range c.inFlight {
+			l.host.links.Withdraw(delivery, nil)
+		}
+	}
+}
+
+func (l *leader) courier(shard uint32) *courier {
+	c := l.couriers.byShard[shard]
+	if c == nil {
+		delivered, _ := l.machine.Outbox(shard)
+		c = &courier{shard: shard, sent: delivered, arrived: delivered, logged: delivered}
+		l.couriers.byShard[shard] = c
+	}
+	return c
+}
+
+func (l *leader) markDue(c *courier) {
+	if !c.isActive {
+		c.isActive = true
+		l.couriers.active = append(l.couriers.active, c)
+	}
+	if !c.isDue {
+		c.isDue = true
+		l.couriers.due = append(l.couriers.due, c)
+		l.markDirty()
+	}
+}
+
+// awaitDelivery answers a finish, or its retry, once all its effects are stored.
+func (l *leader) awaitDelivery(c *call, outcome command.Outcome, stock uint64) {
+	for _, receipt := range outcome.Receipts {
+		l.markDue(l.courier(receipt.Shard))
+	}
+	l.followReceipts(&pendingFinish{c.ticket, outcome, stock})
+}
+
+func (l *leader) followReceipts(finish *pendingFinish) {
+	for outcome := &finish.outcome; len(outcome.Receipts) > 0; outcome.Receipts = outcome.Receipts[1:] {
+		if c := l.courier(outcome.Receipts[0].Shard); c.arrived < outcome.Receipts[0].Position {
+			c.finishes = append(c.finishes, finish)
+			return
+		}
+	}
+	finish.ticket.Answer(&command.Answer{Outcome: finish.outcome, Stock: finish.stock})
+}
+
+// dispatch sends the letters that have been posted since the last turn.
+func (l *leader) dispatch() {
+	for _, c := range l.couriers.due {
+		c.isDue = false
+		_, posted := l.machine.Outbox(c.shard)
+		for c.sent < posted && len(c.inFlight) < deliveriesInFlight && !c.paused {
+			l.deliver(c)
+		}
+	}
+	l.couriers.due = l.couriers.due[:0]
+}
+
+func (l *leader) deliver(c *courier) {
+	letters := l.machine.Letters(c.shard, c.sent, deliveryBytes)
+	delivery := &command.Command{Kind: command.Deliver, Shard: l.shard, Position: c.sent + 1, Letters: letters}
+	c.sent += uint64(len(letters))
+	last := c.sent
+	var call *link.Call
+	call = l.host.links.Call(c.shard, delivery, func(a *command.Answer) {
+		c.inFlight = slices.DeleteFunc(c.inFlight, func(other *link.Call) bool { return other == call })
+		l.noteArrival(c, a.Outcome.Count)
+		if c.arrived < last {
+			c.sent, c.paused = c.arrived, true
+		}
+		l.markDue(c)
+	})
+	c.inFlight = append(c.inFlight, call)
+}
+
+func (l *leader) noteArrival(c *courier, arrived uint64) {
+	// The receiver is ahead of this outbox if a later leader has sent to it.
+	_, posted := l.machine.Outbox(c.shard)
+	c.arrived = max(c.arrived, min(arrived, posted))
+	c.sent = max(c.sent, c.arrived)
+	// A finish that is out of order waits for the one before it, whose letter is on its way here too.
+	for len(c.finishes) > 0 && c.finishes[0].outcome.Receipts[0].Position <= c.arrived {
+		finish := c.finishes[0]
+		c.finishes[0], c.finishes = nil, c.finishes[1:]
+		l.followReceipts(finish)
+	}
+}
+
+// tickCouriers logs what has arrived, so that the replicas drop it.
+func (l *leader) tickCouriers() {
+	l.couriers.active = slices.DeleteFunc(l.couriers.active, func(c *courier) bool {
+		if c.arrived > c.logged {
+			c.logged = c.arrived
+			l.proposeOwn(&command.Command{Kind: command.Delivered, Shard: c.shard, Position: c.arrived})
+		}
+		_, posted := l.machine.Outbox(c.shard)
+		c.isActive = c.arrived < posted || len(c.inFlight) > 0
+		if c.paused = false; c.isActive {
+			l.markDue(c)
+		}
+		return !c.isActive
+	})
+}
+
+// serveDeliver turns letters away near a full disk. Their finishes wait meanwhile.
+func (l *leader) serveDeliver(c *call) {
+	if l.host.diskFull(l.shard) {
+		c.answer(command.Outcome{Status: command.Missed})
+		return
+	}
+	l.proposeEffects(c)
+}

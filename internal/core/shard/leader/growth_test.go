@@ -1,0 +1,92 @@
+package leader_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func outOfOne(values ...any) command.Command {
+	return command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{{Count: 1, Tuples: encode(values...)}}}}}
+}
+
+// The ledger is one record, which every checkpoint rewrites and one message must carry.
+func TestJobsWithBagsOfTheirOwnKeepTheLedgerSmall(t *testing.T) {
+	const jobs = 4000
+	r := newRig(t, 1)
+	claim := command.Command{Kind: command.Take, Pattern: encode(tuple.String, tuple.Int), Lease: &wire.Lease{Tries: 1}}
+	for i := range jobs {
+		r.do(r.request(outOfOne(strings.Repeat("C", 600+i), i)))
+		ending := []command.Kind{command.Finish, command.Fail}[i%2]
+		r.do(r.request(command.Command{Kind: ending, Claim: r.do(r.request(claim)).Outcome.Secret, Error: "failed"}))
+	}
+	r.checkpoint()
+	ledger, _ := r.shard.Get(0, "L")
+	require.NotEmpty(t, ledger)
+	require.Less(t, len(ledger), 16<<10)
+
+	r.restart()
+	parked := command.Command{Kind: command.Take, Area: wire.Parked, Pattern: claim.Pattern}
+	for range jobs / 2 {
+		require.Equal(t, []wire.Note{{Failures: 1, Error: "failed"}}, r.do(r.request(parked)).Outcome.Notes)
+	}
+}
+
+func TestLargeAnswersAreNotRememberedForADay(t *testing.T) {
+	r := newRig(t, 1)
+	const size = limits.TupleBytes / 2
+	var take command.Command
+	for range limits.CrowdedRecordBytes/size + 1 {
+		r.do(r.request(outOfOne("blob", make([]byte, size))))
+		take = r.request(command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes)})
+		r.do(take)
+	}
+	r.pass(limits.CrowdedRecordAge/2, time.Second)
+	require.EqualValues(t, 1, r.do(take).Outcome.Count)
+	r.pass(3*limits.CrowdedRecordAge, time.Second)
+	require.EqualValues(t, errcode.OutcomeUnknown, r.do(take).Outcome.Code)
+}
+
+func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {
+	r := newRig(t, 1)
+	for range 2 {
+		r.do(r.request(outOfOne("blob", make([]byte, 100_000))))
+	}
+	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
+	acknowledge := command.Command{Kind: command.Acknowledge, Name: "n", Digest: 6}
+	r.do(r.request(take))
+	require.EqualValues(t, errcode.IDMismatch, r.do(acknowledge).Outcome.Code)
+	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
+
+	acknowledge.Digest = take.Digest
+	for range 2 {
+		require.Equal(t, command.Done, r.do(acknowledge).Outcome.Status)
+		r.checkpoint()
+		r.restart()
+		require.EqualValues(t, errcode.OutcomeUnknown, r.do(r.request(take)).Outcome.Code)
+	}
+	require.EqualValues(t, 1, r.count(take.Pattern))
+	r.shard.Records(space, "", func(_ string, value []byte) { require.Less(t, len(value), 100) })
+}
+
+func TestALeaderThatMayHaveMissedAnAcknowledgementRepeatsNoTuples(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOfOne("blob", []byte("x"))))
+	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
+	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
+
+	r.outvoted = true
+	retry := r.do(r.request(take))
+	require.Equal(t, command.Undecided, retry.Outcome.Status)
+	r.outvoted = false
+	r.settle()
+	require.EqualValues(t, 1, retry.Outcome.Count)
+}

@@ -1,0 +1,173 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	// entryBytes is the size past which the next command starts a new entry. Small entries
+	// let replicas sync one while the leader applies another.
+	entryBytes = 64 << 10
+	// An entry that is not full waits while openEntries are in flight, which makes
+	// batches grow with the load. A full one waits for fullEntries.
+	openEntries = 8
+	fullEntries = 64
+	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
+	justCommitted = 2 * time.Millisecond
+)
+
+// log is the leader's proposals. Consensus applies them in the order proposed, so
+// the oldest entry in flight is always the one being applied.
+type log struct {
+	inFlight []entry
+	unsent   []entry
+}
+
+type entry struct {
+	data  []byte
+	calls []*call
+}
+
+func (g *log) waiting() bool { return len(g.unsent) > 0 }
+
+// propose puts c in the next entry.
+func (l *leader) propose(c *call) {
+	g := &l.log
+	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
+		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
+	}
+	last := &g.unsent[len(g.unsent)-1]
+	last.data, last.calls = wire.Append(last.data, &c.Command), append(last.calls, c)
+	if l.mayNeedDisk(c) {
+		last.data = machine.MarkCold(last.data)
+	}
+	l.markDirty()
+}
+
+// A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
+const bulkBytes, farTuples = 16 << 10, 1 << 15
+
+// mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
+func (l *leader) mayNeedDisk(c *call) bool {
+	if p := c.Pick; p != nil && len(p.Spans) > 0 && p.Spans[0].First+farTuples < p.From {
+		if p.Bytes >= bulkBytes || c.Kind == command.Update || c.held.group.pattern.Selective() {
+			return true
+		}
+	}
+	return c.Name != "" || len(c.Sightings) > 0 || c.Kind == command.Out && l.store.HasColdBags(c.Space)
+}
+
+// proposeOwn logs a command that no caller waits for.
+func (l *leader) proposeOwn(c *command.Command) { l.propose(&call{Command: *c, leader: l}) }
+
+func (l *leader) flushLog() (proposed bool) {
+	g := &l.log
+	for g.waiting() {
+		limit := fullEntries
+		if len(g.unsent) == 1 && len(g.unsent[0].data) < entryBytes {
+			limit = openEntries
+		}
+		if len(g.inFlight) >= limit || !l.raft.Propose(g.unsent[0].data) {
+			break
+		}
+		l.host.returnBuffer(g.unsent[0].data)
+		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
+		g.unsent[0] = entry{}
+		g.unsent, proposed = g.unsent[1:], true
+	}
+	return proposed
+}
+
+// A node keeps this many entries' buffers, up to this size, for reuse.
+const spareBuffers, spareBufferBytes = 16, 1 << 20
+
+func (h *Host) takeBuffer() (buffer []byte) {
+	if last := len(h.buffers) - 1; last >= 0 {
+		buffer, h.buffers = h.buffers[last], h.buffers[:last]
+	}
+	return buffer
+}
+
+func (h *Host) returnBuffer(buffer []byte) {
+	if len(h.buffers) < spareBuffers && cap(buffer) <= spareBufferBytes {
+		h.buffers = append(h.buffers, buffer[:0])
+	}
+}
+
+func (l *leader) apply(data []byte) {
+	calls := l.log.inFlight[0].calls
+	l.log.inFlight[0] = entry{}
+	l.log.inFlight = l.log.inFlight[1:]
+	l.confirmedUntil = l.now() + justCommitted
+	l.host.Stats.Entries++
+	l.host.Stats.Commands += uint64(len(calls))
+	l.waiters.applying, l.lastRead = true, lastRead{}
+	l.machine.Enter(data)
+	for batch := range slices.Chunk(calls, machine.PrefetchCommands) {
+		l.machine.Prefetch(len(batch), func(i int) *command.Command { return &batch[i].Command })
+		for _, c := range batch {
+			outcome := l.machine.Execute(&c.Command)
+			l.applied(c, &outcome)
+		}
+	}
+	l.waiters.applying = false
+	l.recheckProbes()
+	l.serveAwake()
+	l.markDirty()
+}
+
+// barrier holds reads until a majority has confirmed this leader since they came.
+// The applied state is then at least as new as anything acknowledged before them.
+type barrier struct {
+	unsent   []*call
+	inFlight [][]*call
+}
+
+// barriersInFlight makes batches of reads grow with the load.
+const barriersInFlight = 4
+
+// confirm serves a read that has just arrived, as soon as that is safe.
+func (l *leader) confirm(c *call, witness consensus.Witness) {
+	if l.raft.ConfirmedBy(witness) {
+		l.host.Stats.Reads++
+		l.serveConfirmed(c)
+	} else {
+		l.afterBarrier(c)
+	}
+}
+
+func (l *leader) afterBarrier(c *call) {
+	l.barrier.unsent = append(l.barrier.unsent, c)
+	l.markDirty()
+}
+
+func (l *leader) flushBarrier() bool {
+	b := &l.barrier
+	if len(b.unsent) == 0 || len(b.inFlight) >= barriersInFlight {
+		return false
+	}
+	b.inFlight, b.unsent = append(b.inFlight, b.unsent), nil
+	l.lastTicket++
+	l.raft.Confirm(l.lastTicket)
+	return true
+}
+
+func (l *leader) confirmed(ticket uint64) {
+	b := &l.barrier
+	for len(b.inFlight) > 0 && l.lastTicket-uint64(len(b.inFlight)) < ticket {
+		calls := b.inFlight[0]
+		b.inFlight[0] = nil
+		b.inFlight = b.inFlight[1:]
+		l.host.Stats.Reads += uint64(len(calls))
+		for _, c := range calls {
+			l.serveConfirmed(c)
+		}
+	}
+	l.markDirty()
+}

@@ -1,0 +1,208 @@
+package leader
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Counts and scans go a page at a time, so that neither holds up the shard.
+
+// pageBudget is about how many tuples one page may examine.
+const pageBudget = 32768
+
+// tallyCost is the budget that counting one run of bags uses up.
+const tallyCost = 8192
+
+// A split scan is given at most mostParts cursors at a time, of partsBytes together.
+const mostParts, partsBytes = 64, 64 << 10
+
+// pager walks the bags of a query from a cursor.
+type pager struct {
+	query
+	shard *store.Shard
+	at    lead
+	// until is command.Cursor.Until.
+	until uint64
+	// passed says that there is nothing more in at.bag, and ended that no bag follows it.
+	passed, ended bool
+	budget        int
+	reader        store.Reader
+}
+
+func (l *leader) newPager(c *call) *pager {
+	p := &pager{shard: l.store, budget: pageBudget}
+	if len(c.Cursor) == 0 {
+		p.start(newQuery(c.Space, c.Area, c.Pattern))
+		return p
+	}
+	cursor, _ := command.ReadCursor(c.Cursor)
+	p.query = newQuery(c.Space, cursor.Area, c.Pattern)
+	p.at, p.until = lead{store.NewBagKey(c.Space, cursor.Area, cursor.Signature), cursor.From}, cursor.Until
+	return p
+}
+
+func (p *pager) start(q query) { p.query, p.at, p.passed, p.ended = q, lead{}, true, false }
+
+// more moves on to the next bag if it is time to, and reports whether to look there now.
+func (p *pager) more() bool {
+	if p.until != 0 && (p.passed || p.at.from >= p.until) {
+		p.ended = true
+	}
+	if p.passed && !p.ended && !p.reader.Waiting() {
+		if bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag); !p.reader.Waiting() {
+			p.at, p.passed, p.ended = lead{bag: bag}, false, !ok
+			p.budget -= bagCost
+		}
+	}
+	return !p.ended && p.budget > 0 && !p.reader.Waiting()
+}
+
+// fillPage calls fill, again after each wait for the disk, and then answer.
+func (l *leader) fillPage(p *pager, fill, answer func()) {
+	if fill(); !p.reader.Waiting() {
+		answer()
+		return
+	}
+	p.reader.Then(func() {
+		if !l.deposed {
+			l.fillPage(p, fill, answer)
+		}
+	})
+}
+
+// find visits the current bag's matches, and moves on if it gets to the end.
+func (p *pager) find(visit func(seq uint64, match []byte) bool) {
+	p.at.from, p.passed = p.reader.Find(p.shard, p.at.bag, p.pattern, p.at.from, &p.budget, visit)
+}
+
+func (p *pager) cursor() []byte {
+	if p.ended {
+		return nil
+	}
+	return p.cursorOf(p.at.from, p.until)
+}
+
+func (p *pager) cursorOf(from, until uint64) []byte {
+	return command.Cursor{Area: p.area, Signature: p.at.bag.Signature(), From: from, Until: until}.Encode()
+}
+
+// count counts the waiting matches and then the parked ones. The last page adds the claims.
+func (l *leader) count(c *call) {
+	p := l.newPager(c)
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
+	l.fillPage(p, func() {
+		if p.area != wire.Parked {
+			if answer.Outcome.Count += p.count(); p.ended && p.area == wire.Waiting {
+				p.start(newQuery(c.Space, wire.Parked, c.Pattern))
+			}
+		}
+		if p.area == wire.Parked {
+			answer.Parked += p.count()
+		}
+	}, func() {
+		if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
+			answer.Claimed = l.countClaims(newQuery(c.Space, c.Area, c.Pattern))
+		}
+		l.answerPage(c, &answer)
+	})
+}
+
+// answerPage refuses a page whose space was dropped while it waited for the disk.
+func (l *leader) answerPage(c *call, answer *command.Answer) {
+	if l.machine.Dropped(c.Space) {
+		c.answer(command.SpaceDropped())
+	} else {
+		l.answerPaced(c, answer)
+	}
+}
+
+func (l *leader) countClaims(q query) (count uint64) {
+	if q.bag != "" && !q.pattern.Selective() {
+		return l.machine.Claimed(q.bag)
+	}
+	for claim := range l.machine.Claims() {
+		if claim.Bag.Space() == q.space && q.pattern.Matches(claim.Tuple) {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *pager) count() (count uint64) {
+	for p.more() {
+		switch {
+		case p.pattern.Selective():
+			p.find(func(uint64, []byte) bool { count++; return true })
+		case !p.pattern.Fields[0].Wild:
+			// This does not wait, so that all the areas are counted at one instant.
+			count, p.passed = count+p.shard.Bag(p.at.bag).Live, true
+		default:
+			if live, last := p.reader.Tally(p.shard, p.at.bag); !p.reader.Waiting() {
+				count, p.at.bag, p.passed, p.budget = count+live, last, true, p.budget-tallyCost
+			}
+		}
+	}
+	return count
+}
+
+func (l *leader) scan(c *call) {
+	p := l.newPager(c)
+	page := command.Outcome{Status: command.Done}
+	var first lead
+	l.fillPage(p, func() {
+		for p.more() && page.Count < uint64(c.Max) && len(page.Tuples) < limits.BatchBytes {
+			at := p.at
+			for _, span := range p.nextSpans(int(uint64(c.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
+				if page.Count == 0 {
+					first = lead{at.bag, cmp.Or(at.from, span.First)}
+				}
+				l.machine.Copy(at.bag, span, &page)
+			}
+		}
+	}, func() {
+		answer := command.Answer{Outcome: page, Cursor: p.cursor()}
+		if c.Split && !p.ended && first.bag == p.at.bag {
+			parts := p.split(p.at.from-first.from, min(mostParts, partsBytes/len(answer.Cursor)))
+			answer.Cursor, answer.Later = parts[0], parts[1:]
+		}
+		l.answerPage(c, &answer)
+	})
+}
+
+// split cuts the rest of the scan into parts that should each fill most of a page, given how
+// many of the bag's numbers the last page covered. The last part has all that the others leave.
+func (p *pager) split(covered uint64, most int) (cursors [][]byte) {
+	from, stride := p.at.from, max(covered-covered/8, 1)
+	end := cmp.Or(p.until, p.shard.Bag(p.at.bag).Tail)
+	for ; len(cursors)+1 < most && from < end && stride < end-from; from += stride {
+		cursors = append(cursors, p.cursorOf(from, from+stride))
+	}
+	return append(cursors, p.cursorOf(from, p.until))
+}
+
+// nextSpans moves past some of the current bag's matches, and returns them.
+func (p *pager) nextSpans(maxCount, maxBytes int) (spans []command.Span) {
+	until := cmp.Or(p.until, math.MaxUint64)
+	if p.pattern.Selective() {
+		p.find(func(seq uint64, match []byte) bool {
+			if seq >= until {
+				return false
+			}
+			spans, maxBytes = append(spans, command.Span{First: seq, End: seq + 1}), maxBytes-len(match)
+			return len(spans) < maxCount && maxBytes > 0
+		})
+		return spans
+	}
+	maxCount = int(min(uint64(maxCount), until-p.at.from))
+	if first, end, count, _ := p.reader.Span(p.shard, p.at.bag, p.at.from, maxCount, maxBytes); count == 0 {
+		p.passed = !p.reader.Waiting()
+	} else if p.at.from = end; first < until {
+		spans = []command.Span{{First: first, End: min(end, until)}}
+	}
+	return spans
+}

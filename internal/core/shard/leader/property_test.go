@@ -1,0 +1,163 @@
+package leader_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts.
+func TestAShardBehavesLikeTheModel(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			p := &property{rig: newRig(t, seed), model: &model{claims: map[uint64]job{}, answers: map[string][]item{}}}
+			for range 2500 {
+				p.step()
+			}
+		})
+	}
+}
+
+type property struct {
+	*rig
+	model   *model
+	serial  int64
+	secrets []uint64
+	retries []func()
+}
+
+func (p *property) query(anyKey bool) query {
+	q := query{[]string{"a", "b"}[p.random.IntN(2)], p.random.Int64N(4)}
+	if anyKey && p.random.IntN(2) == 0 {
+		q.key = -1
+	}
+	return q
+}
+
+func (p *property) items() (items []item) {
+	for range 1 + p.random.IntN(4) {
+		q := p.query(false)
+		p.serial += 1000
+		items = append(items, item{q.tag, q.key, p.serial})
+	}
+	return items
+}
+
+// change runs a request under a library ID or a name, and keeps it to be retried.
+func (p *property) change(c command.Command, expect func(*command.Answer) []item) {
+	c = p.request(c)
+	id := fmt.Sprint(c.Client)
+	if p.random.IntN(2) == 0 {
+		c.Name = id
+	}
+	run := func() {
+		answer := p.do(c)
+		require.Equal(p.t, p.model.once(id, func() []item { return expect(answer) }), itemsOf(answer))
+	}
+	run()
+	p.retries = append(p.retries, run)
+}
+
+func (p *property) step() {
+	m, q := p.model, p.query(true)
+	take := command.Command{Kind: command.Take, Patience: command.Probe, Pattern: q.pattern()}
+	switch p.random.IntN(16) {
+	case 0, 1, 2:
+		items := p.items()
+		p.change(outOf(items...), func(*command.Answer) []item { return m.out(items...) })
+	case 3, 4:
+		take.Max = 1 + p.random.Uint32N(5)
+		p.change(take, func(*command.Answer) []item { return m.take(q, int(take.Max)) })
+	case 5, 6, 7:
+		take.Lease = &wire.Lease{Tries: modelTries}
+		p.change(take, func(a *command.Answer) []item {
+			p.secrets = append(p.secrets, a.Outcome.Secret)
+			return m.claim(q, a.Outcome.Secret)
+		})
+	case 8, 9, 10:
+		p.endClaim()
+	case 11:
+		q = p.query(false)
+		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(3), Initial: encode(q.tag, q.key, 0)}
+		p.change(command.Command{Kind: command.Update, Parcels: []command.Parcel{{Updates: []wire.Update{add}}}},
+			func(*command.Answer) []item { return m.add(q, 3) })
+	case 12:
+		if len(p.retries) > 0 {
+			p.retries[p.random.IntN(len(p.retries))]()
+		}
+	case 13:
+		p.compareReads(q)
+	case 14:
+		if p.random.IntN(4) == 0 {
+			take.Area, take.Requeue, take.Max = wire.Parked, true, 1000
+			require.EqualValues(p.t, m.requeue(q), p.do(p.request(take)).Outcome.Count)
+		}
+	default:
+		switch p.random.IntN(10) {
+		case 0:
+			p.restart()
+		case 1, 2:
+			p.checkpoint()
+		}
+	}
+}
+
+func (p *property) endClaim() {
+	if len(p.secrets) == 0 {
+		return
+	}
+	secret := p.secrets[len(p.secrets)-1-p.random.IntN(min(len(p.secrets), 6))]
+	failures := p.random.IntN(3) - 1
+	c := command.Command{Kind: []command.Kind{command.Finish, command.Release, command.Fail}[failures+1], Claim: secret}
+	var results []item
+	if c.Kind == command.Finish {
+		results = p.items()
+		c.Parcels = parcels(results...)
+	}
+	p.change(c, func(a *command.Answer) []item {
+		held := p.model.end(secret, failures)
+		require.Equal(p.t, held, a.Outcome.Status == command.Done)
+		if held {
+			p.model.out(results...)
+		}
+		return nil
+	})
+}
+
+func (p *property) compareReads(q query) {
+	waiting := matching(p.model.waiting, q)
+	read := p.do(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: q.pattern()})
+	if len(waiting) == 0 {
+		require.Equal(p.t, command.None, read.Outcome.Status)
+	} else {
+		require.Equal(p.t, waiting[:1], itemsOf(read))
+	}
+
+	count := p.do(command.Command{Kind: command.Count, Pattern: q.pattern()})
+	require.Equal(p.t,
+		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q))},
+		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked)})
+
+	scan := command.Command{Kind: command.Scan, Pattern: q.pattern(), Max: 7}
+	require.Equal(p.t, waiting, p.scan(scan))
+	scan.Split, scan.Max = true, 3
+	require.Equal(p.t, waiting, p.scan(scan))
+}
+
+// scan returns all that follows the command's cursor.
+func (p *property) scan(scan command.Command) []item {
+	page := p.do(scan)
+	scanned, rest := itemsOf(page), slices.Concat([][]byte{page.Cursor}, page.Later)
+	for _, scan.Cursor = range rest {
+		if len(scan.Cursor) > 0 {
+			scanned = append(scanned, p.scan(scan)...)
+		}
+	}
+	return scanned
+}

@@ -1,0 +1,219 @@
+package leader_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"runtime/debug"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/leader"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+const space = 1
+
+// rig is one node that leads shard 0, over a log that commits when the rig settles.
+type rig struct {
+	t      *testing.T
+	random *rand.Rand
+	fs     vfs.FS
+	now    time.Duration
+	work   []background
+	// loopReads counts reads of tables that were not made by work off the loop.
+	loopReads atomic.Int64
+	offLoop   atomic.Bool
+
+	engine  *store.Engine
+	shard   *store.Shard
+	links   *link.Links
+	host    *leader.Host
+	replica consensus.Machine
+
+	// log holds the entries since the last checkpoint, of which `applied` have been.
+	log      [][]byte
+	applied  int
+	ticket   uint64
+	diskFull bool
+	// outvoted keeps read barriers from passing.
+	outvoted bool
+	seq      uint64
+}
+
+type background struct{ work, done func() }
+
+func newRig(t *testing.T, seed uint64) *rig {
+	r := &rig{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	r.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// Pebble's own goroutines read tables too.
+		if op.Kind == errorfs.OpFileReadAt && !r.offLoop.Load() && bytes.Contains(debug.Stack(), []byte("testing.tRunner")) {
+			r.loopReads.Add(1)
+		}
+		return nil
+	}))
+	r.open()
+	t.Cleanup(func() { r.close() })
+	return r
+}
+
+func (r *rig) Now() time.Duration                 { return r.now }
+func (r *rig) Wall() time.Time                    { return time.Unix(1e9, 0).Add(r.now) }
+func (r *rig) Random() uint64                     { return r.random.Uint64() }
+func (r *rig) Go(work, done func())               { r.work = append(r.work, background{work, done}) }
+func (r *rig) Disk() vfs.FS                       { return r.fs }
+func (r *rig) Memory() vfs.FS                     { return nil }
+func (r *rig) Send(string, env.Lane, []byte)      {}
+func (r *rig) Propose(data []byte) bool           { r.log = append(r.log, bytes.Clone(data)); return true }
+func (r *rig) ConfirmedBy(consensus.Witness) bool { return false }
+func (r *rig) Confirm(ticket uint64)              { r.ticket = ticket }
+
+type selfRouter struct{}
+
+func (selfRouter) Self() topology.NodeID                 { return 1 }
+func (selfRouter) Send(topology.NodeID, []byte)          {}
+func (selfRouter) Leader(uint32) (topology.NodeID, bool) { return 1, true }
+func (selfRouter) View() *topology.View                  { return nil }
+func (selfRouter) Neighbour() topology.NodeID            { return 0 }
+func (selfRouter) Refresh(uint32)                        {}
+
+// open starts the node from its last checkpoint and replays the log as a follower.
+func (r *rig) open() {
+	var err error
+	r.engine, err = store.Open(r, store.Options{Dir: "data", MemoryBytes: 8 << 20})
+	require.NoError(r.t, err)
+	r.shard, err = r.engine.Shard(0)
+	require.NoError(r.t, err)
+	r.links = link.New(r, selfRouter{})
+	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull })
+	r.replica = r.host.Open(0, r.shard, r)
+	for _, entry := range r.log {
+		r.replica.Apply(0, entry)
+	}
+	r.replica.Lead(1)
+}
+
+func (r *rig) close() {
+	r.settle()
+	require.NoError(r.t, r.engine.Close())
+}
+
+func (r *rig) restart() {
+	r.close()
+	r.open()
+}
+
+func (r *rig) checkpoint() {
+	r.replica.Save()
+	r.engine.Checkpoint([]*store.Shard{r.shard}, [][]byte{{1}}, func(err error) { require.NoError(r.t, err) })
+	r.log, r.applied = nil, 0
+	r.settle()
+}
+
+// settle runs turns until nothing is left to do.
+func (r *rig) settle() {
+	for busy := true; busy; {
+		busy = r.links.Flush()
+		busy = r.host.Flush() || busy
+		for ; r.applied < len(r.log); r.applied++ {
+			if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied:r.applied+1], func() {}) {
+				r.runWork()
+			}
+			r.replica.Apply(0, r.log[r.applied])
+		}
+		if ticket := r.ticket; ticket != 0 && !r.outvoted {
+			r.ticket = 0
+			r.replica.Confirmed(ticket)
+		}
+		r.runWork()
+		busy = r.links.Flush() || busy || r.host.Busy()
+	}
+	require.NoError(r.t, r.engine.Err())
+}
+
+func (r *rig) runWork() {
+	for ; len(r.work) > 0; r.work = r.work[1:] {
+		r.offLoop.Store(true)
+		r.work[0].work()
+		r.offLoop.Store(false)
+		r.work[0].done()
+	}
+}
+
+func (r *rig) pass(d time.Duration, step time.Duration) {
+	for end := r.now + d; r.now < end; {
+		r.now += step
+		r.links.Tick()
+		r.settle()
+		r.host.Tick()
+		r.engine.Tick()
+		r.settle()
+	}
+}
+
+// send starts a call. The answer's status is Undecided until there is one.
+func (r *rig) send(c command.Command) *command.Answer {
+	c.Space = space
+	answer := new(command.Answer)
+	r.links.Call(0, &c, func(a *command.Answer) { *answer = *a })
+	return answer
+}
+
+func (r *rig) do(c command.Command) *command.Answer {
+	answer := r.send(c)
+	r.settle()
+	return answer
+}
+
+// request gives c a library ID of its own.
+func (r *rig) request(c command.Command) command.Command {
+	r.seq++
+	c.Client, c.Seq, c.Stamp = r.seq, 1, r.links.Clock.Now()
+	return c
+}
+
+func encode(values ...any) []byte {
+	encoded, err := tuple.Append(nil, values...)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+func (q query) pattern() []byte {
+	if q.key < 0 {
+		return encode(q.tag, tuple.Int, tuple.Int)
+	}
+	return encode(q.tag, q.key, tuple.Int)
+}
+
+func parcels(items ...item) []command.Parcel {
+	var parcel command.Parcel
+	for _, it := range items {
+		parcel.Runs = append(parcel.Runs, command.Run{Count: 1, Tuples: encode(it.tag, it.key, it.serial)})
+	}
+	return []command.Parcel{parcel}
+}
+
+func outOf(items ...item) command.Command {
+	return command.Command{Kind: command.Out, Parcels: parcels(items...)}
+}
+
+func itemsOf(a *command.Answer) (items []item) {
+	for rest := a.Outcome.Tuples; len(rest) > 0; {
+		var values []any
+		values, rest, _ = tuple.Decode(rest)
+		items = append(items, item{values[0].(string), values[1].(int64), values[2].(int64)})
+	}
+	return items
+}

@@ -1,0 +1,114 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The updates of a finish cannot fail or be tried again, so each replica finds their matches
+// as it applies them. In a large bag the leader searches first, a little in each turn, and
+// logs what it saw. Only that finish waits.
+
+// scout searches one bag for the first two matches of one pattern.
+type scout struct {
+	query
+	call   *call
+	seen   command.Sighting
+	reader store.Reader
+}
+
+type scouts struct {
+	awake []*scout
+	// deliveries have scouts out, or came after one from the same shard that has.
+	deliveries []*call
+}
+
+// proposeEffects logs a Finish or Deliver, once it has the sightings that it needs.
+func (l *leader) proposeEffects(c *call) {
+	l.machine.Unsighted(&c.Command, func(space uint64, pattern []byte) {
+		s := &scout{query: newQuery(space, wire.Waiting, pattern), call: c, seen: command.Sighting{Space: space, Pattern: pattern}}
+		c.scouts++
+		l.wakeScout(s)
+	})
+	switch {
+	case c.Kind == command.Deliver && (c.scouts > 0 || len(l.scouts.deliveries) > 0):
+		l.scouts.deliveries = append(l.scouts.deliveries, c)
+		l.proposeDeliveries()
+	case c.scouts > 0:
+	case c.Kind == command.Deliver:
+		l.propose(c)
+	default:
+		l.proposeFinish(c)
+	}
+}
+
+func (l *leader) wakeScout(s *scout) {
+	l.scouts.awake = append(l.scouts.awake, s)
+	l.markDirty()
+}
+
+func (l *leader) serveScouts() {
+	for budget := 2 * searchBudget; budget > 0 && len(l.scouts.awake) > 0; {
+		s := l.scouts.awake[0]
+		l.scouts.awake[0], l.scouts.awake = nil, l.scouts.awake[1:]
+		if s.call.Kind == command.Finish {
+			l.renew(s.call.Claim)
+		}
+		switch {
+		case s.search(l.store, &budget):
+			l.scoutReturned(s)
+		case s.reader.Waiting():
+			s.reader.Then(func() { l.wakeScout(s) })
+		default:
+			l.wakeScout(s)
+		}
+	}
+	if len(l.scouts.awake) > 0 {
+		l.markDirty()
+	}
+}
+
+// search reports whether the sighting is complete.
+func (s *scout) search(shard *store.Shard, budget *int) bool {
+	var second uint64
+	next, done := s.reader.Find(shard, s.bag, s.pattern, s.seen.Next, budget, func(seq uint64, _ []byte) bool {
+		if s.seen.First == 0 {
+			s.seen.First = seq
+		} else {
+			second = seq
+		}
+		return second == 0
+	})
+	if s.seen.Next = next; second != 0 {
+		s.seen.Next = second
+	}
+	return done || second != 0
+}
+
+func (l *leader) scoutReturned(s *scout) {
+	c := s.call
+	c.Sightings = append(c.Sightings, s.seen)
+	switch c.scouts--; {
+	case c.scouts > 0:
+	case c.Kind == command.Deliver:
+		l.proposeDeliveries()
+	default:
+		l.proposeFinish(c)
+	}
+}
+
+// proposeDeliveries keeps each shard's letters in order, or they would be turned away.
+func (l *leader) proposeDeliveries() {
+	var held []uint32
+	l.scouts.deliveries = slices.DeleteFunc(l.scouts.deliveries, func(c *call) bool {
+		if c.scouts > 0 || slices.Contains(held, c.Shard) {
+			held = append(held, c.Shard)
+			return false
+		}
+		l.propose(c)
+		return true
+	})
+}

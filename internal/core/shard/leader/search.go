@@ -1,0 +1,121 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// searchBudget is about how many tuples one search may examine in a turn.
+const searchBudget = 8192
+
+// bagCost is the budget that finding the next bag uses up, since that may read the disk.
+const bagCost = 256
+
+// maxLeads bounds a search's list. Past it, the search starts again.
+const maxLeads = 64
+
+// query is a pattern in one area of one space.
+type query struct {
+	space   uint64
+	area    wire.Area
+	pattern *tuple.Pattern
+	// bag is the only bag that can match, or empty if there may be several.
+	bag store.BagKey
+}
+
+func newQuery(space uint64, area wire.Area, pattern []byte) query {
+	parsed := tuple.MustParsePattern(pattern)
+	return query{space, area, parsed, store.OnlyBag(space, area, parsed)}
+}
+
+// nextBag returns the first bag after `after` that can hold a match, unless r has to wait.
+func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (store.BagKey, bool) {
+	if q.bag != "" {
+		return q.bag, after < q.bag
+	}
+	return r.NextBag(s, q.space, q.area, q.pattern, after)
+}
+
+func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
+	l.proposeOwn(&command.Command{Kind: command.Index, Space: bag.Space(), Area: bag.Area(), Pattern: bag.Signature(), Position: fields})
+}
+
+// search is the places where a query may still find something. It can be put down
+// and taken up again while the shard changes: tuples never change, and each one that
+// appears is added as a lead. So when no place is left, there is no match at that
+// instant.
+type search struct {
+	leads []lead
+	// walking is set while the bags after `walked` are yet to be tried.
+	walking bool
+	walked  store.BagKey
+	reader  store.Reader
+}
+
+// lead is a bag from some sequence number on.
+type lead struct {
+	bag  store.BagKey
+	from uint64
+}
+
+func (s *search) restart() { s.leads, s.walking, s.walked = s.leads[:0], true, "" }
+
+func (s *search) exhausted() bool { return len(s.leads) == 0 && !s.walking }
+
+func (s *search) add(bag store.BagKey, from uint64) {
+	for i := range s.leads {
+		if known := &s.leads[i]; known.bag == bag {
+			known.from = min(known.from, from)
+			return
+		}
+	}
+	switch {
+	case s.walking && bag > s.walked:
+	case len(s.leads) == maxLeads:
+		s.restart()
+	default:
+		s.leads = append(s.leads, lead{bag, from})
+	}
+}
+
+// current returns the place to look next, or nil if there is none, the budget is spent
+// or the disk is being waited for.
+func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
+	if *budget <= 0 || s.reader.Waiting() {
+		return nil
+	}
+	if len(s.leads) == 0 && s.walking {
+		*budget -= bagCost
+		if s.walked, s.walking = q.nextBag(&s.reader, shard, s.walked); s.walking && !s.reader.Waiting() {
+			s.leads = append(s.leads, lead{bag: s.walked})
+		}
+	}
+	if len(s.leads) == 0 {
+		return nil
+	}
+	return &s.leads[0]
+}
+
+// dropCurrent says that the current place has nothing more.
+func (s *search) dropCurrent() { s.leads = append(s.leads[:0], s.leads[1:]...) }
+
+// findAny returns a match, reserved or not, and stays at it.
+func (s *search) findAny(q *query, shard *store.Shard, budget *int) (match []byte) {
+	for at := s.current(q, shard, budget); at != nil; at = s.current(q, shard, budget) {
+		next, done := s.reader.Find(shard, at.bag, q.pattern, at.from, budget, func(seq uint64, found []byte) bool {
+			at.from, match = seq, append([]byte(nil), found...)
+			return false
+		})
+		switch {
+		case match != nil:
+			return match
+		case done:
+			s.dropCurrent()
+		default:
+			at.from = next
+		}
+	}
+	return nil
+}

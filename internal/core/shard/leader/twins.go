@@ -1,0 +1,53 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A request may be sent twice, through two gateways or under one name. Once either copy
+// is decided, the other must not go on waiting for a tuple.
+
+// requestID is a name, or a library slot.
+type requestID struct {
+	space, client uint64
+	slot          uint32
+	name          string
+}
+
+func (c *call) requestID() requestID {
+	if c.Name != "" {
+		return requestID{space: c.Space, name: c.Name}
+	}
+	return requestID{client: c.Client, slot: c.Slot}
+}
+
+func (l *leader) rememberTwin(c *call) {
+	if c.Kind != command.Reserve {
+		id := c.requestID()
+		l.waiters.twins[id] = append(l.waiters.twins[id], c)
+	}
+}
+
+func (l *leader) forgetTwin(c *call) {
+	id := c.requestID()
+	if twins := l.waiters.twins[id]; len(twins) > 1 {
+		l.waiters.twins[id] = slices.DeleteFunc(slices.Clone(twins), func(twin *call) bool { return twin == c })
+	} else {
+		delete(l.waiters.twins, id)
+	}
+}
+
+// answerTwins answers the queued copies of a request that has just been decided.
+func (l *leader) answerTwins(decided *call) {
+	if len(l.waiters.twins) == 0 {
+		return
+	}
+	for _, twin := range l.waiters.twins[decided.requestID()] {
+		if outcome := l.machine.Decided(&twin.Command); outcome.Status != command.Undecided {
+			twin.unpark()
+			l.answerRetry(twin, outcome)
+		}
+	}
+}

@@ -1,0 +1,318 @@
+package leader
+
+import (
+	"cmp"
+	"container/list"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Waiters are grouped by pattern, and groups are indexed by the values that they
+// bind. A new tuple finds the groups that it matches with a few map lookups, however
+// many wait. It answers their readers at once and gives each group a lead. A group
+// with leads and takers is awake, and serves its takers oldest first, reserving as it
+// goes, so that one tuple wakes one taker.
+
+// group is the calls that use one pattern.
+type group struct {
+	query
+	class *class
+	key   string
+	place *list.Element // in waiters.all
+
+	takers, readers list.List
+	// free finds unreserved matches, for takers.
+	free search
+	// present finds any match, for readers and probes.
+	present search
+	// undecided are the calls that have yet to learn that there is no match.
+	undecided []*call
+
+	// users counts the group's waiters and reservations.
+	users                     int
+	isAwake, isIdle, isUnsure bool
+}
+
+// class is the groups whose patterns have the same types and bind the same fields.
+type class struct {
+	family  string
+	pattern *tuple.Pattern // of any one of them
+	groups  map[string]*group
+}
+
+type waiters struct {
+	// families maps a space, area, arity and first field, if bound, to classes.
+	families map[string][]*class
+	all      list.List
+	// unsure groups have a probe whose only matches are reserved.
+	awake, idle, unsure []*group
+	// twins finds the queued copies of a request, which may have been sent twice.
+	twins map[requestID][]*call
+	// watches counts the Watch calls that have been told Dry, by token.
+	watches map[uint64]int
+	// applying is set in the middle of an entry, whose later commands may take what
+	// its earlier ones stored.
+	applying bool
+
+	dropAt time.Duration
+	fields []tuple.Field
+	key    []byte
+}
+
+func newWaiters() waiters {
+	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, watches: map[uint64]int{}}
+}
+
+func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
+	return append(binary.BigEndian.AppendUint64(dst, space), byte(area), byte(arity))
+}
+
+// groupOf returns the group of a pattern, making it if need be.
+func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
+	w := &l.waiters
+	w.fields = tuple.Fields(encoded, w.fields)
+	fields, bound := w.fields, uint64(0)
+	for i := range fields {
+		if !fields[i].Wild {
+			bound |= 1 << i
+		}
+	}
+	w.key = tuple.AppendBoundKey(appendFamily(w.key[:0], space, area, len(fields)), fields, bound&1)
+	family := w.key
+	w.key = tuple.AppendBoundKey(w.key, fields, bound&^1)
+	key := w.key[len(family):]
+
+	classes := w.families[string(family)]
+	i := slices.IndexFunc(classes, func(c *class) bool {
+		return c.pattern.Bound == bound &&
+			slices.EqualFunc(c.pattern.Fields, fields, func(a, b tuple.Field) bool { return a.Kind == b.Kind })
+	})
+	if i >= 0 {
+		if g := classes[i].groups[string(key)]; g != nil {
+			return g
+		}
+	}
+	g := &group{query: newQuery(space, area, slices.Clone(encoded)), key: string(key)}
+	if i >= 0 {
+		g.class = classes[i]
+	} else {
+		g.class = &class{family: string(family), pattern: g.pattern, groups: map[string]*group{}}
+		w.families[g.class.family] = append(classes, g.class)
+	}
+	g.class.groups[g.key] = g
+	g.place = w.all.PushBack(g)
+	g.free.restart()
+	g.present.restart()
+	g.users = 1
+	l.leave(g)
+	return g
+}
+
+// leave undoes a use of g. An unused group lasts until dropIdleGroups.
+func (l *leader) leave(g *group) {
+	if g.users--; g.users == 0 && !g.isIdle {
+		g.isIdle = true
+		l.waiters.idle = append(l.waiters.idle, g)
+	}
+}
+
+// keptGroups is how many unused groups may wait a second for their pattern to come again.
+const keptGroups = 4096
+
+func (l *leader) dropIdleGroups() {
+	w := &l.waiters
+	if len(w.idle) <= keptGroups && l.now() < w.dropAt {
+		return
+	}
+	w.dropAt = l.now() + time.Second
+	for _, g := range w.idle {
+		if g.isIdle = false; g.users > 0 {
+			continue
+		}
+		w.all.Remove(g.place)
+		if delete(g.class.groups, g.key); len(g.class.groups) > 0 {
+			continue
+		}
+		family := g.class.family
+		w.families[family] = slices.DeleteFunc(w.families[family], func(c *class) bool { return c == g.class })
+		if len(w.families[family]) == 0 {
+			delete(w.families, family)
+		}
+	}
+	clear(w.idle)
+	w.idle = w.idle[:0]
+}
+
+// eachMatch visits the groups that match tuples of a batch, with each such tuple. A
+// group that matches the whole bag is visited with the first tuple only.
+func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit func(*group, []byte)) {
+	if len(w.families) == 0 {
+		return
+	}
+	signature := bag.Signature()
+	var scratch [96]byte
+	anyFirst := appendFamily(scratch[:0], bag.Space(), bag.Area(), int(signature[0]))
+	for _, family := range [...][]byte{anyFirst, append(anyFirst, signature.First()...)} {
+		for _, class := range w.families[string(family)] {
+			switch {
+			case !class.pattern.AdmitsShape(signature.Shape()):
+			case !class.pattern.Selective():
+				visit(class.groups[""], batch)
+			default:
+				w.eachSelective(class, batch, visit)
+			}
+		}
+	}
+}
+
+func (w *waiters) eachSelective(class *class, batch []byte, visit func(*group, []byte)) {
+	for len(batch) > 0 {
+		fields, rest, _ := tuple.Read(batch, w.fields)
+		w.fields, w.key = fields, tuple.AppendBoundKey(w.key[:0], fields, class.pattern.Bound&^1)
+		if g := class.groups[string(w.key)]; g != nil {
+			visit(g, batch)
+		}
+		batch = rest
+	}
+}
+
+// trackedBags bounds the bags whose writes are counted for display.
+const trackedBags = 1024
+
+// inserted sees every tuple that the machine stores.
+func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
+	l.inserts += uint64(count)
+	l.host.Stats.Inserts += uint64(count)
+	if len(l.written) >= trackedBags {
+		clear(l.written)
+	}
+	l.written[bag] += uint64(count)
+	l.announce(bag, first, batch)
+}
+
+// announce tells the waiters of tuples that are new or free again. They are at or
+// after `from` in their bag.
+func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
+	l.waiters.eachMatch(bag, batch, func(g *group, match []byte) {
+		g.free.add(bag, from)
+		g.present.add(bag, from)
+		if g.readers.Len() > 0 {
+			match, _ = tuple.Cut(match)
+			l.answerReaders(g, slices.Clone(match))
+		}
+		if g.takers.Len() > 0 {
+			l.wake(g)
+		}
+	})
+}
+
+func (l *leader) wake(g *group) {
+	if !g.isAwake {
+		g.isAwake = true
+		l.waiters.awake = append(l.waiters.awake, g)
+		l.markDirty()
+	}
+}
+
+// serveAwake serves the awake groups, beginning with the one that has waited longest.
+func (l *leader) serveAwake() {
+	awake := l.waiters.awake
+	l.waiters.awake = nil
+	slices.SortStableFunc(awake, func(a, b *group) int { return cmp.Compare(a.oldest(), b.oldest()) })
+	budget := 8 * searchBudget
+	for _, g := range awake {
+		g.isAwake = false
+		slice := min(budget, searchBudget)
+		budget -= slice
+		l.serve(g, &slice)
+		budget += slice
+	}
+}
+
+func (g *group) oldest() uint64 {
+	if front := g.takers.Front(); front != nil {
+		return front.Value.(*call).arrival
+	}
+	return math.MaxUint64
+}
+
+// serve does what can be done for g's waiters within the budget. If that was not all, g
+// stays awake, or wakes when the disk has been read.
+func (l *leader) serve(g *group, budget *int) {
+	switch {
+	case !l.serveTakers(g, budget):
+		l.wakeAfter(g, &g.free.reader)
+	case !l.serveUndecided(g, budget):
+		l.wakeAfter(g, &g.present.reader)
+	}
+}
+
+func (l *leader) wakeAfter(g *group, r *store.Reader) {
+	if r.Waiting() {
+		r.Then(func() { l.wake(g) })
+	} else {
+		l.wake(g)
+	}
+}
+
+// park adds c to one of its group's queues, in order of arrival.
+func (c *call) park(queue *list.List) {
+	c.group.users++
+	if back := queue.Back(); back == nil || back.Value.(*call).arrival < c.arrival {
+		c.place = queue.PushBack(c)
+		return
+	}
+	later := queue.Front()
+	for later.Value.(*call).arrival < c.arrival {
+		later = later.Next()
+	}
+	c.place = queue.InsertBefore(c, later)
+}
+
+func (c *call) reads() bool { return c.Kind == command.Read || c.Kind == command.Watch }
+
+// unpark takes c out of its queue.
+func (c *call) unpark() {
+	if c.reads() {
+		c.group.readers.Remove(c.place)
+		if watches := c.leader.waiters.watches; watches[c.watch] > 1 {
+			watches[c.watch]--
+		} else {
+			delete(watches, c.watch)
+		}
+	} else {
+		c.group.takers.Remove(c.place)
+		c.leader.forgetTwin(c)
+	}
+	c.place = nil
+	c.leader.leave(c.group)
+}
+
+// Withdraw ends c if it waits, and otherwise keeps it from waiting later.
+func (c *call) Withdraw() {
+	c.withdrawn = true
+	if c.place != nil {
+		c.unpark()
+		c.answer(command.Outcome{Status: command.Cancelled})
+	}
+}
+
+func (l *leader) refuseWaiters(space uint64) {
+	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
+		g := place.Value.(*group)
+		for _, queue := range [...]*list.List{&g.takers, &g.readers} {
+			for g.space == space && queue.Len() > 0 {
+				c := queue.Front().Value.(*call)
+				c.unpark()
+				c.answer(command.SpaceDropped())
+			}
+		}
+	}
+}

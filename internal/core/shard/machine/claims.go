@@ -1,0 +1,178 @@
+package machine
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Finished jobs are counted, for display, in talliedBags bags with keys of up to talliedKeyBytes.
+const talliedBags, talliedKeyBytes = 1024, 512
+
+// Claim is a tuple that was removed under a lease.
+type Claim struct {
+	Secret uint64
+	Bag    store.BagKey
+	Tuple  []byte
+	Lease  wire.Lease
+	Note   wire.Note
+	// Timer belongs to the leader. It is not replicated, and the machine ignores it.
+	Timer Timer
+	tally *uint64 // its bag's, in Machine.claimed
+	saved bool
+}
+
+// Timer is a leader's view of when a claim ends. The zero value has not started.
+type Timer struct {
+	Started, Deadline time.Duration
+	Running           bool
+	Orphaned          bool
+	Expiring          bool
+}
+
+// Claim returns a claim in force, or nil.
+func (m *Machine) Claim(secret uint64) *Claim { return m.claims.get(secret) }
+
+// Claims yields the claims in force, in no fixed order.
+func (m *Machine) Claims() iter.Seq[*Claim] { return m.claims.values() }
+
+// Finished yields how many jobs were finished from each bag, in no fixed order.
+func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
+
+// InProgress reports whether a matching job is claimed, or finished with effects
+// still on their way.
+func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
+	for claim := range m.claims.values() {
+		if claim.Bag.Space() == space && pattern.Matches(claim.Tuple) {
+			return true
+		}
+	}
+	for _, box := range m.outboxes {
+		for i := range box.letters {
+			if posted := &box.letters[i]; posted.Letter.Space == space && pattern.Matches(posted.Job) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.Outcome) {
+	rest := haul.Tuples
+	for i := range haul.Count {
+		claim := &Claim{Secret: haul.Secret + i, Bag: bag, Lease: *lease}
+		claim.Tuple, rest = tuple.Cut(rest)
+		m.addClaim(claim)
+	}
+	for _, note := range haul.Notes {
+		m.claims.get(haul.Secret + uint64(note.Index)).Note = wire.Note{Failures: note.Failures, Error: note.Error}
+	}
+}
+
+// Claimed is how many claims are in force from a bag.
+func (m *Machine) Claimed(bag store.BagKey) uint64 {
+	if tally := m.claimed[bag]; tally != nil {
+		return *tally
+	}
+	return 0
+}
+
+func (m *Machine) addClaim(claim *Claim) {
+	if claim.tally = m.claimed[claim.Bag]; claim.tally == nil {
+		claim.tally = new(uint64)
+		m.claimed[claim.Bag] = claim.tally
+	}
+	*claim.tally++
+	m.claims.put(claim.Secret, claim)
+}
+
+func (m *Machine) removeClaim(claim *Claim) {
+	m.claims.delete(claim.Secret)
+	if *claim.tally--; *claim.tally == 0 {
+		delete(m.claimed, claim.Bag)
+	}
+	if claim.saved {
+		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret))
+	}
+}
+
+// settleClaim runs a Finish, Release, Fail or Renew.
+func (m *Machine) settleClaim(c *command.Command) command.Outcome {
+	claim := m.claims.get(c.Claim)
+	if claim == nil || claim.Bag.Space() != c.Space {
+		return command.Refuse(errcode.New(errcode.ClaimLost,
+			"the claim has run out or was already ended; its job may have gone to another worker"))
+	}
+	outcome := command.Outcome{Status: command.Done}
+	switch c.Kind {
+	case command.Finish:
+		return m.finish(c, claim)
+	case command.Release:
+		m.handBack(claim, claim.Bag)
+	case command.Fail:
+		outcome.Changed = m.fail(claim, c.Error)
+	default: // a Renew only proves that the claim is in force
+	}
+	return outcome
+}
+
+func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
+	m.removeClaim(claim)
+	if finished := m.ledger.finished; len(finished) < talliedBags && len(claim.Bag) <= talliedKeyBytes || finished[claim.Bag] > 0 {
+		finished[claim.Bag]++
+	}
+	for i := range c.Parcels {
+		m.storeParcel(c.Space, wire.Waiting, &c.Parcels[i])
+	}
+	receipts := make([]command.Receipt, len(c.Letters))
+	for i, letter := range c.Letters {
+		receipts[i] = m.post(letter, claim.Tuple)
+	}
+	outcome := command.Outcome{Status: command.Done}
+	if c.Pick != nil {
+		if next := m.take(c); next.Status == command.Done {
+			outcome = next
+		}
+	}
+	outcome.Receipts = receipts
+	return outcome
+}
+
+func (m *Machine) expire(secrets []uint64) {
+	for _, secret := range secrets {
+		if claim := m.claims.get(secret); claim != nil {
+			m.fail(claim, "the claim ran out: its worker died, was cut off or took too long")
+		}
+	}
+}
+
+// fail counts a failed try and reports whether that parked the job.
+func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
+	claim.Note.Failures++
+	claim.Note.Error = reason
+	bag := claim.Bag
+	if parked = claim.Note.Failures >= cmp.Or(claim.Lease.Tries, limits.DefaultTries); parked {
+		bag = inArea(bag, wire.Parked)
+	} else {
+		claim.Note.Error = "" // only a parked job's error is ever shown
+	}
+	m.handBack(claim, bag)
+	return parked
+}
+
+// handBack ends a claim and stores a new tuple with the same fields.
+func (m *Machine) handBack(claim *Claim, bag store.BagKey) {
+	m.removeClaim(claim)
+	seq := m.insert(bag, 1, claim.Tuple)
+	if claim.Note.Failures > 0 {
+		m.putNote(bag, seq, claim.Note)
+	}
+}

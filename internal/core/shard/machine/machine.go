@@ -1,0 +1,230 @@
+// Package machine is a shard's replicated state machine: commands in, outcomes
+// out. It has no clock, socket or goroutine, and no outcome depends on an index,
+// a reservation or map order, so all replicas stay equal.
+package machine
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Machine is one replica of one shard.
+type Machine struct {
+	shard uint32
+	store *store.Shard
+
+	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
+	// valid during the call only.
+	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
+
+	ledger   ledger
+	slots    table[slotID, slotRecord]
+	unsaved  []*slotRecord
+	claims   table[uint64, Claim]
+	claimed  map[store.BagKey]*uint64
+	outboxes map[uint32]*outbox
+	marks    []mark // oldest first
+
+	// stamp is the leader's clock when it proposed the entry being applied.
+	stamp uint64
+	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
+	lastBag    store.BagKey
+	prefetched uint64
+	unbeaten   unbeaten
+	sightings  sightings
+	opener     command.Opener
+	encoded    []byte
+	targets    map[string]*target
+	fields     []tuple.Field
+}
+
+// Open loads a shard's state from s.
+func Open(shard uint32, s *store.Shard) *Machine {
+	m := &Machine{
+		shard:    shard,
+		store:    s,
+		slots:    newTable[slotID, slotRecord](slotID.hash),
+		claims:   newTable[uint64, Claim](scramble),
+		claimed:  map[store.BagKey]*uint64{},
+		outboxes: map[uint32]*outbox{},
+		targets:  map[string]*target{},
+	}
+	m.load()
+	return m
+}
+
+// BeginEntry starts a log entry. Encoded commands follow.
+func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst, stamp) }
+
+// Apply runs the commands of one log entry in order.
+func (m *Machine) Apply(entry []byte) {
+	decoded := scratch.Get().(*decodedCommands)
+	defer scratch.Put(decoded)
+	for rest := m.Enter(entry); len(rest) > 0; {
+		count := 0
+		for ; count < len(decoded) && len(rest) > 0; count++ {
+			rest = decodeOver(&decoded[count], rest)
+		}
+		m.Prefetch(count, func(i int) *command.Command { return &decoded[i] })
+		for i := range count {
+			m.Execute(&decoded[i])
+		}
+	}
+}
+
+// decodedCommands is reused from entry to entry. The machine keeps nothing of a command
+// but the entry's bytes that it points to.
+type decodedCommands [PrefetchCommands]command.Command
+
+var scratch = sync.Pool{New: func() any { return new(decodedCommands) }}
+
+func decodeOver(c *command.Command, encoded []byte) (rest []byte) {
+	for i := range c.Parcels {
+		c.Parcels[i].Reset()
+	}
+	*c = command.Command{Parcels: c.Parcels[:0], Letters: c.Letters[:0]}
+	rest, err := c.UnmarshalMsg(encoded)
+	mustDecode(err)
+	return rest
+}
+
+// Enter begins to apply an entry, and returns its commands. The leader, which has
+// them decoded already, calls this and Execute in place of Apply.
+func (m *Machine) Enter(entry []byte) (commands []byte) {
+	m.stamp, commands = splitEntry(entry)
+	return commands
+}
+
+func splitEntry(entry []byte) (stamp uint64, commands []byte) {
+	if entry[0] == coldMark {
+		entry = entry[1:]
+	}
+	stamp, commands, err := msgp.ReadUint64Bytes(entry)
+	mustDecode(err)
+	return stamp, commands
+}
+
+// Execute runs one command. What its outcome points to is never changed later.
+func (m *Machine) Execute(c *command.Command) command.Outcome {
+	done := command.Outcome{Status: command.Done}
+	m.sightings = indexSightings(c.Sightings)
+	switch c.Kind {
+	case command.Deliver:
+		done.Count = m.deliver(c)
+	case command.Delivered:
+		m.trimOutbox(c.Shard, c.Position)
+	case command.Expire:
+		m.expire(c.Claims)
+	case command.Forget:
+		m.forget(c.Stamp)
+	case command.Drop:
+		m.drop(c.Space)
+	case command.Mark:
+		m.addMark(c)
+	case command.Index:
+		m.store.WantIndex(m.bag(c.Space, c.Area, c.Pattern), c.Position)
+	case command.Acknowledge:
+		return m.acknowledge(c)
+	case command.Advance:
+		return m.advance(c)
+	default:
+		return m.runOnce(c)
+	}
+	return done
+}
+
+// run carries out a request that has no recorded outcome.
+func (m *Machine) run(c *command.Command) command.Outcome {
+	if c.DiskFull {
+		return command.Refuse(errcode.New(errcode.DiskFull,
+			"a disk of shard %d is nearly full; take tuples out, drop a space or free some room", m.shard))
+	}
+	switch c.Kind {
+	case command.Out:
+		m.storeParcel(c.Space, c.Area, &c.Parcels[0])
+		return command.Outcome{Status: command.Done}
+	case command.Take:
+		return m.take(c)
+	case command.Update:
+		return m.update(c.Space, &c.Parcels[0].Updates[0], c.Pick, refuseOverflow)
+	case command.Finish, command.Release, command.Fail, command.Renew:
+		return m.settleClaim(c)
+	case command.Close:
+		return command.Outcome{Status: c.Ending}
+	case command.Keep:
+		return command.Outcome{}
+	default:
+		panic("machine: the log holds a command of an unknown kind")
+	}
+}
+
+// storeParcel cannot fail.
+func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
+	for _, run := range parcel.Runs {
+		m.insert(m.BagOf(space, area, run.Tuples), int(run.Count), run.Tuples)
+	}
+	for i := range parcel.Updates {
+		m.applyEffect(space, &parcel.Updates[i])
+	}
+}
+
+// insert is the only way in which a tuple appears.
+func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
+	m.unbeaten.update.Pattern = nil
+	first := m.store.Append(bag, count, batch)
+	if len(m.marks) > 0 {
+		m.eraseMarks(bag, batch)
+	}
+	if m.OnInsert != nil {
+		m.OnInsert(bag, first, count, batch)
+	}
+	return first
+}
+
+// BagOf returns the bag of a batch's first tuple.
+func (m *Machine) BagOf(space uint64, area wire.Area, batch []byte) store.BagKey {
+	m.fields = tuple.Fields(batch, m.fields)
+	var signature [96]byte
+	return m.bag(space, area, tuple.AppendSignature(signature[:0], m.fields))
+}
+
+func (m *Machine) bag(space uint64, area wire.Area, signature tuple.Signature) store.BagKey {
+	if !m.lastBag.Is(space, area, signature) {
+		m.lastBag = store.NewBagKey(space, area, signature)
+	}
+	return m.lastBag
+}
+
+// Dropped reports whether the space is gone.
+func (m *Machine) Dropped(space uint64) bool { return m.ledger.dropped[space] }
+
+func (m *Machine) drop(space uint64) {
+	if m.Dropped(space) {
+		return
+	}
+	m.ledger.dropped[space] = true
+	for _, claim := range slices.Collect(m.claims.values()) {
+		if claim.Bag.Space() == space {
+			m.removeClaim(claim)
+		}
+	}
+	maps.DeleteFunc(m.ledger.finished, func(bag store.BagKey, _ uint64) bool { return bag.Space() == space })
+	maps.DeleteFunc(m.ledger.noted, func(bucket noteBucket, _ uint64) bool { return bucket.space == space })
+	m.store.DropSpace(space)
+}
+
+// mustDecode stops on bytes that passed their checksum and still do not decode.
+func mustDecode(err error) {
+	if err != nil {
+		panic("machine: " + err.Error())
+	}
+}

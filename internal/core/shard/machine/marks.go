@@ -1,0 +1,92 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A mark says that no match of a pattern has been stored since its place in the log. Every
+// replica keeps it, so a new leader can confirm a probe that the old one began. All probes of
+// a pattern share one, because they come just when leaders move and nodes have least to spare.
+//
+// Marks are not part of the shard's state. They are never saved, replicas may differ in which
+// they have, and losing one only makes a probe start again. So they can be bounded freely.
+const (
+	maxMarks         = 128
+	markPatternBytes = 1 << 10
+	markMillis       = 10_000
+	// markBudget is how many tuples a mark may be compared with.
+	markBudget = 4096
+)
+
+type mark struct {
+	// former is the token before the last renewal, or else token.
+	token, former uint64
+	space, stamp  uint64
+	area          wire.Area
+	pattern       *tuple.Pattern
+	budget        int
+}
+
+// Marked reports whether the mark with this token still stands.
+func (m *Machine) Marked(token uint64) bool {
+	return slices.ContainsFunc(m.marks, func(k mark) bool { return k.token == token || k.former == token })
+}
+
+// MarkOf returns the token of the mark on c's pattern, or zero, and whether it will last a
+// while beyond the stamp now.
+func (m *Machine) MarkOf(c *command.Command, now uint64) (token uint64, lasts bool) {
+	if i := m.findMark(c); i >= 0 {
+		return m.marks[i].token, now < m.marks[i].stamp+markMillis/2
+	}
+	return 0, false
+}
+
+func (m *Machine) findMark(c *command.Command) int {
+	return slices.IndexFunc(m.marks, func(k mark) bool {
+		return k.space == c.Space && k.area == c.Area && bytes.Equal(k.pattern.Encoded, c.Pattern)
+	})
+}
+
+// addMark renews a mark that stands, unless it is new. A renewal changes the token, because
+// a replica that has restarted or joined since the mark was made knows only the renewal's.
+func (m *Machine) addMark(c *command.Command) {
+	if len(c.Pattern) > markPatternBytes {
+		return
+	}
+	k := mark{token: c.Token, former: c.Token, space: c.Space, stamp: m.stamp, area: c.Area, budget: markBudget}
+	switch i := m.findMark(c); {
+	case i < 0:
+		k.pattern = tuple.MustParsePattern(slices.Clone(c.Pattern))
+	case m.stamp < m.marks[i].stamp+markMillis/4:
+		return
+	default:
+		k.pattern, k.former = m.marks[i].pattern, m.marks[i].token
+		m.marks = slices.Delete(m.marks, i, i+1)
+	}
+	if len(m.marks) == maxMarks {
+		m.marks = slices.Delete(m.marks, 0, 1)
+	}
+	m.marks = append(m.marks, k)
+}
+
+// eraseMarks drops the marks that new tuples match, and those that are spent.
+func (m *Machine) eraseMarks(bag store.BagKey, batch []byte) {
+	space, area, signature := bag.Space(), bag.Area(), bag.Signature()
+	for i := range m.marks {
+		if k := &m.marks[i]; k.space == space && k.area == area && k.pattern.Admits(signature) {
+			for rest := batch; len(rest) > 0 && k.budget > 0; k.budget-- {
+				if k.pattern.Matches(rest) {
+					k.budget = 0
+				}
+				_, rest = tuple.Cut(rest)
+			}
+		}
+	}
+	m.marks = slices.DeleteFunc(m.marks, func(k mark) bool { return k.budget <= 0 || k.stamp+markMillis < m.stamp })
+}

@@ -1,0 +1,157 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Slots, claims and outboxes change with every job, so they live in memory and
+// reach the store only if they last until a checkpoint.
+
+// Record keys. Names, homes and notes belong to their space and go when it is dropped.
+const (
+	noSpace      = 0
+	ledgerKey    = "L"
+	slotPrefix   = "s"
+	claimPrefix  = "c"
+	letterPrefix = "p"
+	namePrefix   = "n"
+	homePrefix   = "h"
+	notePrefix   = "f"
+)
+
+// ledger is the state that is small enough to save whole.
+type ledger struct {
+	floor    uint64
+	dropped  map[uint64]bool
+	received map[uint32]uint64
+	// finished counts each bag's finished jobs.
+	finished map[store.BagKey]uint64
+	// noted counts the tuples that have a note, so that most removals need not look for one.
+	noted map[noteBucket]uint64
+}
+
+// Save puts all that is only in memory into the store.
+func (m *Machine) Save() {
+	for _, record := range m.unsaved {
+		if record.unsaved {
+			record.unsaved = false
+			m.store.Put(noSpace, record.key(), m.encode(record))
+		}
+	}
+	m.unsaved = nil
+	for claim := range m.claims.values() {
+		if !claim.saved {
+			claim.saved = true
+			record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
+			m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
+		}
+	}
+	record := ledgerRecord{
+		Floor:   m.ledger.floor,
+		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
+	}
+	for _, bag := range slices.Sorted(maps.Keys(m.ledger.finished)) {
+		record.Finished = append(record.Finished, bagCounter{string(bag), m.ledger.finished[bag]})
+	}
+	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
+		record.Noted = append(record.Noted, noteCounter{bucket.space, bucket.hash, m.ledger.noted[bucket]})
+	}
+	for _, shard := range slices.Sorted(maps.Keys(m.ledger.received)) {
+		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
+	}
+	for _, shard := range m.Destinations() {
+		box := m.outboxes[shard]
+		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
+		for i := range box.letters {
+			if position := box.delivered + 1 + uint64(i); position > box.saved {
+				m.store.Put(noSpace, letterKey(shard, position), m.encode(&box.letters[i]))
+				box.saved = position
+			}
+		}
+	}
+	m.store.Put(noSpace, ledgerKey, m.encode(&record))
+}
+
+func (m *Machine) load() {
+	m.loadLedger()
+	m.store.Records(noSpace, slotPrefix, func(_ string, value []byte) {
+		record := &slotRecord{}
+		decode(value, record)
+		m.slots.put(record.id(), record)
+	})
+	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
+		var record claimRecord
+		decode(value, &record)
+		m.addClaim(&Claim{
+			Secret: record.Secret, Bag: m.BagOf(record.Space, wire.Waiting, record.Tuple),
+			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, saved: true,
+		})
+	})
+	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
+		var posted postedLetter
+		decode(value, &posted)
+		box := m.outbox(binary.BigEndian.Uint32([]byte(key[len(letterPrefix):])))
+		box.letters = append(box.letters, posted)
+		box.saved = box.delivered + uint64(len(box.letters))
+	})
+}
+
+func (m *Machine) loadLedger() {
+	var record ledgerRecord
+	if value, ok := m.store.Get(noSpace, ledgerKey); ok {
+		decode(value, &record)
+	}
+	m.ledger = ledger{
+		floor:    record.Floor,
+		dropped:  map[uint64]bool{},
+		received: map[uint32]uint64{},
+		finished: map[store.BagKey]uint64{},
+		noted:    map[noteBucket]uint64{},
+	}
+	for _, finished := range record.Finished {
+		m.ledger.finished[store.BagKey(finished.Bag)] = finished.Value
+	}
+	for _, noted := range record.Noted {
+		m.ledger.noted[noteBucket{noted.Space, noted.Hash}] = noted.Value
+	}
+	for _, space := range record.Dropped {
+		m.ledger.dropped[space] = true
+	}
+	for _, received := range record.Received {
+		m.ledger.received[received.Shard] = received.Value
+	}
+	for _, delivered := range record.Delivered {
+		m.outbox(delivered.Shard).delivered = delivered.Value
+	}
+}
+
+func (r *slotRecord) key() string {
+	return numberedKey(slotPrefix, r.Client) + string(binary.BigEndian.AppendUint32(nil, r.Slot))
+}
+
+func letterKey(shard uint32, position uint64) string {
+	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(letterPrefix), shard)), position)
+}
+
+func numberedKey(prefix string, number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefix), number))
+}
+
+// encode returns a record in a slice of just its size, since the store keeps it.
+func (m *Machine) encode(record msgp.Marshaler) []byte {
+	m.encoded = wire.Append(m.encoded[:0], record)
+	return bytes.Clone(m.encoded)
+}
+
+func decode(value []byte, record msgp.Unmarshaler) {
+	_, err := record.UnmarshalMsg(value)
+	mustDecode(err)
+}

@@ -1,0 +1,71 @@
+package machine
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// The records that a machine keeps in its store. They are part of the stored format.
+
+//msgp:tuple namedRecord counter bagCounter noteCounter
+
+// slotRecord is the latest request of one slot of one client.
+type slotRecord struct {
+	Client  uint64 `msg:"c"`
+	Slot    uint32 `msg:"l"`
+	Attempt uint32 `msg:"t"`
+	Seq     uint64 `msg:"q"`
+	Space   uint64 `msg:"s"`
+	// Stamp is the request's. Seen is the later of that and the time of its outcome.
+	Stamp   uint64          `msg:"z"`
+	Seen    uint64          `msg:"e"`
+	Outcome command.Outcome `msg:"o"`
+	unsaved bool            `msg:"-"`
+}
+
+type namedRecord struct {
+	Digest  uint64
+	Outcome command.Outcome
+}
+
+type claimRecord struct {
+	Secret uint64     `msg:"k"`
+	Space  uint64     `msg:"s"`
+	Tuple  []byte     `msg:"t"`
+	Lease  wire.Lease `msg:"l"`
+	Note   wire.Note  `msg:"n"`
+}
+
+// postedLetter is a letter in an outbox, with the job whose finish posted it.
+type postedLetter struct {
+	Letter command.Letter `msg:"l"`
+	Job    []byte         `msg:"j"`
+}
+
+// ledgerRecord is a ledger, and where each outbox begins.
+type ledgerRecord struct {
+	Floor     uint64        `msg:"f"`
+	Dropped   []uint64      `msg:"x"`
+	Received  []counter     `msg:"r"`
+	Delivered []counter     `msg:"d"`
+	Finished  []bagCounter  `msg:"j"`
+	Noted     []noteCounter `msg:"n"`
+}
+
+type counter struct {
+	Shard uint32
+	Value uint64
+}
+
+type bagCounter struct {
+	Bag   string
+	Value uint64
+}
+
+type noteCounter struct {
+	Space uint64
+	Hash  uint16
+	Value uint64
+}

@@ -1,0 +1,203 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// Requests run once because each outcome is recorded in the entry that causes it.
+//
+// A library request is recorded under its slot, where a higher Seq or Attempt
+// replaces it: the client sends those only once it knows the earlier outcome. A
+// named request is recorded under its name for good. It carries a library ID too,
+// which holds the endings that leave the name open: a cancel, and a refusal that
+// depends on the moment.
+//
+// Forgetting a slot raises a floor to that request's stamp. A retry carries the
+// stamp of its first send, so a forgotten request is refused and never run again.
+
+type slotID struct {
+	client uint64
+	slot   uint32
+}
+
+func slotOf(c *command.Command) slotID { return slotID{c.Client, c.Slot} }
+func (r *slotRecord) id() slotID       { return slotID{r.Client, r.Slot} }
+func (id slotID) hash() uint64         { return scramble(scramble(id.client) + uint64(id.slot)) }
+
+// Decided returns the outcome that c has without being run, which is Undecided if
+// there is none. Any other outcome is final, even on a replica that lags, except that an
+// Acknowledge may replace a named take's tuples.
+func (m *Machine) Decided(c *command.Command) command.Outcome {
+	outcome, _ := m.decided(c)
+	return outcome
+}
+
+func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped(), nil
+	}
+	if c.Name != "" {
+		// A miss settles only its own attempt and those before it.
+		named := m.named(namePrefix, c)
+		if named.Status != command.Undecided && (named.Status != command.Missed || named.Attempt >= c.Attempt) {
+			return named, nil
+		}
+	}
+	if c.Client == 0 {
+		return command.Outcome{}, nil
+	}
+	record := m.slots.get(slotOf(c))
+	switch {
+	case record == nil && c.Name == "" && c.Stamp <= m.ledger.floor && m.ledger.floor > 0,
+		record != nil && c.Seq < record.Seq:
+		return command.Refuse(errcode.New(errcode.OutcomeUnknown,
+			"the request is older than the shard remembers, so it was not run again")), nil
+	case record == nil || c.Seq > record.Seq:
+		return command.Outcome{}, record
+	case c.Space != record.Space:
+		return mismatch(), nil
+	case c.Attempt < record.Attempt:
+		return command.Outcome{Status: command.Missed}, nil
+	case c.Attempt > record.Attempt && record.Outcome.Status == command.Missed:
+		return command.Outcome{}, record
+	}
+	return record.Outcome, record
+}
+
+// runOnce runs a request unless it has an outcome, and records the new one.
+func (m *Machine) runOnce(c *command.Command) command.Outcome {
+	outcome, record := m.decided(c)
+	if outcome.Status != command.Undecided {
+		return outcome
+	}
+	outcome = m.run(c)
+	switch {
+	case outcome.Status == command.Undecided && c.Kind != command.Keep:
+	case c.Name != "" && closesName(&outcome):
+		outcome.Attempt = c.Attempt
+		m.putNamed(namePrefix, c, &outcome)
+	case c.Client != 0:
+		m.recordSlot(c, record, &outcome)
+	}
+	return outcome
+}
+
+func closesName(outcome *command.Outcome) bool {
+	code := errcode.Code(outcome.Code)
+	return outcome.Status != command.Cancelled && outcome.Status != command.Undecided &&
+		code != errcode.DiskFull && code != errcode.Overloaded
+}
+
+func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *command.Outcome) {
+	if record == nil {
+		record = &slotRecord{Client: c.Client, Slot: c.Slot}
+		m.slots.put(slotOf(c), record)
+	}
+	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
+	record.Stamp = max(record.Stamp, c.Stamp)
+	record.Seen = max(record.Stamp, m.stamp)
+	if !record.unsaved {
+		record.unsaved = true
+		m.unsaved = append(m.unsaved, record)
+	}
+}
+
+// Crowded reports whether the slots that the shard remembers take too much memory.
+func (m *Machine) Crowded() bool {
+	bytes := 0
+	for record := range m.slots.values() {
+		bytes += record.Outcome.Msgsize()
+	}
+	return m.slots.count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
+}
+
+// Floor is the stamp up to which unrecorded requests are refused.
+func (m *Machine) Floor() uint64 { return m.ledger.floor }
+
+// Forgets reports whether a Forget with this stamp would drop a record.
+func (m *Machine) Forgets(before uint64) bool {
+	for record := range m.slots.values() {
+		if record.Seen < before {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Machine) forget(before uint64) {
+	for _, record := range slices.Collect(m.slots.values()) {
+		if record.Seen < before {
+			m.ledger.floor = max(m.ledger.floor, record.Stamp, 1)
+			record.unsaved = false
+			m.slots.delete(record.id())
+			m.store.Delete(noSpace, record.key())
+		}
+	}
+}
+
+// Home returns the attempt in force for a named open take. Its status is None once
+// the take has ended without a tuple.
+func (m *Machine) Home(c *command.Command) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	home := m.named(homePrefix, c)
+	if home.Status == command.Undecided {
+		home.Status = command.Done
+	}
+	return home
+}
+
+func (m *Machine) advance(c *command.Command) command.Outcome {
+	home := m.Home(c)
+	if home.Status != command.Done || home.Attempt != c.Attempt {
+		return home
+	}
+	if c.Ending != command.Undecided {
+		home.Status = c.Ending
+	} else {
+		home.Attempt, home.Shard = home.Attempt+1, c.Shard
+	}
+	m.putNamed(homePrefix, c, &home)
+	return home
+}
+
+// acknowledge leaves the name closed, so that a late copy of its take removes nothing.
+func (m *Machine) acknowledge(c *command.Command) command.Outcome {
+	if m.Dropped(c.Space) {
+		return command.SpaceDropped()
+	}
+	switch named := m.named(namePrefix, c); {
+	case errcode.Code(named.Code) == errcode.IDMismatch:
+		return named
+	case len(named.Tuples) > 0:
+		refusal := command.Refuse(errcode.New(errcode.OutcomeUnknown, "the take was acknowledged"))
+		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
+	}
+	return command.Outcome{Status: command.Done}
+}
+
+func (m *Machine) named(prefix string, c *command.Command) command.Outcome {
+	value, ok := m.store.Get(c.Space, prefix+c.Name)
+	if !ok {
+		return command.Outcome{}
+	}
+	var record namedRecord
+	decode(value, &record)
+	if record.Digest != c.Digest {
+		return mismatch()
+	}
+	return record.Outcome
+}
+
+func (m *Machine) putNamed(prefix string, c *command.Command, outcome *command.Outcome) {
+	m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))
+}
+
+func mismatch() command.Outcome {
+	return command.Refuse(errcode.New(errcode.IDMismatch, "this request ID was already used with other arguments"))
+}

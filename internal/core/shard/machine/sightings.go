@@ -1,0 +1,64 @@
+package machine
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// sightings are those of the command that is being run, by what they looked for.
+type sightings map[sought]*command.Sighting
+
+type sought struct {
+	space   uint64
+	pattern string
+}
+
+func indexSightings(list []command.Sighting) sightings {
+	if len(list) == 0 {
+		return nil
+	}
+	index := make(sightings, len(list))
+	for i := range list {
+		index[sought{list[i].Space, string(list[i].Pattern)}] = &list[i]
+	}
+	return index
+}
+
+// Unsighted visits the updates among a Finish's or Deliver's effects here that NeedsPick.
+func (m *Machine) Unsighted(c *command.Command, visit func(space uint64, pattern []byte)) {
+	check := func(space uint64, parcel *command.Parcel) {
+		for i := range parcel.Updates {
+			if u := &parcel.Updates[i]; m.NeedsPick(space, u) {
+				visit(space, u.Pattern)
+			}
+		}
+	}
+	for i := range c.Parcels {
+		check(c.Space, &c.Parcels[i])
+	}
+	if c.Kind == command.Deliver {
+		for i := range c.Letters {
+			if letter := &c.Letters[i]; !letter.IsPacked() {
+				check(letter.Space, m.open(letter))
+			}
+		}
+	}
+}
+
+// sighted returns where to start searching for an effect's match, or nil for the whole bag.
+func (m *Machine) sighted(space uint64, u *wire.Update) *command.Pick {
+	if m.sightings == nil {
+		return nil
+	}
+	seen := m.sightings[sought{space, string(u.Pattern)}]
+	if seen == nil {
+		return nil
+	}
+	if seen.First != 0 {
+		if first, _, count, _ := m.store.Span(m.target(space, u.Pattern).bag, seen.First, 1, limits.TupleBytes); count > 0 && first == seen.First {
+			return &command.Pick{From: first}
+		}
+	}
+	return &command.Pick{From: seen.Next}
+}

@@ -1,0 +1,76 @@
+package machine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// take removes what the leader picked. With nothing left to remove, a take that
+// may wait stays undecided, and the leader tries again.
+func (m *Machine) take(c *command.Command) command.Outcome {
+	if c.Lease != nil && m.claims.count >= limits.ShardClaims {
+		return command.Refuse(errcode.New(errcode.Overloaded,
+			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
+	}
+	haul := command.Outcome{Status: command.Done, Tuples: slices.Grow([]byte(nil), int(c.Pick.Bytes))}
+	bag := m.bag(c.Space, c.Area, c.Pick.Signature)
+	for _, span := range c.Pick.Spans {
+		m.remove(bag, span, &haul)
+	}
+	if haul.Count == 0 {
+		if seq, ok := m.firstMatch(bag, m.target(c.Space, c.Pattern).pattern, c.Pick.From); ok {
+			m.remove(bag, command.Span{First: seq, End: seq + 1}, &haul)
+		}
+	}
+	switch {
+	case haul.Count == 0 && c.Patience == command.Once:
+		return command.Outcome{Status: command.Missed}
+	case haul.Count == 0:
+		return command.Outcome{}
+	case c.Requeue:
+		m.insert(inArea(bag, wire.Waiting), int(haul.Count), haul.Tuples)
+		return command.Outcome{Status: command.Done, Count: haul.Count}
+	case c.Lease != nil:
+		haul.Secret = c.Pick.Secret
+		m.addClaims(bag, c.Lease, &haul)
+	}
+	return haul
+}
+
+// firstMatch searches without a budget, so that all replicas find the same tuple.
+func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint64) (seq uint64, found bool) {
+	budget := math.MaxInt
+	m.store.Find(bag, pattern, from, &budget, func(at uint64, _ []byte) bool {
+		seq, found = at, true
+		return false
+	})
+	return seq, found
+}
+
+// remove moves a span's tuples, and the notes on them, to haul.
+func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
+	m.unbeaten.update.Pattern = nil
+	m.visitNotes(bag, span, haul, func(key string) { m.deleteNote(bag, key) })
+	var count int
+	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	haul.Count += uint64(count)
+}
+
+// Copy adds a span's tuples, and the notes on them, to page.
+func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcome) {
+	m.visitNotes(bag, span, page, func(string) {})
+	var count int
+	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
+	page.Count += uint64(count)
+}
+
+func inArea(bag store.BagKey, area wire.Area) store.BagKey {
+	return store.NewBagKey(bag.Space(), area, bag.Signature())
+}

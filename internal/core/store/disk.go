@@ -1,0 +1,236 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/sys/durable"
+)
+
+// ErrDamaged is wrapped by errors that mean the stored data cannot be trusted.
+var ErrDamaged = errors.New("the store is damaged")
+
+func damaged(what string) error { return fmt.Errorf("%w: %s is malformed", ErrDamaged, what) }
+
+// classify marks an error from reading as damage, unless the operating system
+// reported it about a file that exists.
+func classify(err error) error {
+	var errno syscall.Errno
+	if errors.Is(err, ErrDamaged) || errors.As(err, &errno) && errno != syscall.ENOENT {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// disk is the Pebble database. It is safe for use on and off the loop. All
+// writes are ingested tables, so Pebble's log and memtables are never used.
+type disk struct {
+	fs      vfs.FS
+	staging string // holds tables until they are ingested
+	log     *slog.Logger
+	options *pebble.Options
+	db      *pebble.DB
+
+	failure atomic.Pointer[error]
+	tables  atomic.Uint64 // numbers staged tables
+
+	mu   sync.Mutex
+	open map[io.Closer]struct{} // what close must close first
+}
+
+// backgroundPause keeps Pebble from retrying a failed compaction in a busy loop.
+const backgroundPause = 100 * time.Millisecond
+
+func openDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*disk, error) {
+	d := &disk{fs: fs, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
+	d.options = d.pebbleOptions(cacheBytes)
+	if err := d.openPebble(dir); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
+	}
+	if err := errors.Join(d.err(), fs.RemoveAll(d.staging), fs.MkdirAll(d.staging, 0o755)); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
+}
+
+func (d *disk) openPebble(dir string) (err error) {
+	if err := durable.MakeDir(d.fs, dir); err != nil {
+		return err
+	}
+	// Locking first tells a folder that is in use from a damaged one.
+	if d.options.Lock, err = pebble.LockDirectory(dir, d.fs); err != nil {
+		return err
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil {
+			err = errors.Join(classify(err), d.options.Lock.Close())
+		}
+	}()
+	d.db, err = pebble.Open(dir, d.options)
+	return err
+}
+
+func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
+	o := &pebble.Options{
+		FS:                         d.fs,
+		Logger:                     d,
+		FormatMajorVersion:         pebble.FormatTableFormatV6,
+		DisableWAL:                 true,
+		CacheSize:                  cacheBytes,
+		MemTableSize:               64 << 10,
+		MaxManifestFileSize:        8 << 20,
+		MaxOpenFiles:               4096,
+		LBaseMaxBytes:              32 << 20,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					d.log.Warn("the store's background work failed and will be retried", "error", err)
+					time.Sleep(backgroundPause)
+				}
+			},
+		},
+	}
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = min(int64(4<<20)<<level, 16<<20)
+	}
+	o.Experimental.FileCacheShards = 2
+	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// An excised table keeps its whole file for as long as any key of it lives.
+	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
+	o.EnsureDefaults()
+	return o
+}
+
+// Infof is part of pebble.Logger.
+func (d *disk) Infof(format string, args ...any) { d.log.Debug(fmt.Sprintf(format, args...)) }
+
+// Errorf is part of pebble.Logger.
+func (d *disk) Errorf(format string, args ...any) { d.log.Warn(fmt.Sprintf(format, args...)) }
+
+// Fatalf is part of pebble.Logger. It stops the engine and not the process.
+// Pebble calls it when its manifest cannot be written, and then returns the error.
+func (d *disk) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("the store cannot go on: "+format, args...)
+	d.failure.CompareAndSwap(nil, &err)
+}
+
+// fail records the first failed read. It ignores nil.
+func (d *disk) fail(err error) {
+	if err != nil {
+		failure := classify(err)
+		d.failure.CompareAndSwap(nil, &failure)
+	}
+}
+
+func (d *disk) err() error {
+	if err := d.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// hold has c closed with the disk, unless letGo comes first.
+func (d *disk) hold(c io.Closer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.open[c] = struct{}{}
+}
+
+// letGo closes c if it is still held.
+func (d *disk) letGo(c io.Closer) {
+	d.mu.Lock()
+	_, held := d.open[c]
+	delete(d.open, c)
+	d.mu.Unlock()
+	if held {
+		_ = c.Close() // an iterator repeats here an error that it has already given
+	}
+}
+
+func (d *disk) close() error {
+	d.mu.Lock()
+	for c := range d.open {
+		_ = c.Close()
+	}
+	clear(d.open)
+	d.mu.Unlock()
+	return errors.Join(d.db.Close(), d.options.Lock.Close())
+}
+
+// view is the disk at one moment. One goroutine at a time may use it.
+type view struct {
+	disk           *disk
+	points, ranges *pebble.Iterator
+}
+
+func (d *disk) newView() *view {
+	// Making or cloning an iterator fails only on a closed one, or for bad options.
+	points, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	mustSucceed(err)
+	return d.viewOf(points)
+}
+
+func (d *disk) viewOf(points *pebble.Iterator) *view {
+	v := &view{disk: d, points: points, ranges: cloneIterator(points)}
+	d.hold(v.points)
+	d.hold(v.ranges)
+	return v
+}
+
+func cloneIterator(it *pebble.Iterator) *pebble.Iterator {
+	clone, err := it.Clone(pebble.CloneOptions{})
+	mustSucceed(err)
+	return clone
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic("store: " + err.Error())
+	}
+}
+
+func (v *view) clone() *view { return v.disk.viewOf(cloneIterator(v.points)) }
+
+func (v *view) close() {
+	v.disk.letGo(v.points)
+	v.disk.letGo(v.ranges)
+}
+
+// get returns a value that is valid until the next get.
+func (v *view) get(key []byte) (value []byte, found bool, err error) {
+	if !v.points.SeekPrefixGE(key) {
+		return nil, false, v.points.Error()
+	}
+	value, err = v.points.ValueAndErr()
+	return value, err == nil, err
+}
+
+// scan visits the keys of [lower, upper) until visit returns false. visit may
+// call get, but not scan.
+func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	v.ranges.SetBounds(lower, upper)
+	for valid := v.ranges.SeekGE(lower); valid; valid = v.ranges.Next() {
+		value, err := v.ranges.ValueAndErr()
+		if err != nil || !visit(v.ranges.Key(), value) {
+			return err
+		}
+	}
+	return v.ranges.Error()
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"cmp"
+	"container/list"
+	"encoding/binary"
+	"log/slog"
+
+	"github.com/shardline/shardline/internal/core/env"
+)
+
+// FormatVersion is the version of the stored format and of snapshots.
+const FormatVersion = 1
+
+// Options configures an Engine.
+type Options struct {
+	Dir string
+	// MemoryBytes bounds caches and unsaved data together. Zero means
+	// DefaultMemoryBytes.
+	MemoryBytes int64
+	// Cores is how many processors the node has. Building indexes takes most of them.
+	Cores int
+	Log   *slog.Logger
+}
+
+// Engine holds all the shards of one node. Its methods are called on the loop.
+type Engine struct {
+	env    env.Env
+	disk   *disk
+	tuning tuning
+	shards map[uint32]*Shard
+
+	// view is the disk as of the last write that the loop has seen end, so what
+	// the loop reads never depends on the progress of work off it.
+	view       *view
+	writes     []write // the first is running
+	destroying map[uint32]int
+	sweeps     sweeps
+	fetches    fetches
+	generation uint64 // the last one given out
+
+	residents    list.List // of *bag, in the order of eviction
+	emptied      []*bag    // were empty when saved, and leave memory unless refilled
+	spare        []packed  // empty buffers for new blocks
+	cachedBytes  int64
+	unsavedBytes int64
+	savingBytes  int64
+	dirtyBags    int64
+	admitted     int // bags that came into memory since the last eviction
+
+	indexes       []*index
+	coarseIndexes []*coarseIndex
+	undeleted     [][]byte // records of indexes whose deletion failed
+	buildTurn     int
+	hasher        hasher
+	indexBuilds   int
+	coldReads     int // blocks that the loop had to wait for
+	ticks         int
+	closed        bool
+}
+
+// Open opens or creates the store in o.Dir. If its files are damaged, the error
+// wraps ErrDamaged.
+func Open(e env.Env, o Options) (*Engine, error) {
+	t := newTuning(cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
+	t.indexCores = min(max(o.Cores*3/4, t.indexCores), maxIndexCores)
+	return open(e, o, t)
+}
+
+func open(e env.Env, o Options, t tuning) (*Engine, error) {
+	d, err := openDisk(e.Disk(), o.Dir, t.pebbleCacheBytes, cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
+	if err != nil {
+		return nil, err
+	}
+	return &Engine{
+		env: e, disk: d, tuning: t, view: d.newView(),
+		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, fetches: fetches{values: map[string][]byte{}},
+	}, nil
+}
+
+// Shard opens or makes one group's state. Nothing is stored before its first
+// checkpoint.
+func (e *Engine) Shard(group uint32) (*Shard, error) {
+	if s := e.shards[group]; s != nil {
+		return s, nil
+	}
+	value, found := e.get(groupKey(kindShard, group))
+	var s *Shard
+	if found && e.destroying[group] == 0 {
+		var err error
+		if s, err = decodeShard(e, group, value); err != nil {
+			return nil, err
+		}
+		s.openIndexes()
+	} else {
+		s = newShard(e, e.newHome(group))
+		s.succeeds = found
+	}
+	if err := e.Err(); err != nil {
+		return nil, err
+	}
+	e.shards[group] = s
+	return s, nil
+}
+
+// newHome returns a home that neither the disk nor this engine has given the group.
+func (e *Engine) newHome(group uint32) home {
+	e.generation++
+	if value, found := e.get(groupKey(kindShard, group)); found {
+		if s, err := decodeShard(e, group, value); err == nil {
+			e.generation = max(e.generation, s.home.generation+1)
+		}
+	}
+	return home{group, e.generation}
+}
+
+// Groups returns, in order, the groups that have saved state.
+func (e *Engine) Groups() ([]uint32, error) {
+	var groups []uint32
+	e.scan([]byte{byte(kindShard)}, []byte{byte(kindShard + 1)}, func(key, _ []byte) bool {
+		groups = append(groups, binary.BigEndian.Uint32(key[1:]))
+		return true
+	})
+	return groups, e.Err()
+}
+
+// Destroy deletes a group's state. Its Shard is dead at once.
+func (e *Engine) Destroy(group uint32, done func(error)) {
+	if s := e.shards[group]; s != nil {
+		s.kill()
+	}
+	var edits []edit
+	for _, k := range spaceKinds {
+		edits = append(edits, deletePrefix(groupKey(k, group)))
+	}
+	e.destroying[group]++
+	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
+		e.sweepLater(edits)
+		if e.destroying[group]--; e.destroying[group] == 0 {
+			delete(e.destroying, group)
+		}
+		done(err)
+	})
+}
+
+// upkeepTicks is how often indexes are checked for expiry, and an idle view lets
+// go of files that compactions have replaced.
+const upkeepTicks = 50
+
+// Tick builds and drops indexes, and keeps the cache within its budget.
+func (e *Engine) Tick() {
+	if e.ticks++; e.ticks%upkeepTicks == 0 {
+		e.expireIndexes()
+		e.retryDeletions()
+		e.sweep()
+		if len(e.writes) == 0 {
+			e.refreshView()
+		}
+	}
+	e.buildIndexes()
+	e.evict()
+}
+
+// Err returns the first damage or read failure that was seen. From then on,
+// results are void. Damage wraps ErrDamaged.
+func (e *Engine) Err() error { return e.disk.err() }
+
+// Close frees the engine without saving anything. No work given to env.Go may be
+// running, and work that has not started must never run.
+func (e *Engine) Close() error {
+	if e.closed {
+		return nil
+	}
+	e.closed = true
+	return e.disk.close()
+}
+
+func (e *Engine) fail(err error) { e.disk.fail(err) }
+
+// get reads on the loop. The value is valid until the next read.
+func (e *Engine) get(key []byte) (value []byte, found bool) {
+	if value, fetched := e.fetches.values[string(key)]; fetched {
+		delete(e.fetches.values, string(key))
+		return value, value != nil
+	}
+	value, found, err := e.view.get(key)
+	e.fail(err)
+	return value, found
+}
+
+func (e *Engine) scan(lower, upper []byte, visit func(key, value []byte) bool) {
+	e.fail(e.view.scan(lower, upper, visit))
+}
+
+func (e *Engine) refreshView() {
+	clear(e.fetches.values)
+	e.view.close()
+	e.view = e.disk.newView()
+}
+
+// readOffLoop runs read on the disk as the loop sees it now, and then done,
+// unless the engine has failed.
+func (e *Engine) readOffLoop(read func(*view) error, done func()) {
+	v := e.view.clone()
+	e.env.Go(func() {
+		defer v.close()
+		e.fail(read(v))
+	}, func() {
+		if !e.closed && e.Err() == nil {
+			done()
+		}
+	})
+}
+
+// write is one atomic change to the disk. Writes run one at a time, in order.
+// There is at most one for the checkpoint, and one for each index and group.
+type write struct {
+	// start runs on the loop when the write's turn comes, and returns its work.
+	start func() (work func() error)
+	done  func(error)
+}
+
+func (e *Engine) enqueue(w write) {
+	if e.writes = append(e.writes, w); len(e.writes) == 1 {
+		e.startWrite()
+	}
+}
+
+func (e *Engine) enqueueEdits(edits []edit, done func(error)) {
+	work := func() error { return e.disk.apply(edits, &e.tuning) }
+	e.enqueue(write{start: func() func() error { return work }, done: done})
+}
+
+func (e *Engine) startWrite() {
+	w := e.writes[0]
+	work := w.start()
+	var err error
+	e.env.Go(func() {
+		// State that may rest on a failed read must not be saved.
+		if err = e.Err(); err == nil {
+			err = work()
+		}
+	}, func() {
+		if e.closed {
+			return
+		}
+		e.refreshView()
+		w.done(err)
+		if e.closed {
+			return
+		}
+		if e.writes[0], e.writes = (write{}), e.writes[1:]; len(e.writes) > 0 {
+			e.startWrite()
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// BagKey names a bag: its space (8 bytes, big-endian), area and signature.
+type BagKey string
+
+const (
+	spaceBytes     = 8
+	signatureStart = spaceBytes + 1
+)
+
+// NewBagKey returns the key of the bag that holds signature s.
+func NewBagKey(space uint64, area wire.Area, s tuple.Signature) BagKey {
+	var scratch [96]byte
+	return BagKey(append(append(binary.BigEndian.AppendUint64(scratch[:0], space), byte(area)), s...))
+}
+
+// OnlyBag returns the one bag that can hold a pattern's matches, or "" if there may be several.
+func OnlyBag(space uint64, area wire.Area, p *tuple.Pattern) BagKey {
+	if signature, ok := p.Signature(); ok {
+		return NewBagKey(space, area, signature)
+	}
+	return ""
+}
+
+// Is reports whether k is the key that NewBagKey would return.
+func (k BagKey) Is(space uint64, area wire.Area, s tuple.Signature) bool {
+	return len(k) > signatureStart && k.Space() == space && k.Area() == area && string(k[signatureStart:]) == string(s)
+}
+
+// Space returns the ID of the bag's space.
+func (k BagKey) Space() uint64 { return binary.BigEndian.Uint64([]byte(k[:spaceBytes])) }
+
+// Area returns the bag's area.
+func (k BagKey) Area() wire.Area { return wire.Area(k[spaceBytes]) }
+
+// Signature returns a copy of the bag's signature.
+func (k BagKey) Signature() tuple.Signature { return tuple.Signature(k[signatureStart:]) }
+
+// signature is Signature without the copy. The result must not be changed.
+func (k BagKey) signature() tuple.Signature {
+	return unsafe.Slice(unsafe.StringData(string(k)), len(k))[signatureStart:]
+}
+
+// kind is the first byte of a Pebble key.
+type kind byte
+
+const (
+	kindShard kind = iota + 1
+	kindBag
+	kindRecord
+	kindMask
+	kindIndex
+	kindPosting
+	kindDigest
+	kindBlock
+)
+
+// spaceKinds are, in order, the kinds whose keys go on with a home and a space.
+var spaceKinds = []kind{kindBag, kindRecord, kindMask, kindIndex, kindPosting, kindDigest, kindBlock}
+
+// home is where one copy of a group's state lives in the key space. A snapshot
+// is written under a new generation, beside the state that it replaces.
+type home struct {
+	group      uint32
+	generation uint64
+}
+
+const homeBytes = 1 + 4 + 8
+
+func groupKey(k kind, group uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, 48), byte(k)), group)
+}
+
+// key returns the key of kind k that goes on with these numbers.
+func (h home) key(k kind, numbers ...uint64) []byte {
+	return appendNumbers(appendNumbers(groupKey(k, h.group), h.generation), numbers...)
+}
+
+func (h home) bagKey(k BagKey) []byte { return append(h.key(kindBag), k...) }
+
+func (h home) recordKey(space uint64, key string) []byte {
+	return append(h.key(kindRecord, space), key...)
+}
+
+func appendNumbers(key []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// lastNumber returns the number that key ends with.
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// prefixEnd returns the lowest key above all that start with prefix, which must
+// hold a byte other than 0xff.
+func prefixEnd(prefix []byte) []byte {
+	last := len(prefix) - 1
+	for prefix[last] == 0xff {
+		last--
+	}
+	end := slices.Clone(prefix[:last+1])
+	end[last]++
+	return end
+}
+
+// decoder reads a stored value. After any read past the end, bad is set.
+type decoder struct {
+	rest []byte
+	bad  bool
+}
+
+func (d *decoder) number() uint64 {
+	n, size := binary.Uvarint(d.rest)
+	if size <= 0 {
+		d.bad = true
+		return 0
+	}
+	d.rest = d.rest[size:]
+	return n
+}
+
+func (d *decoder) flag() bool { return d.number() != 0 }
+
+func (d *decoder) bytes() []byte {
+	size := d.number()
+	if size > uint64(len(d.rest)) {
+		d.bad = true
+		return nil
+	}
+	b := d.rest[:size:size]
+	d.rest = d.rest[size:]
+	return b
+}
+
+func appendVarints(dst []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendUvarint(dst, n)
+	}
+	return dst
+}
+
+func appendSized(dst, b []byte) []byte { return append(appendVarints(dst, uint64(len(b))), b...) }
+
+func flagNumber(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}

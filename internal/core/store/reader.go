@@ -1,0 +1,87 @@
+package store
+
+import "github.com/shardline/shardline/internal/protocol/tuple"
+
+// Reader searches a shard and never holds the loop for the disk. Where it would have
+// to, it stops short and is Waiting. The same call, made again after that, gets further.
+// The zero value is ready for use, and a Reader that has been used must not be copied.
+type Reader struct {
+	waiting bool
+	then    func()
+
+	// What was last waited for: a bag, and its blocks before `fetched`. If they have left
+	// memory again, the next call reads them itself, so that a small cache starves nobody.
+	bag     BagKey
+	fetched uint64
+	// walked is the bags that were last read ahead.
+	walked keyRange
+	// places is what remains of the last look into an index on disk.
+	places *candidates
+}
+
+// Waiting reports that the last call stopped short, and that it is too early for the next.
+func (r *Reader) Waiting() bool { return r != nil && r.waiting }
+
+// Then sets what to call, on the loop, when the present wait ends.
+func (r *Reader) Then(resume func()) { r.then = resume }
+
+// Find is Shard.Find, but makes no progress if it has to wait first.
+func (r *Reader) Find(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget *int, visit visitor) (next uint64, done bool) {
+	if !r.hasBag(s, k) {
+		return from, false
+	}
+	defer r.endCall()
+	return s.find(r, k, p, from, budget, visit)
+}
+
+// Span is Shard.Span. If it has to wait, the tuples are fewer, and none says nothing.
+func (r *Reader) Span(s *Shard, k BagKey, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
+	if !r.hasBag(s, k) {
+		return from, from, 0, 0
+	}
+	defer r.endCall()
+	return s.span(r, k, from, maxCount, maxBytes)
+}
+
+func (r *Reader) hasBag(s *Shard, k BagKey) bool {
+	if !s.mayBeCold(k) || r.bag == k || r.walked.has(k) {
+		return true
+	}
+	r.await(s.engine, k, 0, s.engine.readValue(s.home.bagKey(k)))
+	return false
+}
+
+// mayRead reports whether the loop itself may read the block of b at seq.
+func (r *Reader) mayRead(b *bag, seq uint64) bool {
+	return r == nil || seq < r.fetched && r.bag == b.key
+}
+
+func (r *Reader) endCall() {
+	if !r.waiting {
+		r.bag, r.fetched = "", 0
+	}
+}
+
+// pause makes r wait until resume is called.
+func (r *Reader) pause(k BagKey, fetched uint64) { r.waiting, r.bag, r.fetched = true, k, fetched }
+
+func (r *Reader) await(e *Engine, k BagKey, fetched uint64, read reading) {
+	r.pause(k, fetched)
+	e.fetch(fetch{read: read, done: r.resume})
+}
+
+func (r *Reader) resume() {
+	then := r.then
+	if r.waiting, r.then = false, nil; then != nil {
+		then()
+	}
+}
+
+// resumeAll empties a list of waiting readers.
+func resumeAll(list *[]*Reader) {
+	readers := *list
+	*list = nil
+	for _, r := range readers {
+		r.resume()
+	}
+}

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+var spaceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
+
+// Check refuses a space that could never be created.
+func (space *Space) Check() *errcode.Error {
+	switch {
+	case len(space.Name) > limits.SpaceNameBytes:
+		return errcode.New(errcode.TooLarge, "a space name of %d bytes is over the limit of %d", len(space.Name), limits.SpaceNameBytes)
+	case !spaceName.MatchString(space.Name):
+		return errcode.New(errcode.Invalid,
+			"the space name %q must start with a letter or digit and hold only letters, digits, '_', '.' and '-'", space.Name)
+	case len(space.Keys) > limits.SpaceKeys:
+		return errcode.New(errcode.TooLarge, "%d keys are over the limit of %d for one space", len(space.Keys), limits.SpaceKeys)
+	}
+	for _, first := range slices.Sorted(maps.Keys(space.Keys)) {
+		if len(first) > limits.KeyNameBytes {
+			return errcode.New(errcode.TooLarge, "a key's name of %d bytes is over the limit of %d", len(first), limits.KeyNameBytes)
+		}
+		if field := space.Keys[first]; field < 1 || field >= limits.Fields {
+			return errcode.New(errcode.Invalid, "the key of %q is field %d, but must be from 1 to %d (field 0 is the name)",
+				first, field, limits.Fields-1)
+		}
+	}
+	return nil
+}
+
+// Check refuses a setting that could never be stored.
+func (setting *Setting) Check() *errcode.Error {
+	if setting.Key == "" {
+		return errcode.New(errcode.Invalid, "a setting needs a key")
+	}
+	if size := len(setting.Key) + len(setting.Value); size > limits.SettingBytes {
+		return errcode.New(errcode.TooLarge, "a setting of %d bytes is over the limit of %d", size, limits.SettingBytes)
+	}
+	return nil
+}
+
+func (s *State) createSpace(space Space) (Space, *errcode.Error) {
+	if i := slices.IndexFunc(s.Spaces, func(old Space) bool { return old.Name == space.Name }); i >= 0 {
+		if !maps.Equal(s.Spaces[i].Keys, space.Keys) {
+			return Space{}, errcode.New(errcode.Exists, "the space %q exists with other keys, and keys never change", space.Name)
+		}
+		return s.Spaces[i], nil
+	}
+	if len(s.Spaces) >= limits.Spaces {
+		return Space{}, errcode.New(errcode.TooLarge, "a cluster has at most %d spaces; drop one first", limits.Spaces)
+	}
+	if err := s.roomFor(space.Msgsize()); err != nil {
+		return Space{}, err
+	}
+	return s.addSpace(space), nil
+}
+
+func (s *State) addSpace(space Space) Space {
+	s.LastSpace++
+	space.ID = s.LastSpace
+	s.Spaces = append(slices.Clip(s.Spaces), space)
+	return space
+}
+
+// dropSpace retires an ID. With keepName, and for the default space, the name
+// and keys go on under a new ID.
+func (s *State) dropSpace(id uint64, keepName bool) (Space, *errcode.Error) {
+	s.deleteSetting(admin.DropPrefix + strconv.FormatUint(id, 10))
+	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == id })
+	if i < 0 {
+		if id == 0 || id > s.LastSpace {
+			return Space{}, errcode.New(errcode.NoSpace, "there is no space with the ID %d", id)
+		}
+		return Space{}, nil
+	}
+	old := s.Spaces[i]
+	s.Spaces = slices.Concat(s.Spaces[:i], s.Spaces[i+1:])
+	if keepName || old.Name == admin.DefaultSpace {
+		return s.addSpace(old), nil
+	}
+	return Space{}, nil
+}
+
+func (s *State) putSetting(setting Setting) *errcode.Error {
+	i, exists := s.settingIndex(setting.Key)
+	rest, growth := s.Settings[i:], setting.Msgsize()
+	if exists {
+		rest, growth = rest[1:], growth-rest[0].Msgsize()
+	}
+	if err := s.roomFor(growth); err != nil {
+		return err
+	}
+	s.Settings = slices.Concat(s.Settings[:i], []Setting{setting}, rest)
+	return nil
+}
+
+func (s *State) deleteSetting(key string) {
+	if i, exists := s.settingIndex(key); exists {
+		s.Settings = slices.Concat(s.Settings[:i], s.Settings[i+1:])
+	}
+}
+
+// roomFor keeps the catalog small enough to travel in one message.
+func (s *State) roomFor(growth int) *errcode.Error {
+	named := State{Spaces: s.Spaces, Settings: s.Settings}
+	if named.Msgsize()+growth > limits.CatalogBytes {
+		return errcode.New(errcode.TooLarge, "the cluster's spaces and settings have reached their limit of %d bytes", limits.CatalogBytes)
+	}
+	return nil
+}

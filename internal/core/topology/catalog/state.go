@@ -1,0 +1,177 @@
+// Package catalog is what a cluster knows of itself: its members, where each
+// shard's replicas are, its spaces and its settings. A small Raft group keeps
+// it, and every node holds a copy.
+//
+// A State never changes once it is made: Apply returns a new one that shares
+// what it can with the old.
+package catalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+//go:generate go tool msgp -io=false -tests=false -file . -o catalog_gen.go
+
+//msgp:tuple Member Group Configuration Replica
+//msgp:ignore Result
+
+// MemberState is how far a member is from leaving.
+type MemberState uint8
+
+// A member only moves down this list, unless it is reinstated. Removed and Replaced ones
+// are forgotten once they hold no replica.
+const (
+	Active MemberState = iota
+	// Draining members hand their replicas to others.
+	Draining
+	// Removed members were told to leave by an operator.
+	Removed
+	// Replaced members lost their address to a node with a new identity.
+	Replaced
+)
+
+// Member is one node.
+type Member struct {
+	ID          uint64
+	Addr        string
+	Zone        string
+	GatewayOnly bool
+	State       MemberState
+}
+
+// MemberName is a member's ID as users see it.
+func MemberName(id uint64) string { return fmt.Sprintf("%016x", id) }
+
+// Stores reports whether m may be given replicas.
+func (m *Member) Stores() bool { return m.State == Active && !m.GatewayOnly }
+
+// Group is where one Raft group should be. Its leader makes the group's own
+// configuration follow.
+type Group struct {
+	Voters []uint64
+	// Leaving may still be in the group's configuration.
+	Leaving []uint64
+	// Epoch counts the changes of Voters.
+	Epoch uint32
+	// Settled is the configuration that the last move ended with. It proves to a node
+	// that was away that its replica was removed. At Index zero it lists the group's
+	// founders, who must start it even if they are to leave.
+	Settled Configuration
+}
+
+// Configuration is a group's voters from one index of its log on.
+type Configuration struct {
+	Index    uint64
+	Replicas []Replica
+}
+
+// Replica is one voter: its ID within the group, and its node.
+type Replica struct {
+	ID, Node uint64
+}
+
+// Moving reports whether the group has yet to reach its Voters.
+func (g *Group) Moving() bool { return len(g.Leaving) > 0 || len(g.Settled.Replicas) < len(g.Voters) }
+
+// Holds reports whether node should have a replica.
+func (g *Group) Holds(node uint64) bool {
+	return slices.Contains(g.Voters, node) || slices.Contains(g.Leaving, node)
+}
+
+// Holders returns the nodes that should have a replica, in a new slice.
+func (g *Group) Holders() []uint64 { return slices.Concat(g.Voters, g.Leaving) }
+
+// Space is admin.Space as it is stored.
+type Space struct {
+	ID   uint64
+	Name string
+	Keys map[string]int
+}
+
+// Setting is admin.Setting as it is stored.
+type Setting struct {
+	Key   string
+	Value string
+}
+
+// State is one version of the catalog.
+type State struct {
+	Cluster  uint64
+	Version  uint64
+	Shards   uint32
+	Replicas int
+	Members  []Member // by ID
+	// Former are the latest members to have been forgotten, oldest first.
+	Former []Member
+	// Groups are the shards and then the catalog's own group.
+	Groups []Group
+	Spaces []Space // by ID
+	// LastSpace is the highest space ID ever given out.
+	LastSpace uint64
+	Settings  []Setting // by key
+}
+
+// New returns the first version of a catalog. voters has one row for each shard
+// and one more for the catalog.
+func New(cluster uint64, members []Member, voters [][]uint64) *State {
+	s := &State{
+		Cluster: cluster, Version: 1, Shards: uint32(len(voters) - 1), Replicas: len(voters[0]),
+		Members: slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }),
+		Groups:  make([]Group, len(voters)),
+		Spaces:  []Space{{ID: 1, Name: admin.DefaultSpace}}, LastSpace: 1,
+	}
+	for i := range voters {
+		s.Groups[i].Voters = voters[i]
+		for _, node := range voters[i] {
+			s.Groups[i].Settled.Replicas = append(s.Groups[i].Settled.Replicas, Replica{Node: node})
+		}
+	}
+	return s
+}
+
+// OwnGroup returns the number of the Raft group that keeps the catalog.
+func (s *State) OwnGroup() uint32 { return s.Shards }
+
+// Member returns the member with this ID, or nil.
+func (s *State) Member(id uint64) *Member {
+	if i, ok := s.memberIndex(id); ok {
+		return &s.Members[i]
+	}
+	return nil
+}
+
+// FormerMember returns the forgotten member with this ID, or nil.
+func (s *State) FormerMember(id uint64) *Member {
+	if i := slices.IndexFunc(s.Former, func(m Member) bool { return m.ID == id }); i >= 0 {
+		return &s.Former[i]
+	}
+	return nil
+}
+
+// MemberAt returns the member that has this address, or nil.
+func (s *State) MemberAt(addr string) *Member {
+	if i := slices.IndexFunc(s.Members, func(m Member) bool { return m.Addr == addr && m.State != Replaced }); i >= 0 {
+		return &s.Members[i]
+	}
+	return nil
+}
+
+// Setting returns a cluster-wide value.
+func (s *State) Setting(key string) (string, bool) {
+	if i, ok := s.settingIndex(key); ok {
+		return s.Settings[i].Value, true
+	}
+	return "", false
+}
+
+func (s *State) memberIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.Members, id, func(m Member, id uint64) int { return cmp.Compare(m.ID, id) })
+}
+
+func (s *State) settingIndex(key string) (int, bool) {
+	return slices.BinarySearchFunc(s.Settings, key, func(s Setting, key string) int { return cmp.Compare(s.Key, key) })
+}

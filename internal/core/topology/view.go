@@ -1,0 +1,118 @@
+// Package topology is a node's immutable view of the cluster: its members, its spaces and
+// where the shards are. Packages that only read this view need not import the cluster.
+package topology
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// NodeID names a node. A node that loses its data comes back under a new one.
+type NodeID = consensus.NodeID
+
+// LargeCluster is the most members that may all link to each other.
+const LargeCluster = 128
+
+// View is one version of the catalog. It never changes, so any goroutine may use
+// it. Callers must not change what its methods return.
+type View struct {
+	ClusterID uint64
+	Shards    uint32
+	Version   uint64
+	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
+	Restoring *errcode.Error
+
+	state  *catalog.State
+	byName map[string]admin.Space
+	byID   map[uint64]admin.Space
+	// gateways is worked out when the first client comes.
+	gateways func() *gateways
+}
+
+// NewView indexes a version of the catalog.
+func NewView(state *catalog.State) *View {
+	v := &View{
+		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, Restoring: restoring(state), state: state,
+		byName:   make(map[string]admin.Space, len(state.Spaces)),
+		byID:     make(map[uint64]admin.Space, len(state.Spaces)),
+		gateways: sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
+	}
+	for _, space := range state.Spaces {
+		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)
+	}
+	return v
+}
+
+// SpaceByName finds a space.
+func (v *View) SpaceByName(name string) (admin.Space, bool) {
+	space, ok := v.byName[name]
+	return space, ok
+}
+
+// SpaceByID finds a space. IDs start at 1.
+func (v *View) SpaceByID(id uint64) (admin.Space, bool) {
+	space, ok := v.byID[id]
+	return space, ok
+}
+
+// WasSpace reports whether id was given out and has since been dropped.
+func (v *View) WasSpace(id uint64) bool {
+	_, exists := v.byID[id]
+	return !exists && id >= 1 && id <= v.state.LastSpace
+}
+
+// Spaces returns every space, in order of ID.
+func (v *View) Spaces() []admin.Space {
+	spaces := make([]admin.Space, len(v.state.Spaces))
+	for i, space := range v.state.Spaces {
+		spaces[i] = admin.Space(space)
+	}
+	return spaces
+}
+
+// Setting returns a cluster-wide value.
+func (v *View) Setting(key string) (string, bool) { return v.state.Setting(key) }
+
+// Settings returns every cluster-wide value, in order of key.
+func (v *View) Settings() []admin.Setting {
+	settings := make([]admin.Setting, len(v.state.Settings))
+	for i, setting := range v.state.Settings {
+		settings[i] = admin.Setting(setting)
+	}
+	return settings
+}
+
+// Patience multiplies the silences after which a node acts. In a cluster of hundreds, a
+// burst of open requests can delay every message, and all nodes acting on that at once
+// would add to it.
+func (v *View) Patience() time.Duration {
+	if v != nil && len(v.state.Members) > LargeCluster {
+		return 4
+	}
+	return 1
+}
+
+// Replicas returns, in a new slice, the nodes that hold a shard.
+func (v *View) Replicas(shard uint32) (nodes []NodeID) {
+	for _, id := range v.state.Groups[shard].Holders() {
+		nodes = append(nodes, NodeID(id))
+	}
+	return nodes
+}
+
+// restoring is why clients must wait, or nil.
+func restoring(state *catalog.State) *errcode.Error {
+	switch lacking, nodes := state.Unreplicated(), state.StorageNodes(); {
+	case lacking == 0:
+		return nil
+	case nodes < state.Replicas:
+		return errcode.New(errcode.Unavailable, "the cluster is being restored, and %d of the %d nodes that it needs have joined", nodes, state.Replicas)
+	default:
+		return errcode.New(errcode.Unavailable, "the cluster is being restored, and is still copying %d of its %d shards", min(lacking, int(state.Shards)), state.Shards)
+	}
+}

@@ -1,0 +1,64 @@
+// Package errcode is the one table of error codes that servers, libraries, HTTP
+// and the command line share.
+package errcode
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code names a cause. The values are part of the wire and HTTP formats.
+type Code string
+
+// Refusals: the request changed nothing.
+const (
+	Invalid      Code = "invalid"      // malformed tuple, pattern, frame or argument
+	TooLarge     Code = "too_large"    // past a bound in package limits
+	NoSpace      Code = "no_space"     // no such space, or it was dropped
+	Exists       Code = "exists"       // the thing to create already exists
+	IDMismatch   Code = "id_mismatch"  // the request ID was used with other arguments
+	ClaimLost    Code = "claim_lost"   // the claim ran out or has already ended
+	Overflow     Code = "overflow"     // an add would leave the 64-bit range
+	DiskFull     Code = "disk_full"    // writes are refused until space is freed
+	Overloaded   Code = "overloaded"   // a queue is full; try again later
+	Unauthorized Code = "unauthorized" // missing, unknown or revoked token
+	Forbidden    Code = "forbidden"    // the token does not allow this
+	Version      Code = "version"      // the two sides speak different protocols
+)
+
+// Endings without an answer.
+const (
+	Timeout        Code = "timeout"         // gave up waiting; nothing changed
+	Unavailable    Code = "unavailable"     // no node could be reached; nothing was sent
+	OutcomeUnknown Code = "outcome_unknown" // the request may or may not have taken effect
+)
+
+// Refusal reports whether c is one of the refusals.
+func (c Code) Refusal() bool { return c != Timeout && c != Unavailable && c != OutcomeUnknown }
+
+// Error is a code with a message that names the cause.
+type Error struct {
+	Code    Code
+	Message string
+}
+
+// New formats an Error.
+func New(code Code, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Is makes errors with one code equal for errors.Is.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Code == e.Code
+}
+
+// From returns the Error inside err, or wraps err's text in one with the code Invalid.
+func From(err error) *Error {
+	if known, ok := errors.AsType[*Error](err); ok {
+		return &Error{known.Code, err.Error()}
+	}
+	return &Error{Invalid, err.Error()}
+}

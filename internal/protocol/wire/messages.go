@@ -1,0 +1,218 @@
+// Package wire is the protocol between a client and a node. docs/protocol.md
+// describes it for the authors of clients.
+//
+// Decoded messages point into the frame that they came from.
+package wire
+
+//go:generate go tool msgp -io=false -tests=false
+
+//msgp:tuple ClaimID Attempt
+
+// Version is the protocol that this build speaks.
+const Version = 1
+
+// Hello is a client's first frame.
+type Hello struct {
+	Version uint32 `msg:"version"`
+	// Client is random, not zero, and kept across reconnections.
+	Client uint64 `msg:"client"`
+	Token  string `msg:"token,omitempty"`
+	// Claims are the claims that the client still holds, so that they stay alive.
+	Claims []ClaimID `msg:"claims,omitempty"`
+}
+
+// Welcome answers Hello. With a Code, the node then closes the connection.
+type Welcome struct {
+	Version uint32 `msg:"version"`
+	Code    string `msg:"code,omitempty"`
+	Message string `msg:"message,omitempty"`
+	// Cluster tells clusters apart. A client never moves to another one.
+	Cluster uint64 `msg:"cluster,omitempty"`
+	// Stamp is the cluster's clock, in milliseconds. See Request.Stamp.
+	Stamp uint64 `msg:"stamp,omitempty"`
+	// Addrs are some other nodes that the client may use.
+	Addrs []string `msg:"addrs,omitempty"`
+	// Redirect asks the client to connect to one of Addrs instead, as a large cluster
+	// serves its clients through few nodes. A client that cannot is served here.
+	Redirect bool `msg:"redirect,omitempty"`
+}
+
+// Op is an operation.
+type Op uint8
+
+// The operations, with the request fields that each reads and the reply fields
+// that it sets. All but OpPing, OpSpace and OpAdmin also read Space.
+const (
+	OpPing        Op = iota + 1 // → Stamp. Its Slot and Seq are only echoed.
+	OpSpace                     // Name → Space
+	OpOut                       // Tuples
+	OpIn                        // Pattern, Max → Tuples, Count
+	OpInp                       // as OpIn; Count 0 is "none"
+	OpRd                        // Pattern → Tuples, Count
+	OpRdp                       // as OpRd; Count 0 is "none"
+	OpUpdate                    // one of Updates → Tuples (as it now stands), Changed
+	OpClaim                     // Pattern, Max, Lease → Tuples, Count, Claims, Notes
+	OpFinish                    // Claim, Tuples, Updates; with Pattern and Lease, see Request.Pattern
+	OpRelease                   // Claim
+	OpFail                      // Claim, Error → Changed (the job was parked)
+	OpRenew                     // Claim
+	OpCount                     // Pattern → Count (waiting), Claimed, Parked
+	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
+	OpWait                      // Pattern
+	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
+	OpAdmin                     // Name, Body → Body. See package admin.
+	OpAcknowledge               // a named OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
+)
+
+// Area is a part of a space. Patterns see only the area that they ask for.
+type Area uint8
+
+// The areas.
+const (
+	// Waiting holds ordinary tuples.
+	Waiting Area = iota
+	// Parked holds jobs that failed too often. It can be scanned, read and taken
+	// from, but not written to.
+	Parked
+	// Loading holds a ("loading", first field as a string, load ID) tuple for each
+	// unfinished load. OpWait waits while there is one for its pattern's first field.
+	Loading
+)
+
+// Request is a frame from a client.
+//
+// A request occupies its slot until a final reply, and Seq grows with each request
+// in a slot. After reconnecting, a client sends every unanswered request again,
+// unchanged but for Fresh.
+type Request struct {
+	Op   Op     `msg:"op"`
+	Slot uint32 `msg:"slot"`
+	Seq  uint64 `msg:"seq"`
+	// Stamp is the latest stamp heard from the cluster plus the time since, and
+	// never goes back. It is set at first send and again with each new Attempt. It
+	// lets a shard refuse a retry that it may have forgotten.
+	Stamp uint64 `msg:"stamp,omitempty"`
+	Space uint64 `msg:"space,omitempty"`
+	Area  Area   `msg:"area,omitempty"`
+	// Name is a request ID chosen by the caller.
+	Name   string `msg:"name,omitempty"`
+	Tuples []byte `msg:"tuples,omitempty,zerocopy"`
+	// Pattern, in an OpFinish, also claims the next match if the claim's shard has a
+	// free one. The reply is then OpClaim's, with Count 0 if it had none.
+	Pattern []byte `msg:"pattern,omitempty,zerocopy"`
+	// Max is how many tuples the reply may hold. 0 is 1, or a full batch for OpScan.
+	Max     uint32   `msg:"max,omitempty"`
+	Updates []Update `msg:"updates,omitempty,limit=1024"`
+	Lease   *Lease   `msg:"lease,omitempty"`
+	Claim   *ClaimID `msg:"claim,omitempty"`
+	Error   string   `msg:"error,omitempty"`
+	Cursor  []byte   `msg:"cursor,omitempty,zerocopy"`
+	Body    []byte   `msg:"body,omitempty,zerocopy"`
+	// Split lets a scan's reply have Later.
+	Split bool `msg:"split,omitempty"`
+	// Attempt is the last Reply.Offer that the client accepted.
+	Attempt *Attempt `msg:"attempt,omitempty"`
+	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
+	// any age. The node may make an Offer instead of that attempt.
+	Fresh bool `msg:"fresh,omitempty"`
+	// Cancel is set on a repeat of a request that the caller has given up. The reply
+	// is the request's result if that won the race, and the code "timeout" if the
+	// request is now sure to change nothing. Once it is set, offers are ignored.
+	Cancel bool `msg:"cancel,omitempty"`
+}
+
+// Attempt is one try of an open take, on one shard.
+type Attempt struct {
+	Number      uint32
+	Shard       uint32
+	Reservation uint64
+}
+
+// ClaimID names a claim. Secret is unguessable.
+type ClaimID struct {
+	Shard  uint32
+	Secret uint64
+}
+
+// Lease is the terms of a claim. Zero values are the defaults in package limits.
+type Lease struct {
+	// Millis is how long the claim outlives its worker's connection.
+	Millis uint64 `msg:"ms,omitempty"`
+	// Detached makes Millis count from the claim or its last OpRenew instead.
+	Detached bool `msg:"detached,omitempty"`
+	// MaxAgeMillis ends the claim even if its worker is connected. 0 is never.
+	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`
+	// Tries is how many failed tries park the job.
+	Tries uint32 `msg:"tries,omitempty"`
+}
+
+// UpdateKind says how an update changes its match.
+type UpdateKind uint8
+
+// The kinds of update. A finish accepts all but Swap, and needs their Initial.
+const (
+	// Add adds Operand, a one-field tuple, to Field. With no match it stores Initial
+	// with Operand added.
+	Add UpdateKind = iota + 1
+	// KeepMax replaces the match with the tuple Operand if that has a higher Field.
+	// With no match it stores the better of Initial and Operand.
+	KeepMax
+	// KeepMin is KeepMax for a lower Field.
+	KeepMin
+	// Swap replaces the match with the tuple Operand if the match equals the tuple
+	// Expected. With no match it does the same to Initial, and stores the result.
+	Swap
+)
+
+// Update changes the oldest match of a directed pattern in one step. With no match
+// and no Initial, it waits.
+type Update struct {
+	Kind     UpdateKind `msg:"kind"`
+	Pattern  []byte     `msg:"pattern,zerocopy"`
+	Field    uint32     `msg:"field,omitempty"`
+	Operand  []byte     `msg:"operand,zerocopy"`
+	Expected []byte     `msg:"expected,omitempty,zerocopy"`
+	Initial  []byte     `msg:"initial,omitempty,zerocopy"`
+}
+
+// Reply is a frame from a node. It is final unless it has Offer or Move.
+type Reply struct {
+	Slot uint32 `msg:"slot"`
+	Seq  uint64 `msg:"seq"`
+	// Code is an errcode.Code, or empty for success.
+	Code    string `msg:"code,omitempty"`
+	Message string `msg:"message,omitempty"`
+	// Offer asks the client to set the request's Attempt and Stamp and send it again.
+	Offer *Attempt `msg:"offer,omitempty"`
+	// Move says that this node cannot reach what the request needs. A client that
+	// knows another node reconnects there; the request stays alive here otherwise.
+	Move bool `msg:"move,omitempty"`
+	// Hint may be the first Attempt of an unnamed take with the same space and
+	// pattern that is sent within HintMillis. It saves a round trip. See also Request.Fresh.
+	Hint    *Attempt  `msg:"hint,omitempty"`
+	Stamp   uint64    `msg:"stamp,omitempty"`
+	Space   uint64    `msg:"space,omitempty"`
+	Tuples  []byte    `msg:"tuples,omitempty,zerocopy"`
+	Count   uint64    `msg:"count,omitempty"`
+	Claims  []ClaimID `msg:"claims,omitempty"`
+	Notes   []Note    `msg:"notes,omitempty"`
+	Changed bool      `msg:"changed,omitempty"`
+	Claimed uint64    `msg:"claimed,omitempty"`
+	Parked  uint64    `msg:"parked,omitempty"`
+	Cursor  []byte    `msg:"cursor,omitempty,zerocopy"`
+	Body    []byte    `msg:"body,omitempty,zerocopy"`
+	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
+	// Each part is scanned to its own end, and several may be at once.
+	Later [][]byte `msg:"later,omitempty"`
+}
+
+// HintMillis is how long a Reply.Hint may be used.
+const HintMillis = 100
+
+// Note is the history of the Index'th tuple of a reply. A job that has never
+// failed has none.
+type Note struct {
+	Index    uint32 `msg:"index,omitempty"`
+	Failures uint32 `msg:"failures"`
+	Error    string `msg:"error,omitempty"`
+}

@@ -1,0 +1,123 @@
+package auth
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Limited reports whether the token may use only some spaces.
+func (g *Grant) Limited() bool { return len(g.Spaces) > 0 }
+
+// Operator reports whether the token may manage nodes and tokens.
+func (g *Grant) Operator() bool { return g.Role == Admin && !g.Limited() }
+
+// Check returns nil if the token allows r. An error with the code errcode.NoSpace means
+// that catalog does not know r's space, so a newer one may give another answer.
+func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
+	switch {
+	case r.Op == wire.OpPing:
+		return nil
+	case r.Op == wire.OpSpace:
+		return g.checkName(r.Name)
+	case r.Op == wire.OpAdmin:
+		return g.checkAdmin(r, catalog)
+	case r.Op.Writes() && g.Role != ReadWrite && g.Role != Admin:
+		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+	default:
+		return g.checkID(r.Space, catalog)
+	}
+}
+
+func (g *Grant) checkName(space string) error {
+	if g.Limited() && !slices.Contains(g.Spaces, space) {
+		return errcode.New(errcode.Forbidden, "the token %q may use only the spaces %q", g.Name, g.Spaces)
+	}
+	return nil
+}
+
+func (g *Grant) checkID(id uint64, catalog Catalog) error {
+	if !g.Limited() {
+		return nil
+	}
+	space, ok := catalog.SpaceByID(id)
+	if !ok {
+		return errcode.New(errcode.NoSpace, "the space does not exist, or was dropped or emptied")
+	}
+	return g.checkName(space.Name)
+}
+
+// checkAdmin leaves commands that it does not know to operators.
+func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
+	if g.Operator() {
+		return nil
+	}
+	switch r.Name {
+	case admin.GetStatus, admin.ListBags, admin.ListSpaces:
+		return nil
+	case admin.CreateSpace, admin.DropSpace, admin.EmptySpace:
+		if g.Role != Admin {
+			return errcode.New(errcode.Forbidden, "%s needs an admin token, and %q is %s", r.Name, g.Name, g.Role)
+		}
+		var space admin.Space
+		if err := json.Unmarshal(r.Body, &space); err != nil {
+			return errcode.New(errcode.Invalid, "%s: %v", r.Name, err)
+		}
+		if r.Name == admin.CreateSpace {
+			return g.checkName(space.Name)
+		}
+		return g.checkID(space.ID, catalog)
+	default:
+		return errcode.New(errcode.Forbidden, "%.64s needs an admin token that is not limited to spaces", r.Name)
+	}
+}
+
+// Show returns an admin command's reply as the token may see it: without other
+// spaces, and with the first tokens, which the catalog does not hold.
+func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []byte {
+	hidden := func(id uint64) bool { return g.checkID(id, catalog) != nil }
+	switch {
+	case command == admin.ListSettings && g.Operator():
+		return rewrite(body, n.addFirstTokens)
+	case !g.Limited():
+		return body
+	case command == admin.GetStatus: // advice may name any space
+		return rewrite(body, func(status *admin.Status) { status.Advice = nil })
+	case command == admin.ListBags:
+		return rewrite(body, func(all *admin.Bags) {
+			all.Bags = slices.DeleteFunc(all.Bags, func(b admin.Bag) bool { return hidden(b.Space) })
+			all.Blocked = slices.DeleteFunc(all.Blocked, func(b admin.Blocked) bool { return hidden(b.Space) })
+		})
+	case command == admin.ListSpaces:
+		return rewrite(body, func(spaces *[]admin.Space) {
+			*spaces = slices.DeleteFunc(*spaces, func(s admin.Space) bool { return g.checkName(s.Name) != nil })
+		})
+	default:
+		// A client can reuse a slot to pair one command's reply with another's name, so
+		// even here nothing passes but what the right reply could hold.
+		return rewrite(body, func(*admin.Space) {})
+	}
+}
+
+func (n *Node) addFirstTokens(settings *[]admin.Setting) {
+	for _, record := range n.firstTokens {
+		first := record.Setting()
+		if !slices.ContainsFunc(*settings, func(s admin.Setting) bool { return s.Key == first.Key }) {
+			*settings = append(*settings, first)
+		}
+	}
+}
+
+// rewrite returns nothing for a body that is not a T.
+func rewrite[T any](body []byte, change func(*T)) []byte {
+	var value T
+	if json.Unmarshal(body, &value) != nil {
+		return nil
+	}
+	change(&value)
+	body, _ = json.Marshal(value) // it was just decoded
+	return body
+}

@@ -1,0 +1,169 @@
+package auth
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/connfile"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// settings is a catalog with the spaces 1 "mine" and 2 "theirs".
+type settings map[string]string
+
+func (s settings) Setting(key string) (string, bool) {
+	value, ok := s[key]
+	return value, ok
+}
+
+func (settings) SpaceByID(id uint64) (admin.Space, bool) {
+	name, ok := map[uint64]string{1: "mine", 2: "theirs"}[id]
+	return admin.Space{ID: id, Name: name}, ok
+}
+
+func (s settings) put(r Record) { s[r.Setting().Key] = r.Setting().Value }
+
+func newFolder(t *testing.T) (Folder, *Node) {
+	folder := Folder(t.TempDir())
+	require.NoError(t, folder.Create([]string{"a.example:7400"}, nil, time.Hour))
+	return folder, load(t, folder)
+}
+
+func load(t *testing.T, folder Folder) *Node {
+	node, err := LoadNode(folder.Path(NodeFile))
+	require.NoError(t, err)
+	return node
+}
+
+func tokenIn(t *testing.T, path string) string {
+	file, err := connfile.Read(path)
+	require.NoError(t, err)
+	return file.Token
+}
+
+func encode(value any) []byte {
+	body, _ := json.Marshal(value)
+	return body
+}
+
+func TestTheCatalogHidesAFirstToken(t *testing.T) {
+	folder, node := newFolder(t)
+	first, catalog := tokenIn(t, folder.Path(WorkerFile)), settings{}
+	valid := func(token string) bool {
+		_, err := node.Authenticate(token, catalog)
+		return err == nil
+	}
+	require.True(t, valid(first))
+	for _, wrong := range []string{"", ".", "worker", "worker.", first + "x", "admin" + first[len("worker"):]} {
+		require.False(t, valid(wrong), wrong)
+	}
+	catalog.put(Record{Grant: Grant{Name: "worker"}})
+	require.False(t, valid(first))
+
+	second, record, err := NewToken(Grant{Name: "worker", Role: ReadOnly})
+	require.NoError(t, err)
+	catalog.put(record)
+	require.True(t, valid(second))
+	require.False(t, valid(first))
+	require.NotContains(t, record.Setting().Value, second)
+
+	catalog["token/worker"] = "{damaged"
+	require.False(t, valid(first) || valid(second))
+}
+
+func TestWhatEachTokenMayDo(t *testing.T) {
+	reader, writer, operator := &Grant{Role: ReadOnly}, &Grant{Role: ReadWrite}, &Grant{Role: Admin}
+	tenant, landlord := &Grant{Role: ReadWrite, Spaces: []string{"mine"}}, &Grant{Role: Admin, Spaces: []string{"mine"}}
+	command := func(name string, body any) wire.Request {
+		return wire.Request{Op: wire.OpAdmin, Name: name, Body: encode(body)}
+	}
+	for i, c := range []struct {
+		grant   *Grant
+		request wire.Request
+		want    errcode.Code
+	}{
+		{reader, wire.Request{Op: wire.OpScan, Space: 2}, ""},
+		{reader, wire.Request{Op: wire.OpInp, Space: 2}, errcode.Forbidden},
+		{reader, command(admin.GetStatus, nil), ""},
+		{writer, wire.Request{Op: wire.OpFinish, Space: 2}, ""},
+		{writer, command(admin.DropSpace, admin.Space{ID: 1}), errcode.Forbidden},
+		{writer, command(admin.ListSettings, nil), errcode.Forbidden},
+		{writer, command("a.later.command", nil), errcode.Forbidden},
+		{tenant, wire.Request{Op: wire.OpOut, Space: 1}, ""},
+		{tenant, wire.Request{Op: wire.OpRd, Space: 2}, errcode.Forbidden},
+		{tenant, wire.Request{Op: wire.OpRd, Space: 3}, errcode.NoSpace},
+		{tenant, wire.Request{Op: wire.OpSpace, Name: "theirs"}, errcode.Forbidden},
+		{landlord, command(admin.EmptySpace, admin.Space{ID: 1}), ""},
+		{landlord, command(admin.DropSpace, admin.Space{ID: 2, Name: "mine"}), errcode.Forbidden},
+		{landlord, command(admin.CreateSpace, admin.Space{ID: 1, Name: "new"}), errcode.Forbidden},
+		{landlord, command(admin.PutSetting, nil), errcode.Forbidden},
+		{operator, command(admin.PutSetting, nil), ""},
+	} {
+		if err := c.grant.Check(&c.request, settings{}); c.want == "" {
+			require.NoError(t, err, "case %d", i)
+		} else {
+			require.ErrorIs(t, err, &errcode.Error{Code: c.want}, "case %d", i)
+		}
+	}
+}
+
+func TestALimitedTokenSeesNoOtherSpaceWhateverCommandItNames(t *testing.T) {
+	_, node := newFolder(t)
+	tenant, secret := &Grant{Role: ReadOnly, Spaces: []string{"mine"}}, []byte("theirs")
+	bags := encode(admin.Bags{Bags: []admin.Bag{{Space: 1, Waiting: 77}, {Space: 2, Pattern: secret}}, Blocked: []admin.Blocked{{Space: 2, Pattern: secret}}})
+	spaces := encode([]admin.Space{{ID: 1, Name: "mine"}, {ID: 2, Name: "theirs"}})
+	status := encode(admin.Status{Advice: []string{"space theirs is hot"}})
+	for _, command := range []string{admin.ListBags, admin.ListSpaces, admin.GetStatus, admin.ListSettings, ""} {
+		for _, body := range [][]byte{bags, spaces, status} {
+			shown := string(node.Show(tenant, command, body, settings{}))
+			require.NotContains(t, shown, "theirs")
+			require.NotContains(t, shown, string(encode(secret)))
+		}
+	}
+	require.Contains(t, string(node.Show(tenant, admin.ListBags, bags, settings{})), "77")
+	require.Contains(t, string(node.Show(tenant, admin.ListSpaces, spaces, settings{})), "mine")
+}
+
+func TestCredentialsArePrivateAndNeverReplaced(t *testing.T) {
+	folder, _ := newFolder(t)
+	entries, err := os.ReadDir(string(folder))
+	require.NoError(t, err)
+	require.Len(t, entries, 5)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		require.NoError(t, err)
+		require.Zero(t, info.Mode()&0o077, entry.Name())
+	}
+	token := tokenIn(t, folder.Path(AdminFile))
+	require.ErrorContains(t, folder.Create(nil, nil, time.Hour), "exists already")
+	require.Equal(t, token, tokenIn(t, folder.Path(AdminFile)))
+	_, err = LoadNode(folder.Path(WorkerFile))
+	require.ErrorContains(t, err, "not a node's credentials")
+}
+
+func TestRenewalKeepsHostsAndTokens(t *testing.T) {
+	folder, old := newFolder(t)
+	require.NoError(t, folder.Renew(nil, -time.Minute))
+	_, err := LoadNode(folder.Path(NodeFile))
+	require.ErrorContains(t, err, "credentials renew")
+
+	require.NoError(t, folder.Renew([]string{"192.0.2.1"}, 48*time.Hour))
+	rescue, err := folder.Recover(nil)
+	require.NoError(t, err)
+	node := load(t, folder)
+	require.True(t, node.Expires.After(old.Expires))
+	for _, host := range []string{"a.example", "192.0.2.1", connfile.ServerName} {
+		require.NoError(t, node.ForClients.Certificates[0].Leaf.VerifyHostname(host))
+	}
+	for _, path := range []string{rescue, folder.Path(AdminFile)} {
+		grant, err := node.Authenticate(tokenIn(t, path), settings{})
+		require.NoError(t, err)
+		require.True(t, grant.Operator())
+	}
+}

@@ -1,0 +1,139 @@
+// Package auth decides who may do what: tokens, what each allows, and the
+// certificates that nodes prove themselves with.
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// Role is how much a token may do.
+type Role string
+
+// The roles. Each allows all that the one before it does.
+const (
+	ReadOnly  Role = "read-only"
+	ReadWrite Role = "read-write"
+	Admin     Role = "admin"
+)
+
+// Grant is what a token allows.
+type Grant struct {
+	Name string `json:"name"`
+	Role Role   `json:"role,omitempty"`
+	// Spaces, unless it is empty, limits the token to the spaces with these names.
+	Spaces []string `json:"spaces,omitempty"`
+}
+
+// Record is what the cluster keeps of a token. A revoked token's has no Hash. It
+// stays, because it must go on hiding a first token of the same name.
+type Record struct {
+	Grant
+	Hash string `json:"hash,omitempty"`
+}
+
+const settingPrefix = "token/"
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+// NewToken returns a secret token, which is its name, a dot and 130 random bits,
+// and the record that recognises it.
+func NewToken(grant Grant) (token string, record Record, err error) {
+	if !validName.MatchString(grant.Name) {
+		return "", record, errcode.New(errcode.Invalid, "a token's name is 1 to 64 letters, digits, - and _, starting with a letter or digit; %q is not", grant.Name)
+	}
+	if !slices.Contains([]Role{ReadOnly, ReadWrite, Admin}, grant.Role) {
+		return "", record, errcode.New(errcode.Invalid, "a token's role is %s, %s or %s, not %q", ReadOnly, ReadWrite, Admin, grant.Role)
+	}
+	if slices.Contains(grant.Spaces, "") {
+		return "", record, errcode.New(errcode.Invalid, "a space's name cannot be empty")
+	}
+	token = grant.Name + "." + rand.Text()
+	return token, Record{grant, hash(token)}, nil
+}
+
+// hash needs no salt or stretching, because tokens are random and long.
+func hash(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}
+
+// Revoked reports whether the record recognises no token.
+func (r Record) Revoked() bool { return r.Hash == "" }
+
+// Setting is the record as the catalog keeps it.
+func (r Record) Setting() admin.Setting {
+	value, _ := json.Marshal(r) // strings always encode
+	return admin.Setting{Key: settingPrefix + r.Name, Value: string(value)}
+}
+
+// parseRecord takes an unreadable record for a revoked one.
+func parseRecord(name, value string) Record {
+	var record Record
+	if json.Unmarshal([]byte(value), &record) != nil || record.Name != name {
+		return Record{Grant: Grant{Name: name}}
+	}
+	return record
+}
+
+// Records returns the token records among settings.
+func Records(settings []admin.Setting) []Record {
+	records := []Record{}
+	for _, setting := range settings {
+		if name, ok := strings.CutPrefix(setting.Key, settingPrefix); ok {
+			records = append(records, parseRecord(name, setting.Value))
+		}
+	}
+	return records
+}
+
+// Catalog is the part of a topology.View that access depends on.
+type Catalog interface {
+	Setting(key string) (string, bool)
+	SpaceByID(id uint64) (admin.Space, bool)
+}
+
+// Authenticate returns what token allows. The catalog's record of a name hides the
+// first token of that name in the node's credentials.
+func (n *Node) Authenticate(token string, catalog Catalog) (*Grant, error) {
+	if token == "" {
+		return nil, errcode.New(errcode.Unauthorized, "this cluster needs a token; use a connection file (--credentials or SHARDLINE_CREDENTIALS)")
+	}
+	name, _, _ := strings.Cut(token, ".")
+	var record Record
+	if value, ok := catalog.Setting(settingPrefix + name); ok {
+		record = parseRecord(name, value)
+	} else if i := slices.IndexFunc(n.firstTokens, func(r Record) bool { return r.Name == name }); i >= 0 {
+		record = n.firstTokens[i]
+	}
+	if subtle.ConstantTimeCompare([]byte(record.Hash), []byte(hash(token))) != 1 {
+		return nil, errcode.New(errcode.Unauthorized, "the token is unknown or has been revoked")
+	}
+	return &record.Grant, nil
+}
+
+// Equal reports whether two grants allow the same to the same name.
+func (g *Grant) Equal(other *Grant) bool {
+	return g.Name == other.Name && g.Role == other.Role && slices.Equal(g.Spaces, other.Spaces)
+}
+
+// ClientID maps the ID that a client chose into this token's own range. A client
+// that learns another token's client ID then cannot fetch its recorded answers or
+// disturb its claims.
+func (g *Grant) ClientID(chosen uint64) uint64 {
+	if chosen == 0 {
+		return 0 // invalid, and left for the gateway to refuse
+	}
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, chosen), g.Name...))
+	return max(1, binary.BigEndian.Uint64(sum[:]))
+}

@@ -1,0 +1,138 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/mismatch"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// admin runs a command of package admin. Either request or reply may be nil.
+func (x *exchange) admin(command string, request, reply any) (err error) {
+	call := wire.Request{Op: wire.OpAdmin, Name: command}
+	if request != nil {
+		if call.Body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
+	defer cancel()
+	answer, err := x.session.Call(ctx, &call)
+	if err != nil || reply == nil {
+		return err
+	}
+	return json.Unmarshal(answer.Body, reply)
+}
+
+// reply sends value, unless err is set.
+func (x *exchange) reply(value any, err error) error {
+	if err == nil {
+		_ = write(x.w, http.StatusOK, value) // the client has left
+	}
+	return err
+}
+
+func serveStatus(x *exchange) error {
+	var status json.RawMessage
+	err := x.admin(admin.GetStatus, nil, &status)
+	return x.reply(status, err)
+}
+
+func serveSpaces(x *exchange) error {
+	var spaces []admin.Space
+	err := x.admin(admin.ListSpaces, nil, &spaces)
+	return x.reply(object{"spaces": append([]admin.Space{}, spaces...)}, err)
+}
+
+func createSpace(x *exchange) error {
+	space := admin.Space{Name: x.r.PathValue("space")}
+	err := x.readBody(func(m *members) { m.decode("keys", &space.Keys, `an object such as {"job":1}`) })
+	if err == nil {
+		err = x.admin(admin.CreateSpace, space, &space)
+	}
+	return x.reply(space, err)
+}
+
+func dropSpace(x *exchange) error  { return x.endSpace(admin.DropSpace) }
+func emptySpace(x *exchange) error { return x.endSpace(admin.EmptySpace) }
+
+func (x *exchange) endSpace(command string) error {
+	// A body such as {"pattern":…} shows that the caller expects less to be deleted.
+	if err := x.readBody(func(*members) {}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
+	defer cancel()
+	name := x.r.PathValue("space")
+	x.session.ForgetSpace(name)
+	id, err := x.session.SpaceID(ctx, name)
+	if err == nil {
+		err = x.admin(command, admin.Space{ID: id}, nil)
+	}
+	return x.reply(object{}, err)
+}
+
+// located replaces the space ID and encoded pattern of an admin.Bag or admin.Blocked.
+type located struct {
+	Space   string          `json:"space"`
+	Pattern json.RawMessage `json:"pattern"`
+	Text    string          `json:"text"`
+}
+
+type bag struct {
+	located
+	Waiting uint64 `json:"waiting"`
+	Claimed uint64 `json:"claimed"`
+	Done    uint64 `json:"done"`
+	Parked  uint64 `json:"parked"`
+	Written uint64 `json:"written"`
+}
+
+type blocked struct {
+	located
+	Waiters uint64 `json:"waiters"`
+	Advice  string `json:"advice,omitempty"`
+}
+
+func serveBags(x *exchange) error {
+	var found admin.Bags
+	if err := x.admin(admin.ListBags, nil, &found); err != nil {
+		return err
+	}
+	var spaces []admin.Space
+	if err := x.admin(admin.ListSpaces, nil, &spaces); err != nil {
+		return err
+	}
+	names := map[uint64]string{}
+	for _, space := range spaces {
+		names[space.ID] = space.Name
+	}
+	locate := func(space uint64, pattern []byte) (located, bool) {
+		name, exists := names[space]
+		return located{name, notation.AppendJSON(nil, pattern), notation.Text(pattern)}, exists
+	}
+	reply := struct {
+		admin.Bags
+		Named   []bag     `json:"bags"`
+		Blocked []blocked `json:"blocked"`
+	}{found, []bag{}, []blocked{}}
+	for _, b := range found.Bags {
+		if at, ok := locate(b.Space, b.Pattern); ok {
+			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Written})
+		}
+	}
+	stored := mismatch.NewIndex(found.Bags)
+	for _, b := range found.Blocked {
+		if at, ok := locate(b.Space, b.Pattern); ok {
+			advice := stored.Advice(admin.Space{ID: b.Space, Name: at.Space}, tuple.MustParsePattern(b.Pattern))
+			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, advice})
+		}
+	}
+	return x.reply(reply, nil)
+}

@@ -1,0 +1,177 @@
+// Package httpapi serves the tuple space as HTTP with JSON. It is an ordinary
+// client of its node, so it has no routing, waiting or permission logic of its
+// own. docs/http.md and openapi.yaml describe it.
+package httpapi
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Handler serves every path under /v1/.
+type Handler struct {
+	mux      *http.ServeMux
+	sessions *pool
+	// uploads holds a token for each large body that is being read.
+	uploads chan struct{}
+}
+
+// exchange is one HTTP request, with the session of its token.
+type exchange struct {
+	w       http.ResponseWriter
+	r       *http.Request
+	session *session.Session
+	uploads chan struct{}
+}
+
+// endpoint sends its own reply, unless it returns an error.
+type endpoint func(*exchange) error
+
+// New returns a handler that reaches its node through dial, which must give a
+// connection that speaks the client protocol from the preamble on.
+func New(dial func(ctx context.Context) (net.Conn, error)) *Handler {
+	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), uploads: make(chan struct{}, limits.HTTPUploads)}
+	allowed := map[string][]string{}
+	for route, serve := range endpoints() {
+		h.mux.Handle(route, h.withSession(serve))
+		method, path, _ := strings.Cut(route, " ")
+		allowed[path] = append(allowed[path], method)
+	}
+	for path, methods := range allowed {
+		h.mux.Handle(path, wrongMethod(methods))
+	}
+	h.mux.HandleFunc("GET /v1/openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI) // the client has left
+	})
+	h.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		writeError(w, http.StatusNotFound, errcode.New(errcode.Invalid,
+			"there is no path %.100q; use POST /v1/spaces/{space}/{operation} with one of %s", r.URL.Path, operationNames()))
+	})
+	return h
+}
+
+func endpoints() map[string]endpoint {
+	routes := map[string]endpoint{
+		"GET /v1/status":                serveStatus,
+		"GET /v1/bags":                  serveBags,
+		"GET /v1/spaces":                serveSpaces,
+		"PUT /v1/spaces/{space}":        createSpace,
+		"DELETE /v1/spaces/{space}":     dropSpace,
+		"POST /v1/spaces/{space}/empty": emptySpace,
+	}
+	for name, op := range operations {
+		routes["POST /v1/spaces/{space}/"+name] = op.serve
+	}
+	return routes
+}
+
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
+
+// Close cancels the requests in progress and refuses new ones.
+func (h *Handler) Close() error { return h.sessions.close() }
+
+func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		borrowed, err := h.sessions.borrow(bearerToken(r))
+		if err == nil {
+			defer func() { h.sessions.giveBack(borrowed, err) }()
+			err = serve(&exchange{w, r, borrowed.session, h.uploads})
+		}
+		if err != nil {
+			WriteError(w, err)
+		}
+	}
+}
+
+func bearerToken(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+func wrongMethod(methods []string) http.HandlerFunc {
+	allow := strings.Join(methods, ", ")
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Allow", allow)
+		writeError(w, http.StatusMethodNotAllowed, errcode.New(errcode.Invalid, "this path takes %s, not %.20s", allow, r.Method))
+	}
+}
+
+var statuses = map[errcode.Code]int{
+	errcode.TooLarge:       http.StatusRequestEntityTooLarge,
+	errcode.NoSpace:        http.StatusNotFound,
+	errcode.Exists:         http.StatusConflict,
+	errcode.IDMismatch:     http.StatusConflict,
+	errcode.ClaimLost:      http.StatusConflict,
+	errcode.Overflow:       http.StatusConflict,
+	errcode.DiskFull:       http.StatusTooManyRequests, // not 507: every refusal is a 4xx
+	errcode.Overloaded:     http.StatusTooManyRequests,
+	errcode.Unauthorized:   http.StatusUnauthorized,
+	errcode.Forbidden:      http.StatusForbidden,
+	errcode.Timeout:        http.StatusGatewayTimeout,
+	errcode.OutcomeUnknown: http.StatusGatewayTimeout,
+	errcode.Unavailable:    http.StatusServiceUnavailable,
+}
+
+// WriteError replies with err's code and message, and the status of that code.
+func WriteError(w http.ResponseWriter, err error) {
+	known := errcode.From(err)
+	status, ok := statuses[known.Code]
+	if !ok {
+		status = http.StatusBadRequest
+	}
+	switch status {
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	}
+	writeError(w, status, known)
+}
+
+func writeError(w http.ResponseWriter, status int, err *errcode.Error) {
+	_ = write(w, status, object{"error": object{"code": err.Code, "message": err.Message}}) // the client has left
+}
+
+// object is a JSON object in a reply.
+type object map[string]any
+
+// write sends value as JSON. An error means that the client cannot have received all of it.
+func write(w http.ResponseWriter, status int, value any) error {
+	body, ok := value.(json.RawMessage)
+	if !ok {
+		var err error
+		if body, err = json.Marshal(value); err != nil {
+			panic(err) // replies hold only plain values and JSON that was printed here
+		}
+	}
+	body = append(body, '\n')
+	header := w.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
+	w.WriteHeader(status)
+	if _, err := w.Write(body); err != nil {
+		return err
+	}
+	return control.Flush()
+}

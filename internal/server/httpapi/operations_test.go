@@ -1,0 +1,186 @@
+package httpapi
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	inDefault = "/v1/spaces/default/"
+	anyJob    = `"pattern":["job",{"any":"int"}]`
+)
+
+func TestEveryDescribedOperationWorks(t *testing.T) {
+	a := startNode(t)
+	exerciseTuples(a)
+	exerciseUpdates(a)
+	exerciseClaims(a)
+	exerciseSpaces(a)
+
+	spec, err := description()
+	require.NoError(t, err)
+	var described []string
+	for path, item := range spec.Paths.Map() {
+		for method, operation := range item.Operations() {
+			described = append(described, method+" "+path)
+			require.True(t, a.succeeded[operation.OperationID], "%s was not exercised", operation.OperationID)
+		}
+	}
+	require.ElementsMatch(t, described, slices.Collect(maps.Keys(endpoints())))
+}
+
+func exerciseTuples(a *api) {
+	const odd = `["odd",9223372036854775807,1.0,-0.0,{"float":"nan"},{"bytes":"AP8="},"<é>",true]`
+	a.expect("out", `{"tuple":`+odd+`}`, `{}`)
+	a.expect("rd", `{"pattern":`+odd+`}`, `{"tuple":`+odd+`}`)
+	a.expect("inp", `{"pattern":`+odd+`}`, `{"tuple":`+odd+`}`)
+	a.expect("rdp", `{"pattern":`+odd+`,"id":"unused"}`, `{"tuple":null}`)
+	a.expect("inp", `{`+anyJob+`,"max":2}`, `{"tuples":[]}`)
+	a.refused("POST", inDefault+"in", `{`+anyJob+`,"id":"take","timeout_ms":20}`, 504, "timeout", "")
+
+	a.expect("out", `{"tuples":[]}`, `{}`)
+	for range 2 {
+		a.expect("out", `{"tuples":[["job",1],["job",2],["job",3],["job",4]],"id":"load"}`, `{}`)
+		a.expect("in", `{`+anyJob+`,"id":"take"}`, `{"tuple":["job",1]}`)
+	}
+	a.refused("POST", inDefault+"out", `{"tuple":["job",9],"id":"load"}`, 409, "id_mismatch", "")
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":3,"claimed":0,"parked":0}`)
+
+	type page struct {
+		Tuples [][]any
+		Cursor string
+	}
+	var scanned [][]any
+	for p, more := (page{}), true; more; more = p.Cursor != "" {
+		p = decode[page](a.t, a.ok("scan", fmt.Sprintf(`{%s,"max":2,"cursor":%q}`, anyJob, p.Cursor)))
+		require.LessOrEqual(a.t, len(p.Tuples), 2)
+		scanned = append(scanned, p.Tuples...)
+	}
+	require.Equal(a.t, "[[job 2] [job 3] [job 4]]", fmt.Sprint(scanned))
+	a.expect("in", `{"pattern":[{"any":"any"},2]}`, `{"tuple":["job",2]}`)
+	a.expect("in", `{`+anyJob+`,"max":5}`, `{"tuples":[["job",3],["job",4]]}`)
+}
+
+func exerciseUpdates(a *api) {
+	const counter = `{"pattern":["n",{"any":"int"}],`
+	a.expect("update", counter+`"kind":"add","field":1,"delta":2,"initial":["n",40]}`, `{"changed":true,"tuple":["n",42]}`)
+	a.expect("update", counter+`"kind":"keep_max","field":1,"tuple":["n",7]}`, `{"changed":false,"tuple":["n",42]}`)
+	a.expect("update", counter+`"kind":"keep_min","field":1,"tuple":["n",7]}`, `{"changed":true,"tuple":["n",7]}`)
+	a.expect("update", counter+`"kind":"swap","expected":["n",7],"tuple":["n",0]}`, `{"changed":true,"tuple":["n",0]}`)
+}
+
+func exerciseClaims(a *api) {
+	claim := func(terms string) (string, job) {
+		claimed := decode[job](a.t, a.ok("claim", `{`+anyJob+terms+`}`))
+		return `{"claim":"` + claimed.Claim + `"`, claimed
+	}
+	a.ok("out", `{"tuple":["job",5]}`)
+	lapsed, _ := claim(`,"lease_ms":1000`)
+	held, second := claim(`,"tries":2`) // waits for the first lease to run out
+	require.EqualValues(a.t, 1, second.Failures)
+	a.refused("POST", inDefault+"finish", lapsed+`}`, 409, "claim_lost", "")
+	a.expect("renew", held+`}`, `{}`)
+	a.expect("fail", held+`,"error":"broken"}`, `{"parked":true}`)
+	a.expect("parked", `{`+anyJob+`}`, `{"cursor":null,"jobs":[{"tuple":["job",5],"failures":2,"error":"broken"}]}`)
+	a.expect("requeue", `{`+anyJob+`}`, `{"requeued":1}`)
+
+	batch := decode[struct{ Claims []job }](a.t, a.ok("claim", `{`+anyJob+`,"max":9}`))
+	require.Len(a.t, batch.Claims, 1)
+	a.expect("release", `{"claim":"`+batch.Claims[0].Claim+`"}`, `{}`)
+	held, _ = claim("")
+	for range 2 {
+		a.expect("finish", held+`,"id":"finish","tuples":[["result",5]],
+			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
+	}
+	a.expect("wait", `{`+anyJob+`}`, `{}`)
+	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
+	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)
+}
+
+func exerciseSpaces(a *api) {
+	contains := func(method, path, body, part string) {
+		status, reply := a.do(method, path, body)
+		require.Equal(a.t, 200, status, reply)
+		require.Contains(a.t, reply, part)
+	}
+	contains("PUT", "/v1/spaces/screen", `{"keys":{"job":1}}`, `"name":"screen"`)
+	a.refused("PUT", "/v1/spaces/screen", ``, 409, "exists", "")
+	contains("GET", "/v1/spaces", ``, `"keys":{"job":1}`)
+	for range 8 { // so that each of the node's sessions has the space's ID
+		contains("POST", "/v1/spaces/screen/out", `{"tuple":["job",1]}`, `{}`)
+	}
+	contains("GET", "/v1/bags", ``, `"space":"screen","pattern":["job",{"any":"int"}],"text":"(\"job\", ?int)","waiting":8`)
+	contains("POST", "/v1/spaces/screen/empty", ``, `{}`)
+	for range 8 {
+		contains("POST", "/v1/spaces/screen/count", `{`+anyJob+`}`, `"waiting":0`)
+	}
+	contains("DELETE", "/v1/spaces/screen", ``, `{}`)
+	a.refused("POST", "/v1/spaces/screen/count", `{`+anyJob+`}`, 404, "no_space", "screen")
+	contains("GET", "/v1/status", ``, `"leader":"`+a.addr)
+}
+
+func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
+	a := startNode(t)
+	a.ok("out", `{"tuple":["job",1]}`)
+	for _, bad := range [][3]string{
+		{"out", ``, `"tuples"`},
+		{"out", `[]`, "expected an object"},
+		{"out", `{"tuple":["job",2]`, "malformed JSON"},
+		{"out", `{"tuple":["job",2]} {}`, "follows"},
+		{"out", `{"tuple":["job",2],"tuple":["job",3]}`, "repeated"},
+		{"out", `{"Tuple":["job",2]}`, `unknown key "Tuple"`},
+		{"out", `{"tuple":["job",2],"tuples":[]}`, "either"},
+		{"out", `{"tuple":["job",2],"id":""}`, "id: it is empty"},
+		{"out", `{"tuple":["job",2],"id":7}`, "id: expected a string"},
+		{"out", "{\"tuple\":[\"job\",2],\"id\":\"\xff\"}", "UTF-8"},
+		{"out", `{"tuples":[["job",2],["job",null]]}`, "tuples[1]: field 1"},
+		{"out", `{"tuple":["job",2],"id":"\ud800"}`, "id: it holds half of a surrogate pair"},
+		{"out", `{"tuples":{}}`, "expected an array"},
+		{"out", `{"tuple":["job",{"any":"int"}]}`, "wildcard"},
+		{"out", `{"tuple":["job",9223372036854775808]}`, "64-bit"},
+		{"in", `{}`, "pattern: this key is required"},
+		{"in", `{` + anyJob + `,"timeout":5}`, "timeout_ms"},
+		{"in", `{` + anyJob + `,"timeout_ms":-1}`, "timeout_ms: expected"},
+		{"in", `{` + anyJob + `,"max":0}`, "max: expected"},
+		{"claim", `{` + anyJob + `,"lease_ms":5}`, "lease_ms: expected a whole number from 1000"},
+		{"finish", `{"claim":"x"}`, "not a claim ID"},
+		{"update", `{` + anyJob + `,"kind":"plus","field":1,"delta":1}`, `not "plus"`},
+		{"update", `{` + anyJob + `,"kind":"add","delta":1}`, "field: this key is required"},
+		{"scan", `{` + anyJob + `,"cursor":"!"}`, "cursor"},
+		{"empty", `{` + anyJob + `}`, "unknown key"},
+	} {
+		a.refused("POST", inDefault+bad[0], bad[1], 400, "invalid", bad[2])
+	}
+	megabyte := `["job","` + strings.Repeat("x", 1e6) + `"]`
+	a.refused("POST", inDefault+"out", `{"tuples":[`+strings.Repeat(megabyte+",", 4)+megabyte+`]}`, 413, "too_large", "tuples[4]")
+	a.refused("POST", inDefault+"in", `{`+anyJob+`,"max":65537}`, 413, "too_large", "65536")
+	a.refused("POST", inDefault+"take", `{`+anyJob+`}`, 404, "invalid", "inp")
+	a.refused("GET", inDefault+"in", ``, 405, "invalid", "POST")
+	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0}`)
+}
+
+// The manual's shell examples make one script, and its comments are what that prints.
+func TestTheManual(t *testing.T) {
+	a := startNode(t)
+	manual, err := os.ReadFile("../../../docs/http.md")
+	require.NoError(t, err)
+	var script, want string
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(manual), -1) {
+		script += strings.ReplaceAll(block[1], "127.0.0.1:7400", a.addr)
+	}
+	for _, comment := range regexp.MustCompile("(?m)^# (.*\n)").FindAllStringSubmatch(script, -1) {
+		want += comment[1]
+	}
+	output, err := exec.CommandContext(t.Context(), "sh", "-ec", script).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NotEmpty(t, want)
+	require.Equal(t, want, string(output))
+}

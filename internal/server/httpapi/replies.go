@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/claimid"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Each function here prints a reply as an HTTP body. json.Marshal would read every
+// printed tuple again, which takes longer than printing it.
+
+func replyEmpty(*wire.Request, *wire.Reply) json.RawMessage { return []byte("{}") }
+
+// replyTuples has "tuples" if the request had "max", and "tuple" otherwise.
+func replyTuples(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	switch {
+	case request.Max > 0:
+		return append(appendTuples(begin(reply, `{"tuples":`), reply.Tuples), '}')
+	case len(reply.Tuples) > 0:
+		return append(notation.AppendJSON(begin(reply, `{"tuple":`), reply.Tuples), '}')
+	default:
+		return []byte(`{"tuple":null}`)
+	}
+}
+
+func replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	body := fmt.Appendf(begin(reply, ""), `{"changed":%t,"tuple":`, reply.Changed)
+	return append(notation.AppendJSON(body, reply.Tuples), '}')
+}
+
+func replyClaims(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	if request.Max == 0 {
+		return appendJobs(begin(reply, ""), request.Space, reply)
+	}
+	return append(appendJobs(begin(reply, `{"claims":[`), request.Space, reply), "]}"...)
+}
+
+func replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"parked":%t}`, reply.Changed)
+}
+
+func replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d}`, reply.Count, reply.Claimed, reply.Parked)
+}
+
+func replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(appendTuples(append(beginPage(reply), `"tuples":`...), reply.Tuples), '}')
+}
+
+func replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(appendJobs(append(beginPage(reply), `"jobs":[`...), request.Space, reply), "]}"...)
+}
+
+func replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"requeued":%d}`, reply.Count)
+}
+
+// begin starts a body with room for the reply's tuples, whose JSON is seldom over half as long again.
+func begin(reply *wire.Reply, opening string) []byte {
+	return slices.Grow([]byte(opening), len(reply.Tuples)*3/2+64)
+}
+
+// beginPage gives the cursor, which is null after the last page.
+func beginPage(reply *wire.Reply) []byte {
+	if len(reply.Cursor) == 0 {
+		return begin(reply, `{"cursor":null,`)
+	}
+	return begin(reply, `{"cursor":"`+base64.RawURLEncoding.EncodeToString(reply.Cursor)+`",`)
+}
+
+// appendJobs appends an object for each tuple, with commas between them.
+func appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
+	notes := map[int]wire.Note{}
+	for _, note := range reply.Notes {
+		notes[int(note.Index)] = note
+	}
+	for i, batch := 0, reply.Tuples; len(batch) > 0; i++ {
+		if dst = append(dst, '{'); len(reply.Claims) > 0 {
+			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: space, Claim: reply.Claims[i]})
+		}
+		dst = notation.AppendJSON(append(dst, `"tuple":`...), batch)
+		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
+			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
+		}
+		dst = append(dst, '}')
+		if _, batch = tuple.Cut(batch); len(batch) > 0 {
+			dst = append(dst, ',')
+		}
+	}
+	return dst
+}
+
+func appendTuples(dst, batch []byte) []byte {
+	dst = append(dst, '[')
+	for len(batch) > 0 {
+		dst = notation.AppendJSON(dst, batch)
+		if _, batch = tuple.Cut(batch); len(batch) > 0 {
+			dst = append(dst, ',')
+		}
+	}
+	return append(dst, ']')
+}

@@ -1,0 +1,131 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/shardline/shardline/internal/protocol/claimid"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Each function here fills in part of a request from a body.
+
+func readID(m *members, r *wire.Request) {
+	if !m.decode("id", &r.Name, "a string") {
+		return
+	}
+	if r.Name == "" {
+		m.fail("id", errors.New("it is empty; leave it out for a request with no ID"))
+	} else if !jsontext.Value(m.raw("id")).IsValid() {
+		// Any such half is decoded as U+FFFD, which would make two IDs one.
+		m.fail("id", errors.New("it holds half of a surrogate pair"))
+	}
+}
+
+// ignoreID accepts the ID of a request that changes nothing, and so needs none.
+func ignoreID(m *members, _ *wire.Request) { readID(m, &wire.Request{}) }
+
+func readPattern(m *members, r *wire.Request) { r.Pattern = m.pattern() }
+
+func readMax(m *members, r *wire.Request) { r.Max = uint32(m.number("max", 1, limits.BatchTuples)) }
+
+// defaultMax sets Max for a request that leaves it out.
+func defaultMax(most uint32) func(*members, *wire.Request) {
+	return func(_ *members, r *wire.Request) {
+		if r.Max == 0 {
+			r.Max = most
+		}
+	}
+}
+
+func requireTuples(m *members, _ *wire.Request) {
+	if (m.raw("tuple") == nil) == (m.raw("tuples") == nil) {
+		m.fail("tuple", errors.New(`give either this key or "tuples"`))
+	}
+}
+
+func readTuples(m *members, r *wire.Request) {
+	r.Tuples = slices.Grow(m.tuple("tuple"), min(len(m.raw("tuples")), limits.RequestBytes))
+	m.each("tuples", func(item []byte) (err error) {
+		if r.Tuples, err = notation.ParseJSONTuple(r.Tuples, item); len(r.Tuples) > limits.RequestBytes {
+			return errcode.New(errcode.TooLarge, "one request's tuples may take %d bytes once encoded", limits.RequestBytes)
+		}
+		return err
+	})
+}
+
+func readLease(m *members, r *wire.Request) {
+	r.Max = uint32(m.number("max", 1, limits.BatchClaims))
+	shortest, longest := uint64(limits.MinLease.Milliseconds()), uint64(limits.MaxLease.Milliseconds())
+	r.Lease = &wire.Lease{
+		Detached:     true,
+		Millis:       m.number("lease_ms", shortest, longest),
+		MaxAgeMillis: m.number("max_age_ms", 1, longest),
+		Tries:        uint32(m.number("tries", 1, math.MaxUint32)),
+	}
+}
+
+func readClaim(m *members, r *wire.Request) {
+	m.require("claim")
+	handle, err := claimid.Parse(m.text("claim"))
+	m.fail("claim", err)
+	r.Space, r.Claim = handle.Space, &handle.Claim
+}
+
+func readError(m *members, r *wire.Request) {
+	reason := m.text("error")
+	r.Error = strings.ToValidUTF8(reason[:min(len(reason), limits.ErrorBytes)], "")
+}
+
+func readCursor(m *members, r *wire.Request) {
+	var err error
+	if r.Cursor, err = base64.RawURLEncoding.DecodeString(m.text("cursor")); err != nil {
+		m.fail("cursor", errors.New("it is not one that a scan returned"))
+	}
+}
+
+func inParked(_ *members, r *wire.Request) { r.Area = wire.Parked }
+
+func readUpdates(m *members, r *wire.Request) {
+	m.each("updates", func(item []byte) error {
+		if len(r.Updates) == limits.Updates {
+			return errcode.New(errcode.TooLarge, "a finish may have %d updates", limits.Updates)
+		}
+		return parseObject(item, func(update *members) { readUpdate(update, r) })
+	})
+}
+
+var updateKinds = map[string]wire.UpdateKind{"add": wire.Add, "keep_max": wire.KeepMax, "keep_min": wire.KeepMin, "swap": wire.Swap}
+
+func readUpdate(m *members, r *wire.Request) {
+	m.require("kind")
+	name := m.text("kind")
+	u := wire.Update{Kind: updateKinds[name], Pattern: m.pattern(), Initial: m.tuple("initial")}
+	switch u.Kind {
+	case wire.Add:
+		m.require("field", "delta")
+		u.Operand = m.fields("delta", slices.Concat([]byte("["), m.raw("delta"), []byte("]")), notation.ParseJSONTuple)
+	case wire.KeepMax, wire.KeepMin:
+		m.require("field", "tuple")
+		u.Operand = m.tuple("tuple")
+	case wire.Swap:
+		m.require("expected", "tuple")
+		u.Expected, u.Operand = m.tuple("expected"), m.tuple("tuple")
+	default:
+		m.fail("kind", fmt.Errorf("expected add, keep_max, keep_min or swap, not %.40q", name))
+		m.require("field", "delta", "tuple", "expected") // so that none is reported as unknown
+	}
+	if u.Kind != wire.Swap {
+		u.Field = uint32(m.number("field", 0, limits.Fields-1))
+	}
+	r.Updates = append(r.Updates, u)
+}

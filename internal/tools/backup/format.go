@@ -1,0 +1,198 @@
+// Package backup writes a running cluster to a folder, and checks and restores such
+// folders. docs/backup.md describes them.
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/durable"
+)
+
+// FormatVersion is the layout of a backup. Its snapshots carry the store's own version.
+const FormatVersion = 1
+
+const (
+	manifestName = "backup.json"
+	// maxChunkBytes is far above any chunk, and bounds what a damaged length can allocate.
+	maxChunkBytes = 64 << 20
+)
+
+// ErrDamaged is wrapped by errors about a backup that is not as it was written.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// Manifest describes a finished backup.
+type Manifest struct {
+	Taken   time.Time           `json:"taken"`
+	Catalog admin.BackupCatalog `json:"catalog"`
+	Shards  []ShardFile         `json:"shards"`
+}
+
+// ShardFile describes the file of one shard: its snapshot's chunks, each behind its length.
+type ShardFile struct {
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+// Bytes is the size of the shards' files together.
+func (m *Manifest) Bytes() (total int64) {
+	for _, file := range m.Shards {
+		total += file.Bytes
+	}
+	return total
+}
+
+// sealedManifest is the manifest's file. SHA256 covers Manifest with no spaces between its tokens.
+type sealedManifest struct {
+	Format   int             `json:"format"`
+	SHA256   string          `json:"sha256"`
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+func (s *sealedManifest) sum() string {
+	var compact bytes.Buffer
+	_ = json.Compact(&compact, s.Manifest) // if it is not JSON, the sum differs
+	return fmt.Sprintf("%x", sha256.Sum256(compact.Bytes()))
+}
+
+// writeManifest is a backup's last step, and what makes it one.
+func writeManifest(dir string, m *Manifest) (err error) {
+	sealed := sealedManifest{Format: FormatVersion}
+	if sealed.Manifest, err = json.Marshal(m); err != nil {
+		return err
+	}
+	sealed.SHA256 = sealed.sum()
+	text, _ := json.MarshalIndent(sealed, "", " ") // it was just encoded
+	if err := durable.SyncDir(vfs.Default, dir); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(dir, manifestName), append(text, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, dir)
+}
+
+func shardPath(dir string, shard int) string {
+	return filepath.Join(dir, fmt.Sprintf("shard-%04d", shard))
+}
+
+// shardWriter writes one shard's file.
+type shardWriter struct {
+	file  *os.File
+	sum   hash.Hash
+	bytes int64
+}
+
+func createShard(dir string, shard int) (*shardWriter, error) {
+	file, err := os.OpenFile(shardPath(dir, shard), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return &shardWriter{file: file, sum: sha256.New()}, err
+}
+
+func (w *shardWriter) write(chunk []byte) error {
+	length := binary.BigEndian.AppendUint32(nil, uint32(len(chunk)))
+	n, err := io.Copy(io.MultiWriter(w.file, w.sum), io.MultiReader(bytes.NewReader(length), bytes.NewReader(chunk)))
+	w.bytes += n
+	return err
+}
+
+func (w *shardWriter) finish() (ShardFile, error) {
+	return ShardFile{w.bytes, hex.EncodeToString(w.sum.Sum(nil))}, errors.Join(w.file.Sync(), w.file.Close())
+}
+
+// Backup is a finished backup whose files are all there, at their full lengths.
+type Backup struct {
+	Manifest
+	dir string
+}
+
+// Open reads a backup's manifest. Damage inside a shard's file is found when that is read.
+func Open(dir string) (*Backup, error) {
+	if _, err := os.Stat(dir); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup, or one that never finished", dir, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	b := &Backup{dir: dir}
+	var sealed sealedManifest
+	switch err := json.Unmarshal(text, &sealed); {
+	case err == nil && sealed.Format > FormatVersion:
+		return nil, fmt.Errorf("the backup has format %d, and this program reads format %d; use a newer one", sealed.Format, FormatVersion)
+	case err != nil || sealed.Format != FormatVersion || sealed.SHA256 != sealed.sum() ||
+		json.Unmarshal(sealed.Manifest, &b.Manifest) != nil || len(b.Shards) == 0:
+		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, filepath.Join(dir, manifestName))
+	}
+	for shard, want := range b.Shards {
+		switch info, err := os.Stat(shardPath(dir, shard)); {
+		case err != nil:
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		case info.Size() != want.Bytes:
+			return nil, fmt.Errorf("%w: %s has %d bytes, not %d", ErrDamaged, shardPath(dir, shard), info.Size(), want.Bytes)
+		}
+	}
+	return b, nil
+}
+
+// Verify reads the whole backup. progress is told of each piece's size.
+func (b *Backup) Verify(ctx context.Context, progress func(bytes int)) error {
+	for shard := range b.Shards {
+		for _, err := range b.chunks(ctx, shard, progress) {
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// chunks yields a shard's snapshot. An error is the last item, and may follow every chunk.
+func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		path := shardPath(b.dir, shard)
+		file, err := os.Open(path)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer func() { _ = file.Close() }()
+		sum := sha256.New()
+		frames := bufio.NewReader(io.TeeReader(file, sum))
+		for number, last := uint64(0), false; !last && err == nil; number++ {
+			var chunk []byte
+			if chunk, err = wire.ReadFrame(frames, maxChunkBytes); err == nil {
+				last, err = store.CheckChunk(chunk, number)
+			}
+			if progress(len(chunk)); err == nil && (!yield(chunk, ctx.Err()) || ctx.Err() != nil) {
+				return
+			}
+		}
+		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+			yield(nil, err)
+		} else if err != nil || hex.EncodeToString(sum.Sum(nil)) != b.Shards[shard].SHA256 {
+			yield(nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path))
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package backup_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/tools/backup"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+// patience only keeps a broken test from hanging.
+const patience = 2 * time.Minute
+
+func bounded(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func until(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline, ticks := time.Now().Add(patience), time.Tick(5*time.Millisecond); !holds(); <-ticks {
+		require.True(t, time.Now().Before(deadline), "waiting until %s", what)
+	}
+}
+
+func connect(t *testing.T, cluster *localcluster.Cluster) *shardline.Client {
+	client, err := shardline.Connect(bounded(t), cluster.Addrs(), shardline.WithoutEnvironment())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func newTaker(t *testing.T, addrs ...string) *backup.Taker {
+	s, err := session.Dial(bounded(t), session.Config{Addrs: addrs})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	return &backup.Taker{Cluster: s, Patience: patience, Progress: func(int) {}, StartingOver: func(error) {}}
+}
+
+func take(t *testing.T, taker *backup.Taker) (dir string) {
+	dir = filepath.Join(t.TempDir(), "backup")
+	_, err := taker.Take(bounded(t), dir)
+	require.NoError(t, err)
+	return dir
+}
+
+// restore starts a new cluster from a backup.
+func restore(t *testing.T, dir string, nodes int) *localcluster.Cluster {
+	options := localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: nodes}
+	require.NoError(t, options.Complete())
+	b, err := backup.Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, b.Restore(bounded(t), options.DataDir(0), options.Replicas, func(int) {}))
+	return clustertest.Start(t, options)
+}
+
+func scan(t *testing.T, client *shardline.Client, pattern ...any) (tuples []shardline.Tuple) {
+	for tuple, err := range client.Scan(bounded(t), pattern) {
+		require.NoError(t, err)
+		tuples = append(tuples, tuple)
+	}
+	return tuples
+}

@@ -1,0 +1,22 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+)
+
+// Restore makes dataDir the data folder of a new cluster's first node. With zero replicas,
+// each shard has as many as it had. progress is told of each piece's size.
+func (b *Backup) Restore(ctx context.Context, dataDir string, replicas int, progress func(bytes int)) error {
+	seed := cluster.Seed{Catalog: b.Catalog}
+	seed.Catalog.Replicas = cmp.Or(replicas, b.Catalog.Replicas)
+	for shard := range b.Shards {
+		seed.Shards = append(seed.Shards, b.chunks(ctx, shard, progress))
+	}
+	return cluster.Restore(vfs.Default, dataDir, seed, rand.Uint64)
+}

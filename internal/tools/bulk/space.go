@@ -1,0 +1,62 @@
+// Package bulk is the connection that tools use to move encoded batches of tuples.
+package bulk
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// overloadPause is the wait before a request that met a full queue is sent again.
+const overloadPause = 100 * time.Millisecond
+
+// Space is one space of a cluster. It is safe for concurrent use.
+type Space struct {
+	Session *session.Session
+	ID      uint64
+	// Patience bounds each request, where the whole job has no bound.
+	Patience time.Duration
+}
+
+// Call runs a request on the space, and waits out overload.
+func (s Space) Call(ctx context.Context, request wire.Request) (wire.Reply, error) {
+	return s.Start(ctx, request)()
+}
+
+// Start begins a Call. Requests leave in the order in which they were started.
+func (s Space) Start(ctx context.Context, request wire.Request) session.Awaited {
+	ctx, cancel := context.WithTimeout(ctx, s.Patience)
+	request.Space = s.ID
+	first := s.Session.Start(ctx, request)
+	return session.InBackground(func() (wire.Reply, error) {
+		defer cancel()
+		reply, err := first()
+		for errors.Is(err, &errcode.Error{Code: errcode.Overloaded}) && pace.Sleep(ctx, overloadPause) {
+			reply, err = s.Session.Call(ctx, &request)
+		}
+		return reply, err
+	})
+}
+
+// Scan yields the pages of a whole scan. An error is the last item.
+func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Seq2[wire.Reply, error] {
+	return session.Pages(ctx, wire.Request{Area: area, Pattern: pattern}, s.Start)
+}
+
+// RemoveAll takes and discards matches until there is none, and counts them.
+func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (removed uint64, err error) {
+	for {
+		reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples})
+		if err != nil || reply.Count == 0 {
+			return removed, err
+		}
+		removed += reply.Count
+	}
+}

@@ -1,0 +1,51 @@
+package cli_test
+
+import (
+	"bufio"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+// dev starts a cluster with TLS and tokens, and returns the flag that reaches it.
+func (s *shell) dev(args ...string) (addrFlag string) {
+	p := s.command(clustertest.Binary(s), append([]string{"dev", "--port", "0", "--credentials", "creds/node.json"}, args...)...)
+	p.Stdout = nil
+	stdout, err := p.StdoutPipe()
+	require.NoError(s, err)
+	p.Cancel = func() error { return p.Process.Signal(syscall.SIGTERM) }
+	p.start()
+	s.Cleanup(func() { _ = p.Wait() }) // the test's end has stopped it
+	ready, err := bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(s, err)
+	return "--addr=" + strings.Fields(ready)[1]
+}
+
+func TestBackupAndRestoreWithTokens(t *testing.T) {
+	t.Parallel()
+	s := &shell{T: t, cluster: &localcluster.Cluster{}, dir: t.TempDir(), space: "default"}
+	const admin, worker = "--credentials=creds/admin.json", "--credentials=creds/worker.json"
+	s.ok("credentials", "create", "creds", "--addr", "127.0.0.1:1")
+	old := s.dev("--data", "old", "--nodes", "1", "--shards", "4")
+	s.ok("out", `("job", 1)`, old, worker)
+	s.fails(2, "needs an admin token", "backup", "monday", old, worker)
+	s.ok("token", "revoke", "worker", old, admin)
+	require.Contains(t, s.ok("backup", "monday", old, admin), "1 space, 4 shards")
+	s.fails(2, "a folder of its own", "backup", "monday", old, admin)
+	require.Contains(t, s.ok("backup", "--verify", "monday"), "is a whole backup")
+
+	s.fails(2, "another process", "restore", "monday", "--data", filepath.Join("old", "node0"))
+	s.fails(2, "is not a backup", "restore", "creds", "--data", "new")
+	s.fails(2, "from 1 to 7 replicas", "restore", "monday", "--data", "new", "--replicas", "8")
+	require.Contains(t, s.ok("restore", "monday", "--data", "new", "--replicas", "3"), "at least 2 empty nodes")
+	restored := s.dev("--data", "trial", "--restore", "monday")
+	s.prints(`("job", 1)`, "scan", `("job", ?int)`, restored, admin)
+	s.fails(2, "revoked", "scan", `("job", ?int)`, restored, worker)
+	s.fails(2, "already holds a cluster", "dev", "--port", "0", "--data", "trial", "--restore", "monday")
+}

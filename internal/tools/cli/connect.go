@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+)
+
+// connect uses the client flags. The caller closes the client.
+func (f *clientFlags) connect(ctx context.Context) (*shardline.Client, error) {
+	ctx, cancel := f.waiting(ctx)
+	defer cancel()
+	return shardline.Connect(ctx, f.addrs,
+		shardline.WithSpace(f.space), shardline.WithToken(f.token), shardline.WithCredentials(f.credentials))
+}
+
+// deadline is clientFlags.bounded or clientFlags.waiting.
+type deadline func(context.Context) (context.Context, context.CancelFunc)
+
+// withClient connects and runs do, both within one deadline.
+func (f *clientFlags) withClient(cmd *cobra.Command, limit deadline, do func(context.Context, *shardline.Client) error) error {
+	ctx, cancel := limit(cmd.Context())
+	defer cancel()
+	client, err := f.connect(cmd.Context())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }() // each call has reported its own outcome
+	return do(ctx, client)
+}
+
+// caller runs a request on the command's space.
+type caller func(context.Context, wire.Request) (wire.Reply, error)
+
+// withCaller is withClient for a command whose tuples stay encoded, which halves the time of a large batch.
+func (f *clientFlags) withCaller(cmd *cobra.Command, limit deadline, do func(context.Context, caller) error) error {
+	ctx, cancel := limit(cmd.Context())
+	defer cancel()
+	return f.withSession(cmd, func(_ context.Context, space bulk.Space) error {
+		id, err := space.Session.SpaceID(ctx, cmp.Or(f.space, admin.DefaultSpace))
+		if err != nil {
+			return err
+		}
+		return do(ctx, func(ctx context.Context, request wire.Request) (wire.Reply, error) {
+			request.Space = id
+			return space.Session.Call(ctx, &request)
+		})
+	})
+}
+
+// defaultPatience bounds each request of a command that makes many.
+const defaultPatience = 2 * time.Minute
+
+// withSpace connects for a command that moves batches. There, --timeout bounds each request.
+func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	return f.withSession(cmd, func(ctx context.Context, space bulk.Space) (err error) {
+		looking, cancel := f.bounded(ctx)
+		defer cancel()
+		if space.ID, err = space.Session.SpaceID(looking, cmp.Or(f.space, admin.DefaultSpace)); err != nil {
+			return err
+		}
+		return do(ctx, space)
+	})
+}
+
+// withSession is withSpace with no space looked up.
+func (f *clientFlags) withSession(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	config, err := session.Config{Addrs: f.addrs, Token: f.token}.Resolve(f.credentials)
+	if err != nil {
+		return err
+	}
+	dialing, cancel := f.waiting(cmd.Context())
+	defer cancel()
+	space := bulk.Space{Patience: cmp.Or(f.timeout, defaultPatience)}
+	if space.Session, err = session.Dial(dialing, config); err != nil {
+		return err
+	}
+	defer func() { _ = space.Session.Close() }() // each call has reported its own outcome
+	return do(cmd.Context(), space)
+}

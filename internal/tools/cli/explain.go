@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/mismatch"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/loader"
+)
+
+// explainAfter is how long a command waits before it says what may hold it up.
+const explainAfter = 5 * time.Second
+
+// explain names the two mistakes that leave a pattern waiting for ever: an interrupted
+// load, and tuples of other types. For a worker that has ended, tuples of other names count
+// too. It reports whether it found such tuples. It is only a hint, so it keeps its own errors.
+func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended bool) (mismatched bool) {
+	_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+		ctx, cancel := context.WithTimeout(ctx, bagsWait)
+		defer cancel()
+		pending, _ := loader.ListPending(ctx, space)
+		for _, load := range pending {
+			if pattern.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(load.As)}) {
+				cmd.PrintErrln("shardline:", pendingAdvice(load))
+			}
+		}
+		var bags admin.Bags
+		err := callAdmin(ctx, space, admin.ListBags, &bags)
+		named := admin.Space{ID: space.ID, Name: f.space}
+		advice := mismatch.NewIndex(bags.Bags).Advice(named, pattern)
+		if advice == "" && ended {
+			advice = mismatch.NeverServed(bags, named, pattern)
+		}
+		if advice != "" {
+			cmd.PrintErrln("shardline:", advice)
+			mismatched = true
+		}
+		return err
+	})
+	return mismatched
+}
+
+// explainLater explains once, unless it is stopped first.
+func (f *clientFlags) explainLater(cmd *cobra.Command, pattern *tuple.Pattern) (stop func() bool) {
+	return time.AfterFunc(explainAfter, func() { f.explain(cmd, pattern, false) }).Stop
+}
+
+func pendingAdvice(load loader.Pending) string {
+	return fmt.Sprintf("The load of %q as %q is unfinished. If it was interrupted, run it again, or give it up with load --abandon.",
+		load.File, load.As)
+}

@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/exporter"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+type exportFlags struct {
+	tabular.Layout
+	output        string
+	top, by       int
+	lowest, drain bool
+}
+
+func newExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export PATTERN",
+		Short: "Write the matches as CSV, TSV, JSON Lines or Parquet",
+		Long: `Write every waiting match as a row, with all its fields.
+
+With --drain the tuples are removed from the space and added to the file. If a drain is killed, running
+it again completes the file, with each tuple exactly once.`,
+		Example: `  shardline export '("result", ?int, ?float)' > results.csv
+  shardline export '("result", ?int, ?float)' --top 100 --by 2 --lowest --names kind,molecule,score
+  shardline export '("result", ?int, ?float)' --drain -o results.parquet`,
+	}
+	var f exportFlags
+	set := cmd.Flags()
+	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped")
+	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl or parquet (default: by the file's name, else csv)")
+	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
+	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run")
+	set.IntVar(&f.top, "top", 0, "keep only the best `N`, best first")
+	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
+	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
+	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
+	cmd.MarkFlagsMutuallyExclusive("top", "drain")
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		export, err := f.prepare(cmd, flags, pattern)
+		if err != nil {
+			return err
+		}
+		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) (err error) {
+			if export.Space = space; f.output == "" && isTerminal(cmd.OutOrStdout()) {
+				_, err = export.Write(ctx, cmd.OutOrStdout())
+				return err
+			}
+			bar := newProgressBar(cmd, "exporting", -1, progressbar.OptionShowIts(), progressbar.OptionSetItsString("tuples"))
+			export.Progress = func(tuples uint64) { _ = bar.Add64(int64(tuples)) }
+			count, err := f.run(ctx, cmd, export)
+			_ = bar.Close()
+			switch _, unfinished := errors.AsType[exporter.Unfinished](err); {
+			case unfinished:
+				return stoppedPartway(err, "the drain is unfinished and has lost nothing; run it again to complete "+f.output)
+			case err != nil || f.output == "":
+				return err
+			}
+			return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
+		})
+	})
+}
+
+// prepare refuses flags that do not fit together or do not fit the pattern.
+func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *tuple.Pattern) (e exporter.Export, err error) {
+	if f.output == "-" {
+		f.output = ""
+	}
+	var named tabular.Format
+	if named, f.Gzip = tabular.FormatOf(f.output); named == "" && flags.json {
+		named = tabular.JSONLines
+	}
+	if f.Format = cmp.Or(f.Format, named, tabular.CSV); slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
+		f.Format = tabular.JSONLines
+	}
+	e = exporter.Export{Pattern: pattern, Layout: f.Layout, Progress: func(uint64) {}}
+	switch set := cmd.Flags(); {
+	case f.drain && f.output == "":
+		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
+	case f.Format == tabular.Parquet && f.output == "" && isTerminal(cmd.OutOrStdout()):
+		return e, errors.New("the Parquet format is not text; give --output FILE")
+	case set.Changed("top"):
+		if !set.Changed("by") {
+			f.by = len(pattern.Fields) - 1
+		}
+		if e.Ranking, err = exporter.NewRanking(pattern, f.top, f.by, f.lowest); err != nil {
+			return e, err
+		}
+	case set.Changed("by") || f.lowest:
+		return e, errors.New("--by and --lowest need --top")
+	}
+	return e, f.Check(pattern)
+}
+
+func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export exporter.Export) (uint64, error) {
+	switch {
+	case f.output == "":
+		return export.Write(ctx, cmd.OutOrStdout())
+	case !f.drain:
+		return export.WriteFile(ctx, f.output)
+	}
+	var status admin.Status
+	if err := callAdmin(ctx, export.Space, admin.GetStatus, &status); err != nil {
+		return 0, err
+	}
+	return export.Drain(ctx, f.output, status.Cluster)
+}

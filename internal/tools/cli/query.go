@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+)
+
+func newCountCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "count PATTERN", Short: "Count the waiting matches; with --json, also the claimed and parked"}
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
+			counts, err := client.Count(ctx, valuesOf(pattern.Encoded))
+			if err != nil {
+				return err
+			}
+			answer := map[string]any{"waiting": counts.Waiting, "claimed": counts.Claimed, "parked": counts.Parked}
+			return flags.report(cmd, answer, "%d", counts.Waiting)
+		})
+	})
+}
+
+func newScanCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "scan PATTERN", Short: "Print the waiting matches without removing them"}
+	most := cmd.Flags().Uint64P("max", "n", 0, "stop after this many")
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+			var text, first []byte
+			var printed uint64
+			wanted := func() bool { return *most == 0 || printed < *most }
+			for page, err := range space.Scan(ctx, wire.Waiting, pattern.Encoded) {
+				if err != nil {
+					return err
+				}
+				for text = text[:0]; len(page.Tuples) > 0 && wanted(); printed++ {
+					first, page.Tuples = tuple.Cut(page.Tuples)
+					text = append(flags.appendTuple(text, first), '\n')
+				}
+				if _, err := cmd.OutOrStdout().Write(text); err != nil || !wanted() {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func newWaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait PATTERN",
+		Short: "Wait until no match is waiting, claimed or being loaded",
+		Long:  "Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.",
+	}
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
+			defer flags.explainLater(cmd, pattern)()
+			if err := client.Wait(ctx, valuesOf(pattern.Encoded)); err != nil {
+				return err
+			}
+			return flags.report(cmd, struct{}{}, "")
+		})
+	})
+}
+
+func newCancelCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "cancel PATTERN",
+		Short:   "Remove every waiting match, and print how many",
+		Long:    "Remove every waiting match, and print how many. Claimed jobs run on, and parked ones stay.",
+		Example: `  shardline cancel '("job", ?int, ?string, "kinase")'`,
+	}
+	return removeCommand(cmd, wire.Waiting)
+}
+
+func removeCommand(cmd *cobra.Command, area wire.Area) *cobra.Command {
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+			removed, err := space.RemoveAll(ctx, area, pattern.Encoded)
+			switch {
+			case err != nil && removed > 0:
+				return stoppedPartway(err, "some matches were removed; run it again to remove the rest")
+			case err != nil:
+				return err
+			}
+			return flags.report(cmd, map[string]uint64{"removed": removed}, "%d", removed)
+		})
+	})
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/tools/backup"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore BACKUP --data DIR",
+		Short: "Make the first node of a new cluster from a backup",
+		Long: `Fill an empty data folder from a backup. It becomes the first node of a new cluster.
+
+Start that node with "shardline serve", and the others, from empty folders, with --join. None
+needs --found. Clients are let in once every shard has all its replicas.`,
+		Example: `  shardline restore backups/monday --data data
+  shardline serve --data data --listen a:7400 --credentials creds/node.json
+  shardline serve --data data --listen b:7400 --credentials creds/node.json --join a:7400   # and on c`,
+		Args: exactArgs(1),
+	}
+	dataDir := cmd.Flags().String("data", "", "the node's data folder (required)")
+	replicas := cmd.Flags().Int("replicas", 0, "the copies of each shard (default: as many as it had)")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		switch {
+		case *dataDir == "":
+			return errors.New("restore needs --data DIR; for a trial cluster, use `shardline dev --restore`")
+		case cmd.Flags().Changed("replicas") && *replicas < 1:
+			return errors.New("--replicas must be at least 1")
+		}
+		b, err := restoreBackup(cmd, args[0], *dataDir, *replicas)
+		if err != nil {
+			return err
+		}
+		next := "start it with `shardline serve`"
+		if others := cmp.Or(*replicas, b.Catalog.Replicas) - 1; others > 0 {
+			next += fmt.Sprintf(", and at least %s with --join", plural(others, "empty node"))
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n%s is a new cluster's first node; %s\n", describeBackup(&b.Manifest), *dataDir, next)
+		return err
+	}
+	return cmd
+}
+
+func restoreBackup(cmd *cobra.Command, dir, dataDir string, replicas int) (*backup.Backup, error) {
+	b, err := backup.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	progress, finish := byteProgress(cmd, "restoring", b.Bytes())
+	defer finish()
+	return b, b.Restore(cmd.Context(), dataDir, replicas, progress)
+}
+
+// restoreDev fills the first node of a local cluster that does not exist yet.
+func restoreDev(cmd *cobra.Command, dir string, options localcluster.Options) error {
+	if cmd.Flags().Changed("shards") {
+		return errors.New("a restored cluster keeps the backup's number of shards; leave out --shards")
+	}
+	if err := options.Complete(); err != nil {
+		return err
+	}
+	for i := 1; i < options.Nodes; i++ {
+		if _, err := os.Stat(options.DataDir(i)); err == nil {
+			return fmt.Errorf("%s already holds a cluster; leave out --restore to start it, or give another --data", options.Dir)
+		}
+	}
+	_, err := restoreBackup(cmd, dir, options.DataDir(0), options.Replicas)
+	return err
+}

@@ -1,0 +1,116 @@
+// Package cli is the shardline program: one file for each command or family of commands.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// Version is set by release builds with -ldflags "-X". Other builds report the module's version.
+var Version string
+
+// The exit codes. docs/cli.md lists them.
+const (
+	exitNoMatch  = 1
+	exitRefused  = 2
+	exitNoAnswer = 3
+	exitFailed   = 4 // stopped after changing something, or a check failed
+)
+
+// exitError gives err an exit code of its own. With a nil err, nothing is printed.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+func (e exitError) Unwrap() error { return e.err }
+
+// Main runs the program and returns its exit code. The first SIGINT or SIGTERM
+// cancels the command's context, and the second ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return execute(ctx, newRootCommand())
+}
+
+func execute(ctx context.Context, root *cobra.Command) int {
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	exit, ok := errors.AsType[exitError](err)
+	if !ok || exit.err != nil {
+		root.PrintErrln("shardline:", err)
+	}
+	switch {
+	case ok:
+		return exit.code
+	case noAnswer(err):
+		return exitNoAnswer
+	default:
+		return exitRefused
+	}
+}
+
+func noAnswer(err error) bool {
+	return !errcode.From(err).Code.Refusal() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+}
+
+// stoppedPartway keeps a command that changed something from exiting as refused.
+func stoppedPartway(err error, advice string) error {
+	if err = fmt.Errorf("%w\n%s", err, advice); noAnswer(err) {
+		return err
+	}
+	return exitError{exitFailed, err}
+}
+
+func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:           "shardline",
+		Short:         "A sharded, replicated tuple space for parallel programs",
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	addGroup(root, "Run a cluster:", newDevCommand(), newServeCommand(), newCredentialsCommand(), newTokenCommand(), newNodeCommand(),
+		newBackupCommand(), newRestoreCommand())
+
+	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
+	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newWaitCommand(), newExportCommand(),
+		newStatusCommand(), newParkedCommand(), newCancelCommand(), newSpaceCommand())
+	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
+		newUpdateCommand(), newCountCommand(), newScanCommand())
+	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
+	return root
+}
+
+// addGroup lists commands under one heading of the help.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && Version == "" {
+		return info.Main.Version
+	}
+	return Version
+}

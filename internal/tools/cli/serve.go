@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/server"
+)
+
+// ServeHook may change the configuration of `serve`. The fault check's own program
+// sets it, to give a node a disk and a clock that misbehave.
+var ServeHook = func(*server.Config) {}
+
+type serveOptions struct {
+	config        server.Config
+	logLevel      slog.Level
+	logJSON       bool
+	exitWithStdin bool
+}
+
+func newServeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR",
+		Short: "Run one node",
+		Long: `Run one node until SIGTERM or Ctrl-C.
+
+Give --found to exactly one node of a new cluster, and --join to the others. Flags are
+saved in the data folder, so --data alone starts a node again.`,
+		Example: `  shardline serve --data data --found --replicas 1
+  shardline serve --data data --listen a:7400 --join b:7400,c:7400 --credentials creds/node.json --found
+  shardline serve --data data --listen b:7400 --join a:7400,c:7400 --credentials creds/node.json`,
+		Args: exactArgs(0),
+	}
+	o := &serveOptions{}
+	kept := o.keptFlags()
+	set, node := cmd.Flags(), &o.config.Node
+	set.StringVar(&node.Dir, "data", "", "the node's data folder (required)")
+	set.BoolVar(&node.Found, "found", false, "found a new cluster, unless this folder or a node in --join is in one")
+	set.IntVar(&node.Shards, "shards", limits.DefaultShards, "with --found: the number of shards, which never changes")
+	set.IntVar(&node.Replicas, "replicas", 3, "with --found: the copies of each shard")
+	set.BoolVar(&o.exitWithStdin, "exit-with-stdin", false, "stop at once when standard input ends")
+	_ = set.MarkHidden("exit-with-stdin") // defined just above
+	set.AddFlagSet(kept)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		switch {
+		case node.Dir == "":
+			return errors.New("serve needs --data DIR; for a trial cluster, use `shardline dev`")
+		case !node.Found && (set.Changed("shards") || set.Changed("replicas")):
+			return errors.New("--shards and --replicas go with --found")
+		case node.Shards < 1 || node.Replicas < 1:
+			return errors.New("--shards and --replicas must be at least 1")
+		}
+		return o.serve(cmd, kept)
+	}
+	return cmd
+}
+
+// keptFlags are those that the data folder remembers. --found is not among them, so a
+// node that loses its data can only ever join.
+func (o *serveOptions) keptFlags() *pflag.FlagSet {
+	set, config := pflag.NewFlagSet("kept", pflag.ContinueOnError), &o.config
+	config.MemoryBytes = server.DefaultMemoryBytes
+	set.StringVar(&config.Listen, "listen", session.DefaultAddr, "host:port for clients, peers and HTTP; any but loopback needs --credentials")
+	set.StringVar(&config.Node.Addr, "advertise", "", "host:port that others reach this node at (default --listen)")
+	set.StringSliceVar(&config.Node.Join, "join", nil, "addresses of other members, separated by commas")
+	set.Var((*pathFlag)(&config.Credentials), "credentials", "the node.json from 'shardline credentials create'; turns on TLS and tokens")
+	set.StringVar(&config.Node.Zone, "zone", "", "the node's rack or zone; a shard's replicas go to different ones")
+	set.BoolVar(&config.Node.GatewayOnly, "gateway-only", false, "serve clients and hold no replicas")
+	set.Var((*sizeFlag)(&config.MemoryBytes), "memory", "memory that the node may use")
+	set.Var((*pathFlag)(&config.Node.MemoryDir), "memory-dir", "a folder that a reboot empties, for telling a restart from a reboot (default under /dev/shm)")
+	set.DurationVar(&config.Node.RebuildAfter, "rebuild-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 1m)")
+	set.Var((*sizeFlag)(&config.Node.LogBytes), "log-size", "how much Raft log calls for a checkpoint (default 192 MiB)")
+	set.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	set.BoolVar(&o.logJSON, "log-json", false, "write the log as JSON Lines")
+	return set
+}
+
+func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
+	saved := savedFlags{dir: o.config.Node.Dir, set: kept}
+	damage := saved.restore()
+	if damage != nil && !kept.Changed("listen") {
+		return fmt.Errorf("%w; give all the node's flags again, starting with --listen", damage)
+	}
+	log := o.logger(cmd.ErrOrStderr())
+	if damage != nil {
+		log.Warn("using only the flags that were given", "cause", damage)
+	}
+	o.config.Node.Log, o.config.Opened = log, saved.save
+	ServeHook(&o.config)
+
+	ctx, stop := context.WithCancelCause(cmd.Context())
+	defer stop(nil)
+	if o.exitWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, cmd.InOrStdin()) // an error is an end too
+			stop(server.ErrClusterStopping)
+		}()
+	}
+	return server.Run(ctx, o.config)
+}
+
+func (o *serveOptions) logger(out io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: o.logLevel}
+	if o.logJSON {
+		return slog.New(slog.NewJSONHandler(out, options))
+	}
+	return slog.New(slog.NewTextHandler(out, options))
+}
+
+// sizeFlag is a number of bytes, such as 512MiB.
+type sizeFlag int64
+
+func (*sizeFlag) Type() string { return "size" }
+
+func (f *sizeFlag) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size == 0 || size > math.MaxInt64 {
+		return errors.New("give a size such as 512MiB or 4GiB")
+	}
+	*f = sizeFlag(size)
+	return nil
+}
+
+// String is exact, because it is saved and read again.
+func (f *sizeFlag) String() string {
+	if *f > 0 && *f%humanize.MiByte == 0 {
+		return fmt.Sprintf("%dMiB", *f/humanize.MiByte)
+	}
+	return fmt.Sprint(int64(*f))
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/mismatch"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/loader"
+)
+
+// bagsWait bounds the parts of a status that need shard leaders, so that it stays
+// quick when some are missing.
+const bagsWait = 1500 * time.Millisecond
+
+// statusReport is the answer of status --json.
+type statusReport struct {
+	admin.Status
+	Bags    []bagReport      `json:"bags"`
+	Blocked []blockedReport  `json:"blocked"`
+	Loads   []loader.Pending `json:"unfinished_loads,omitempty"`
+	at      time.Time
+}
+
+type bagReport struct {
+	admin.Bag
+	Space   string    `json:"space"`
+	Pattern jsonTuple `json:"pattern"`
+}
+
+type blockedReport struct {
+	Space   string    `json:"space"`
+	Pattern jsonTuple `json:"pattern"`
+	Waiters uint64    `json:"waiters"`
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show nodes, shards, bags, and what needs attention", Args: exactArgs(0)}
+	flags := addClientFlags(cmd)
+	watch := cmd.Flags().BoolP("watch", "w", false, "refresh until stopped, with rates and the time left")
+	interval := cmd.Flags().Duration("interval", time.Second, "the time between refreshes")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if *interval < 100*time.Millisecond {
+			return errors.New("--interval must be at least 100ms")
+		}
+		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
+			if *watch {
+				return watchStatus(ctx, cmd, flags, space, *interval)
+			}
+			report, err := readStatus(ctx, flags, space)
+			if err != nil {
+				return err
+			}
+			return flags.report(cmd, report, "%s", report.text(nil))
+		})
+	}
+	return cmd
+}
+
+// rateWindow is how many refreshes a rate looks back over.
+const rateWindow = 10
+
+func watchStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space, interval time.Duration) error {
+	separator := "\n"
+	if isTerminal(cmd.OutOrStdout()) {
+		separator = "\x1b[H\x1b[2J"
+	}
+	var recent []*statusReport
+	for ticks := time.Tick(interval); ctx.Err() == nil; {
+		report, err := readStatus(ctx, flags, space)
+		switch {
+		case err == nil:
+			recent = append(recent[max(0, len(recent)-rateWindow):], report)
+			err = flags.report(cmd, report, "%s%s", separator, report.text(recent[0]))
+		case ctx.Err() != nil:
+			return nil
+		case noAnswer(err):
+			cmd.PrintErrln("shardline:", err)
+			err = nil
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-ticks:
+		}
+	}
+	return nil
+}
+
+func callAdmin(ctx context.Context, space bulk.Space, command string, answer any) error {
+	reply, err := space.Call(ctx, wire.Request{Op: wire.OpAdmin, Name: command})
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(reply.Body, answer)
+}
+
+func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*statusReport, error) {
+	ctx, cancel := flags.bounded(ctx)
+	defer cancel()
+	brief, cancel := context.WithTimeout(ctx, bagsWait)
+	defer cancel()
+	var (
+		report             = &statusReport{at: time.Now(), Bags: []bagReport{}, Blocked: []blockedReport{}}
+		bags               admin.Bags
+		spaces             []admin.Space
+		bagsErr, spacesErr error
+		calls              sync.WaitGroup
+	)
+	calls.Go(func() { bagsErr = callAdmin(brief, space, admin.ListBags, &bags) })
+	calls.Go(func() { spacesErr = callAdmin(brief, space, admin.ListSpaces, &spaces) })
+	calls.Go(func() {
+		// A status does without this if the space is gone, forbidden or silent.
+		own := space
+		own.ID, _ = space.Session.SpaceID(brief, flags.space)
+		report.Loads, _ = loader.ListPending(brief, own)
+	})
+	err := callAdmin(ctx, space, admin.GetStatus, &report.Status)
+	if calls.Wait(); err != nil {
+		return nil, err
+	}
+	if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {
+		report.Advice = append(report.Advice, "Not every shard answered, so some bags may be missing here.")
+	}
+	report.addBags(bags, spaces)
+	for _, load := range report.Loads {
+		report.Advice = append(report.Advice, pendingAdvice(load))
+	}
+	return report, nil
+}
+
+func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
+	names := map[uint64]string{}
+	for _, space := range spaces {
+		names[space.ID] = space.Name
+	}
+	for _, bag := range bags.Bags {
+		if name, ok := names[bag.Space]; ok {
+			r.Bags = append(r.Bags, bagReport{bag, name, bag.Pattern})
+		}
+	}
+	stored := mismatch.NewIndex(bags.Bags)
+	for _, blocked := range bags.Blocked {
+		name, ok := names[blocked.Space]
+		if !ok {
+			continue
+		}
+		r.Blocked = append(r.Blocked, blockedReport{name, blocked.Pattern, blocked.Waiters})
+		if advice := stored.Advice(admin.Space{ID: blocked.Space, Name: name}, tuple.MustParsePattern(blocked.Pattern)); advice != "" {
+			r.Advice = append(r.Advice, advice)
+		}
+	}
+}

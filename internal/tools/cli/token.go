@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/connfile"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/server/auth"
+)
+
+func newTokenCommand() *cobra.Command {
+	return commandFamily("token", "Create, list and revoke access tokens", newTokenCreateCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+// tokenManager is an operator's connection, and the tokens that are valid now.
+type tokenManager struct {
+	*shardline.Client
+	file   *connfile.File
+	grants []auth.Grant
+}
+
+func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *tokenManager) error) error {
+	path := cmp.Or(f.credentials, os.Getenv("SHARDLINE_CREDENTIALS"))
+	if path == "" {
+		return errors.New("managing tokens needs --credentials with an admin's connection file; see 'shardline credentials create --help'")
+	}
+	file, err := connfile.Read(path)
+	if err != nil {
+		return err
+	}
+	if file.CA == "" {
+		return fmt.Errorf("%s is for a cluster without credentials, which checks no tokens", path)
+	}
+	return f.withClient(cmd, f.bounded, func(ctx context.Context, client *shardline.Client) error {
+		var settings []admin.Setting
+		if err := client.Admin(ctx, admin.ListSettings, nil, &settings); err != nil {
+			return err
+		}
+		m := &tokenManager{Client: client, file: file, grants: []auth.Grant{}}
+		for _, record := range auth.Records(settings) {
+			if !record.Revoked() {
+				m.grants = append(m.grants, record.Grant)
+			}
+		}
+		slices.SortFunc(m.grants, func(a, b auth.Grant) int { return cmp.Compare(a.Name, b.Name) })
+		return do(ctx, m)
+	})
+}
+
+func (m *tokenManager) has(name string) bool {
+	return slices.ContainsFunc(m.grants, func(g auth.Grant) bool { return g.Name == name })
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Make a token, and write it to a new connection file",
+		Example: "  shardline token create ada --role read-write --space screen --credentials creds/admin.json",
+		Args:    exactArgs(1),
+	}
+	spaces := cmd.Flags().StringSlice("space", nil, "limit the token to these spaces (default all)") // hides the client flag
+	role := cmd.Flags().String("role", string(auth.ReadWrite), "read-only, read-write or admin")
+	out := cmd.Flags().String("out", "", "the connection file to make (default NAME.json)")
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("space") && len(*spaces) == 0 {
+			return errors.New("--space is empty; leave it out for a token that may use every space")
+		}
+		token, record, err := auth.NewToken(auth.Grant{Name: args[0], Role: auth.Role(*role), Spaces: *spaces})
+		if err != nil {
+			return err
+		}
+		path := cmp.Or(*out, record.Name+".json")
+		return flags.withTokens(cmd, func(ctx context.Context, m *tokenManager) error {
+			if m.has(record.Name) {
+				return errcode.New(errcode.Exists, "a token named %q exists; revoke it, or choose another name", record.Name)
+			}
+			// The file comes first, so that there is never a token that nobody holds.
+			m.file.Token = token
+			if err := writeNewFile(path, m.file.Encode()); err != nil {
+				return err
+			}
+			if err := m.Admin(ctx, admin.PutSetting, record.Setting(), nil); err != nil {
+				if errcode.From(err).Code.Refusal() {
+					err = errors.Join(err, os.Remove(path))
+				}
+				return err
+			}
+			return flags.report(cmd, map[string]string{"name": record.Name, "file": path}, "%s", path)
+		})
+	}
+	return cmd
+}
+
+// writeNewFile makes a file that only its owner can read, and replaces none.
+func writeNewFile(path string, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close())
+}
+
+func newTokenListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Print each valid token's name, role and spaces", Args: exactArgs(0)}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		return flags.withTokens(cmd, func(_ context.Context, m *tokenManager) error {
+			var lines []string
+			for _, g := range m.grants {
+				lines = append(lines, fmt.Sprintf("%s\t%s\t%s", g.Name, g.Role, cmp.Or(strings.Join(g.Spaces, ","), "all spaces")))
+			}
+			return flags.report(cmd, m.grants, "%s", strings.Join(lines, "\n"))
+		})
+	}
+	return cmd
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "End a token, and close the connections that use it", Args: exactArgs(1)}
+	flags := addClientFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		name := args[0]
+		return flags.withTokens(cmd, func(ctx context.Context, m *tokenManager) error {
+			switch own := cmp.Or(flags.token, os.Getenv("SHARDLINE_TOKEN"), m.file.Token); {
+			case !m.has(name):
+				return errcode.New(errcode.Invalid, "no valid token is named %q", name)
+			case strings.HasPrefix(own, name+"."):
+				return errcode.New(errcode.Invalid, "a token cannot revoke itself, so that one admin always remains; use another admin token")
+			}
+			if err := m.Admin(ctx, admin.PutSetting, auth.Record{Grant: auth.Grant{Name: name}}.Setting(), nil); err != nil {
+				return err
+			}
+			return flags.report(cmd, struct{}{}, "")
+		})
+	}
+	return cmd
+}

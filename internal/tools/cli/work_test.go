@@ -1,0 +1,171 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+func TestWork(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"arguments": arguments, "several at once": severalAtOnce, "failures": failures, "time limit": timeLimit,
+		"hand back": handBack, "bad program": badProgram, "example": example, "wrong pattern": wrongPattern,
+	})
+}
+
+func (s *shell) script(body string) string {
+	// A child that is forked while the file is open here would make it "busy" to run.
+	s.command("sh", "-c", "cat > job.sh && chmod +x job.sh").start().feed("#!/bin/sh\n" + body + "\n").exits(0)
+	return "./job.sh"
+}
+
+func arguments(s *shell) {
+	s.ok("out", `("job", "$(touch hacked); 'a b' *", -1, 2.0, 0xff, true, "")`, `("param", 5)`)
+	program := s.script(`printf '%s|' "$@" "$SHARDLINE_SLOT" > args; shardline rd '("param", ?int)'; echo; echo '["result", 1]'`)
+	s.ok("work", `("job", ?, ?, ?, ?, ?, ?)`, "--until-done", "--", program, "--flag")
+	require.Equal(s, `--flag|job|$(touch hacked); 'a b' *|-1|2.0|0xff|true||0|`, s.read("args"))
+	s.sameLines("(\"param\", 5)\n(\"param\", 5)\n(\"result\", 1)", s.ok("scan", `(?, ?int)`))
+}
+
+func severalAtOnce(s *shell) {
+	s.start("load", "--as", "job").feed(rows(0, 3)).exits(0)
+	program := s.script(`shardline rd '("go", 1)' >&2; echo "('sum', $2)"`)
+	worker := s.start("work", jobs, "-j", "3", "--until-done", "--add", "sum:1", "--", program)
+	s.untilPrints(`"claimed":3`, "count", jobs, "--json")
+	s.ok("out", `("go", 1)`)
+	require.Contains(s, worker.exits(0), "3 jobs finished")
+	s.prints(`("sum", 3)`, "scan", `("sum", ?int)`)
+	s.fails(3, "no job came", "work", jobs, "--timeout", "1s", "--", program)
+}
+
+func failures(s *shell) {
+	s.ok("out", `("job", 1, "exit")`, `("job", 2, "chatter")`, `("job", 3, "flood")`, `("job", 4, "nul\u0000")`, `("job", 5, "retry")`)
+	program := s.script(`echo "('result', $2)"
+case $3 in
+exit) seq 5000 >&2; exit 7;;
+chatter) echo docking;;
+flood) yes;;
+retry) [ "$SHARDLINE_FAILURES" = 1 ];;
+esac`)
+	s.prints(`{"finished":1,"failed":9,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--tries", "2", "--json", "--", program)
+	s.prints(`("result", 5)`, "scan", `("result", ?int)`)
+	for id, cause := range map[int]string{1: `(?s)exit status 7.*4999\s+5000$`, 2: "line 2 of its output", 3: "printed more than", 4: "holds a NUL"} {
+		require.Regexp(s, cause, s.ok("parked", "list", fmt.Sprintf(`("job", %d, ?string)`, id)))
+	}
+}
+
+// stubborn ignores SIGTERM, and has a child that holds the named pipe "alive" open.
+const stubborn = `trap '' TERM; (echo > started; exec sleep 600) > alive & wait`
+
+// watchStubborn returns a process that ends once the stubborn program's child has.
+func (s *shell) watchStubborn() *process {
+	require.NoError(s, syscall.Mkfifo(filepath.Join(s.dir, "alive"), 0o600))
+	s.ok("out", `("job", 1, "a")`)
+	return s.command("cat", "alive").start()
+}
+
+func timeLimit(s *shell) {
+	child := s.watchStubborn()
+	s.ok("work", jobs, "--until-done", "--tries", "1", "--time-limit", "2s", "--", s.script(stubborn))
+	require.Contains(s, s.ok("parked", "list", jobs), "time limit of 2s")
+	child.exits(0)
+}
+
+func handBack(s *shell) {
+	child := s.watchStubborn()
+	worker := s.start("work", jobs, "--lease", "1h", "--", s.script(stubborn))
+	s.until(func() bool { return s.size("started") > 0 })
+	require.Contains(s, worker.signal(syscall.SIGTERM).exits(0), "1 handed back")
+	child.exits(0)
+	require.Contains(s, s.ok("claim", jobs, "--json"), `"failures":0`)
+}
+
+func badProgram(s *shell) {
+	s.ok("out", `("job", 1, "a")`)
+	s.fails(2, "no such file", "work", jobs, "--", "./absent.sh")
+	s.fails(2, "the usage is", "work", jobs)
+	s.command("sh", "-c", "echo true > bare.sh; chmod +x bare.sh").start().exits(0)
+	p := s.start("work", jobs, "--", "./bare.sh")
+	p.exits(2)
+	require.Contains(s, p.stderr.String(), "#!/bin/sh")
+	require.Contains(s, s.ok("claim", jobs, "--json"), `"failures":0`)
+}
+
+func wrongPattern(s *shell) {
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("out", `("job", 1.5, "a")`)
+	s.fails(1, `the tuples there are ("job", ?float, ?string)`, "work", jobs, "--until-done", "--", "true")
+	s.fails(1, `Its largest bag is ("job", ?float, ?string)`, "work", `("jobs", ?float, ?string)`, "--until-done", "--", "true")
+	s.fails(1, "No job has matched", "work", `(?, ?int)`, "--until-done", "--", "true")
+	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
+	s.ok("out", `("job", 1, "a")`)
+	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("work", jobs, "--until-done", "--", "true")
+}
+
+func examplePath(t testing.TB, name string) string {
+	path, err := filepath.Abs(filepath.Join("..", "..", "..", "examples", "shell", name))
+	require.NoError(t, err)
+	return path
+}
+
+func example(s *shell) {
+	require.Equal(s, `20 jobs finished, 5 failed (1 parked), 0 handed back, 0 lost to other workers
+The best:
+("best", 23, 12)
+The top three:
+kind,molecule,score
+result,12,23
+result,11,19
+result,13,19
+Parked:
+("job", 20, "CC(=O", "truncated") failed 5 times:
+    exit status 1
+    unbalanced brackets in CC(=O`, s.command(examplePath(s, "campaign.sh")).start().exits(0))
+}
+
+// busiestNode returns the node that leads the shard with the most load.
+func (s *shell) busiestNode() int {
+	var status admin.Status
+	require.NoError(s, json.Unmarshal([]byte(s.ok("status", "--json")), &status))
+	busiest := slices.MaxFunc(status.Shards, func(a, b admin.ShardStatus) int { return int(a.Load - b.Load) })
+	return max(0, slices.Index(s.cluster.Addrs(), busiest.Leader))
+}
+
+func TestCampaignSurvivesTheLossOfANodeAndAWorker(t *testing.T) {
+	t.Parallel()
+	const molecules, results = 300, `("result", ?int, ?int)`
+	s := newShell(t, startCluster(t))
+	var file, want strings.Builder
+	for i := range molecules {
+		fmt.Fprintf(&file, "%sO mol%d\n", strings.Repeat("C", i), i)
+		fmt.Fprintf(&want, "result,%d,%d\n", i, i+1)
+	}
+	pattern := s.ok("load", s.write("library.smi", file.String()), "--as", "job", "--number")
+	work := func(program string) *process {
+		return s.start("work", pattern, "-j", "2", "--lease", "1s", "--until-done", "--keep-max", "best:1", "--", program)
+	}
+	doomed := work(s.script("exec sleep 600"))
+	s.untilPrints(`"claimed":2`, "count", pattern, "--json")
+	survivors := []*process{work(examplePath(t, "score.sh")), work(examplePath(t, "score.sh"))}
+	s.until(func() bool { done, _ := strconv.Atoi(s.ok("count", results)); return done >= 20 })
+	s.cluster.Kill(s.busiestNode())
+	doomed.kill()
+
+	s.ok("wait", pattern)
+	for _, worker := range survivors {
+		worker.exits(0)
+	}
+	s.sameLines(want.String(), s.ok("export", results))
+	s.prints(`("best", 300, 299)`, "scan", `("best", ?int, ?int)`)
+	s.counts(pattern, 0, 0, 0)
+}

@@ -1,0 +1,67 @@
+// Package exporter writes the matches of a pattern to a file: all of them, the best
+// of them, or all of them while removing them.
+package exporter
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+// Export is one pattern on its way to one file.
+type Export struct {
+	Space   bulk.Space
+	Pattern *tuple.Pattern
+	// Layout has been checked against Pattern.
+	Layout tabular.Layout
+	// Ranking, if set, keeps only the best tuples.
+	Ranking *Ranking
+	// Progress is told of each number of tuples received.
+	Progress func(tuples uint64)
+}
+
+// Write writes the waiting matches to w, removes none, and counts those written.
+func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error) {
+	writer, err := e.Layout.NewWriter(w, e.Pattern, false)
+	if err != nil {
+		return 0, err
+	}
+	consume := writer.WriteBatch
+	if e.Ranking != nil {
+		consume = e.Ranking.offer
+	}
+	for page, err := range e.Space.Scan(ctx, wire.Waiting, e.Pattern.Encoded) {
+		if err == nil {
+			err = consume(page.Tuples)
+		}
+		if err != nil {
+			return count, err
+		}
+		count += page.Count
+		e.Progress(page.Count)
+	}
+	if e.Ranking != nil {
+		if count, err = e.Ranking.writeTo(writer); err != nil {
+			return count, err
+		}
+	}
+	return count, writer.Close()
+}
+
+// WriteFile is Write to a file that appears only once it is whole.
+func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err error) {
+	if _, err := os.Stat(path + stateSuffix); err == nil {
+		return 0, fmt.Errorf("%s holds an unfinished drain; finish it by running that command again", path)
+	}
+	err = replaceFile(path, func(w io.Writer) error {
+		count, err = e.Write(ctx, w)
+		return err
+	})
+	return count, err
+}

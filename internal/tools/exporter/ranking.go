@@ -1,0 +1,103 @@
+package exporter
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+// Ranking keeps the best tuples by one field, in memory for twice as many. NaN is
+// worst, and ties go by the tuples' bytes, so that the order of arrival does not matter.
+type Ranking struct {
+	keep, field int
+	lowest      bool
+	best        []ranked
+	cutoff      *ranked // the worst that is still among the best, once there are enough
+	fields      []tuple.Field
+}
+
+type ranked struct {
+	rank  uint64 // lower is better
+	tuple []byte
+}
+
+func compare(a, b ranked) int {
+	if order := cmp.Compare(a.rank, b.rank); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.tuple, b.tuple)
+}
+
+// NewRanking keeps the highest or lowest matches of p by a field, counted from 0.
+func NewRanking(p *tuple.Pattern, keep, field int, lowest bool) (*Ranking, error) {
+	switch {
+	case keep < 1 || keep > limits.TopTuples:
+		return nil, fmt.Errorf("the number of tuples to keep must be from 1 to %d", limits.TopTuples)
+	case field < 0 || field >= len(p.Fields):
+		return nil, fmt.Errorf("the pattern has fields 0 to %d, and no field %d", len(p.Fields)-1, field)
+	case p.Fields[field].Kind != tuple.Int && p.Fields[field].Kind != tuple.Float:
+		return nil, fmt.Errorf("field %d must be ?int or ?float to rank by it; fields count from 0", field)
+	}
+	return &Ranking{keep: keep, field: field, lowest: lowest}, nil
+}
+
+// rank maps numbers to unsigned ones of the same or the opposite order.
+func (r *Ranking) rank(f *tuple.Field) uint64 {
+	rank := f.Bits ^ 1<<63
+	switch {
+	case f.Kind == tuple.Int:
+	case math.IsNaN(f.Float()):
+		return math.MaxUint64
+	case math.Signbit(f.Float()):
+		rank = ^f.Bits
+	}
+	if r.lowest {
+		return rank
+	}
+	return ^rank
+}
+
+func (r *Ranking) offer(batch []byte) (err error) {
+	var rest []byte
+	for ; len(batch) > 0; batch = rest {
+		if r.fields, rest, err = tuple.Read(batch, r.fields); err != nil {
+			return err
+		}
+		candidate := ranked{r.rank(&r.fields[r.field]), batch[:len(batch)-len(rest)]}
+		if r.cutoff != nil && compare(candidate, *r.cutoff) >= 0 {
+			continue
+		}
+		candidate.tuple = bytes.Clone(candidate.tuple)
+		if r.best = append(r.best, candidate); len(r.best) == 2*r.keep {
+			r.trim()
+			r.cutoff = new(r.best[r.keep-1])
+		}
+	}
+	return nil
+}
+
+func (r *Ranking) trim() {
+	slices.SortFunc(r.best, compare)
+	r.best = r.best[:min(len(r.best), r.keep)]
+}
+
+// writeTo writes the best first.
+func (r *Ranking) writeTo(w tabular.Writer) (count uint64, err error) {
+	r.trim()
+	var batch []byte
+	for i, entry := range r.best {
+		if batch = append(batch, entry.tuple...); len(batch) >= limits.BatchBytes || i == len(r.best)-1 {
+			if err := w.WriteBatch(batch); err != nil {
+				return 0, err
+			}
+			batch = nil
+		}
+	}
+	return uint64(len(r.best)), nil
+}

@@ -1,0 +1,164 @@
+package tabular
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// Column is how one column of a file becomes a field.
+type Column struct {
+	Name    string
+	Kind    tuple.Kind
+	index   int
+	decimal byte
+}
+
+func (c *Column) String() string {
+	if c.Name == "" {
+		return fmt.Sprintf("column %d", c.index+1)
+	}
+	return fmt.Sprintf("column %d (%.40q)", c.index+1, c.Name)
+}
+
+// field converts a cell. The result may point into text.
+func (c *Column) field(text []byte) (tuple.Field, error) {
+	if c.Kind == tuple.String {
+		return tuple.Field{Kind: c.Kind, Data: text}, nil
+	}
+	text, kind := bytes.TrimSpace(text), c.Kind
+	if kind == tuple.Int || kind == tuple.Float {
+		text, kind = respell(text, c.decimal)
+	}
+	switch {
+	case kind != tuple.String:
+	case c.Kind == tuple.Float && isMissing(text):
+		return tuple.Field{Kind: c.Kind, Bits: math.Float64bits(math.NaN())}, nil
+	case c.decimal == ',' && bytes.IndexByte(text, '.') >= 0:
+		return tuple.Field{}, fmt.Errorf("%.40q is not written with a decimal comma", string(text))
+	}
+	return notation.ParsePlain(text, c.Kind)
+}
+
+// witness is the first cell that showed something about a column.
+type witness struct {
+	line int
+	text string
+}
+
+func (w *witness) see(line int, text []byte) {
+	if w.line == 0 {
+		*w = witness{line, string(text[:min(len(text), 40)])}
+	}
+}
+
+// reading is what a column is under one decimal mark.
+type reading struct {
+	kind    tuple.Kind // Any until a value is seen
+	first   witness    // the first value
+	text    witness    // what made a column that also has other values a String
+	refused error      // the first cell that does not fit a given type
+}
+
+func (r *reading) widen(kind tuple.Kind, line int, text []byte) {
+	switch {
+	case r.kind == kind:
+	case r.kind == tuple.Any:
+		r.kind = kind
+		r.first.see(line, text)
+	case r.kind == tuple.String:
+		r.text = cmp.Or(r.text, r.first)
+	case r.kind == tuple.Int && kind == tuple.Float, r.kind == tuple.Float && kind == tuple.Int:
+		r.kind = tuple.Float
+	default:
+		r.kind = tuple.String
+		r.text.see(line, text)
+	}
+}
+
+func (r *reading) numeric() bool {
+	return r.refused == nil && (r.kind == tuple.Int || r.kind == tuple.Float)
+}
+
+// tally gathers what the cells of one column have in common.
+type tally struct {
+	Column
+	given        bool    // Kind is the user's
+	point, comma reading // by decimal mark
+	cells        int
+	filled       bool
+	missing      witness
+	withComma    witness
+	withPoint    bool
+	inexact      bool // holds an int that a float would round
+}
+
+func (t *tally) see(c cell, line int) {
+	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
+	if t.cells++; t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
+		return // its type is settled, and it had its chance to show values
+	}
+	text := bytes.TrimSpace(c.text)
+	marked := false // the cell may read differently with a decimal comma
+	if t.comma.kind != tuple.String {
+		if bytes.IndexByte(text, '.') >= 0 {
+			marked, t.withPoint = true, true
+		}
+		if bytes.IndexByte(text, ',') >= 0 {
+			marked = true
+			t.withComma.see(line, text)
+		}
+	}
+	switch {
+	case t.given:
+		t.check(&t.point, '.', text, line)
+		t.check(&t.comma, ',', text, line)
+	case c.kind != tuple.Any:
+		t.point.widen(c.kind, line, text)
+		t.comma.kind = tuple.String
+	case isMissing(text):
+		t.missing.see(line, text)
+	default:
+		t.infer(text, line, marked)
+	}
+}
+
+func (t *tally) infer(text []byte, line int, marked bool) {
+	kind := classify(text, '.')
+	t.point.widen(kind, line, text)
+	if kind == tuple.Int && len(text) > 15 {
+		plain, _ := respell(text, '.')
+		n, _ := notation.ParsePlain(plain, tuple.Int)
+		t.inexact = t.inexact || int64(n.Bits) > 1<<53 || int64(n.Bits) < -1<<53
+	}
+	if marked {
+		kind = classify(text, ',')
+	}
+	if t.comma.kind != tuple.String {
+		t.comma.widen(kind, line, text)
+	}
+}
+
+func (t *tally) check(r *reading, decimal byte, text []byte, line int) {
+	if t.decimal = decimal; r.refused == nil {
+		if _, err := t.field(text); err != nil {
+			r.refused = lineError(line, "%s: %w", &t.Column, err)
+		}
+	}
+}
+
+// ownDecimal is the decimal mark that the column's cells prove, or 0.
+func (t *tally) ownDecimal() byte {
+	switch point, comma := t.point.numeric(), t.comma.numeric(); {
+	case point && !comma:
+		return '.'
+	case comma && !point:
+		return ','
+	default:
+		return 0
+	}
+}

@@ -1,0 +1,137 @@
+package tabular
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// records splits lines into cells as RFC 4180 says. Unlike encoding/csv, it trims
+// a cell only if that has no quotes, and an unclosed quote cannot use up memory.
+type records struct {
+	lines     *lines
+	delimiter byte
+	start     int // the line on which the last record began
+	cells     []cell
+	text      []byte
+}
+
+// next returns the next record that has a filled cell.
+func (r *records) next() ([]cell, error) {
+	for {
+		line, err := r.lines.next()
+		if err != nil {
+			return nil, err
+		}
+		r.start, r.cells = r.lines.number, r.cells[:0]
+		if bytes.IndexByte(line, '"') < 0 {
+			for more := true; more; {
+				var text []byte
+				text, line, more = r.cut(line)
+				r.cells = append(r.cells, cell{text: text})
+			}
+		} else if err := r.splitQuoted(line); err != nil {
+			return nil, err
+		}
+		if filledWidth(r.cells) > 0 {
+			return r.cells, nil
+		}
+	}
+}
+
+func (r *records) cut(line []byte) (text, rest []byte, more bool) {
+	if end := bytes.IndexByte(line, r.delimiter); end >= 0 {
+		return bytes.TrimSpace(line[:end]), line[end+1:], true
+	}
+	return bytes.TrimSpace(line), nil, false
+}
+
+// splitQuoted copies the cells, because a record may go on in later lines.
+func (r *records) splitQuoted(line []byte) (err error) {
+	r.text = r.text[:0]
+	for more := true; more; {
+		begin := len(r.text)
+		inner, quoted := bytes.CutPrefix(bytes.TrimLeft(line, " "), []byte(`"`))
+		if quoted {
+			if line, err = r.unquote(inner); err != nil {
+				return err
+			}
+		}
+		var plain []byte
+		if plain, line, more = r.cut(line); quoted && len(plain) > 0 {
+			return lineError(r.start, "%.20q follows a closing quote; a quote is missing, or one inside a cell is not doubled", plain)
+		}
+		r.text = append(r.text, plain...)
+		r.cells = append(r.cells, cell{text: r.text[begin:]})
+	}
+	return nil
+}
+
+// unquote appends a quoted cell to r.text, and returns what follows its closing quote.
+func (r *records) unquote(line []byte) ([]byte, error) {
+	for {
+		text, rest, found := bytes.Cut(line, []byte(`"`))
+		r.text = append(r.text, text...)
+		switch {
+		case found && bytes.HasPrefix(rest, []byte(`"`)):
+			r.text, line = append(r.text, '"'), rest[1:]
+		case found:
+			return rest, nil
+		default:
+			r.text = append(r.text, r.lines.ending...)
+			var err error
+			if line, err = r.lines.next(); errors.Is(err, io.EOF) || len(r.text) > limits.RowBytes {
+				return nil, lineError(r.start, "a quote is never closed")
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// filledWidth is the length of row without the empty cells at its end.
+func filledWidth(row []cell) int {
+	width := len(row)
+	for width > 0 && len(row[width-1].text) == 0 {
+		width--
+	}
+	return width
+}
+
+// delimitedRows are the records below a file's header.
+type delimitedRows struct {
+	records
+	header []string
+	// A row has at least minWidth cells, and none filled past maxWidth.
+	minWidth, maxWidth int
+}
+
+func (d *delimitedRows) line() int       { return d.start }
+func (d *delimitedRows) names() []string { return d.header }
+
+func (d *delimitedRows) next() ([]cell, error) {
+	for {
+		row, err := d.records.next()
+		switch {
+		case err != nil:
+			return nil, err
+		case len(row) < d.minWidth:
+			return nil, lineError(d.start, "the row has %d of the table's %d columns", len(row), d.minWidth)
+		case filledWidth(row) > d.maxWidth:
+			return nil, lineError(d.start, "the row has %d columns, but the table has %d; a cell with %q in it needs quotes",
+				filledWidth(row), d.maxWidth, d.delimiter)
+		case !repeatsHeader(row, d.header):
+			return row[:min(len(row), d.maxWidth)], nil
+		}
+	}
+}
+
+// repeatsHeader finds the headers inside files that were joined end to end.
+func repeatsHeader(row []cell, header []string) bool {
+	return len(header) > 1 && slices.EqualFunc(row, header, func(c cell, name string) bool {
+		return string(bytes.TrimPrefix(c.text, []byte("\ufeff"))) == name
+	})
+}

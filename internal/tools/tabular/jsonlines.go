@@ -1,0 +1,73 @@
+package tabular
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+)
+
+// jsonRows reads one array or object from each line. Keys become columns in the
+// order in which they first appear.
+type jsonRows struct {
+	lines   *lines
+	keys    []string
+	index   map[string]int
+	width   int // of arrays
+	members []notation.Member
+	cells   []cell
+}
+
+func (r *jsonRows) line() int       { return r.lines.number }
+func (r *jsonRows) names() []string { return r.keys }
+
+func (r *jsonRows) next() ([]cell, error) {
+	line, err := r.lines.filled()
+	if err != nil {
+		return nil, err
+	}
+	if r.members, err = notation.AppendJSONRow(r.members[:0], line); err != nil {
+		if r.keys == nil && r.width == 0 && bytes.HasPrefix(bytes.TrimSpace(line), []byte("[")) {
+			return nil, lineError(r.line(), "%w; JSON Lines has one row on each line, as jq -c '.[]' writes", err)
+		}
+		return nil, lineError(r.line(), "%w", err)
+	}
+	switch {
+	case len(r.members) == 0:
+		return nil, lineError(r.line(), "the row is empty")
+	case r.members[0].Key != nil && r.width == 0:
+		return r.object()
+	case r.members[0].Key != nil || r.keys != nil:
+		return nil, lineError(r.line(), "the file mixes objects and arrays")
+	case r.width != 0 && r.width != len(r.members):
+		return nil, lineError(r.line(), "the row has %d values, but earlier rows have %d", len(r.members), r.width)
+	}
+	r.width, r.cells = len(r.members), r.cells[:0]
+	for _, m := range r.members {
+		r.cells = append(r.cells, cell{m.Text, m.Kind})
+	}
+	return r.cells, nil
+}
+
+func (r *jsonRows) object() ([]cell, error) {
+	r.cells = slices.Grow(r.cells[:0], len(r.keys))[:len(r.keys)]
+	clear(r.cells)
+	for column, m := range r.members {
+		if column >= len(r.keys) || r.keys[column] != string(m.Key) {
+			var known bool
+			if column, known = r.index[string(m.Key)]; !known {
+				if column = len(r.keys); column == limits.FileColumns {
+					return nil, lineError(r.line(), "there are more different keys than the limit of %d", limits.FileColumns)
+				}
+				r.index[string(m.Key)] = column
+				r.keys, r.cells = append(r.keys, string(m.Key)), append(r.cells, cell{})
+			}
+		}
+		if r.cells[column].text != nil {
+			return nil, lineError(r.line(), "the key %.40q occurs twice", m.Key)
+		}
+		r.cells[column] = cell{m.Text, m.Kind}
+	}
+	return r.cells, nil
+}

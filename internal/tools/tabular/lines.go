@@ -1,0 +1,89 @@
+package tabular
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// lines yields checked lines of text that end in LF, CRLF or CR.
+type lines struct {
+	scanner *bufio.Scanner
+	number  int    // of the last line returned
+	ending  []byte // of the last line returned
+	skip    int    // lines up to this number are ignored
+}
+
+func newLines(r io.Reader, skip int) *lines {
+	scanner := bufio.NewScanner(r)
+	scanner.Buffer(make([]byte, 64<<10), limits.RowBytes)
+	scanner.Split(splitLine)
+	return &lines{scanner: scanner, skip: skip}
+}
+
+// splitLine keeps the line's ending.
+func splitLine(data []byte, atEOF bool) (int, []byte, error) {
+	end := bytes.IndexByte(data, '\n')
+	if end < 0 {
+		end = len(data)
+	}
+	if cr := bytes.IndexByte(data[:end], '\r'); cr >= 0 {
+		end = cr
+	}
+	switch {
+	case end < len(data) && data[end] == '\n':
+		end++
+	case end+1 < len(data):
+		if end++; data[end] == '\n' {
+			end++
+		}
+	case atEOF && len(data) > 0:
+		end = len(data)
+	default:
+		return 0, nil, nil
+	}
+	return end, data[:end], nil
+}
+
+// next returns a line without its ending. It is valid until the next call.
+func (l *lines) next() ([]byte, error) {
+	for l.scanner.Scan() && l.scanner.Err() == nil {
+		if l.number++; l.number <= l.skip {
+			continue
+		}
+		line := l.scanner.Bytes()
+		if !utf8.Valid(line) {
+			return nil, lineError(l.number, "the text is not UTF-8; name its encoding, as in --encoding windows-1252")
+		}
+		if bytes.IndexByte(line, 0) >= 0 {
+			return nil, lineError(l.number, "there is a NUL byte, so the file is damaged, is not text, or needs --encoding utf-16le")
+		}
+		end := len(line)
+		for end > 0 && (line[end-1] == '\n' || line[end-1] == '\r') {
+			end--
+		}
+		l.ending = line[end:]
+		return line[:end], nil
+	}
+	switch err := l.scanner.Err(); {
+	case err == nil:
+		return nil, io.EOF
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, rowTooLong(l.number + 1)
+	default:
+		return nil, lineError(l.number+1, "%w", readError(err))
+	}
+}
+
+// filled returns the next line that is not blank.
+func (l *lines) filled() ([]byte, error) {
+	for {
+		if line, err := l.next(); err != nil || len(bytes.TrimSpace(line)) > 0 {
+			return line, err
+		}
+	}
+}

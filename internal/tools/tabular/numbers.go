@@ -1,0 +1,118 @@
+package tabular
+
+import (
+	"bytes"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// isMissing reports whether text stands for no value in a column of numbers.
+func isMissing(text []byte) bool {
+	switch string(text) {
+	case "", "NA", "N/A", "n/a", "#N/A", "null", "NULL", "None":
+		return true
+	default:
+		return false
+	}
+}
+
+// classify returns the narrowest kind that holds text, given the decimal mark.
+// Ids such as 007 or +4420, and numbers too large for their type, are strings.
+func classify(text []byte, decimal byte) tuple.Kind {
+	switch text, kind := respell(text, decimal); {
+	case kind == tuple.Int && len(text) < 19, kind == tuple.Float && len(text) < 200 && !hasLongExponent(text):
+		return kind // sure to be in range
+	case kind != tuple.String:
+		if _, err := notation.ParsePlain(text, kind); err == nil {
+			return kind
+		}
+	case bytes.EqualFold(text, []byte("true")), bytes.EqualFold(text, []byte("false")):
+		return tuple.Bool
+	}
+	return tuple.String
+}
+
+// hasLongExponent reports whether a float's exponent takes more than two characters.
+func hasLongExponent(text []byte) bool {
+	head := text[:max(0, len(text)-3)]
+	return bytes.IndexByte(head, 'e') >= 0 || bytes.IndexByte(head, 'E') >= 0
+}
+
+func isNonFinite(text []byte) bool {
+	word := text
+	if text[0] == '+' || text[0] == '-' {
+		word = text[1:]
+	}
+	return bytes.EqualFold(text, []byte("nan")) || bytes.EqualFold(word, []byte("inf")) || bytes.EqualFold(word, []byte("infinity"))
+}
+
+// respell rewrites a number, as spreadsheets write them, the way JSON would, and
+// returns Int or Float. Other text it only trims, and returns String.
+func respell(text []byte, decimal byte) ([]byte, tuple.Kind) {
+	text = bytes.TrimSpace(text)
+	if kind, ok := notation.NumberKind(text); ok && (decimal == '.' || bytes.IndexByte(text, '.') < 0) {
+		return text, kind
+	}
+	switch {
+	case len(text) == 0:
+	case isNonFinite(text):
+		return text, tuple.Float
+	case text[0] <= '9' || text[0] == minus[0]:
+		plain := dropMarks(text, decimal)
+		if kind, ok := notation.NumberKind(plain); ok {
+			return plain, kind
+		}
+	}
+	return text, tuple.String
+}
+
+// dropMarks replaces a number's signs, thousands marks and decimal mark with JSON's.
+func dropMarks(text []byte, decimal byte) []byte {
+	plain := make([]byte, 0, len(text)+2)
+	rest, plus := bytes.CutPrefix(text, []byte("+"))
+	for _, sign := range []string{"-", minus} {
+		if unsigned, ok := bytes.CutPrefix(rest, []byte(sign)); ok && !plus && len(plain) == 0 {
+			plain, rest = append(plain, '-'), unsigned
+		}
+	}
+	whole, rest := cutDigits(rest)
+	if plain = append(plain, whole...); len(whole) == 0 {
+		plain = append(plain, '0')
+	} else if len(whole) <= 3 && whole[0] != '0' {
+		plain, rest = appendThousands(plain, rest, decimal)
+	}
+	var fraction []byte
+	if len(rest) > 0 && rest[0] == decimal {
+		fraction, rest = cutDigits(rest[1:])
+		plain = append(append(append(plain, '.'), fraction...), '0')
+	} else if plus {
+		return nil
+	}
+	if len(whole)+len(fraction) == 0 || len(rest) > 0 && rest[0]|0x20 != 'e' {
+		return nil
+	}
+	return append(plain, rest...)
+}
+
+// minus is the typographic sign.
+const minus = "\u2212"
+
+func cutDigits(text []byte) (digits, rest []byte) {
+	end := notation.CountDigits(text)
+	return text[:end], text[end:]
+}
+
+// appendThousands appends the groups of three digits that text starts with.
+func appendThousands(dst, text []byte, decimal byte) (out, rest []byte) {
+	for {
+		mark, size := utf8.DecodeRune(text)
+		group, rest := cutDigits(text[size:])
+		if mark == rune(decimal) || len(group) != 3 || !strings.ContainsRune(".,\u00a0\u202f", mark) {
+			return dst, text
+		}
+		dst, text = append(dst, group...), rest
+	}
+}

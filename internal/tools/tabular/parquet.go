@@ -1,0 +1,96 @@
+package tabular
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// rowGroupBytes of encoded tuples make one row group, which is held in memory.
+const rowGroupBytes = 32 << 20
+
+var goTypes = map[tuple.Kind]reflect.Type{
+	tuple.Int: reflect.TypeFor[int64](), tuple.Float: reflect.TypeFor[float64](), tuple.Bool: reflect.TypeFor[bool](),
+	tuple.String: reflect.TypeFor[string](), tuple.Bytes: reflect.TypeFor[[]byte](),
+}
+
+// parquetSchema goes by way of a struct, because parquet.Group sorts its columns by name.
+func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
+	if l.Gzip {
+		return nil, errors.New("a Parquet file is compressed already; leave out .gz")
+	}
+	var columns []reflect.StructField
+	for i, f := range p.Fields {
+		if f.Kind == tuple.Any {
+			return nil, fmt.Errorf("a Parquet column has one type, so field %d of the pattern needs one, such as ?float", i)
+		}
+		name := fmt.Sprint("field", i)
+		if l.Names != nil {
+			if name = l.Names[i]; name == "" || name == "-" || slices.Contains(l.Names[:i], name) {
+				return nil, fmt.Errorf("field %d needs a name of its own, not %q", i, name)
+			}
+		}
+		columns = append(columns, reflect.StructField{
+			Name: fmt.Sprint("F", i), Type: goTypes[f.Kind], Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", name)),
+		})
+	}
+	return parquet.NewSchema("tuple", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface())), nil
+}
+
+type parquetWriter struct {
+	*parquet.Writer
+	fields  []tuple.Field
+	columns [][]parquet.Value
+	unsent  int
+}
+
+func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) {
+	schema, err := l.parquetSchema(p)
+	if err != nil {
+		return nil, err
+	}
+	writer := parquet.NewWriter(w, schema, parquet.Compression(&parquet.Snappy))
+	return &parquetWriter{Writer: writer, columns: make([][]parquet.Value, len(p.Fields))}, nil
+}
+
+func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
+	w.unsent += len(batch)
+	for len(batch) > 0 {
+		if w.fields, batch, err = tuple.Read(batch, w.fields); err != nil {
+			return err
+		}
+		for i := range w.fields {
+			w.columns[i] = append(w.columns[i], parquetValue(&w.fields[i]).Level(0, 0, i))
+		}
+	}
+	for i, column := range w.ColumnWriters() {
+		if _, err := column.WriteRowValues(w.columns[i]); err != nil {
+			return err
+		}
+		w.columns[i] = w.columns[i][:0]
+	}
+	if w.unsent < rowGroupBytes {
+		return nil
+	}
+	w.unsent = 0
+	return w.Flush()
+}
+
+func parquetValue(f *tuple.Field) parquet.Value {
+	switch f.Kind {
+	case tuple.Int:
+		return parquet.Int64Value(int64(f.Bits))
+	case tuple.Float:
+		return parquet.DoubleValue(f.Float())
+	case tuple.Bool:
+		return parquet.BooleanValue(f.Bits == 1)
+	default:
+		return parquet.ByteArrayValue(f.Data)
+	}
+}

@@ -1,0 +1,203 @@
+package tabular
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// read makes both passes over a file, and returns its tuples as text.
+func read(t testing.TB, file string, o Options) (rows string, schema *Schema, err error) {
+	t.Helper()
+	table, err := Open(strings.NewReader(file), o)
+	if err != nil {
+		return "", nil, err
+	}
+	var surveyed, encoded []uint64
+	if schema, err = table.Survey(func(hash uint64) { surveyed = append(surveyed, hash) }); err != nil {
+		return "", nil, err
+	}
+	table, err = Open(strings.NewReader(file), o)
+	require.NoError(t, err)
+	var text []byte
+	require.NoError(t, table.Encode(schema, func(hash uint64, fields []tuple.Field) error {
+		if encoded = append(encoded, hash); len(fields) > limits.Fields {
+			return nil
+		}
+		text = notation.AppendText(text, tuple.AppendFields(nil, fields))
+		return tuple.CheckValues(fields)
+	}))
+	require.Equal(t, surveyed, encoded)
+	return string(text), schema, nil
+}
+
+const (
+	clean     = "id,smiles,weight\n1,CCO,46.07\n2,C/C=C\\C,1056.1\n"
+	cleanRows = `(1, "CCO", 46.07)(2, "C/C=C\\C", 1056.1)`
+)
+
+func gzipped(text string) string {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	_, _ = io.WriteString(w, text)
+	_ = w.Close()
+	return b.String()
+}
+
+func savedForms() map[string]string {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(clean, ",", "\t"))
+	_, body, _ := strings.Cut(clean, "\n")
+	return map[string]string{
+		"clean":             clean,
+		"no header":         body,
+		"gzip":              gzipped(clean),
+		"BOM and CRLF":      "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":                strings.ReplaceAll(clean, "\n", "\r"),
+		"UTF-16 with tabs":  utf16,
+		"semicolons":        strings.ReplaceAll(clean, ",", ";"),
+		"decimal commas":    "id;smiles;weight\n1;CCO;46,07\n2;C/C=C\\C;1.056,1",
+		"thousands":         "id,smiles,weight\n1,CCO,46.07\n2,C/C=C\\C,\"1,056.1\"\n",
+		"sep line":          "sep=|\n" + strings.ReplaceAll(clean, ",", "|"),
+		"title":             "Screen 4, plate 2\n\n" + clean,
+		"padded title":      "Screen 4,,\nExported:,2026-01-05,\n,,\n" + clean,
+		"title, no header":  "Screen 4\n" + body,
+		"empty rows":        "\n" + strings.ReplaceAll(clean, "\n", "\n,,\n \n"),
+		"empty columns":     ",id,smiles,weight,\n,1,CCO,46.07,\n,2,C/C=C\\C,1056.1,\n",
+		"quotes and spaces": "\"id\", \"smiles\", \"weight\" \n\"1\", CCO , \"46.07\"\n2,\"C/C=C\\C\",1056.1 \n",
+		"units":             "id,smiles,weight\n,,g/mol\n" + body,
+		"totals":            clean + "Total,,1102.17\n",
+		"joined files":      "id,smiles,weight\n1,CCO,46.07\nid,smiles,weight\n2,C/C=C\\C,1056.1\n",
+		"row labels":        ",smiles,weight\n" + body,
+		"JSON objects":      `{"id":1,"smiles":"CCO","weight":46.07}` + "\n\n" + `{"weight":1056.1,"id":2,"smiles":"C/C=C\\C"}`,
+		"JSON arrays":       `[1,"CCO",46.07]` + "\r\n" + `[2,"C/C=C\\C",1056.1]`,
+	}
+}
+
+func TestSavedFormsLoadAsTheCleanFile(t *testing.T) {
+	for name, file := range savedForms() {
+		rows, _, err := read(t, file, Options{})
+		require.NoError(t, err, name)
+		require.Equal(t, cleanRows, rows, name)
+	}
+}
+
+func TestTypesAndLayouts(t *testing.T) {
+	for _, c := range []struct {
+		file, rows, note string
+		Options
+	}{
+		{file: "id\n12\n007\n", rows: `("12")("007")`, note: `column 1 ("id") is string, because line 3 holds "007"`},
+		{file: "id,n\nx7,1\n8,2\n", rows: `("x7", 1)("8", 2)`, note: `line 2 holds "x7"`},
+		{file: "1,TRUE,+4420\n2.5,false,+4421\n", rows: `(1.0, true, "+4420")(2.5, false, "+4421")`},
+		{file: "a,b\n1,1e3\n,−2.5\nNA,-inf\n", rows: `(1.0, 1000.0)(nan, -2.5)(nan, -inf)`, note: "nan for missing"},
+		{file: "1e99,1e309,1e,1.e1\n", rows: `(1e+99, "1e309", "1e", 10.0)`},
+		{file: "9007199254740993\n0.5\n", rows: `("9007199254740993")("0.5")`, note: "would round"},
+		{file: "9223372036854775807,9223372036854775808\n", rows: `(9223372036854775807, "9223372036854775808")`},
+		{file: "1;2,125\n2;3,250\n", rows: `(1, 2.125)(2, 3.25)`},
+		{file: "1;2.125\n2;3.250\n", rows: `(1, 2.125)(2, 3.25)`},
+		{file: "0,5;2.125\n1,5;3.250\n", rows: `(0.5, 2125)(1.5, 3250)`},
+		{file: "1\t2,125\n", rows: `(1, 2125)`, Options: Options{Decimal: '.'}},
+		{file: "1,\" a \"\"b\"\"\r\nc\"\r\n2,5\" disk\r\n", rows: `(1, " a \"b\"\r\nc")(2, "5\" disk")`},
+		{file: "smiles,name\nCCO,ethanol\n", rows: `("CCO", "ethanol")`},
+		{file: "CCO,ethanol\nCCN,ethylamine\n", rows: `("CCO", "ethanol")("CCN", "ethylamine")`},
+		{file: "compound A,CCO\ncompound B,CCN\n", rows: `("compound A", "CCO")("compound B", "CCN")`},
+		{file: "CCO\nCCN\n", rows: `("CCO")("CCN")`},
+		{file: "a.pdb\nb.pdb\nc,d.pdb\ne.pdb\n", rows: `("a.pdb")("b.pdb")("c,d.pdb")("e.pdb")`, Options: Options{Delimiter: '\t'}},
+		{file: "pear\nplum\n", rows: `("plum")`, Options: Options{Header: new(true)}},
+		{file: "pear\nplum\n", rows: `("pear")("plum")`, Options: Options{Header: new(false)}},
+		{file: "1,caf\xe9\n", rows: `(1, "café")`, Options: Options{Encoding: "windows-1252"}},
+		{file: "9,9,9,9\n" + clean, rows: cleanRows, Options: Options{Skip: 1}},
+		{file: clean, rows: `(46.07, 1)(1056.1, 2)`, Options: Options{Columns: []string{"Weight", "1"}}},
+		{file: "007,1,0xff,2\n", rows: `(7, "1", 0xff, 2)`, Options: Options{Types: []tuple.Kind{tuple.Int, tuple.String, tuple.Bytes, tuple.Any}}},
+		{file: "id,smiles\n"},
+		{file: ""},
+		{file: "CCO ethyl alcohol\n# a comment\n[Na+]\nC |c:1| odd\n", rows: `("CCO", "ethyl alcohol")("[Na+]", "")("C |c:1|", "odd")`, Options: Options{Format: SMILES}},
+		{file: "SMILES id mass\nCCO 1 46.07\nCCN  2 45\n", rows: `("CCO", 1, 46.07)("CCN", 2, 45.0)`},
+		{file: "[Na+]\ta b\t1\n", rows: `("[Na+]", "a b", 1)`, Options: Options{Format: SMILES}},
+		{file: `{"a":"1","b":null}` + "\n" + `{"a":"2","b":1.5,"c":[1, 2]}`, rows: `("1", nan, "")("2", 1.5, "[1, 2]")`},
+		{file: `[{"bytes":"AP8="},{"float":"nan"},{"int":"5"},{"float":1}]`, rows: `(0x00ff, nan, 5, 1.0)`},
+	} {
+		rows, schema, err := read(t, c.file, c.Options)
+		require.NoError(t, err, c.file)
+		require.Equal(t, c.rows, rows, c.file)
+		require.Contains(t, strings.Join(schema.Notes, "\n"), c.note, c.file)
+	}
+}
+
+func TestTheLastRowOfALongFileDecidesAType(t *testing.T) {
+	rows, schema, err := read(t, "a,b\n"+strings.Repeat("1,2\n", 100_000)+"1.5,x\n", Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 100_001, schema.Rows)
+	require.True(t, strings.HasPrefix(rows, `(1.0, "2")`))
+}
+
+func TestBrokenFilesAreRefusedWithCauseAndLine(t *testing.T) {
+	long := gzipped(strings.Repeat(clean, 20_000))
+	for _, c := range []struct {
+		file, cause string
+		Options
+	}{
+		{file: clean + "3,CCC\n", cause: "line 4: the row has 2 of the table's 3 columns"},
+		{file: clean + "3,C,1,2\n", cause: "line 4: the row has 4 columns"},
+		{file: "id,smiles\n1,C,x\n2,C,y\n", cause: "line 2: the row has 3 columns"},
+		{file: "1,CCO\n2,CCN,5\n3,C,6\n", cause: "line 2: the row has 3 columns"},
+		{file: clean + "3,\"CCC,1\n4,C,2\n", cause: "line 4: a quote is never closed"},
+		{file: clean + "3,\"C\"C,1\n", cause: "line 4: \"C\" follows a closing quote"},
+		{file: clean + "3,caf\xe9,1\n", cause: "line 4: the text is not UTF-8"},
+		{file: clean + "\x00\x00\x00", cause: "line 4: there is a NUL"},
+		{file: clean + "3," + strings.Repeat("C", limits.TupleBytes) + ",1\n", cause: "line 4: the row does not fit a tuple"},
+		{file: clean + strings.Repeat("C", limits.RowBytes), cause: "line 4: the row is longer than the limit"},
+		{file: long[:len(long)-4], cause: "cut short"},
+		{file: "PK\x03\x04", cause: "save it as CSV"},
+		{file: "pear\nplum\n", cause: "line 1: cannot tell whether"},
+		{file: "1\t2,125\n", cause: "line 1: column 2: the comma in 2,125"},
+		{file: clean, cause: `line 2: column 3 ("weight"): "46.07" is not of type int`, Options: Options{Types: []tuple.Kind{0, 0, tuple.Int}}},
+		{file: clean, cause: "gives 1 types, but there are 3", Options: Options{Types: []tuple.Kind{tuple.Int}}},
+		{file: clean, cause: `no column "mass"`, Options: Options{Columns: []string{"mass"}}},
+		{file: "{\"a\":1}\n{\"a\":", cause: "line 2: expected"},
+		{file: "{\"a\":1}\n[1]", cause: "line 2: the file mixes"},
+		{file: "{\"a\":1,\"a\":2}", cause: "occurs twice"},
+		{file: "[1,2]\n[1]", cause: "line 2: the row has 1 values"},
+		{file: `[{"a":1},{"a":2}]`, cause: "one row on each line"},
+	} {
+		_, _, err := read(t, c.file, c.Options)
+		require.ErrorContains(t, err, c.cause, "%.60q", c.file)
+	}
+}
+
+// A file that passes its survey must encode, or a load would stop halfway.
+func FuzzSurveyThenEncode(f *testing.F) {
+	for _, file := range savedForms() {
+		f.Add(file, uint8(0))
+	}
+	f.Add("CCO a\n", uint8(1))
+	f.Add("1;2,5;3.000\n4;5;NA\n", uint8(4))
+	f.Fuzz(func(t *testing.T, file string, choice uint8) {
+		o := Options{Format: []Format{"", SMILES, JSONLines, TSV}[choice%4]}
+		if kind := tuple.Kind(choice / 4 % 6); kind != tuple.Any {
+			o.Types = []tuple.Kind{tuple.Any, kind, tuple.Any}
+		}
+		_, _, _ = read(t, file, o)
+	})
+}
+
+func BenchmarkSurveyAndEncode(b *testing.B) {
+	file := "id,smiles,weight\n" + strings.Repeat("12345678,CC(C)Cc1ccc(cc1)C(C)C(=O)O,-6.2851234567890123\n", 100_000)
+	b.SetBytes(int64(len(file)))
+	for b.Loop() {
+		table, _ := Open(strings.NewReader(file), Options{})
+		schema, err := table.Survey(func(uint64) {})
+		require.NoError(b, err)
+		table, _ = Open(strings.NewReader(file), Options{})
+		require.NoError(b, table.Encode(schema, func(uint64, []tuple.Field) error { return nil }))
+	}
+}

@@ -1,0 +1,291 @@
+package tabular
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// Schema is what a survey found.
+type Schema struct {
+	Columns []Column
+	Rows    uint64
+	// Label is the string that the first column holds in every row, if there is one.
+	Label string
+	// Notes tell the user what was skipped, and why a column has a surprising type.
+	Notes []string
+}
+
+type survey struct {
+	*Table
+	tallies []*tally
+	count   uint64
+	first   int // the line of the first row
+	label   string
+	hasher  rowHasher
+	visit   func(rowHash uint64)
+}
+
+// Survey reads the whole table and returns its schema. If it succeeds, so does
+// Encode on the same bytes. It passes visit a hash of each row's kept cells.
+func (t *Table) Survey(visit func(rowHash uint64)) (*Schema, error) {
+	s := &survey{Table: t, visit: visit, first: t.rows.line()}
+	var total []cell // a row of totals, unless another row follows it
+	var totalLine int
+	for {
+		row, err := t.next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err == nil && total != nil {
+			err, total = s.add(total, totalLine), nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if s.isTotal(row) {
+			for _, c := range row {
+				total, totalLine = append(total, cell{bytes.Clone(c.text), c.kind}), t.rows.line()
+			}
+		} else if err := s.add(row, t.rows.line()); err != nil {
+			return nil, err
+		}
+	}
+	if total != nil {
+		t.note("skipped line %d as a row of totals", totalLine)
+	}
+	return s.schema()
+}
+
+func (s *survey) isTotal(row []cell) bool {
+	return s.count > 0 && row[0].kind == tuple.Any && bytes.EqualFold(row[0].text, []byte("total")) &&
+		(s.tallies[0].index == 0 && s.tallies[0].point.numeric() || slices.ContainsFunc(row, func(c cell) bool { return len(c.text) == 0 }))
+}
+
+// track starts a tally for each kept column that has none yet.
+func (s *survey) track(width int) error {
+	names, o := s.rows.names(), s.options
+	for n := len(s.tallies); n < len(o.Columns) || o.Columns == nil && n < max(width, len(names)); n++ {
+		t := &tally{Column: Column{index: n}}
+		if o.Columns != nil {
+			var err error
+			if t.index, err = findColumn(o.Columns[n], names, max(width, len(names))); err != nil {
+				return err
+			}
+		}
+		if t.index < len(names) {
+			t.Name = names[t.index]
+		}
+		if n < len(o.Types) && o.Types[n] != tuple.Any {
+			t.given, t.Kind, t.point.kind, t.comma.kind = true, o.Types[n], o.Types[n], o.Types[n]
+		}
+		if s.fixedDecimal() == '.' && !t.given {
+			t.comma.kind = tuple.String // which saves reading each cell both ways
+		}
+		if s.count > 0 {
+			t.see(cell{}, s.first)
+		}
+		s.tallies = append(s.tallies, t)
+	}
+	return nil
+}
+
+func findColumn(wanted string, names []string, width int) (int, error) {
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, wanted) }); i >= 0 {
+		return i, nil
+	}
+	if number, err := strconv.Atoi(wanted); err == nil && number >= 1 && number <= width {
+		return number - 1, nil
+	}
+	if names == nil {
+		return 0, fmt.Errorf("there is no column %q; the file has no header, so use a number from 1 to %d", wanted, width)
+	}
+	return 0, fmt.Errorf("there is no column %q among %.40q", wanted, names)
+}
+
+// rowOverhead is room in a tuple for the row's name and number.
+const rowOverhead = limits.NameBytes + 16
+
+func (s *survey) add(row []cell, line int) error {
+	if len(row) > limits.FileColumns {
+		return lineError(line, "there are more columns than the limit of %d", limits.FileColumns)
+	}
+	if s.count == 0 || len(row) > len(s.tallies) && s.options.Columns == nil {
+		if err := s.track(len(row)); err != nil {
+			return err
+		}
+	}
+	if first := cellAt(row, s.tallies[0].index).text; s.count == 0 {
+		s.label = string(first)
+	} else if s.label != string(first) {
+		s.label = ""
+	}
+	size := rowOverhead
+	for _, t := range s.tallies {
+		c := cellAt(row, t.index)
+		t.see(c, line)
+		s.hasher.add(t.index, c.text)
+		size += len(c.text) + 9
+	}
+	if size > limits.TupleBytes {
+		return lineError(line, "the row does not fit a tuple, whose limit is %d bytes", limits.TupleBytes)
+	}
+	s.count++
+	s.visit(s.hasher.sum())
+	return nil
+}
+
+func cellAt(row []cell, index int) cell {
+	if index < len(row) {
+		return row[index]
+	}
+	return cell{}
+}
+
+// rowHasher leaves out empty cells, so that a row's hash does not depend on columns found later.
+type rowHasher struct{ text []byte }
+
+func (h *rowHasher) add(index int, text []byte) {
+	if len(text) > 0 {
+		h.text = append(binary.LittleEndian.AppendUint64(h.text, uint64(index)<<32|uint64(len(text))), text...)
+	}
+}
+
+func (h *rowHasher) sum() uint64 {
+	sum := xxhash.Sum64(h.text)
+	h.text = h.text[:0]
+	return sum
+}
+
+func (s *survey) schema() (*Schema, error) {
+	if s.count == 0 {
+		return &Schema{Notes: s.notes}, nil
+	}
+	if s.options.Columns == nil {
+		s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool {
+			return !t.filled && !t.given && t.Name == "" && s.options.Format != JSONLines
+		})
+	}
+	if given := len(s.options.Types); given > 0 && given != len(s.tallies) {
+		return nil, fmt.Errorf("--types gives %d types, but there are %d columns", given, len(s.tallies))
+	}
+	schema := &Schema{Rows: s.count}
+	for _, t := range s.tallies {
+		if err := s.settle(t); err != nil {
+			return nil, err
+		}
+		schema.Columns = append(schema.Columns, t.Column)
+	}
+	if schema.Notes = s.notes; schema.Columns[0].Kind == tuple.String {
+		schema.Label = s.label
+	}
+	return schema, nil
+}
+
+// settle gives a column its decimal mark and its type.
+func (s *survey) settle(t *tally) (err error) {
+	if t.decimal, err = s.decimal(t); err != nil {
+		return err
+	}
+	r := t.point
+	if t.decimal == ',' {
+		r = t.comma
+	}
+	if t.given {
+		return r.refused
+	}
+	t.Kind = cmp.Or(r.kind, tuple.String)
+	if t.missing.line != 0 && t.Kind != tuple.String {
+		if r.numeric() && !t.inexact && (s.options.Format != SMILES || r.kind == tuple.Float) {
+			t.Kind = tuple.Float
+			s.note("%s is float, with nan for missing values such as the one on line %d", &t.Column, t.missing.line)
+		} else {
+			t.Kind, r.text = tuple.String, t.missing
+		}
+	}
+	switch {
+	case t.Kind == tuple.Float && t.inexact:
+		t.Kind = tuple.String
+		s.note("%s is string, because a float would round its largest whole numbers", &t.Column)
+	case r.text.line != 0:
+		s.note("%s is string, because line %d holds %q", &t.Column, r.text.line, r.text.text)
+	}
+	return nil
+}
+
+// fixedDecimal is the decimal mark that the options or the format dictate, or 0.
+func (s *survey) fixedDecimal() byte {
+	if o := s.options; o.Decimal == 0 && (o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES) {
+		return '.'
+	}
+	return s.options.Decimal
+}
+
+// decimal picks a column's decimal mark. A column of numbers like 1,234 or 1.234
+// reads both ways, and follows the file's other columns or its delimiter.
+func (s *survey) decimal(t *tally) (byte, error) {
+	switch {
+	case s.fixedDecimal() != 0:
+		return s.fixedDecimal(), nil
+	case !t.point.numeric() || !t.comma.numeric() || !t.withPoint && t.withComma.line == 0:
+		return cmp.Or(t.ownDecimal(), '.'), nil
+	}
+	var proven []byte
+	for _, other := range s.tallies {
+		if mark := other.ownDecimal(); mark != 0 && !slices.Contains(proven, mark) {
+			proven = append(proven, mark)
+		}
+	}
+	switch {
+	case len(proven) == 1:
+		return proven[0], nil
+	case t.withComma.line == 0:
+		return '.', nil
+	case s.options.Delimiter == ';' && !t.withPoint:
+		return ',', nil
+	default:
+		return 0, lineError(t.withComma.line, "%s: the comma in %s may be decimal or mark thousands; give --decimal , or --decimal .",
+			&t.Column, t.withComma.text)
+	}
+}
+
+// ErrChanged says that a file no longer fits its survey.
+var ErrChanged = errors.New("the file changed while it was being read")
+
+// Encode passes visit the hash and the fields of each row that schema counted,
+// until visit fails. The fields are valid during the visit.
+func (t *Table) Encode(schema *Schema, visit func(rowHash uint64, fields []tuple.Field) error) error {
+	fields := make([]tuple.Field, len(schema.Columns))
+	var hasher rowHasher
+	for range schema.Rows {
+		row, err := t.next()
+		if errors.Is(err, io.EOF) {
+			return ErrChanged
+		} else if err != nil {
+			return err
+		}
+		for i := range schema.Columns {
+			column := &schema.Columns[i]
+			text := cellAt(row, column.index).text
+			hasher.add(column.index, text)
+			if fields[i], err = column.field(text); err != nil {
+				return lineError(t.rows.line(), "%w: %w", ErrChanged, err)
+			}
+		}
+		if err := visit(hasher.sum(), fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}

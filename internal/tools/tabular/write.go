@@ -1,0 +1,200 @@
+package tabular
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// Layout says how tuples are written.
+type Layout struct {
+	Format Format
+	Gzip   bool
+	// Names, one for each field, become a header, or the keys of JSON objects.
+	Names []string
+	// Verbatim leaves CSV and TSV text that a spreadsheet would run as a formula as it is.
+	Verbatim bool
+}
+
+// Check refuses a layout that cannot hold the matches of p.
+func (l Layout) Check(p *tuple.Pattern) error {
+	if l.Names != nil && len(l.Names) != len(p.Fields) {
+		return fmt.Errorf("there are %d names for the pattern's %d fields", len(l.Names), len(p.Fields))
+	}
+	switch l.Format {
+	case CSV, TSV, JSONLines:
+		return nil
+	case Parquet:
+		_, err := l.parquetSchema(p)
+		return err
+	default:
+		return fmt.Errorf("cannot write the format %q; use csv, tsv, jsonl or parquet", l.Format)
+	}
+}
+
+// Writer writes checked batches of tuples. Close leaves the underlying writer open.
+type Writer interface {
+	WriteBatch(batch []byte) error
+	Close() error
+}
+
+// NewWriter starts a file of p's matches in a checked layout. In every format but
+// Parquet, a file is whole after each batch, and continued leaves out the header.
+func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer, error) {
+	if l.Format == Parquet {
+		return l.newParquetWriter(w, p)
+	}
+	t := &textWriter{out: w, parts: make([]formatter, min(runtime.GOMAXPROCS(0), maxParts))}
+	for i := range t.parts {
+		t.parts[i].Layout = l
+	}
+	if continued {
+		return t, nil
+	}
+	first := &t.parts[0]
+	if l.Names != nil && l.Format != JSONLines {
+		header := make([]tuple.Field, len(l.Names))
+		for i, name := range l.Names {
+			header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
+		}
+		first.text = first.appendRecord(first.text, header)
+	}
+	if err := first.pack(); err != nil {
+		return nil, err
+	}
+	_, err := w.Write(first.packed)
+	return t, err
+}
+
+// A batch is formatted, and compressed, on up to maxParts cores, in parts of leastPartBytes or more.
+const maxParts, leastPartBytes = 8, 64 << 10
+
+type textWriter struct {
+	out   io.Writer
+	parts []formatter
+}
+
+func (t *textWriter) Close() error { return nil }
+
+func (t *textWriter) WriteBatch(batch []byte) error {
+	var group errgroup.Group
+	used := 0
+	for size := max(len(batch)/len(t.parts)+1, leastPartBytes); len(batch) > 0; used++ {
+		rest := batch
+		for len(rest) > 0 && len(batch)-len(rest) < size {
+			_, rest = tuple.Cut(rest)
+		}
+		part, tuples := &t.parts[used], batch[:len(batch)-len(rest)]
+		group.Go(func() error { return part.format(tuples) })
+		batch = rest
+	}
+	err := group.Wait()
+	for i := 0; i < used && err == nil; i++ {
+		_, err = t.out.Write(t.parts[i].packed)
+	}
+	return err
+}
+
+// formatter turns tuples into a piece of a text file. With gzip, that is a whole member.
+type formatter struct {
+	Layout
+	fields       []tuple.Field
+	text, packed []byte
+	zip          *gzip.Writer
+}
+
+func (t *formatter) format(batch []byte) (err error) {
+	// Working on copies keeps cores from sharing cache lines.
+	text, fields := t.text[:0], t.fields
+	for len(batch) > 0 {
+		if fields, batch, err = tuple.Read(batch, fields); err != nil {
+			return err
+		}
+		if t.Format == JSONLines {
+			text = t.appendJSON(text, fields)
+		} else {
+			text = t.appendRecord(text, fields)
+		}
+	}
+	t.text, t.fields = text, fields
+	return t.pack()
+}
+
+func (t *formatter) pack() error {
+	if !t.Gzip {
+		t.packed = t.text
+		return nil
+	}
+	if t.zip == nil {
+		t.zip, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	}
+	member := bytes.NewBuffer(t.packed[:0])
+	t.zip.Reset(member)
+	_, err := t.zip.Write(t.text)
+	err = errors.Join(err, t.zip.Close())
+	t.packed = member.Bytes()
+	return err
+}
+
+func (t *formatter) appendJSON(dst []byte, fields []tuple.Field) []byte {
+	before, closer := byte('['), byte(']')
+	if t.Names != nil {
+		before, closer = '{', '}'
+	}
+	for i := range fields {
+		if dst, before = append(dst, before), ','; t.Names != nil {
+			dst = append(notation.AppendQuoted(dst, []byte(t.Names[i])), ':')
+		}
+		dst = notation.AppendJSONField(dst, &fields[i])
+	}
+	return append(dst, closer, '\n')
+}
+
+func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
+	delimiter := byte(',')
+	if t.Format == TSV {
+		delimiter = '\t'
+	}
+	for i := range fields {
+		if f := &fields[i]; f.Kind == tuple.String {
+			dst = t.appendText(dst, f.Data)
+		} else {
+			dst = notation.AppendPlain(dst, f)
+		}
+		dst = append(dst, delimiter)
+	}
+	dst[len(dst)-1] = '\n'
+	return dst
+}
+
+var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': true, '\n': true}
+
+// appendText quotes text that could be split or taken for a number, and puts an
+// apostrophe before what a spreadsheet would run as a formula.
+func (t *formatter) appendText(dst, text []byte) []byte {
+	plain := len(text) > 0 && text[0] >= 'A' && text[len(text)-1] != ' '
+	for _, c := range text {
+		plain = plain && !needsQuotes[c]
+	}
+	if plain {
+		return append(dst, text...)
+	}
+	dst = append(dst, '"')
+	if start := bytes.TrimLeft(text, " \n"); !t.Verbatim && len(start) > 0 && bytes.IndexByte([]byte("=+-@\t\r"), start[0]) >= 0 {
+		dst = append(dst, '\'')
+	}
+	for _, c := range text {
+		if dst = append(dst, c); c == '"' {
+			dst = append(dst, '"')
+		}
+	}
+	return append(dst, '"')
+}

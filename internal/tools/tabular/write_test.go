@@ -1,0 +1,113 @@
+package tabular
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+func pattern(t testing.TB, text string) *tuple.Pattern {
+	t.Helper()
+	encoded, err := notation.ParsePattern(nil, []byte(text))
+	require.NoError(t, err)
+	return tuple.MustParsePattern(encoded)
+}
+
+// write puts each tuple in a batch of its own.
+func write(t *testing.T, l Layout, p string, tuples ...string) string {
+	t.Helper()
+	require.NoError(t, l.Check(pattern(t, p)))
+	var out bytes.Buffer
+	w, err := l.NewWriter(&out, pattern(t, p), false)
+	require.NoError(t, err)
+	for _, text := range tuples {
+		require.NoError(t, w.WriteBatch(pattern(t, text).Encoded))
+	}
+	require.NoError(t, w.Close())
+	return out.String()
+}
+
+func TestTextStaysTextInCSV(t *testing.T) {
+	row := `("=1+1", "+x", "-x", "@x", " =x", "007", "a,\"b\"", "", "CCO", -7.5, -1)`
+	require.Equal(t, `"'=1+1","'+x","'-x","'@x","' =x","007","a,""b""","",CCO,-7.5,-1`+"\n", write(t, Layout{Format: CSV}, row, row))
+	require.Equal(t, "\"=1\"\t2\n", write(t, Layout{Format: TSV, Verbatim: true}, `(?, ?)`, `("=1", 2)`))
+}
+
+func TestWrittenFilesLoadAgain(t *testing.T) {
+	const first, second = `("r", 1, 2.0, " a\n\"b\"", true)`, `("r", -2, nan, "007", false)`
+	names := []string{"kind", "id", "score", "text", "ok"}
+	for _, l := range []Layout{
+		{Format: CSV}, {Format: CSV, Names: names, Gzip: true}, {Format: TSV, Names: names}, {Format: JSONLines}, {Format: JSONLines, Names: names},
+	} {
+		rows, _, err := read(t, write(t, l, `("r", ?, ?, ?, ?)`, first, second), Options{})
+		require.NoError(t, err)
+		require.Equal(t, first+second, rows, l)
+	}
+}
+
+func TestALargeBatchKeepsItsOrder(t *testing.T) {
+	var batch []byte
+	var want strings.Builder
+	for i := range 50_000 {
+		row := fmt.Sprintf(`("r", %d)`, i)
+		batch = append(batch, pattern(t, row).Encoded...)
+		want.WriteString(row)
+	}
+	for _, l := range []Layout{{Format: CSV}, {Format: JSONLines, Gzip: true}} {
+		var out bytes.Buffer
+		w, err := l.NewWriter(&out, pattern(t, `("r", ?)`), false)
+		require.NoError(t, err)
+		require.NoError(t, w.WriteBatch(batch))
+		rows, _, err := read(t, out.String(), Options{})
+		require.NoError(t, err)
+		require.True(t, want.String() == rows, l)
+	}
+}
+
+func TestParquetKeepsOrderTypesAndValues(t *testing.T) {
+	type row struct {
+		Z string  `parquet:"z"`
+		A int64   `parquet:"a b"`
+		M float64 `parquet:"m"`
+		B []byte  `parquet:"b"`
+		C bool    `parquet:"c"`
+	}
+	l := Layout{Format: Parquet, Names: []string{"z", "a b", "m", "b", "c"}}
+	file := bytes.NewReader([]byte(write(t, l, `("r", ?int, ?float, ?bytes, ?bool)`, `("r", -1, inf, 0xff, true)`, `("r", 2, 0.5, 0x01, false)`)))
+	rows, err := parquet.Read[row](file, file.Size())
+	require.NoError(t, err)
+	require.Equal(t, []row{{"r", -1, math.Inf(1), []byte{255}, true}, {"r", 2, 0.5, []byte{1}, false}}, rows)
+	opened, err := parquet.OpenFile(file, file.Size())
+	require.NoError(t, err)
+	require.Equal(t, [][]string{{"z"}, {"a b"}, {"m"}, {"b"}, {"c"}}, opened.Schema().Columns())
+	require.ErrorContains(t, Layout{Format: Parquet}.Check(pattern(t, `("r", ?)`)), "field 1 of the pattern needs one")
+}
+
+func BenchmarkWrite(b *testing.B) {
+	const tuples = 40_000
+	var batch []byte
+	for i := range tuples {
+		batch, _ = tuple.Append(batch, "result", i*7919, i%22, math.Sqrt(float64(i)))
+	}
+	for name, l := range map[string]Layout{
+		"csv": {Format: CSV}, "csv.gz": {Format: CSV, Gzip: true}, "jsonl": {Format: JSONLines}, "parquet": {Format: Parquet},
+	} {
+		b.Run(name, func(b *testing.B) {
+			w, err := l.NewWriter(io.Discard, pattern(b, `("result", ?int, ?int, ?float)`), false)
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, w.WriteBatch(batch))
+			}
+			b.ReportMetric(float64(b.N*tuples)/b.Elapsed().Seconds(), "tuples/s")
+		})
+	}
+}

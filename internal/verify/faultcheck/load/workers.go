@@ -1,0 +1,107 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	_ "embed" // for the Python worker
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+)
+
+// Work is a worker process: it does the jobs of a space until it is killed, and prints
+// "finished" or "lost" with each job and token. worker.py is its twin.
+func Work(ctx context.Context, space string, report io.Writer) error {
+	c, err := shardline.Connect(ctx, nil, shardline.WithSpace(space))
+	if err != nil {
+		return err
+	}
+	for {
+		claim, err := c.Claim(ctx, anyJob, shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithMaxAge(lease))
+		if err != nil {
+			return err
+		}
+		id, token := claim.Tuple[1].(int64), newToken()
+		pause(ctx, rand.N(100*time.Millisecond))
+		outcome := "finished"
+		if err := claim.Finish(ctx, jobEffects(id, token).forLibrary()); errors.Is(err, shardline.ErrClaimLost) {
+			outcome = "lost"
+		} else if err != nil {
+			return err
+		}
+		if _, err := fmt.Fprintln(report, outcome, id, token); err != nil {
+			return err
+		}
+	}
+}
+
+// abuseWorker runs a worker process, perhaps freezes it until it has lost its claim,
+// and kills it.
+func (c *campaign) abuseWorker(language string) {
+	r := c.run
+	command := r.Workers[language]
+	worker := exec.Command(command[0], append(slices.Clone(command[1:]), c.clients[0].space)...)
+	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(r.Addrs, ","))
+	if r.Credentials != "" {
+		worker.Env = append(worker.Env, "SHARDLINE_CREDENTIALS="+r.Credentials)
+	}
+	var complaint bytes.Buffer
+	worker.Stderr = &complaint
+	report, err := worker.StdoutPipe()
+	if err == nil {
+		err = worker.Start()
+	}
+	if err != nil {
+		c.Violate(verdict.Checked, "starting a worker: %v", err)
+		return
+	}
+	go func() {
+		defer func() { _ = worker.Process.Kill() }()
+		pause(r.loading, time.Second+rand.N(3*time.Second))
+		if oneIn(2) {
+			_ = worker.Process.Signal(syscall.SIGSTOP)
+			pause(r.loading, lease+rand.N(lease))
+			_ = worker.Process.Signal(syscall.SIGCONT)
+			pause(r.loading, time.Second)
+		}
+	}()
+	for lines := bufio.NewScanner(report); lines.Scan(); {
+		var outcome string
+		var id, token int64
+		if _, err := fmt.Sscan(lines.Text(), &outcome, &id, &token); err != nil {
+			c.Violate(verdict.Checked, "a %s worker printed %q", language, lines.Text())
+		} else if outcome == "finished" {
+			c.Add("jobs done by "+language+" processes", 1)
+			c.finished(id, token)
+		} else {
+			c.refused(id, token)
+		}
+	}
+	if err := worker.Wait(); worker.ProcessState.Exited() {
+		// It may meet a full disk or find no node. The account of its jobs holds anyway.
+		c.Logf("a %s worker ended with %v: %s", language, err, lastLine(complaint.String()))
+	}
+	c.Add("worker processes ended", 1)
+}
+
+//go:embed worker.py
+var pythonWorker string
+
+// PythonWorker returns the command that runs Work's twin with this interpreter.
+func PythonWorker(python string) []string { return []string{python, "-c", pythonWorker} }
+
+func lastLine(text string) string {
+	text = strings.TrimSpace(text)
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}

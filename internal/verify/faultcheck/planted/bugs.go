@@ -1,0 +1,26 @@
+package planted
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+)
+
+var (
+	lost      = []verdict.Promise{verdict.Durable, verdict.TrueNone, verdict.Linearizable}
+	repeated  = []verdict.Promise{verdict.Once, verdict.OneAnswer, verdict.OneResult, verdict.Linearizable}
+	falseNone = []verdict.Promise{verdict.TrueNone, verdict.Linearizable}
+)
+
+// Bugs are all the planted bugs. Each package of the product has its own file of them.
+var Bugs = slices.Concat(
+	catalogBugs,
+	consensusBugs,
+	exporterBugs,
+	gatewayBugs,
+	httpapiBugs,
+	leaderBugs,
+	machineBugs,
+	storeBugs,
+	walBugs,
+)

@@ -1,0 +1,16 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+var consensusBugs = []Bug{
+	{
+		Name:   "older-disk-trusted",
+		edits:  []edit{{"internal/core/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, uint8(h.log.Trust()))", ""}},
+		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+	},
+	{
+		Name:   "second-older-disk-vouches",
+		edits:  []edit{{"internal/core/consensus/vouch.go", "return v.answers[m.ID].sound })", "return v.answers[m.ID].term > 0 })"}},
+		faults: "two-disks", flags: []string{"--replicas=5", "--shards=16"}, breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
+	},
+}

@@ -1,0 +1,9 @@
+package planted
+
+var httpapiBugs = []Bug{
+	{
+		Name:   "http-ignores-ids",
+		edits:  []edit{{"internal/server/httpapi/requests.go", `if r.Name == "" {`, `if r.Name = ""; false {`}},
+		faults: "drop-replies", breaks: repeated,
+	},
+}

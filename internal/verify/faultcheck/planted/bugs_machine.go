@@ -1,0 +1,41 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+var machineBugs = []Bug{
+	{
+		Name:   "library-ids-left-out-of-snapshots",
+		edits:  []edit{{"internal/core/shard/machine/persist.go", "m.store.Put(noSpace, record.key(), m.encode(record))", ""}},
+		faults: "late-retries", breaks: repeated,
+	},
+	{
+		Name: "named-ids-left-out-of-snapshots",
+		edits: []edit{
+			{"internal/core/shard/machine/machine.go", "type Machine struct {", "type Machine struct {\nnames map[string][]byte"},
+			{"internal/core/shard/machine/machine.go", "m.load()", "m.load()\nm.names = map[string][]byte{}"},
+			{"internal/core/shard/machine/requests.go", "m.store.Get(c.Space, prefix+c.Name)", "m.names[prefix+c.Name]"},
+			{"internal/core/shard/machine/requests.go", "m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))", "m.names[prefix+c.Name] = m.encode(&namedRecord{c.Digest, *outcome})"},
+		},
+		faults: "rolling-restart", breaks: repeated,
+	},
+	{
+		Name:   "late-finish-accepted",
+		edits:  []edit{{"internal/core/shard/machine/claims.go", "claim := m.claims.get(c.Claim)\n", "claim := m.claims.get(c.Claim)\nif claim == nil && c.Kind == command.Finish {\nclaim = &Claim{Bag: store.NewBagKey(c.Space, 0, nil), tally: new(uint64)}\n}\n"}},
+		faults: "", breaks: repeated,
+	},
+	{
+		Name:   "outbox-delivers-twice",
+		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.Position+uint64(i) != received+1 {", "if received = min(received, c.Position+uint64(i)-1); c.Position+uint64(i) != received+1 {"}},
+		faults: "failovers", breaks: repeated,
+	},
+	{
+		Name:   "wait-ignores-deliveries",
+		edits:  []edit{{"internal/core/shard/machine/claims.go", "posted.Letter.Space == space && ", "false && "}},
+		faults: "delay,slow-links", breaks: []verdict.Promise{verdict.OneResult},
+	},
+	{
+		Name:   "acknowledged-take-runs-again",
+		edits:  []edit{{"internal/core/shard/machine/requests.go", "m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))", "_ = refusal\nm.store.Delete(c.Space, namePrefix+c.Name)"}},
+		faults: "", breaks: []verdict.Promise{verdict.OneAnswer},
+	},
+}

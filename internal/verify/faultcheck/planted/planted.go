@@ -1,0 +1,84 @@
+// Package planted shows that the fault check can fail. It builds the product with one
+// bug at a time, through `go build -overlay`, and expects the check to report it.
+package planted
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/verify/faultcheck"
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+)
+
+// Bug is a change to the product's source, and the run that should expose it.
+type Bug struct {
+	Name  string
+	edits []edit
+	// faults are those that matter to the bug. Leaving out the rest only saves time.
+	faults string
+	// flags are further flags of the check.
+	flags []string
+	// breaks are the promises of which one must be reported. Any other failure, such as
+	// a node that does not start, would prove nothing.
+	breaks []verdict.Promise
+}
+
+// edit replaces text that occurs exactly once in a file.
+type edit struct{ file, old, new string }
+
+// Catch runs the check against the bug in the empty folder dir, from the root of the
+// checkout, and returns the violation that gave the bug away.
+func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error) {
+	overlay, err := b.writeOverlay(dir)
+	if err != nil {
+		return "", err
+	}
+	node, err := faultcheck.Build(ctx, dir, faultcheck.NodeProgram, "-overlay", overlay)
+	if err != nil {
+		return "", err
+	}
+	check, err := faultcheck.Build(ctx, dir, "cmd/faultcheck", "-overlay", overlay) // for bugs in the library
+	if err != nil {
+		return "", err
+	}
+	args := []string{"--node-binary", node, "--dir", filepath.Join(dir, "run"), "--faults", b.faults, "--duration=2m", "--jobs=300"}
+	output, err := exec.CommandContext(ctx, check, append(args, b.flags...)...).CombinedOutput()
+	for line := range strings.Lines(string(output)) {
+		if slices.ContainsFunc(b.breaks, func(p verdict.Promise) bool { return strings.Contains(line, "BROKEN "+string(p)+":") }) {
+			return strings.TrimSpace(line), nil
+		}
+	}
+	return "", errors.Join(fmt.Errorf("the check reported none of %v; see %s", b.breaks, dir), err)
+}
+
+func (b Bug) writeOverlay(dir string) (path string, err error) {
+	replace := map[string]string{}
+	for _, e := range b.edits {
+		source, changed := e.file, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		if replace[e.file] != "" {
+			source = changed
+		}
+		content, err := os.ReadFile(source)
+		if err != nil {
+			return "", err
+		}
+		if n := bytes.Count(content, []byte(e.old)); n != 1 {
+			return "", fmt.Errorf("%s has %q %d times, not once; plant the bug anew", e.file, e.old, n)
+		}
+		if err := os.WriteFile(changed, bytes.Replace(content, []byte(e.old), []byte(e.new), 1), 0o600); err != nil {
+			return "", err
+		}
+		replace[e.file] = changed
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	path = filepath.Join(dir, "overlay.json")
+	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
+}

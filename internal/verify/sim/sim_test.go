@@ -1,0 +1,75 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/internal/verify/sim"
+)
+
+var (
+	seed  = flag.Uint64("seed", 0, "replay this one seed and print its story")
+	seeds = flag.Uint64("seeds", 60, "how many seeds to run")
+	first = flag.Uint64("first", 1, "the first of them")
+)
+
+func TestSimulation(t *testing.T) {
+	if *seed != 0 {
+		_, err := sim.Run(*seed, os.Stdout)
+		require.NoError(t, err)
+		return
+	}
+	var mu sync.Mutex
+	var simulated time.Duration
+	counts := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *first; seed < *first+*seeds; seed++ {
+		group.Go(func() error {
+			report, err := sim.Run(seed, nil)
+			if err != nil {
+				t.Errorf("seed %d failed %v\nreplay: go test ./internal/verify/sim -run Simulation -seed %d", seed, err, seed)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			simulated += report.Time
+			for name, count := range report.Counts {
+				counts[name] += count
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%d seeds, %v of simulated time", *seeds, simulated.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%10d %s", counts[name], name)
+	}
+	if *seeds >= 60 {
+		for _, rare := range []string{"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full"} {
+			require.Positive(t, counts[rare], "no run reached: %s", rare)
+		}
+	}
+}
+
+func TestReplayIsExact(t *testing.T) {
+	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			once, err := sim.Run(seed, nil)
+			again, errAgain := sim.Run(seed, io.Discard)
+			require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))
+			require.Equal(t, once, again)
+		})
+	}
+}
