@@ -34,6 +34,8 @@ type Config struct {
 	// Credentials is the path of the node's credentials. With it, every connection
 	// needs TLS, and a token or a node's certificate.
 	Credentials string
+	// TrustLocalUsers lets every user of the machine use a node that has no Credentials.
+	TrustLocalUsers bool
 	// MemoryBytes is what the whole node may use.
 	MemoryBytes int64
 	// Opened, if set, is called once the data folder is locked and open.
@@ -75,7 +77,7 @@ func (c *Config) complete() error {
 	for _, addr := range c.Node.Join {
 		err = errors.Join(err, c.checkAddr("--join", addr))
 	}
-	return err
+	return errors.Join(err, c.checkUserSupport())
 }
 
 func unspecified(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

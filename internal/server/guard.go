@@ -10,8 +10,12 @@ import (
 	"github.com/shardline/shardline/internal/server/httpapi"
 )
 
-// monitoringPaths are answered even by a node that is full of clients.
-var monitoringPaths = []string{"/healthz", "/readyz", "/metrics"}
+// despite lists the paths that are answered even on a connection that has been refused,
+// because the node is full of clients or belongs to another user.
+var despite = map[errcode.Code][]string{
+	errcode.Overloaded: {"/healthz", "/readyz", "/metrics"},
+	errcode.Forbidden:  {"/healthz", "/readyz"},
+}
 
 // guard keeps other sites' pages from using the node through a visitor's browser.
 func (w *web) guard(next http.Handler) http.Handler {
@@ -19,7 +23,7 @@ func (w *web) guard(next http.Handler) http.Handler {
 		out.Header().Set("X-Content-Type-Options", "nosniff")
 		out.Header().Set("X-Frame-Options", "DENY")
 		refusal, _ := r.Context().Value(refusalKey{}).(*errcode.Error)
-		if refusal != nil && refusal.Code == errcode.Overloaded && slices.Contains(monitoringPaths, r.URL.Path) {
+		if refusal != nil && slices.Contains(despite[refusal.Code], r.URL.Path) {
 			out.Header().Set("Connection", "close")
 			refusal = nil
 		}

@@ -74,6 +74,7 @@ func (o *serveOptions) keptFlags() *pflag.FlagSet {
 	set.StringVar(&config.Node.Addr, "advertise", "", "host:port that others reach this node at (default --listen)")
 	set.StringSliceVar(&config.Node.Join, "join", nil, "addresses of other members, separated by commas")
 	set.Var((*pathFlag)(&config.Credentials), "credentials", "the node.json from 'shardline credentials create'; turns on TLS and tokens")
+	set.BoolVar(&config.TrustLocalUsers, "trust-local-users", false, "without --credentials: serve every user of this machine, not only the node's own")
 	set.StringVar(&config.Node.Zone, "zone", "", "the node's rack or zone; a shard's replicas go to different ones")
 	set.BoolVar(&config.Node.GatewayOnly, "gateway-only", false, "serve clients and hold no replicas")
 	set.Var((*sizeFlag)(&config.MemoryBytes), "memory", "memory that the node may use")

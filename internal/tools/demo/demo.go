@@ -56,7 +56,7 @@ func Run(ctx context.Context, binary string, out io.Writer, terminal bool) (err 
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Dir: dir}); err != nil {
+	if d.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Dir: dir, Disposable: true}); err != nil {
 		return err
 	}
 	defer d.cluster.Stop()

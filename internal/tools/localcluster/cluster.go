@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/sys/sockowner"
 )
 
 // Options describe a cluster. Only Dir is required.
@@ -43,6 +44,9 @@ type Options struct {
 	MemoryDir string
 	// TLS verifies the nodes. It is needed when Args has --credentials.
 	TLS *tls.Config
+	// Disposable says that the cluster holds nobody's data, so it may run even on a system
+	// where nodes cannot keep other users out.
+	Disposable bool
 }
 
 // Cluster is a set of node processes, which end when this process does. Its
@@ -70,6 +74,12 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	addrs, err := chooseAddrs(o)
 	if err != nil {
 		return nil, err
+	}
+	if err := requireUnused(addrs); err != nil {
+		return nil, err
+	}
+	if o.Disposable && sockowner.Supported() != nil {
+		o.Args = append(slices.Clip(o.Args), "--trust-local-users")
 	}
 	transport := &http.Transport{TLSClientConfig: o.TLS, DisableKeepAlives: true}
 	c := &Cluster{options: o, addrs: addrs, probes: &http.Client{Transport: transport, Timeout: time.Second}}
@@ -135,7 +145,7 @@ func nodeName(i int) string { return "node" + strconv.Itoa(i) }
 // await polls until all the nodes answer path, and fails as soon as one exits.
 func (c *Cluster) await(ctx context.Context, path string, nodes []*process) error {
 	for waiting := nodes; len(waiting) > 0; {
-		ok := c.answers(ctx, waiting[0].addr, path)
+		ok := c.answers(ctx, waiting[0], path)
 		for _, node := range nodes {
 			if !node.running() {
 				return fmt.Errorf("the node at %s stopped (%s): %s", node.addr, node.command.ProcessState, node.logTail())
@@ -152,12 +162,13 @@ func (c *Cluster) await(ctx context.Context, path string, nodes []*process) erro
 	return nil
 }
 
-func (c *Cluster) answers(ctx context.Context, addr, path string) bool {
+// answers is false if the answer names another process, which took the node's port first.
+func (c *Cluster) answers(ctx context.Context, node *process, path string) bool {
 	scheme := "http://"
 	if c.options.TLS != nil {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+addr+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+node.addr+path, nil)
 	if err != nil {
 		return false
 	}
@@ -166,7 +177,8 @@ func (c *Cluster) answers(ctx context.Context, addr, path string) bool {
 		return false
 	}
 	_ = response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	pid := response.Header.Get("Shardline-Pid")
+	return response.StatusCode == http.StatusOK && (pid == "" || pid == strconv.Itoa(node.command.Process.Pid))
 }
 
 // Addrs returns the nodes' addresses, in order.

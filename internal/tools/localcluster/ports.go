@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // Free ports are picked below the range that kernels give to outgoing connections,
@@ -48,6 +49,18 @@ func chooseAddrs(o Options) ([]string, error) {
 		}
 	}
 	return addrs[:o.Nodes], os.WriteFile(path, []byte(strings.Join(addrs, "\n")+"\n"), 0o600)
+}
+
+// requireUnused fails if a program listens on one of addrs. The other nodes would try to
+// join it.
+func requireUnused(addrs []string) error {
+	for _, addr := range addrs {
+		if conn, err := net.DialTimeout("tcp", addr, time.Second); err == nil {
+			_ = conn.Close()
+			return fmt.Errorf("%s is in use, perhaps by another cluster; stop that, or choose another --port", addr)
+		}
+	}
+	return nil
 }
 
 // FreeAddr returns a loopback address that nothing listens on.
