@@ -1,3 +1,4 @@
+import asyncio
 import gc
 import socket
 import threading
@@ -119,3 +120,17 @@ def test_a_node_that_is_slow_to_greet_is_given_longer_each_time():
             sock, welcome = opening.result()
     sock.close()
     assert welcome == {"cluster": 7}
+
+
+def test_the_space_comes_from_the_environment(shardline_cluster, space, monkeypatch):
+    async def name_under_asyncio():
+        async with await shardline.aio.connect(shardline_cluster.nodes) as opened:
+            return opened.name
+
+    monkeypatch.setenv("SHARDLINE_SPACE", space.name)
+    space.out("receptor", "kinase")
+    with shardline.connect(shardline_cluster.nodes) as opened:
+        assert opened.try_read("receptor", str) == ("receptor", "kinase")
+    assert asyncio.run(name_under_asyncio()) == space.name
+    with shardline.connect(shardline_cluster.nodes, space="default") as opened:
+        assert opened.name == "default"

@@ -310,3 +310,11 @@ def test_frames_may_arrive_in_pieces(script):
         assert call.reply is None
         script.engine.received(bytes([byte]))
     assert call.parse(call.reply) == ("job", 1)
+
+
+def test_a_named_take_that_wins_during_a_close_is_not_reported_as_refused(script):
+    take = script.take(name="w1")
+    request = script.sent_one()
+    script.engine.close()
+    script.reply(request, tuples=JOB, count=1)
+    assert take.parse(take.reply) == ("job", 1)

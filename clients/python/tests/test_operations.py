@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 import shardline
-from shardline import ANY, aio
+from shardline import ANY, _wire, aio
+from shardline._link import Link
 
 
 class Driven:
@@ -261,3 +262,53 @@ def test_spaces(space):
 def test_a_bad_argument_is_named(space, bad):
     with pytest.raises(shardline.Invalid, match=next(iter(bad))):
         space.claim("job", int, **bad)
+
+
+def test_a_batch_of_more_small_tuples_than_a_request_holds(space):
+    trials = [("trial", i) for i in range(300_000)]
+    with pytest.raises(shardline.TooLarge):
+        space.out_many(trials, id="trials")
+    space.out_many(trials)
+    assert space.count("trial", int).waiting == len(trials)
+
+
+@pytest.mark.parametrize("error", [shardline.DiskFull, shardline.Timeout, shardline.Closed])
+def test_an_operation_that_stops_partway_does_not_say_that_nothing_changed(
+    space, error, monkeypatch
+):
+    def stop_after(requests):
+        def submit(link, call):
+            nonlocal requests
+            requests -= 1
+            if requests < 0:
+                raise error("no more")
+            real_submit(link, call)
+
+        monkeypatch.setattr(Link, "submit", submit)
+
+    real_submit = Link.submit
+    monkeypatch.setattr(_wire, "MAX_REQUEST_TUPLES", 2)
+    monkeypatch.setattr(_wire, "MAX_BATCH_TUPLES", 1)
+    jobs = [("job", i) for i in range(5)]
+    stop_after(0)
+    with pytest.raises(error):
+        space.out_many(jobs)
+    stop_after(1)
+    with pytest.raises(shardline.OutcomeUnknown, match="2 tuples were stored"):
+        space.out_many(jobs)
+    stop_after(3)
+    for job in space.claim_many("job", int, limit=5, tries=1):
+        job.fail("bad")
+    stop_after(2)
+    with pytest.raises(shardline.OutcomeUnknown, match="1 jobs were put back"):
+        space.requeue("job", int)
+    monkeypatch.undo()
+    assert space.count("job", int) == (1, 0, 1)
+
+
+@pytest.mark.parametrize("last", [[("result", None)], [("result", bytes(1_000_000))] * 5])
+def test_refused_results_are_not_written_with_the_job(space, last):
+    space.out("job", 1)
+    with space.claim("job", int) as job, pytest.raises(shardline.Refused):
+        job.out_many([("result", 1), *last])
+    assert space.count("result", ANY).waiting == 0

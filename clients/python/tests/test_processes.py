@@ -144,6 +144,29 @@ def test_a_space_can_be_passed_to_a_process_pool(space, method):
     assert sorted(space.scan("result", int)) == [("result", i) for i in range(200)]
 
 
+def finish(job: shardline.Job):
+    with job:
+        job.out("result", job.tuple[1])
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_jobs_can_be_passed_to_a_process_pool(space, method):
+    space.out_many(("job", i) for i in range(20))
+    with multiprocessing.get_context(method).Pool(2) as pool:
+        pool.map(finish, space.claim_many("job", int, limit=5))
+        list(pool.imap(finish, space.jobs("job", int, until_done=True)))
+    assert sorted(space.scan("result", int)) == [("result", i) for i in range(20)]
+    assert space.count("job", int) == (0, 0, 0)
+
+
+def test_a_result_that_a_child_would_lose_is_refused(space):
+    space.out("job", 1)
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        with pytest.raises(shardline.Invalid, match="another"), space.claim("job", int) as job:
+            pool.apply(job.out, ("result", 1))
+        assert space.count("job", int) == (1, 0, 0)
+
+
 def test_a_sigterm_that_does_not_interrupt_the_main_thread_still_ends_the_process(space, spawn):
     space.out("job", 1)
     worker = spawn("""

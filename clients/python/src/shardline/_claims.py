@@ -13,7 +13,7 @@ from . import _operations, _wire
 from ._call import Call, ignore
 from ._fields import Tuple, encode_pattern, encode_tuple
 from ._log import warn
-from ._operations import Fields, new_call
+from ._operations import Batch, Fields, new_call
 from ._wire import ClaimID, Message
 from .errors import (
     ClaimLost,
@@ -88,9 +88,10 @@ class BaseJob:
         self.failures = claimed.failures
         self._claimed = claimed
         self._loop = loop
-        self._pid = os.getpid()
+        # The process whose `with` block will end the job.
+        self._block_pid: int | None = None
         self._ended = False
-        self._outs = bytearray()
+        self._outs = Batch()
         self._updates: list[Message] = []
 
     def __repr__(self) -> str:
@@ -106,9 +107,9 @@ class BaseJob:
         self._add(encode_tuple(fields))
 
     def out_many(self, tuples: Iterable[Fields]) -> None:
-        """Add several tuples to write when the job is finished."""
-        for fields in tuples:
-            self._add(encode_tuple(fields))
+        """Add several tuples to write when the job is finished. A refusal adds none."""
+        encoded = [encode_tuple(fields) for fields in tuples]
+        self._add(b"".join(encoded), len(encoded))
 
     def update(self, change: Update) -> None:
         """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""
@@ -120,15 +121,20 @@ class BaseJob:
             raise TooLarge(f"one job may have {_wire.MAX_UPDATES} updates")
         self._updates.append(message)
 
-    def _add(self, encoded: bytes) -> None:
+    def _add(self, encoded: bytes, count: int = 1) -> None:
         self._check_open()
-        if len(self._outs) + len(encoded) > _wire.MAX_REQUEST_BYTES:
-            raise TooLarge(f"one job's results may take {_wire.MAX_REQUEST_BYTES} bytes")
-        self._outs += encoded
+        if not self._outs.has_room(len(encoded), count):
+            raise TooLarge(f"one job's results may have {Batch.LIMITS}")
+        self._outs.add(encoded, count)
 
     def _check_open(self) -> None:
         if self._ended:
             raise ClaimLost("the job has already ended")
+        if self._block_pid not in (None, os.getpid()):
+            raise Invalid(
+                "another process is inside `with job:`, and would not see this result; "
+                "return it to that process, or move `with job:` into this one"
+            )
 
     def _request(self, op: int) -> Message:
         return {"op": op, "space": self._claimed.space, "claim": self._claimed.claim}
@@ -141,8 +147,8 @@ class BaseJob:
 
     def _finish(self, name: str | None) -> Call[bool]:
         request = self._request(_wire.FINISH)
-        if self._outs:
-            request["tuples"] = bytes(self._outs)
+        if self._outs.count:
+            request["tuples"] = bytes(self._outs.encoded)
         if self._updates:
             request["updates"] = list(self._updates)
         call = new_call(None, request, self._note_end, name)
@@ -162,11 +168,14 @@ class BaseJob:
     def _renew(self) -> Call[None]:
         return new_call(None, self._request(_wire.RENEW), ignore)
 
-    # The end of a `with` block.
+    # The `with` block.
+
+    def _enter_block(self) -> None:
+        self._block_pid = os.getpid()
 
     def _ends_here(self) -> bool:
         """A forked child that leaves its parent's `with` block must not end the job."""
-        return not self._ended and self._pid == os.getpid()
+        return not self._ended and self._block_pid == os.getpid()
 
     def _abort_block(self, error: BaseException) -> Call[bool]:
         if _is_jobs_fault(error):
@@ -243,7 +252,8 @@ class JobLoop:
             )
 
     def claim_next_with(self, claimed: Claimed, finish: Call[Any]) -> None:
-        if self._prompt and claimed is self._current and self.remaining != 0:
+        in_loop = claimed is self._current and self._pid == os.getpid()
+        if self._prompt and in_loop and self.remaining != 0:
             self._current = None  # a finish that is tried again must not claim a second job
             finish.request["pattern"], finish.request["lease"] = self._pattern, self._terms
             finish.spare = self._spare

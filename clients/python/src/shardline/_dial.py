@@ -45,6 +45,10 @@ def find_target(addresses: Addresses, token: str | None, credentials: Path) -> T
     return Target(cleaned, token or os.environ.get("SHARDLINE_TOKEN") or saved.token, saved.ca)
 
 
+def find_space(name: str | None) -> str:
+    return (os.environ.get("SHARDLINE_SPACE") or "default") if name is None else name
+
+
 def _read_connection_file(path: str | os.PathLike[str]) -> Target:
     import json
 

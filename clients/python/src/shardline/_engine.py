@@ -272,7 +272,7 @@ class Engine:
             self._cancel(call.companion)
         if isinstance(outcome, errors.ShardlineError):
             self._tell(call, outcome)
-        elif call.request["op"] in _wire.TAKES and (call.orphaned or self.closing):
+        elif _can_put_back(call.request) and (call.orphaned or self.closing):
             self._tell(call, errors.Closed("the client was closed"))
             self.holdings.put_back(call, outcome)
             return
@@ -347,6 +347,11 @@ class Engine:
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)
+
+
+def _can_put_back(request: Message) -> bool:
+    """A named take's answer stays with its name, so it must not be reported as refused."""
+    return request["op"] in _wire.TAKES and "name" not in request
 
 
 def _hint_key(request: Message) -> tuple[object, ...]:

@@ -41,6 +41,26 @@ class ParkedJob(NamedTuple):
     error: str
 
 
+class Batch:
+    """The encoded tuples of one request."""
+
+    LIMITS = f"{_wire.MAX_REQUEST_TUPLES} tuples and {_wire.MAX_REQUEST_BYTES} bytes"
+
+    def __init__(self) -> None:
+        self.encoded = bytearray()
+        self.count = 0
+
+    def has_room(self, size: int, count: int = 1) -> bool:
+        return (
+            len(self.encoded) + size <= _wire.MAX_REQUEST_BYTES
+            and self.count + count <= _wire.MAX_REQUEST_TUPLES
+        )
+
+    def add(self, encoded: bytes, count: int = 1) -> None:
+        self.encoded += encoded
+        self.count += count
+
+
 def lookup(space: str) -> Call[int]:
     return Call(
         {"op": _wire.SPACE, "name": check_name("space", space)}, operator.itemgetter("space")
@@ -58,21 +78,27 @@ def out(space: str, fields: Fields, name: str | None) -> Call[None]:
     return new_call(space, {"op": _wire.OUT, "tuples": encode_tuple(fields)}, ignore, name)
 
 
-def out_many(space: str, tuples: Iterable[Fields], name: str | None) -> list[Call[None]]:
-    """Check every tuple before any is sent, and split them into requests that fit."""
-    batches = [bytearray()]
+def out_many(space: str, tuples: Iterable[Fields], name: str | None) -> list[Call[int]]:
+    """Check every tuple before any is sent, and split them into requests that fit.
+
+    Each call's result is the number of tuples that it stored.
+    """
+    batches = [Batch()]
     for index, fields in enumerate(tuples):
         try:
             encoded = encode_tuple(fields)
         except (Invalid, TooLarge) as error:
             raise type(error)(f"tuple {index}: {error}") from None
-        if len(batches[-1]) + len(encoded) > _wire.MAX_REQUEST_BYTES:
-            batches.append(bytearray())
-        batches[-1] += encoded
+        if not batches[-1].has_room(len(encoded)):
+            batches.append(Batch())
+        batches[-1].add(encoded)
     if name is not None and len(batches) > 1:
-        raise TooLarge(f"the tuples of one request ID may take {_wire.MAX_REQUEST_BYTES} bytes")
-    requests = ({"op": _wire.OUT, "tuples": batch} for batch in batches if batch)
-    return [new_call(space, request, ignore, name) for request in requests]
+        raise TooLarge(f"one request ID may cover {Batch.LIMITS}")
+    return [_out_batch(space, batch, name) for batch in batches if batch.count]
+
+
+def _out_batch(space: str, batch: Batch, name: str | None) -> Call[int]:
+    return new_call(space, {"op": _wire.OUT, "tuples": batch.encoded}, lambda _: batch.count, name)
 
 
 def match(space: str, op: int, pattern: Fields, name: str | None = None) -> Call[Tuple]:

@@ -11,10 +11,11 @@ from . import _claims, _operations, _wire
 from ._call import Call, ignore, seconds
 from ._claims import BaseJob, Claimed, JobLoop
 from ._client import Client
-from ._dial import Addresses, Path, find_target
+from ._dial import Addresses, Path, find_space, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple, encode_pattern
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from ._progress import Progress
 from ._scan import Scan
 from .errors import ShardlineError, Timeout
 from .updates import Update
@@ -25,14 +26,14 @@ T = TypeVar("T")
 async def connect(
     addresses: Addresses = None,
     *,
-    space: str = "default",
+    space: str | None = None,
     token: str | None = None,
     credentials: Path = None,
     timeout: float | None = 10.0,
 ) -> Space:
-    opened = Space(Client(find_target(addresses, token, credentials)), space)
+    opened = Space(Client(find_target(addresses, token, credentials)), find_space(space))
     try:
-        await opened._run(_operations.greeting(space), timeout)
+        await opened._run(_operations.greeting(opened.name), timeout)
     except BaseException:
         await opened.close()
         raise
@@ -66,8 +67,9 @@ class Space:
     async def out_many(
         self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
     ) -> None:
-        for call in _operations.out_many(self.name, tuples, id):
-            await self._run(call, timeout)
+        with Progress("tuples were stored") as stored:
+            for call in _operations.out_many(self.name, tuples, id):
+                stored.count += await self._run(call, timeout)
 
     async def take(
         self, *pattern: object, id: str | None = None, timeout: float | None = None
@@ -186,12 +188,14 @@ class Space:
 
     async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
         # Workers may park them again meanwhile, so stop at the number parked now.
-        parked, moved = (await self.count(*pattern, timeout=timeout)).parked, 0
-        while moved < parked and (
-            n := await self._run(_operations.requeue(self.name, pattern), timeout)
-        ):
-            moved += n
-        return moved
+        parked = (await self.count(*pattern, timeout=timeout)).parked
+        with Progress("jobs were put back") as moved:
+            while moved.count < parked:
+                batch = await self._run(_operations.requeue(self.name, pattern), timeout)
+                if batch == 0:
+                    break
+                moved.count += batch
+        return moved.count
 
     async def wait(self, *pattern: object, timeout: float | None = None) -> None:
         await self._run(_operations.wait(self.name, pattern), timeout)
@@ -268,6 +272,7 @@ class Job(BaseJob):
         await self._run(self._renew(), timeout)
 
     async def __aenter__(self) -> Job:
+        self._enter_block()
         return self
 
     async def __aexit__(

@@ -48,7 +48,7 @@ class IDMismatch(Refused):
 
 
 class ClaimLost(Refused):
-    """The claim ran out or has already ended, so its results were not written."""
+    """The claim ran out or has already ended, so this call wrote nothing."""
 
     code = "claim_lost"
 
@@ -108,7 +108,7 @@ class Unavailable(ShardlineError, ConnectionError):
 
 
 class OutcomeUnknown(ShardlineError):
-    """The request may or may not have taken effect."""
+    """The request may have taken effect, in whole or in part."""
 
     code = "outcome_unknown"
 
