@@ -113,9 +113,10 @@ func serveBags(x *exchange) error {
 	for _, space := range spaces {
 		names[space.ID] = space.Name
 	}
+	appendPattern := newPrinter(x.r.FormValue("exact") == "true")
 	locate := func(space uint64, pattern []byte) (located, bool) {
 		name, exists := names[space]
-		return located{name, notation.AppendJSON(nil, pattern), notation.Text(pattern)}, exists
+		return located{name, appendPattern(nil, pattern), notation.Text(pattern)}, exists
 	}
 	reply := struct {
 		admin.Bags

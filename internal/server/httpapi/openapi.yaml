@@ -25,6 +25,7 @@ paths:
                 tuples: {$ref: "#/components/schemas/Tuples"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -46,6 +47,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -67,6 +69,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -87,6 +90,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -107,6 +111,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Match"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -133,6 +138,7 @@ paths:
                 initial: {$ref: "#/components/schemas/Tuple"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Updated"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -157,6 +163,7 @@ paths:
                 tries: {type: integer, minimum: 1, default: 5, description: This many failed tries park the job.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Claimed"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -180,6 +187,7 @@ paths:
                 updates: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Update"}}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -200,6 +208,7 @@ paths:
                 claim: {$ref: "#/components/schemas/ClaimID"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -221,6 +230,7 @@ paths:
                 error: {type: string, description: The first 4 KiB are kept.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Failed"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -241,6 +251,7 @@ paths:
                 claim: {$ref: "#/components/schemas/ClaimID"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -261,6 +272,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -282,6 +294,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: From the previous page.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -303,6 +316,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 cursor: {type: string, nullable: true, description: From the previous page.}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/ParkedPage"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -324,6 +338,7 @@ paths:
                 max: {$ref: "#/components/schemas/Max"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Requeued"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -344,6 +359,7 @@ paths:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -395,6 +411,7 @@ paths:
     get:
       operationId: bags
       summary: The largest bags and the most awaited patterns.
+      parameters: [{name: exact, in: query, schema: {$ref: "#/components/schemas/Exact"}}]
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Bags"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -433,6 +450,7 @@ components:
       items: {anyOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Wildcard"}]}
     ID: {type: string, minLength: 1, maxLength: 256, description: "With it, a repeated request takes effect once and gets the same answer."}
     Timeout: {type: integer, minimum: 0, description: "Without it, in, rd, update, claim and wait have no limit, and the rest have 30 s."}
+    Exact: {type: boolean, default: false, description: "Print large ints and whole floats as objects, which JavaScript can send back unchanged."}
     Max: {type: integer, minimum: 1, maximum: 65536, description: The most that the reply may hold; up to 1024 for a claim.}
     ClaimID: {type: string}
     Position: {type: integer, minimum: 0, maximum: 63}

@@ -21,7 +21,7 @@ import (
 type operation struct {
 	op    wire.Op
 	read  readers
-	reply func(*wire.Request, *wire.Reply) json.RawMessage
+	reply func(printer, *wire.Request, *wire.Reply) json.RawMessage
 }
 
 type readers []func(*members, *wire.Request)
@@ -33,22 +33,22 @@ const (
 )
 
 var operations = map[string]operation{
-	"out":     {wire.OpOut, readers{requireTuples, readTuples, readID}, replyEmpty},
-	"in":      {wire.OpIn, readers{readPattern, readMax, readID}, replyTuples},
-	"inp":     {wire.OpInp, readers{readPattern, readMax, readID}, replyTuples},
-	"rd":      {wire.OpRd, readers{readPattern, ignoreID}, replyTuples},
-	"rdp":     {wire.OpRdp, readers{readPattern, ignoreID}, replyTuples},
-	"update":  {wire.OpUpdate, readers{readUpdate, readID}, replyUpdate},
-	"claim":   {wire.OpClaim, readers{readPattern, readLease, readID}, replyClaims},
-	"finish":  {wire.OpFinish, readers{readClaim, readTuples, readUpdates, readID}, replyEmpty},
-	"release": {wire.OpRelease, readers{readClaim, readID}, replyEmpty},
-	"fail":    {wire.OpFail, readers{readClaim, readError, readID}, replyFail},
-	"renew":   {wire.OpRenew, readers{readClaim, ignoreID}, replyEmpty},
-	"count":   {wire.OpCount, readers{readPattern, ignoreID}, replyCounts},
-	"scan":    {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, replyPage},
-	"parked":  {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, replyParked},
-	"requeue": {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, replyRequeued},
-	"wait":    {wire.OpWait, readers{readPattern, ignoreID}, replyEmpty},
+	"out":     {wire.OpOut, readers{requireTuples, readTuples, readID}, printer.replyEmpty},
+	"in":      {wire.OpIn, readers{readPattern, readMax, readID}, printer.replyTuples},
+	"inp":     {wire.OpInp, readers{readPattern, readMax, readID}, printer.replyTuples},
+	"rd":      {wire.OpRd, readers{readPattern, ignoreID}, printer.replyTuples},
+	"rdp":     {wire.OpRdp, readers{readPattern, ignoreID}, printer.replyTuples},
+	"update":  {wire.OpUpdate, readers{readUpdate, readID}, printer.replyUpdate},
+	"claim":   {wire.OpClaim, readers{readPattern, readLease, readID}, printer.replyClaims},
+	"finish":  {wire.OpFinish, readers{readClaim, readTuples, readUpdates, readID}, printer.replyEmpty},
+	"release": {wire.OpRelease, readers{readClaim, readID}, printer.replyEmpty},
+	"fail":    {wire.OpFail, readers{readClaim, readError, readID}, printer.replyFail},
+	"renew":   {wire.OpRenew, readers{readClaim, ignoreID}, printer.replyEmpty},
+	"count":   {wire.OpCount, readers{readPattern, ignoreID}, printer.replyCounts},
+	"scan":    {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
+	"parked":  {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
+	"requeue": {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
+	"wait":    {wire.OpWait, readers{readPattern, ignoreID}, printer.replyEmpty},
 }
 
 func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(operations)), ", ") }
@@ -61,11 +61,13 @@ func waitsForMatch(op wire.Op) bool {
 func (o operation) serve(x *exchange) error {
 	request := &wire.Request{Op: o.op}
 	var timeout time.Duration
+	var exact bool
 	err := x.readBody(func(m *members) {
 		for _, read := range o.read {
 			read(m, request)
 		}
 		timeout = time.Duration(m.number("timeout_ms", 0, maxMillis)) * time.Millisecond
+		m.decode("exact", &exact, "true or false")
 	})
 	if err != nil {
 		return err
@@ -88,7 +90,7 @@ func (o operation) serve(x *exchange) error {
 	if x.r.Context().Err() != nil && x.putBack(request, reply) {
 		return errcode.New(errcode.Timeout, "the client hung up, so what it had taken was put back")
 	}
-	if write(x.w, http.StatusOK, o.reply(request, reply)) != nil {
+	if write(x.w, http.StatusOK, o.reply(newPrinter(exact), request, reply)) != nil {
 		x.putBack(request, reply)
 	}
 	return nil
@@ -155,7 +157,7 @@ func (x *exchange) insist(request *wire.Request) {
 			continue
 		} else if request.Op == wire.OpOut && code != errcode.NoSpace {
 			slog.Error("could not put back tuples taken by an HTTP client that hung up",
-				"error", err, "tuples", string(appendTuples(nil, request.Tuples)))
+				"error", err, "tuples", string(newPrinter(false).appendTuples(nil, request.Tuples)))
 		}
 		return
 	}

@@ -12,52 +12,60 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Each function here prints a reply as an HTTP body. json.Marshal would read every
-// printed tuple again, which takes longer than printing it.
+// printer appends the first tuple of a batch as JSON. Its methods print replies as HTTP bodies,
+// because json.Marshal would read every printed tuple again, which takes longer than printing it.
+type printer func(dst, batch []byte) []byte
 
-func replyEmpty(*wire.Request, *wire.Reply) json.RawMessage { return []byte("{}") }
+func newPrinter(exact bool) printer {
+	if exact {
+		return notation.AppendExactJSON
+	}
+	return notation.AppendJSON
+}
+
+func (printer) replyEmpty(*wire.Request, *wire.Reply) json.RawMessage { return []byte("{}") }
 
 // replyTuples has "tuples" if the request had "max", and "tuple" otherwise.
-func replyTuples(request *wire.Request, reply *wire.Reply) json.RawMessage {
+func (p printer) replyTuples(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	switch {
 	case request.Max > 0:
-		return append(appendTuples(begin(reply, `{"tuples":`), reply.Tuples), '}')
+		return append(p.appendTuples(begin(reply, `{"tuples":`), reply.Tuples), '}')
 	case len(reply.Tuples) > 0:
-		return append(notation.AppendJSON(begin(reply, `{"tuple":`), reply.Tuples), '}')
+		return append(p(begin(reply, `{"tuple":`), reply.Tuples), '}')
 	default:
 		return []byte(`{"tuple":null}`)
 	}
 }
 
-func replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+func (p printer) replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	body := fmt.Appendf(begin(reply, ""), `{"changed":%t,"tuple":`, reply.Changed)
-	return append(notation.AppendJSON(body, reply.Tuples), '}')
+	return append(p(body, reply.Tuples), '}')
 }
 
-func replyClaims(request *wire.Request, reply *wire.Reply) json.RawMessage {
+func (p printer) replyClaims(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	if request.Max == 0 {
-		return appendJobs(begin(reply, ""), request.Space, reply)
+		return p.appendJobs(begin(reply, ""), request.Space, reply)
 	}
-	return append(appendJobs(begin(reply, `{"claims":[`), request.Space, reply), "]}"...)
+	return append(p.appendJobs(begin(reply, `{"claims":[`), request.Space, reply), "]}"...)
 }
 
-func replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+func (printer) replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"parked":%t}`, reply.Changed)
 }
 
-func replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+func (printer) replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d}`, reply.Count, reply.Claimed, reply.Parked)
 }
 
-func replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
-	return append(appendTuples(append(beginPage(reply), `"tuples":`...), reply.Tuples), '}')
+func (p printer) replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(p.appendTuples(append(beginPage(reply), `"tuples":`...), reply.Tuples), '}')
 }
 
-func replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
-	return append(appendJobs(append(beginPage(reply), `"jobs":[`...), request.Space, reply), "]}"...)
+func (p printer) replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	return append(p.appendJobs(append(beginPage(reply), `"jobs":[`...), request.Space, reply), "]}"...)
 }
 
-func replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+func (printer) replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"requeued":%d}`, reply.Count)
 }
 
@@ -75,7 +83,7 @@ func beginPage(reply *wire.Reply) []byte {
 }
 
 // appendJobs appends an object for each tuple, with commas between them.
-func appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
+func (p printer) appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
 	notes := map[int]wire.Note{}
 	for _, note := range reply.Notes {
 		notes[int(note.Index)] = note
@@ -84,7 +92,7 @@ func appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
 		if dst = append(dst, '{'); len(reply.Claims) > 0 {
 			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: space, Claim: reply.Claims[i]})
 		}
-		dst = notation.AppendJSON(append(dst, `"tuple":`...), batch)
+		dst = p(append(dst, `"tuple":`...), batch)
 		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
 			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
 		}
@@ -96,10 +104,10 @@ func appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
 	return dst
 }
 
-func appendTuples(dst, batch []byte) []byte {
+func (p printer) appendTuples(dst, batch []byte) []byte {
 	dst = append(dst, '[')
 	for len(batch) > 0 {
-		dst = notation.AppendJSON(dst, batch)
+		dst = p(dst, batch)
 		if _, batch = tuple.Cut(batch); len(batch) > 0 {
 			dst = append(dst, ',')
 		}

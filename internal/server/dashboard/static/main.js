@@ -47,7 +47,7 @@ async function refresh() {
 
 // The time is when the request left, as shards that do not answer delay the reply.
 async function getBags() {
-  return { time: performance.now() / 1000, ...(await get("v1/bags", PATIENCE_SECONDS)) };
+  return { time: performance.now() / 1000, ...(await get("v1/bags?exact=true", PATIENCE_SECONDS)) };
 }
 
 function listProblems(status, bags) {
