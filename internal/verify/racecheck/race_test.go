@@ -1,0 +1,50 @@
+// Package racecheck runs real nodes and the Go library under the race detector. The
+// simulation cannot see a data race, because it takes every turn on one goroutine.
+package racecheck
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each benchmark starts three nodes of its own program, and checks every answer.
+var workloads = []string{
+	"campaign --jobs 5000 --kill-leader --restart-after 500ms",
+	"campaign --jobs 5000 --keyed --freeze-leader --restart-after 1s",
+	"hot --mode take",
+	"wildcard",
+	"storm --mode open",
+}
+
+func TestNodesAndClientsHaveNoDataRace(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "shardline")
+	build := exec.Command("go", "build", "-race", "-pgo=off", "-buildvcs=false", "-o", binary, "github.com/shardline/shardline/cmd/shardline")
+	build.Env = append(os.Environ(), "CGO_ENABLED=1")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "the race detector needs a C compiler: %s", output)
+
+	for _, workload := range workloads {
+		t.Run(workload, func(t *testing.T) {
+			dir := t.TempDir()
+			args := "bench " + workload + " --workers 64 --shards 8 --duration 3s --json"
+			bench := exec.CommandContext(t.Context(), binary, append(strings.Fields(args), "--data", dir)...)
+			// The nodes inherit this, and each process that sees a race writes a file.
+			bench.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(dir, "race"))
+			output, runErr := bench.CombinedOutput()
+			reports, err := filepath.Glob(filepath.Join(dir, "race.*"))
+			require.NoError(t, err)
+			for _, path := range reports {
+				report, err := os.ReadFile(path)
+				require.NoError(t, err)
+				t.Errorf("%s", report)
+			}
+			require.NoError(t, runErr, "%s", output)
+			require.Contains(t, string(output), `"verified":true`)
+		})
+	}
+}
