@@ -43,6 +43,7 @@ type Host struct {
 	// storeBusy holds the groups whose saved state is being installed or destroyed.
 	storeBusy map[uint32]bool
 	unvouched int
+	starts    starts
 
 	// Work lists, so that a turn costs only as much as happened in it.
 	dirty, ticking, applying []*replica
@@ -155,6 +156,7 @@ func (h *Host) Tick() {
 	h.tickSnapshots()
 	h.tickCatchups()
 	h.tickRetention()
+	h.tickStarts()
 }
 
 // sweep has one replica at a time speak up. It is the backstop for whatever a

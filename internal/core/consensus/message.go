@@ -42,6 +42,8 @@ const (
 	// msgPing and msgPong pace catchup.go. They belong to no group.
 	msgPing
 	msgPong
+	// msgStarts belongs to no group either. It goes before a message that brings starts; see starts.go.
+	msgStarts
 )
 
 // inDoubt is a heartbeat response's token; see message.
@@ -65,6 +67,8 @@ type message struct {
 	body                         []byte
 	// entries follow index.
 	entries []*pb.Entry
+	// starts is the body of a msgStarts that must be in the same packet.
+	starts []byte
 }
 
 func fromRaft(group uint32, m *pb.Message) message {
@@ -89,6 +93,9 @@ func (m *message) reply(kind pb.MessageType) message {
 
 func (m *message) maxSize() int {
 	size := messageOverhead + len(m.body)
+	if len(m.starts) > 0 {
+		size += messageOverhead + len(m.starts)
+	}
 	for _, e := range m.entries {
 		size += entryOverhead + len(e.Data)
 	}
@@ -96,6 +103,9 @@ func (m *message) maxSize() int {
 }
 
 func (m *message) append(b []byte) []byte {
+	if len(m.starts) > 0 {
+		b = (&message{kind: msgStarts, body: m.starts}).append(b)
+	}
 	var flag uint64
 	if m.flag {
 		flag = 1
@@ -202,6 +212,7 @@ type outbox struct {
 }
 
 func (h *Host) send(to NodeID, m message) {
+	h.attachStarts(&m)
 	box := h.outboxes[to]
 	if box == nil {
 		box = &outbox{node: to}
@@ -214,6 +225,7 @@ func (h *Host) send(to NodeID, m message) {
 }
 
 func (h *Host) sendBulk(to NodeID, m message) {
+	h.attachStarts(&m)
 	packet, _ := encodePacket(h.config.Headroom, []message{m})
 	h.owner.Send(to, env.Bulk, packet)
 }

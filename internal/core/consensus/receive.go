@@ -9,7 +9,8 @@ import (
 const maxUnwrittenBytes = 64 << 20
 
 // Receive takes what another Host sent, without the headroom, and keeps it. The
-// caller has checked that it is from this cluster and for this NodeID.
+// caller has checked that it is from this cluster and for this NodeID, and from the sender's
+// latest start.
 func (h *Host) Receive(from NodeID, msg []byte) {
 	d := openPacket(msg)
 	for m := d.next(); m != nil && h.err == nil; m = d.next() {
@@ -27,6 +28,9 @@ func (h *Host) receive(from NodeID, m *message) {
 		return
 	case msgPong:
 		h.ponged(from)
+		return
+	case msgStarts:
+		h.receiveStarts(m)
 		return
 	case msgChunk:
 		h.receiveChunk(from, m)
@@ -78,9 +82,9 @@ func (r *replica) receive(from NodeID, m *message) {
 	case m.kind == msgAsk:
 		r.answer(from, m)
 	case m.kind == msgAnswer && r.vouching != nil:
-		r.vouching.receive(m)
+		r.vouching.receive(from, m)
 	case m.kind == msgAnswer && r.recheck != nil:
-		r.recheck.receive(m)
+		r.recheck.receive(from, m)
 	case r.raft != nil:
 		r.receiveRaft(from, m)
 	}

@@ -37,7 +37,7 @@ import (
 //
 // A node that has never had its replica, or has forgotten it, gives an empty answer, which
 // counts as one in doubt. A sole voter has nobody to ask. It trusts its disk unless the
-// mirror says it is older.
+// mirror says it is older, or it has been superseded (starts.go).
 
 // A replica's doubt is kept in the log until it has reached its floor, so that a
 // restart does not end it.
@@ -68,6 +68,7 @@ type vouching struct {
 }
 
 type answer struct {
+	node NodeID
 	term uint64
 	// sound is set if the sender has its replica and is not in doubt.
 	sound bool
@@ -167,7 +168,8 @@ func (v *vouching) tick() {
 }
 
 // answer tells a replica in doubt how far this one has got. It waits until that is
-// durable, so that no floor is set by entries that a crash could take back.
+// durable, so that no floor is set by entries that a crash could take back. The asker's start
+// must be durable too, so that no crash lets an earlier one back in.
 func (r *replica) answer(to NodeID, ask *message) {
 	r.advance()
 	deposed := ask.term > r.state.Term && r.role != raft.StateFollower
@@ -190,14 +192,14 @@ func (r *replica) answer(to NodeID, ask *message) {
 	}
 	reply.logTerm, reply.index = last.term, last.index
 	reply.body, _ = json.Marshal(known) // It holds only numbers and booleans.
-	r.host.whenDurable(r.written, func() { r.host.send(to, reply) })
+	r.host.whenDurable(max(r.written, r.host.starts.written), func() { r.host.send(to, reply) })
 }
 
-func (v *vouching) receive(m *message) {
+func (v *vouching) receive(from NodeID, m *message) {
 	if m.token != v.token {
 		return
 	}
-	a := answer{term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}}
+	a := answer{node: from, term: m.term, sound: m.flag, last: entryID{m.logTerm, m.index}}
 	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}

@@ -1,8 +1,13 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -13,7 +18,7 @@ type Trust uint8
 const (
 	// Current: the log ends where it did when it last reported a batch durable.
 	Current Trust = iota
-	// Unknown: there is no mirror, as after a reboot, or it is of an earlier time.
+	// Unknown: there is no mirror, as after a reboot, or it is of an earlier time, a copy, or in use.
 	Unknown
 	// Older: the log lacks batches that it had reported durable.
 	Older
@@ -24,24 +29,60 @@ type mark struct {
 	salt, sequence uint64
 }
 
-const mirrorBytes = 20
+const (
+	// markBytes hold a sealed mark. The mirror's place follows them, unless release 0.1 wrote it.
+	markBytes, mirrorBytes = 20, 28
+	// BootIDPath is the file, on env.Memory, that tells one run of one machine from all others.
+	BootIDPath = "/proc/sys/kernel/random/boot_id"
+)
 
 // mirror keeps the last durable batch's mark outside the data folder, in memory
 // that a restart of the process keeps and a restore from backup does not touch.
+//
+// It must vouch for one process at a time, however the folder is copied. So it is locked
+// while in use, and it records its own place, which a copy of it does not share.
 type mirror struct {
 	file   vfs.File
+	lock   io.Closer
+	place  uint64
 	buffer [mirrorBytes]byte
 }
 
-func (m *mirror) open(memory vfs.FS, dir string, owner uint64) error {
+func (m *mirror) open(memory vfs.FS, dir string, owner uint64, log *slog.Logger) error {
 	if err := memory.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	file, err := memory.OpenReadWrite(memory.PathJoin(dir, fmt.Sprintf("%016x.mirror", owner)), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		m.file = file
+	path := memory.PathJoin(dir, fmt.Sprintf("%016x.mirror", owner))
+	file, err := memory.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
+	lock, err := memory.Lock(path + ".lock")
+	if err != nil {
+		log.Warn("cannot lock this node's mirror, so its replicas wait for their peers; is a copy of the data folder running?", "error", err)
+		return file.Close()
+	}
+	m.file, m.lock = file, lock
+	m.place, err = placeOf(memory, file)
 	return err
+}
+
+// placeOf identifies a file by its machine's boot and its inode, where the system has those.
+func placeOf(memory vfs.FS, file vfs.File) (uint64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	var place []byte
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		place = fmt.Append(place, stat.Dev, stat.Ino)
+	}
+	boot, err := memory.Open(BootIDPath)
+	if err != nil {
+		return xxhash.Sum64(place), nil //nolint:nilerr // Not every system has a boot ID.
+	}
+	id, err := io.ReadAll(boot)
+	return xxhash.Sum64(append(place, id...)), errors.Join(err, boot.Close())
 }
 
 // judge compares the mirror with the log's last two batches. The process may have
@@ -51,10 +92,14 @@ func (m *mirror) judge(previous, last mark) Trust {
 		return Unknown
 	}
 	b := m.buffer[:]
-	if n, _ := m.file.ReadAt(b, 0); n < mirrorBytes || !sealed(0, b) {
+	n, _ := m.file.ReadAt(b, 0)
+	if n < markBytes || !sealed(0, b[:markBytes]) {
 		return Unknown
 	}
+	copied := n == mirrorBytes && le.Uint64(b[markBytes:]) != m.place
 	switch seen := (mark{le.Uint64(b[4:]), le.Uint64(b[12:])}); {
+	case copied && (seen == last || seen == previous):
+		return Unknown
 	case seen == last || seen == previous:
 		return Current
 	case seen.sequence >= last.sequence:
@@ -71,7 +116,8 @@ func (m *mirror) write(at mark) error {
 	b := m.buffer[:]
 	le.PutUint64(b[4:], at.salt)
 	le.PutUint64(b[12:], at.sequence)
-	seal(0, b)
+	seal(0, b[:markBytes])
+	le.PutUint64(b[markBytes:], m.place)
 	_, err := m.file.WriteAt(b, 0)
 	return err
 }
@@ -80,5 +126,5 @@ func (m *mirror) close() error {
 	if m.file == nil {
 		return nil
 	}
-	return m.file.Close()
+	return errors.Join(m.file.Close(), m.lock.Close())
 }
