@@ -90,7 +90,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	s.mu.Lock()
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
-	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims))}
+	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims)), ClusterVersion: s.version}
 	s.mu.Unlock()
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token
@@ -188,6 +188,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	}
 	at := now()
 	s.conn, s.cluster, s.unreachable = conn, welcome.Cluster, nil
+	s.version = max(s.version, welcome.ClusterVersion)
 	s.stamps.hear(welcome.Stamp, at)
 	if !s.config.FixedAddrs {
 		s.learn(welcome.Addrs)

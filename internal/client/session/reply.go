@@ -36,6 +36,7 @@ func (s *Session) readReplies(conn *connection) error {
 }
 
 func (s *Session) receive(reply *wire.Reply) {
+	s.version = max(s.version, reply.ClusterVersion)
 	if reply.Stamp != 0 {
 		s.stamps.hear(reply.Stamp, now())
 	}

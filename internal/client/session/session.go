@@ -45,6 +45,8 @@ type Session struct {
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last
 	cluster uint64
+	// version is the highest cluster version that any node has named.
+	version uint32
 	slots   []*call
 	free    []*call
 	// outstanding counts the slots that await a final reply.
@@ -116,6 +118,13 @@ func (s *Session) run(life context.Context, conn *connection) {
 			return
 		}
 	}
+}
+
+// ClusterVersion says which requests the cluster follows. It may rise at any time, and never falls.
+func (s *Session) ClusterVersion() uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return wire.OrVersion1(s.version)
 }
 
 // SpaceID returns the ID of the named space. It is cached until a request is

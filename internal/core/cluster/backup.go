@@ -195,7 +195,7 @@ func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
 		}
 		view, state := k.c.View(), k.c.state
 		next(admin.BackupCatalog{
-			Cluster: clusterName(state.Cluster), Replicas: state.Replicas,
+			Cluster: clusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
 			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(),
 		})
 	})

@@ -121,6 +121,7 @@ func (c *Cluster) transmit(to NodeID, lane env.Lane, msg []byte) {
 	if to == c.me.ID {
 		c.toSelf = append(c.toSelf, msg)
 	} else if p := c.peers.byID[to]; p != nil && p.addr != "" {
+		msg[0] = byte(c.version())
 		c.env.Send(p.addr, lane, msg)
 	}
 }
@@ -130,7 +131,7 @@ func (c *Cluster) Receive(fromAddr string, msg []byte) {
 	e, body, ok := openEnvelope(msg)
 	switch {
 	case c.err != nil:
-	case !ok:
+	case !ok || uint32(msg[0]) > c.supports():
 		c.noteStranger(fromAddr, "it speaks another version of the protocol between nodes")
 	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.Cluster:
 		c.noteStranger(fromAddr, "it belongs to another cluster")
@@ -232,6 +233,7 @@ func (c *Cluster) Tick() {
 	c.tickBackups()
 	if office := c.office(); office != nil {
 		office.tick()
+		office.tickVersion()
 	}
 }
 

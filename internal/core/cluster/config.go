@@ -48,6 +48,9 @@ type Config struct {
 	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
 	// kept for replicas that lag. Zero is up to 192 MiB. Tests shrink it to force snapshots.
 	LogBytes int64
+	// Supports is the highest cluster version that the node follows. Zero is the latest.
+	// Tests lower it to stand in for an older program.
+	Supports uint32
 	// PID is shown in the cluster's status.
 	PID int
 	// Log may be nil.

@@ -14,11 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
-
-// FormatVersion is the layout of the data folder that this build reads and writes.
-const FormatVersion = 1
 
 // What a data folder holds. All that belongs to one identity is under dataName.
 const (
@@ -46,6 +44,9 @@ type identity struct {
 	Repaired bool `json:"repaired,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
 	Condemned string `json:"condemned,omitempty"`
+	// Marked is the cluster version that a program must support to use the folder. It is
+	// also the file's format, which is what older programs look at.
+	Marked uint32 `json:"marked,omitempty"`
 	// Known are the addresses of some members.
 	Known []string `json:"known,omitempty"`
 
@@ -81,10 +82,14 @@ func (f *folder) path(names ...string) string {
 	return f.fs.PathJoin(append([]string{f.dir}, names...)...)
 }
 
-// write replaces a file atomically and durably. The first line is a checksum of
-// the rest, and the second is the format.
 func (f *folder) write(path string, content []byte) error {
-	body := append(fmt.Appendf(nil, "%d\n", FormatVersion), content...)
+	return f.writeAs(wire.Version1, path, content)
+}
+
+// writeAs replaces a file atomically and durably. The first line is a checksum of
+// the rest, and the second is the format.
+func (f *folder) writeAs(format uint32, path string, content []byte) error {
+	body := append(fmt.Appendf(nil, "%d\n", format), content...)
 	file, err := f.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -112,11 +117,15 @@ func (f *folder) read(path string) ([]byte, error) {
 	if string(sum) != fmt.Sprintf("%016x", xxhash.Sum64(body)) {
 		return nil, fmt.Errorf("%s: %w", path, errDamaged)
 	}
-	format, content, _ := bytes.Cut(body, []byte("\n"))
-	if string(format) != strconv.Itoa(FormatVersion) {
-		return nil, fmt.Errorf("%s has format %s, and this build reads format %d", path, format, FormatVersion)
+	line, content, _ := bytes.Cut(body, []byte("\n"))
+	if format, err := strconv.ParseUint(string(line), 10, 32); err != nil || format > wire.LatestVersion {
+		return nil, unknownFormat(path, uint32(format), wire.LatestVersion)
 	}
 	return content, nil
+}
+
+func unknownFormat(path string, format, latest uint32) error {
+	return fmt.Errorf("%s has format %d, and this build reads formats up to %d; use a newer one", path, format, latest)
 }
 
 // lost reports whether err from read means that the file is missing or damaged.
@@ -135,7 +144,7 @@ func (f *folder) writeIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	return f.write(f.path(identityName), append(content, '\n'))
+	return f.writeAs(wire.OrVersion1(id.Marked), f.path(identityName), append(content, '\n'))
 }
 
 func (f *folder) readCatalog() (*catalog.State, error) {

@@ -59,6 +59,8 @@ type candidate struct {
 	member  catalog.Member
 	founder bool
 	heard   time.Duration
+	// supports is as in hello.
+	supports uint32
 }
 
 func newSeeker(c *Cluster) *seeker {
@@ -114,7 +116,9 @@ func (s *seeker) sayHellos() {
 }
 
 func (s *seeker) hello(addr, dialed string, reply bool) {
-	s.c.postAt(addr, kindHello, &hello{Member: s.c.me.member(), Founder: s.mayFound, Dialed: dialed, Reply: reply, Ticket: s.ticket})
+	s.c.postAt(addr, kindHello, &hello{
+		Member: s.c.me.member(), Founder: s.mayFound, Dialed: dialed, Reply: reply, Ticket: s.ticket, Supports: s.c.supports(),
+	})
 }
 
 func (s *seeker) receive(fromAddr string, e envelope, body []byte) {
@@ -164,7 +168,7 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 			s.lastNew = s.c.awake
 			maps.DeleteFunc(s.candidates, func(_ NodeID, old candidate) bool { return old.member.Addr == m.Member.Addr })
 		}
-		s.candidates[id] = candidate{m.Member, m.Founder, s.c.awake}
+		s.candidates[id] = candidate{m.Member, m.Founder, s.c.awake, m.Supports}
 	case m.Founder:
 		s.guide, s.guidedAt = fromAddr, s.c.awake
 	}
@@ -229,7 +233,9 @@ func (s *seeker) found() {
 	}
 	slices.SortFunc(members, func(a, b catalog.Member) int { return cmp.Or(cmp.Compare(a.Addr, b.Addr), cmp.Compare(a.ID, b.ID)) })
 	voters := placement.Initial(members, s.c.config.Shards+1, s.c.config.Replicas)
-	s.enter(catalog.New(max(s.c.env.Random(), 1), members, voters), true)
+	state := catalog.New(max(s.c.env.Random(), 1), members, voters)
+	state.ClusterVersion = s.foundingVersion()
+	s.enter(state, true)
 }
 
 // enter saves a first catalog, and only then acts on it or shows it to anyone.
@@ -263,7 +269,9 @@ func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }
 
 // greet is a member's answer to a hello.
 func (c *Cluster) greet(fromAddr string, m *hello) {
-	if c.state.Member(m.Member.ID) != nil {
+	if refusal := c.versionRefusal(m); refusal != "" {
+		c.postAt(fromAddr, kindReferral, &referral{Refusal: refusal})
+	} else if c.state.Member(m.Member.ID) != nil {
 		c.postAt(fromAddr, kindNews, c.newsSince(0))
 	} else if office := c.office(); office != nil {
 		office.admit(fromAddr, m)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -20,7 +21,7 @@ func TestThreeNodesFoundAnEvenCluster(t *testing.T) {
 	assert.Len(t, status.Shards, 64)
 	listed := status.Nodes[2]
 	assert.Len(t, listed.ID, 16)
-	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(2), PID: 102, Up: true, State: "active"}, listed)
+	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(2), PID: 102, Up: true, State: "active", Supports: wire.LatestVersion}, listed)
 	assert.Empty(t, status.Advice)
 	r.Run(time.Minute)
 	least, most := spread(r.nodes, leaders)
@@ -183,7 +184,7 @@ func TestFlagsAreSaved(t *testing.T) {
 	n.Start()
 	listed := r.whole(time.Second).Nodes[1]
 	assert.Len(t, listed.ID, 16)
-	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(1), Up: true, Zone: "east", State: "active"}, listed)
+	assert.Equal(t, admin.NodeStatus{ID: listed.ID, Addr: addr(1), Up: true, Zone: "east", State: "active", Supports: wire.LatestVersion}, listed)
 }
 
 func TestNodeOfAnotherClusterIsIgnored(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -11,7 +12,8 @@ import (
 //msgp:ignore envelope kind
 //msgp:tuple heartbeat leadership ledGroup cursor
 
-// peerProtocol is the version of all that nodes say to each other.
+// peerProtocol is the first byte of a message to a node that may be of any age. To a
+// member, that byte is the cluster version.
 const peerProtocol = 1
 
 // kind says what follows an envelope.
@@ -57,7 +59,7 @@ func (e envelope) appendTo(dst []byte) []byte {
 }
 
 func openEnvelope(msg []byte) (e envelope, body []byte, ok bool) {
-	if len(msg) < envelopeBytes || msg[0] != peerProtocol {
+	if len(msg) < envelopeBytes || msg[0] < peerProtocol || msg[0] > wire.LatestVersion {
 		return e, nil, false
 	}
 	return envelope{
@@ -90,6 +92,8 @@ type hello struct {
 	Reply  bool
 	// Ticket repeats referral.Ticket.
 	Ticket uint64
+	// Supports is the highest cluster version that the sender can follow.
+	Supports uint32
 }
 
 // referral answers a hello from a member.
@@ -135,6 +139,8 @@ type report struct {
 	LedGroups []ledGroup
 	// Settles are the moves that the sender has finished.
 	Settles []catalog.Change
+	// Supports is as in hello. Marked is the cluster version that the sender's folder demands.
+	Supports, Marked uint32
 }
 
 // pull asks any member for news.
@@ -151,6 +157,8 @@ type news struct {
 	// From the catalog's leader: the leaderships that it learned between two cursors.
 	Since, Cursor cursor
 	Leaders       []leadership
+	// Mark, also from the leader, is a cluster version to mark the folder with.
+	Mark uint32
 }
 
 // ask goes to the catalog's leader. With no Change it is a linearizable read.
@@ -191,4 +199,6 @@ type condition struct {
 	LedGroups       []ledGroup
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
+	// Supports is as in hello.
+	Supports uint32
 }

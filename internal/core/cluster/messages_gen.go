@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x87, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -248,6 +248,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranger"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Stranger)
+	// string "Supports"
+	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendUint32(o, z.Supports)
 	return
 }
 
@@ -324,6 +327,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranger")
 				return
 			}
+		case "Supports":
+			z.Supports, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Supports")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -342,7 +351,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.StringPrefixSize + len(z.Stranger)
+	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 9 + msgp.Uint32Size
 	return
 }
 
@@ -475,9 +484,9 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Member"
-	o = append(o, 0x85, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x86, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -495,6 +504,9 @@ func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Ticket"
 	o = append(o, 0xa6, 0x54, 0x69, 0x63, 0x6b, 0x65, 0x74)
 	o = msgp.AppendUint64(o, z.Ticket)
+	// string "Supports"
+	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendUint32(o, z.Supports)
 	return
 }
 
@@ -546,6 +558,12 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Ticket")
 				return
 			}
+		case "Supports":
+			z.Supports, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Supports")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -560,7 +578,7 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *hello) Msgsize() (s int) {
-	s = 1 + 7 + z.Member.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BoolSize + 7 + msgp.Uint64Size
+	s = 1 + 7 + z.Member.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BoolSize + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size
 	return
 }
 
@@ -821,9 +839,9 @@ func (z *ledGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Version"
-	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x87, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
@@ -856,6 +874,9 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Leaders[za0002].Term)
 		o = msgp.AppendUint64(o, z.Leaders[za0002].Node)
 	}
+	// string "Mark"
+	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
+	o = msgp.AppendUint32(o, z.Mark)
 	return
 }
 
@@ -989,6 +1010,12 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Mark":
+			z.Mark, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mark")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1007,7 +1034,7 @@ func (z *news) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
 	}
-	s += 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size))
+	s += 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint32Size
 	return
 }
 
@@ -1136,9 +1163,9 @@ func (z referral) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Boot"
-	o = append(o, 0x88, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = append(o, 0x8a, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 	o = msgp.AppendUint64(o, z.Boot)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1178,6 +1205,12 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Supports"
+	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
+	o = msgp.AppendUint32(o, z.Supports)
+	// string "Marked"
+	o = append(o, 0xa6, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x64)
+	o = msgp.AppendUint32(o, z.Marked)
 	return
 }
 
@@ -1288,6 +1321,18 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Supports":
+			z.Supports, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Supports")
+				return
+			}
+		case "Marked":
+			z.Marked, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marked")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1310,6 +1355,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Settles {
 		s += z.Settles[za0002].Msgsize()
 	}
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size
 	return
 }
 

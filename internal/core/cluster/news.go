@@ -43,6 +43,8 @@ type catalogCopy struct {
 	saved    uint64
 	saving   bool
 	nextSave time.Duration
+	// mark is the cluster version that the folder is to be marked with, ahead of a raise.
+	mark uint32
 
 	// leaveAt is when to stop, once the node has been removed.
 	leaveAt time.Duration
@@ -126,6 +128,7 @@ func (c *Cluster) onNews(m *news) {
 		return
 	}
 	c.learnLeaders(m.Leaders)
+	c.copy.mark = max(c.copy.mark, min(m.Mark, c.supports()))
 	if m.Cursor.Term == 0 {
 		return
 	}
@@ -202,6 +205,7 @@ func (c *Cluster) tickNews() {
 			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
 			Unsteady:  c.replicas.resigning || c.host.Stuck() || c.host.Unvouched() > 0,
 			LedGroups: c.ledGroups(false), Settles: c.settles(),
+			Supports: c.supports(), Marked: c.me.Marked,
 		})
 	}
 }
@@ -232,21 +236,22 @@ func (c *Cluster) onReport(from NodeID, m *report) {
 // saveCopy writes the latest version. Nothing waits for it: an older one is only a
 // worse starting point after a restart.
 func (c *Cluster) saveCopy() {
-	if c.copy.saving || c.copy.saved == c.state.Version || c.awake < c.copy.nextSave {
+	if c.copy.saving || c.copy.saved == c.state.Version && c.me.Marked >= c.copy.mark || c.awake < c.copy.nextSave {
 		return
 	}
 	c.copy.saving, c.copy.nextSave = true, c.awake+c.scaled(0, 5*time.Millisecond)
 	state, me := c.state, c.me
 	me.remember(state)
-	moved := !slices.Equal(me.Known, c.me.Known)
+	me.Marked = max(me.Marked, c.copy.mark)
+	changed := !slices.Equal(me.Known, c.me.Known) || me.Marked != c.me.Marked
 	var err error
 	c.env.Go(func() {
-		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil && moved {
+		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil && changed {
 			err = c.folder.writeIdentity(me)
 		}
 	}, func() {
 		if c.copy.saving = false; err == nil {
-			c.copy.saved, c.me.Known = state.Version, me.Known
+			c.copy.saved, c.me.Known, c.me.Marked = state.Version, me.Known, me.Marked
 			return
 		}
 		c.copy.nextSave = c.awake + saveRetryGap

@@ -44,6 +44,9 @@ type office struct {
 	pushedVersion          uint64
 	nextProposal, nextPush time.Duration
 	planner                planner
+
+	// agreed is a cluster version that all members support, and raising one that is on its way through the log.
+	agreed, raising uint32
 }
 
 // petition is a change and, if someone waits for its result, the ask that brought it.
@@ -66,6 +69,8 @@ type attendee struct {
 	// backSince is its first report as a replaced member since its successor was last heard.
 	backSince time.Duration
 	diskFull  bool
+	// supports and marked are cluster versions, from its last report.
+	supports, marked uint32
 	// version and cursor are as far as it has been told.
 	version uint64
 	cursor  cursor
@@ -148,6 +153,7 @@ func (o *office) hear(from NodeID, m *report) {
 		a.steadySince = c.awake
 	}
 	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
+	a.supports, a.marked = m.Supports, m.Marked
 	for _, led := range m.LedGroups {
 		o.noteLeader(from, led)
 	}
@@ -206,6 +212,7 @@ func (o *office) noteLeader(node NodeID, led ledGroup) {
 // tell sends a member what it has not been told.
 func (o *office) tell(id NodeID, a *attendee) {
 	m := o.c.newsSince(a.version)
+	m.Mark = o.agreed
 	if m.Cursor = (cursor{o.term, o.serial}); a.cursor.Term == o.term {
 		m.Since = a.cursor
 	}

@@ -121,6 +121,8 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 		if c.folder.hasData() {
 			damage = err
 		}
+	case me.Marked > c.supports():
+		return nil, unknownFormat(c.folder.path(identityName), me.Marked, c.supports())
 	case me.Condemned != "":
 		damage = errors.New(me.Condemned)
 	case me.Joined && stateErr != nil:
@@ -177,6 +179,7 @@ func (me *identity) refuseRepair(damage error) error {
 // remember keeps enough of the catalog to find the cluster again without it.
 func (me *identity) remember(state *catalog.State) {
 	me.Cluster, me.Replicas, me.Known = state.Cluster, state.Replicas, nil
+	me.Marked = max(me.Marked, state.ClusterVersion)
 	for _, id := range state.Groups[state.OwnGroup()].Voters {
 		me.Known = append(me.Known, state.Member(id).Addr)
 	}

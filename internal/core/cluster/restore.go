@@ -104,7 +104,7 @@ func (f *folder) fill(e *offline, seed Seed) error {
 		return err
 	}
 	state := restoredCatalog(max(e.Random(), 1), seed, members)
-	me.Cluster, me.Replicas = state.Cluster, state.Replicas
+	me.Cluster, me.Replicas, me.Marked = state.Cluster, state.Replicas, state.ClusterVersion
 	if err := f.writeCatalog(wire.Append(nil, state)); err != nil {
 		return err
 	}
@@ -146,6 +146,7 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 		voters[i] = []uint64{self.Node}
 	}
 	state := catalog.New(cluster, []catalog.Member{{ID: self.Node}}, voters)
+	state.ClusterVersion = wire.LatestVersion // as in any new cluster; no backup that this build opens has a later one
 	// The shards count as started, so that nothing ever founds one empty.
 	for shard := range state.Shards {
 		state.Groups[shard].Settled = catalog.Configuration{Index: members.Index, Replicas: []catalog.Replica{self}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -66,7 +67,7 @@ func (c *Cluster) surveyRound() {
 func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
-		LedGroups: c.ledGroups(true),
+		LedGroups: c.ledGroups(true), Supports: c.supports(),
 	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {
 		m.Stranger = c.peers.stranger
@@ -114,7 +115,7 @@ func (c *Cluster) endSurvey() {
 }
 
 func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
-	status := &admin.Status{Cluster: clusterName(c.state.Cluster)}
+	status := &admin.Status{Cluster: clusterName(c.state.Cluster), ClusterVersion: c.version()}
 	groups := make([]admin.ShardStatus, len(c.state.Groups))
 	for i := range groups {
 		groups[i] = admin.ShardStatus{ID: uint32(i), Replicas: c.addrsOf(c.state.Groups[i].Voters)}
@@ -176,7 +177,7 @@ type surveyed struct {
 func (m surveyed) describe(copying bool) admin.NodeStatus {
 	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
-		node.PID, node.DiskFull = m.PID, m.DiskFull
+		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull, wire.OrVersion1(m.Supports)
 	}
 	switch {
 	case node.Up && m.Unvouched > 0:

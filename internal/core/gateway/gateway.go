@@ -89,6 +89,8 @@ type Client struct {
 	id      uint64
 	place   *list.Element // nil once closed
 	tasks   []*task       // by slot
+	// version is the cluster version that the client has been told.
+	version uint32
 }
 
 // Connect admits a client. If it is refused, the Welcome has a Code and there is no Client.
@@ -104,11 +106,13 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 		refusal = errcode.New(errcode.Unavailable, "this node has not joined its cluster yet")
 	case view.Restoring != nil:
 		refusal = view.Restoring
+	case hello.ClusterVersion > view.ClusterVersion:
+		refusal = errcode.New(errcode.Unavailable, "this node has yet to learn of cluster version %d", hello.ClusterVersion)
 	}
 	if refusal != nil {
 		return nil, wire.Welcome{Version: wire.Version, Code: string(refusal.Code), Message: refusal.Message}
 	}
-	c := &Client{gateway: g, conn: conn, id: hello.Client}
+	c := &Client{gateway: g, conn: conn, id: hello.Client, version: view.ClusterVersion}
 	c.place = g.clients.PushBack(c)
 	g.Stats.Clients++
 	for _, claim := range hello.Claims {
@@ -117,7 +121,7 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 		}
 	}
 	return c, wire.Welcome{
-		Version: wire.Version, Cluster: view.ClusterID, Stamp: g.links.Clock.Now(),
+		Version: wire.Version, Cluster: view.ClusterID, ClusterVersion: view.ClusterVersion, Stamp: g.links.Clock.Now(),
 		Addrs: view.SomeGateways(g.env.Random()), Redirect: view.Redirects(g.cluster.Self()),
 	}
 }
@@ -175,6 +179,9 @@ func (c *Client) send(r *Request, reply *wire.Reply) {
 	g := c.gateway
 	g.reply = *reply
 	g.reply.Slot, g.reply.Seq = r.Slot, r.Seq
+	if version := g.cluster.View().ClusterVersion; version > c.version {
+		c.version, g.reply.ClusterVersion = version, version
+	}
 	if reply.Code != "" {
 		g.Stats.Errors++
 		g.reply.Stamp = g.links.Clock.Now()

@@ -151,6 +151,7 @@ func (t *task) call(shard uint32, c *command.Command, handler link.Handler) {
 	if len(t.calls) > 0 && !t.calls[0].Waiting() {
 		t.calls = slices.DeleteFunc(t.calls, func(call *link.Call) bool { return !call.Waiting() })
 	}
+	c.FitTo(t.gateway.cluster.View().ClusterVersion)
 	t.calls = append(t.calls, t.gateway.links.Call(shard, c, handler))
 }
 

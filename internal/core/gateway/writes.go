@@ -66,6 +66,7 @@ func (t *task) settleClaim() {
 	claim := *t.Claim
 	c := t.identify(claimCommands[t.Op])
 	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
+	c.Alone = t.Alone && t.Op == wire.OpRenew
 	if t.supply = t.gateway.supplyFor(t); t.claimsNext() {
 		c.Pattern, c.Lease = t.Pattern, t.lease()
 		if t.supply != nil {

@@ -61,6 +61,9 @@ func IsForGateway(batch []byte) bool {
 	return len(batch) > 0 && flags(batch[0])&(isGateways|isAnswer|isForRelay) == isGateways|isAnswer
 }
 
+// View is the catalog as this node last heard it, or nil.
+func (l *Links) View() *topology.View { return l.router.View() }
+
 // Receive takes a batch from another node, and keeps it.
 func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	if len(batch) < headerBytes {

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // NodeID names a node. A node that loses its data comes back under a new one.
@@ -24,6 +25,8 @@ type View struct {
 	ClusterID uint64
 	Shards    uint32
 	Version   uint64
+	// ClusterVersion is at least 1, and every member can follow it. See wire.LatestVersion.
+	ClusterVersion uint32
 	// Restoring, unless it is nil, is why clients must still wait for a restored cluster.
 	Restoring *errcode.Error
 
@@ -38,9 +41,10 @@ type View struct {
 func NewView(state *catalog.State) *View {
 	v := &View{
 		ClusterID: state.Cluster, Shards: state.Shards, Version: state.Version, Restoring: restoring(state), state: state,
-		byName:   make(map[string]admin.Space, len(state.Spaces)),
-		byID:     make(map[uint64]admin.Space, len(state.Spaces)),
-		gateways: sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
+		ClusterVersion: wire.OrVersion1(state.ClusterVersion),
+		byName:         make(map[string]admin.Space, len(state.Spaces)),
+		byID:           make(map[uint64]admin.Space, len(state.Spaces)),
+		gateways:       sync.OnceValue(func() *gateways { return chooseGateways(state.Members) }),
 	}
 	for _, space := range state.Spaces {
 		v.byName[space.Name], v.byID[space.ID] = admin.Space(space), admin.Space(space)

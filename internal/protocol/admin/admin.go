@@ -49,6 +49,8 @@ type Status struct {
 	Cluster string        `json:"cluster"`
 	Nodes   []NodeStatus  `json:"nodes"`
 	Shards  []ShardStatus `json:"shards"`
+	// ClusterVersion is absent from the answer of a node of release 0.1, where it is 1.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	// Advice says what is wrong and what to do about it, one sentence each.
 	Advice []string `json:"advice,omitempty"`
 }
@@ -63,6 +65,8 @@ type NodeStatus struct {
 	Zone     string `json:"zone,omitempty"`
 	State    string `json:"state"` // active, copying, draining, gateway or unvouched
 	DiskFull bool   `json:"disk_full,omitempty"`
+	// Supports is the highest cluster version that the node's program can follow, if it is up.
+	Supports uint32 `json:"supports,omitempty"`
 }
 
 // ShardStatus is one Raft group. Leader is empty while it has none.

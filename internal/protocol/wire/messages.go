@@ -19,6 +19,9 @@ type Hello struct {
 	Token  string `msg:"token,omitempty"`
 	// Claims are the claims that the client still holds, so that they stay alive.
 	Claims []ClaimID `msg:"claims,omitempty"`
+	// ClusterVersion is the highest that the client has been told. A node that has yet to
+	// learn of it refuses with "unavailable".
+	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -28,6 +31,8 @@ type Welcome struct {
 	Message string `msg:"message,omitempty"`
 	// Cluster tells clusters apart. A client never moves to another one.
 	Cluster uint64 `msg:"cluster,omitempty"`
+	// ClusterVersion says which requests the cluster follows. Absent, it is 1.
+	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 	// Stamp is the cluster's clock, in milliseconds. See Request.Stamp.
 	Stamp uint64 `msg:"stamp,omitempty"`
 	// Addrs are some other nodes that the client may use.
@@ -55,7 +60,7 @@ const (
 	OpFinish                    // Claim, Tuples, Updates; with Pattern and Lease, see Request.Pattern
 	OpRelease                   // Claim
 	OpFail                      // Claim, Error → Changed (the job was parked)
-	OpRenew                     // Claim
+	OpRenew                     // Claim, Alone
 	OpCount                     // Pattern → Count (waiting), Claimed, Parked
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern
@@ -110,6 +115,8 @@ type Request struct {
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
+	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
+	Alone bool `msg:"alone,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
@@ -140,6 +147,9 @@ type Lease struct {
 	Millis uint64 `msg:"ms,omitempty"`
 	// Detached makes Millis count from the claim or its last OpRenew instead.
 	Detached bool `msg:"detached,omitempty"`
+	// Shared says that the worker may hold other jobs too. If it dies or is cut off, the
+	// job is then charged a loss in place of a try. Version 1 ignores it.
+	Shared bool `msg:"shared,omitempty"`
 	// MaxAgeMillis ends the claim even if its worker is connected. 0 is never.
 	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`
 	// Tries is how many failed tries park the job.
@@ -187,6 +197,8 @@ type Reply struct {
 	// Move says that this node cannot reach what the request needs. A client that
 	// knows another node reconnects there; the request stays alive here otherwise.
 	Move bool `msg:"move,omitempty"`
+	// ClusterVersion is set in a connection's first reply after the version has risen.
+	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 	// Hint may be the first Attempt of an unnamed take with the same space and
 	// pattern that is sent within HintMillis. It saves a round trip. See also Request.Fresh.
 	Hint    *Attempt  `msg:"hint,omitempty"`
@@ -210,9 +222,11 @@ type Reply struct {
 const HintMillis = 100
 
 // Note is the history of the Index'th tuple of a reply. A job that has never
-// failed has none.
+// failed or been lost has none.
 type Note struct {
 	Index    uint32 `msg:"index,omitempty"`
 	Failures uint32 `msg:"failures"`
 	Error    string `msg:"error,omitempty"`
+	// Losses counts the job's shared claims whose worker died or was cut off.
+	Losses uint32 `msg:"losses,omitempty"`
 }

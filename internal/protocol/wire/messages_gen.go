@@ -128,8 +128,8 @@ func (z ClaimID) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -138,6 +138,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -165,6 +169,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.Claims[za0001].Shard)
 				o = msgp.AppendUint64(o, z.Claims[za0001].Secret)
 			}
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "cluster_version"
+			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
 	}
 	return
@@ -240,6 +249,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "cluster_version":
+			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -254,7 +269,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size))
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size
 	return
 }
 
@@ -262,8 +277,8 @@ func (z *Hello) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -273,13 +288,17 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.MaxAgeMillis == 0 {
+	if z.Shared == false {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Tries == 0 {
+	if z.MaxAgeMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Tries == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -297,11 +316,16 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Detached)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "shared"
+			o = append(o, 0xa6, 0x73, 0x68, 0x61, 0x72, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Shared)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "max_age_ms"
 			o = append(o, 0xaa, 0x6d, 0x61, 0x78, 0x5f, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.MaxAgeMillis)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "tries"
 			o = append(o, 0xa5, 0x74, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Tries)
@@ -340,6 +364,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Detached")
 				return
 			}
+		case "shared":
+			z.Shared, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shared")
+				return
+			}
 		case "max_age_ms":
 			z.MaxAgeMillis, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -366,16 +396,16 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Note) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(3)
-	var zb0001Mask uint8 /* 3 bits */
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -384,6 +414,10 @@ func (z Note) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Error == "" {
 		zb0001Len--
 		zb0001Mask |= 0x4
+	}
+	if z.Losses == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -402,6 +436,11 @@ func (z Note) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "error"
 			o = append(o, 0xa5, 0x65, 0x72, 0x72, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Error)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "losses"
+			o = append(o, 0xa6, 0x6c, 0x6f, 0x73, 0x73, 0x65, 0x73)
+			o = msgp.AppendUint32(o, z.Losses)
 		}
 	}
 	return
@@ -443,6 +482,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Error")
 				return
 			}
+		case "losses":
+			z.Losses, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -456,8 +501,8 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error)
+func (z *Note) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size
 	return
 }
 
@@ -493,8 +538,8 @@ func (z Op) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -512,57 +557,61 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Hint == nil {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Stamp == 0 {
+	if z.Hint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Space == 0 {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Tuples == nil {
+	if z.Space == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Count == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Claims == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Notes == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Changed == false {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Claimed == 0 {
+	if z.Changed == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Parked == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Cursor == nil {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Body == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Later == nil {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Later == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -604,6 +653,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Move)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "cluster_version"
+			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "hint"
 			o = append(o, 0xa4, 0x68, 0x69, 0x6e, 0x74)
 			if z.Hint == nil {
@@ -616,27 +670,27 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Hint.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "stamp"
 			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "space"
 			o = append(o, 0xa5, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.Space)
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "tuples"
 			o = append(o, 0xa6, 0x74, 0x75, 0x70, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "count"
 			o = append(o, 0xa5, 0x63, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -647,70 +701,44 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0001].Secret)
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "notes"
 			o = append(o, 0xa5, 0x6e, 0x6f, 0x74, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
 			for za0002 := range z.Notes {
-				// check for omitted fields
-				zb0002Len := uint32(3)
-				var zb0002Mask uint8 /* 3 bits */
-				_ = zb0002Mask
-				if z.Notes[za0002].Index == 0 {
-					zb0002Len--
-					zb0002Mask |= 0x1
-				}
-				if z.Notes[za0002].Error == "" {
-					zb0002Len--
-					zb0002Mask |= 0x4
-				}
-				// variable map header, size zb0002Len
-				o = append(o, 0x80|uint8(zb0002Len))
-
-				// skip if no fields are to be emitted
-				if zb0002Len != 0 {
-					if (zb0002Mask & 0x1) == 0 { // if not omitted
-						// string "index"
-						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
-						o = msgp.AppendUint32(o, z.Notes[za0002].Index)
-					}
-					// string "failures"
-					o = append(o, 0xa8, 0x66, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65, 0x73)
-					o = msgp.AppendUint32(o, z.Notes[za0002].Failures)
-					if (zb0002Mask & 0x4) == 0 { // if not omitted
-						// string "error"
-						o = append(o, 0xa5, 0x65, 0x72, 0x72, 0x6f, 0x72)
-						o = msgp.AppendString(o, z.Notes[za0002].Error)
-					}
+				o, err = z.Notes[za0002].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Notes", za0002)
+					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "changed"
 			o = append(o, 0xa7, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Changed)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "claimed"
 			o = append(o, 0xa7, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "cursor"
 			o = append(o, 0xa6, 0x63, 0x75, 0x72, 0x73, 0x6f, 0x72)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "body"
 			o = append(o, 0xa4, 0x62, 0x6f, 0x64, 0x79)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -805,6 +833,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Move, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Move")
+				return
+			}
+		case "cluster_version":
+			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
 		case "hint":
@@ -915,45 +949,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Notes = make([]Note, zb0006)
 			}
 			for za0002 := range z.Notes {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
+				bts, err = z.Notes[za0002].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Notes", za0002)
 					return
-				}
-				for zb0007 > 0 {
-					zb0007--
-					field, bts, err = msgp.ReadMapKeyZC(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Notes", za0002)
-						return
-					}
-					switch msgp.UnsafeString(field) {
-					case "index":
-						z.Notes[za0002].Index, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Notes", za0002, "Index")
-							return
-						}
-					case "failures":
-						z.Notes[za0002].Failures, bts, err = msgp.ReadUint32Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Notes", za0002, "Failures")
-							return
-						}
-					case "error":
-						z.Notes[za0002].Error, bts, err = msgp.ReadStringBytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Notes", za0002, "Error")
-							return
-						}
-					default:
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Notes", za0002)
-							return
-						}
-					}
 				}
 			}
 		case "changed":
@@ -987,16 +986,16 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "later":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0008) {
-				z.Later = (z.Later)[:zb0008]
+			if cap(z.Later) >= int(zb0007) {
+				z.Later = (z.Later)[:zb0007]
 			} else {
-				z.Later = make([][]byte, zb0008)
+				z.Later = make([][]byte, zb0007)
 			}
 			for za0003 := range z.Later {
 				z.Later[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0003])
@@ -1025,7 +1024,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize + 5
+	s += 5 + msgp.BoolSize + 16 + msgp.Uint32Size + 5
 	if z.Hint == nil {
 		s += msgp.NilSize
 	} else {
@@ -1033,7 +1032,7 @@ func (z *Reply) Msgsize() (s int) {
 	}
 	s += 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Tuples) + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
 	for za0002 := range z.Notes {
-		s += 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Notes[za0002].Error)
+		s += z.Notes[za0002].Msgsize()
 	}
 	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize
 	for za0003 := range z.Later {
@@ -1046,8 +1045,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1105,17 +1104,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Attempt == nil {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Cancel == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1224,6 +1227,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Split)
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "alone"
+			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.Alone)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1236,12 +1244,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -1432,6 +1440,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Split")
 				return
 			}
+		case "alone":
+			z.Alone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Alone")
+				return
+			}
 		case "attempt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -1511,7 +1525,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BoolSize + 8
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
@@ -1681,8 +1695,8 @@ func (z UpdateKind) Msgsize() (s int) {
 func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1696,17 +1710,21 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Stamp == 0 {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Addrs == nil {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1732,11 +1750,16 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Cluster)
 		}
 		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "cluster_version"
+			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "stamp"
 			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1744,7 +1767,7 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -1795,6 +1818,12 @@ func (z *Welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cluster")
 				return
 			}
+		case "cluster_version":
+			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		case "stamp":
 			z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -1840,7 +1869,7 @@ func (z *Welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Welcome) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message) + 8 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message) + 8 + msgp.Uint64Size + 16 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
 	}

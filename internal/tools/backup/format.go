@@ -29,8 +29,9 @@ import (
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
-// FormatVersion is the layout of a backup. Its snapshots carry the store's own version.
-const FormatVersion = 1
+// FormatVersion is the latest format of a backup. A backup's format is the version of
+// the cluster that it was taken from.
+const FormatVersion = wire.LatestVersion
 
 const (
 	manifestName = "backup.json"
@@ -77,7 +78,7 @@ func (s *sealedManifest) sum() string {
 
 // writeManifest is a backup's last step, and what makes it one.
 func writeManifest(dir string, m *Manifest) (err error) {
-	sealed := sealedManifest{Format: FormatVersion}
+	sealed := sealedManifest{Format: int(wire.OrVersion1(m.Catalog.ClusterVersion))}
 	if sealed.Manifest, err = json.Marshal(m); err != nil {
 		return err
 	}
@@ -140,8 +141,8 @@ func Open(dir string) (*Backup, error) {
 	var sealed sealedManifest
 	switch err := json.Unmarshal(text, &sealed); {
 	case err == nil && sealed.Format > FormatVersion:
-		return nil, fmt.Errorf("the backup has format %d, and this program reads format %d; use a newer one", sealed.Format, FormatVersion)
-	case err != nil || sealed.Format != FormatVersion || sealed.SHA256 != sealed.sum() ||
+		return nil, fmt.Errorf("the backup has format %d, and this program reads formats up to %d; use a newer one", sealed.Format, FormatVersion)
+	case err != nil || sealed.Format < wire.Version1 || sealed.SHA256 != sealed.sum() ||
 		json.Unmarshal(sealed.Manifest, &b.Manifest) != nil || len(b.Shards) == 0:
 		return nil, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, filepath.Join(dir, manifestName))
 	}

@@ -28,6 +28,7 @@ const (
 	Finish
 	Release
 	Fail
+	// Renew proves that Claim is in force. With Alone, it is no longer shared.
 	Renew
 	// Close decides that the request, or its Attempt, ends with Ending and changes
 	// nothing, unless it was decided before.
@@ -39,7 +40,8 @@ const (
 	Deliver
 	// Delivered drops letters up to number Position from the outbox for Shard.
 	Delivered
-	// Expire counts a failed try for each of Claims.
+	// Expire counts a failed try for each of Claims. The workers of Orphans are gone, which
+	// counts as a loss if the claim is still shared, and as a failed try if not.
 	Expire
 	// Keep gives a blocked request a record, so that Forget does not lock it out.
 	Keep
@@ -55,6 +57,8 @@ const (
 	// Index has the other replicas keep an index that the leader uses, so that the next leader
 	// has it. Pattern is the bag's signature, and Position has a bit for each field.
 	Index
+	// Version lets the commands after it be any that the cluster version in Position allows.
+	Version
 )
 
 // Commands that a leader answers without logging them.
@@ -122,6 +126,7 @@ type Command struct {
 	Shard      uint32      `msg:"h,omitempty"`
 	Requeue    bool        `msg:"r,omitempty"`
 	InProgress bool        `msg:"i,omitempty"`
+	Alone      bool        `msg:"A,omitempty"`
 	Claim      uint64      `msg:"C,omitempty"`
 	Error      string      `msg:"E,omitempty"`
 	Position   uint64      `msg:"P,omitempty"`

@@ -27,6 +27,8 @@ const (
 type log struct {
 	inFlight []entry
 	unsent   []entry
+	// version is that of the last Version proposed in this term, if there was one.
+	version uint32
 }
 
 type entry struct {
@@ -38,6 +40,7 @@ func (g *log) waiting() bool { return len(g.unsent) > 0 }
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
+	l.reachVersion(c.Needs())
 	g := &l.log
 	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})

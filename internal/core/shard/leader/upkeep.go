@@ -105,22 +105,28 @@ func (l *leader) reportEnded(c *call) {
 }
 
 func (l *leader) expireClaims() {
-	var expired []uint64
+	var charged, orphans []uint64
 	now := l.now()
 	for claim := range l.machine.Claims() {
 		timer, maxAge := &claim.Timer, time.Duration(claim.Lease.MaxAgeMillis)*time.Millisecond
-		switch {
+		switch tooOld := maxAge > 0 && now >= timer.Started+maxAge; {
 		case !timer.Running:
 			l.restartTimer(claim)
-		case !timer.Expiring && (now >= timer.Deadline || maxAge > 0 && now >= timer.Started+maxAge):
-			timer.Expiring = true
-			expired = append(expired, claim.Secret)
+		case timer.Expiring || now < timer.Deadline && !tooOld:
+		case claim.Lease.Shared && !tooOld:
+			timer.Expiring, orphans = true, append(orphans, claim.Secret)
+		default:
+			timer.Expiring, charged = true, append(charged, claim.Secret)
 		}
 	}
-	slices.Sort(expired)
-	l.host.Stats.Expired += uint64(len(expired))
-	for secrets := range slices.Chunk(expired, expiriesAtOnce) {
+	slices.Sort(charged)
+	slices.Sort(orphans)
+	l.host.Stats.Expired += uint64(len(charged) + len(orphans))
+	for secrets := range slices.Chunk(charged, expiriesAtOnce) {
 		l.proposeOwn(&command.Command{Kind: command.Expire, Claims: secrets})
+	}
+	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
+		l.proposeOwn(&command.Command{Kind: command.Expire, Orphans: secrets})
 	}
 }
 

@@ -73,7 +73,9 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 		m.addClaim(claim)
 	}
 	for _, note := range haul.Notes {
-		m.claims.get(haul.Secret + uint64(note.Index)).Note = wire.Note{Failures: note.Failures, Error: note.Error}
+		claim := m.claims.get(haul.Secret + uint64(note.Index))
+		claim.Note = note
+		claim.Note.Index = 0
 	}
 }
 
@@ -119,9 +121,19 @@ func (m *Machine) settleClaim(c *command.Command) command.Outcome {
 		m.handBack(claim, claim.Bag)
 	case command.Fail:
 		outcome.Changed = m.fail(claim, c.Error)
-	default: // a Renew only proves that the claim is in force
+	default: // a Renew
+		if c.Alone {
+			m.unshare(claim)
+		}
 	}
 	return outcome
+}
+
+func (m *Machine) unshare(claim *Claim) {
+	claim.Lease.Shared = false
+	if claim.saved {
+		m.saveClaim(claim)
+	}
 }
 
 func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
@@ -146,10 +158,21 @@ func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
 	return outcome
 }
 
-func (m *Machine) expire(secrets []uint64) {
-	for _, secret := range secrets {
+func (m *Machine) expire(charged, orphans []uint64) {
+	const reason = "the claim ran out: its worker died, was cut off or took too long"
+	for _, secret := range charged {
 		if claim := m.claims.get(secret); claim != nil {
-			m.fail(claim, "the claim ran out: its worker died, was cut off or took too long")
+			m.fail(claim, reason)
+		}
+	}
+	for _, secret := range orphans {
+		switch claim := m.claims.get(secret); {
+		case claim == nil:
+		case claim.Lease.Shared: // any of the worker's jobs may have killed it
+			claim.Note.Losses++
+			m.handBack(claim, claim.Bag)
+		default:
+			m.fail(claim, reason)
 		}
 	}
 }
@@ -172,7 +195,7 @@ func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
 func (m *Machine) handBack(claim *Claim, bag store.BagKey) {
 	m.removeClaim(claim)
 	seq := m.insert(bag, 1, claim.Tuple)
-	if claim.Note.Failures > 0 {
+	if claim.Note != (wire.Note{}) {
 		m.putNote(bag, seq, claim.Note)
 	}
 }

@@ -62,6 +62,9 @@ func Open(shard uint32, s *store.Shard) *Machine {
 	return m
 }
 
+// Version is the cluster version that this shard's log has reached.
+func (m *Machine) Version() uint32 { return m.ledger.version }
+
 // BeginEntry starts a log entry. Encoded commands follow.
 func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst, stamp) }
 
@@ -115,6 +118,9 @@ func splitEntry(entry []byte) (stamp uint64, commands []byte) {
 
 // Execute runs one command. What its outcome points to is never changed later.
 func (m *Machine) Execute(c *command.Command) command.Outcome {
+	if c.Needs() > m.ledger.version {
+		panic("machine: the log holds a command ahead of its version")
+	}
 	done := command.Outcome{Status: command.Done}
 	m.sightings = indexSightings(c.Sightings)
 	switch c.Kind {
@@ -123,7 +129,9 @@ func (m *Machine) Execute(c *command.Command) command.Outcome {
 	case command.Delivered:
 		m.trimOutbox(c.Shard, c.Position)
 	case command.Expire:
-		m.expire(c.Claims)
+		m.expire(c.Claims, c.Orphans)
+	case command.Version:
+		m.ledger.version = max(m.ledger.version, uint32(c.Position))
 	case command.Forget:
 		m.forget(c.Stamp)
 	case command.Drop:

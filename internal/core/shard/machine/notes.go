@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A job that has failed has a note, kept as a record beside its tuple.
+// A job that has failed or been lost has a note, kept as a record beside its tuple.
 
 // noteBucket is some bags of one space. Jobs may each have a bag of their own, so a count
 // for every bag would make the ledger too large to save whole.

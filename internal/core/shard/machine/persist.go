@@ -29,6 +29,7 @@ const (
 
 // ledger is the state that is small enough to save whole.
 type ledger struct {
+	version  uint32
 	floor    uint64
 	dropped  map[uint64]bool
 	received map[uint32]uint64
@@ -49,12 +50,11 @@ func (m *Machine) Save() {
 	m.unsaved = nil
 	for claim := range m.claims.values() {
 		if !claim.saved {
-			claim.saved = true
-			record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
-			m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
+			m.saveClaim(claim)
 		}
 	}
 	record := ledgerRecord{
+		Version: m.ledger.version,
 		Floor:   m.ledger.floor,
 		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
 	}
@@ -78,6 +78,12 @@ func (m *Machine) Save() {
 		}
 	}
 	m.store.Put(noSpace, ledgerKey, m.encode(&record))
+}
+
+func (m *Machine) saveClaim(claim *Claim) {
+	claim.saved = true
+	record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
+	m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
 }
 
 func (m *Machine) load() {
@@ -110,6 +116,7 @@ func (m *Machine) loadLedger() {
 		decode(value, &record)
 	}
 	m.ledger = ledger{
+		version:  wire.OrVersion1(record.Version),
 		floor:    record.Floor,
 		dropped:  map[uint64]bool{},
 		received: map[uint32]uint64{},

@@ -52,6 +52,7 @@ type ledgerRecord struct {
 	Delivered []counter     `msg:"d"`
 	Finished  []bagCounter  `msg:"j"`
 	Noted     []noteCounter `msg:"n"`
+	Version   uint32        `msg:"v,omitempty"`
 }
 
 type counter struct {

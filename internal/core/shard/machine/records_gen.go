@@ -189,52 +189,70 @@ func (z counter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "f"
-	o = append(o, 0x86, 0xa1, 0x66)
-	o = msgp.AppendUint64(o, z.Floor)
-	// string "x"
-	o = append(o, 0xa1, 0x78)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Dropped)))
-	for za0001 := range z.Dropped {
-		o = msgp.AppendUint64(o, z.Dropped[za0001])
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Version == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
-	// string "r"
-	o = append(o, 0xa1, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Received)))
-	for za0002 := range z.Received {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Received[za0002].Shard)
-		o = msgp.AppendUint64(o, z.Received[za0002].Value)
-	}
-	// string "d"
-	o = append(o, 0xa1, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Delivered)))
-	for za0003 := range z.Delivered {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Delivered[za0003].Shard)
-		o = msgp.AppendUint64(o, z.Delivered[za0003].Value)
-	}
-	// string "j"
-	o = append(o, 0xa1, 0x6a)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
-	for za0004 := range z.Finished {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, z.Finished[za0004].Bag)
-		o = msgp.AppendUint64(o, z.Finished[za0004].Value)
-	}
-	// string "n"
-	o = append(o, 0xa1, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Noted)))
-	for za0005 := range z.Noted {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Noted[za0005].Space)
-		o = msgp.AppendUint16(o, z.Noted[za0005].Hash)
-		o = msgp.AppendUint64(o, z.Noted[za0005].Value)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "f"
+		o = append(o, 0xa1, 0x66)
+		o = msgp.AppendUint64(o, z.Floor)
+		// string "x"
+		o = append(o, 0xa1, 0x78)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Dropped)))
+		for za0001 := range z.Dropped {
+			o = msgp.AppendUint64(o, z.Dropped[za0001])
+		}
+		// string "r"
+		o = append(o, 0xa1, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Received)))
+		for za0002 := range z.Received {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint32(o, z.Received[za0002].Shard)
+			o = msgp.AppendUint64(o, z.Received[za0002].Value)
+		}
+		// string "d"
+		o = append(o, 0xa1, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Delivered)))
+		for za0003 := range z.Delivered {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint32(o, z.Delivered[za0003].Shard)
+			o = msgp.AppendUint64(o, z.Delivered[za0003].Value)
+		}
+		// string "j"
+		o = append(o, 0xa1, 0x6a)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+		for za0004 := range z.Finished {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendString(o, z.Finished[za0004].Bag)
+			o = msgp.AppendUint64(o, z.Finished[za0004].Value)
+		}
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Noted)))
+		for za0005 := range z.Noted {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendUint64(o, z.Noted[za0005].Space)
+			o = msgp.AppendUint16(o, z.Noted[za0005].Hash)
+			o = msgp.AppendUint64(o, z.Noted[za0005].Value)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "v"
+			o = append(o, 0xa1, 0x76)
+			o = msgp.AppendUint32(o, z.Version)
+		}
 	}
 	return
 }
@@ -423,6 +441,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "v":
+			z.Version, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,7 +465,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0004 := range z.Finished {
 		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size))
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size
 	return
 }
 

@@ -59,6 +59,8 @@ func (s *State) apply(c *Change) (result Result) {
 		result.Space, result.Err = s.createSpace(*c.Space)
 	case DropSpace, EmptySpace:
 		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace)
+	case Raise:
+		s.ClusterVersion = max(s.ClusterVersion, c.ClusterVersion)
 	case PutSetting:
 		result.Err = s.putSetting(*c.Setting)
 	case DeleteSetting:

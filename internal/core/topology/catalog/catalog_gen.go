@@ -10,8 +10,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -40,6 +40,10 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Setting == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -125,6 +129,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
 				o = msgp.AppendString(o, z.Setting.Value)
 			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "version"
+			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
 	}
 	return
@@ -329,6 +338,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "version":
+			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,6 +382,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Setting.Key) + 6 + msgp.StringPrefixSize + len(z.Setting.Value)
 	}
+	s += 8 + msgp.Uint32Size
 	return
 }
 
@@ -1042,73 +1058,91 @@ func (z *Space) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
-	// string "Cluster"
-	o = append(o, 0x8a, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
-	o = msgp.AppendUint64(o, z.Cluster)
-	// string "Version"
-	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Version)
-	// string "Shards"
-	o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
-	o = msgp.AppendUint32(o, z.Shards)
-	// string "Replicas"
-	o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
-	o = msgp.AppendInt(o, z.Replicas)
-	// string "Members"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0001 := range z.Members {
-		o, err = z.Members[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Members", za0001)
-			return
-		}
+	// check for omitted fields
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
+	_ = zb0001Mask
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
-	// string "Former"
-	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
-	for za0002 := range z.Former {
-		o, err = z.Former[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Former", za0002)
-			return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Cluster"
+		o = append(o, 0xa7, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72)
+		o = msgp.AppendUint64(o, z.Cluster)
+		// string "Version"
+		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Version)
+		// string "Shards"
+		o = append(o, 0xa6, 0x53, 0x68, 0x61, 0x72, 0x64, 0x73)
+		o = msgp.AppendUint32(o, z.Shards)
+		// string "Replicas"
+		o = append(o, 0xa8, 0x52, 0x65, 0x70, 0x6c, 0x69, 0x63, 0x61, 0x73)
+		o = msgp.AppendInt(o, z.Replicas)
+		// string "Members"
+		o = append(o, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
+		for za0001 := range z.Members {
+			o, err = z.Members[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Members", za0001)
+				return
+			}
 		}
-	}
-	// string "Groups"
-	o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-	for za0003 := range z.Groups {
-		o, err = z.Groups[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0003)
-			return
+		// string "Former"
+		o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Former)))
+		for za0002 := range z.Former {
+			o, err = z.Former[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Former", za0002)
+				return
+			}
 		}
-	}
-	// string "Spaces"
-	o = append(o, 0xa6, 0x53, 0x70, 0x61, 0x63, 0x65, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Spaces)))
-	for za0004 := range z.Spaces {
-		o, err = z.Spaces[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Spaces", za0004)
-			return
+		// string "Groups"
+		o = append(o, 0xa6, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+		for za0003 := range z.Groups {
+			o, err = z.Groups[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0003)
+				return
+			}
 		}
-	}
-	// string "LastSpace"
-	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x70, 0x61, 0x63, 0x65)
-	o = msgp.AppendUint64(o, z.LastSpace)
-	// string "Settings"
-	o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
-	for za0005 := range z.Settings {
-		// map header, size 2
-		// string "Key"
-		o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
-		o = msgp.AppendString(o, z.Settings[za0005].Key)
-		// string "Value"
-		o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
-		o = msgp.AppendString(o, z.Settings[za0005].Value)
+		// string "Spaces"
+		o = append(o, 0xa6, 0x53, 0x70, 0x61, 0x63, 0x65, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Spaces)))
+		for za0004 := range z.Spaces {
+			o, err = z.Spaces[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Spaces", za0004)
+				return
+			}
+		}
+		// string "LastSpace"
+		o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x70, 0x61, 0x63, 0x65)
+		o = msgp.AppendUint64(o, z.LastSpace)
+		// string "Settings"
+		o = append(o, 0xa8, 0x53, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Settings)))
+		for za0005 := range z.Settings {
+			// map header, size 2
+			// string "Key"
+			o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+			o = msgp.AppendString(o, z.Settings[za0005].Key)
+			// string "Value"
+			o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+			o = msgp.AppendString(o, z.Settings[za0005].Value)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "ClusterVersion"
+			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
 	}
 	return
 }
@@ -1285,6 +1319,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "ClusterVersion":
+			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClusterVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1319,5 +1359,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
+	s += 15 + msgp.Uint32Size
 	return
 }

@@ -25,6 +25,8 @@ const (
 	DeleteSetting
 	// Reinstate gives Member.ID, which was replaced, its place back from its successor.
 	Reinstate
+	// Raise sets the cluster version to ClusterVersion, if that is higher.
+	Raise
 )
 
 // Change is one command to the catalog.
@@ -37,6 +39,8 @@ type Change struct {
 	Voters  []uint64       `msg:"v,omitempty"`
 	Space   *Space         `msg:"space,omitempty"`
 	Setting *Setting       `msg:"setting,omitempty"`
+
+	ClusterVersion uint32 `msg:"version,omitempty"`
 }
 
 // Entry is one entry of the catalog's log. It makes one new version.

@@ -113,6 +113,8 @@ type State struct {
 	// LastSpace is the highest space ID ever given out.
 	LastSpace uint64
 	Settings  []Setting // by key
+	// ClusterVersion is one that every member can follow. Zero stands for 1.
+	ClusterVersion uint32 `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard

@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The cluster version rises in two steps. When every member reports that it supports a
+// later one, the catalog's leader asks them all to mark their folders, which older
+// programs then refuse. Only when all have done so does it log the raise. So no member can
+// go back to an older program between its report and the raise.
+//
+// An older program can still be started on an old copy of a folder. It then hears nothing,
+// because messages between members start with the cluster version.
+
+// supports is the highest cluster version that this node can follow.
+func (c *Cluster) supports() uint32 { return cmp.Or(c.config.Supports, wire.LatestVersion) }
+
+// version is the cluster version, as far as this node knows.
+func (c *Cluster) version() uint32 {
+	if c.state == nil {
+		return wire.Version1
+	}
+	return wire.OrVersion1(c.state.ClusterVersion)
+}
+
+// versionRefusal says why the sender of a hello is too old to join. It is empty if it is not.
+func (c *Cluster) versionRefusal(m *hello) string {
+	needed := c.version()
+	if office := c.office(); office != nil {
+		needed = max(needed, office.raising)
+	}
+	if supported := wire.OrVersion1(m.Supports); supported < needed {
+		return fmt.Sprintf("it has cluster version %d, and this program follows only version %d; use a newer one", needed, supported)
+	}
+	return ""
+}
+
+// foundingVersion is the highest version that a founder and all its candidates support.
+func (s *seeker) foundingVersion() uint32 {
+	version := s.c.supports()
+	for _, other := range s.candidates {
+		version = min(version, wire.OrVersion1(other.supports))
+	}
+	return version
+}
+
+// tickVersion takes the steps of a raise.
+func (o *office) tickVersion() {
+	c := o.c
+	if max(c.version(), o.raising) >= c.supports() {
+		return
+	}
+	supported, marked := c.supports(), c.supports()
+	for _, member := range c.state.Members {
+		id := NodeID(member.ID)
+		if !o.isUp(id) {
+			o.agreed = 0
+			return
+		}
+		supported, marked = min(supported, o.members[id].supports), min(marked, o.members[id].marked)
+	}
+	o.agreed = supported
+	// A node that is about to join has not been asked.
+	joins := func(p petition) bool { return p.change.Kind == catalog.Join }
+	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, joins) || slices.ContainsFunc(o.proposed, joins) {
+		return
+	}
+	if queued := o.enqueue(petition{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
+		o.raising = marked
+		c.log.Info("raising the cluster version", "version", marked)
+	}
+}

@@ -1,0 +1,18 @@
+package leader
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// followClusterVersion brings the shard's log up to the version in this node's catalog.
+func (l *leader) followClusterVersion() {
+	if view := l.host.links.View(); view != nil {
+		l.reachVersion(view.ClusterVersion)
+	}
+}
+
+// reachVersion logs Version, unless an earlier entry has this version or a later one.
+func (l *leader) reachVersion(version uint32) {
+	if version > l.log.version && version > l.machine.Version() {
+		l.log.version = version
+		l.proposeOwn(&command.Command{Kind: command.Version, Position: uint64(version)})
+	}
+}
