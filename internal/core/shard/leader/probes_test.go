@@ -29,7 +29,13 @@ func TestANewLeaderConfirmsAMarkOnlyIfNoMatchCame(t *testing.T) {
 
 	r.checkpoint()
 	r.restart()
-	require.Equal(t, command.Missed, recheck(dry), "a replica that did not apply the mark cannot confirm it")
+	require.Equal(t, command.None, recheck(dry), "a checkpoint holds the marks that stand")
+	require.Equal(t, command.Missed, recheck(matched))
+
+	r.do(r.request(outOf(item{"a", 1, 3})))
+	require.Equal(t, command.Missed, recheck(dry))
+	r.restart()
+	require.Equal(t, command.Missed, recheck(dry), "the log after the checkpoint erases the mark again")
 }
 
 func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {

@@ -14,8 +14,9 @@ import (
 // replica keeps it, so a new leader can confirm a probe that the old one began. All probes of
 // a pattern share one, because they come just when leaders move and nodes have least to spare.
 //
-// Marks are not part of the shard's state. They are never saved, replicas may differ in which
-// they have, and losing one only makes a probe start again. So they can be bounded freely.
+// Checkpoints hold the marks, so that a replica that starts from a snapshot can confirm them
+// too. Even so, replicas may differ in which they have, and losing one only makes a probe start
+// again. So they can be bounded freely.
 const (
 	maxMarks         = 128
 	markPatternBytes = 1 << 10
@@ -54,7 +55,7 @@ func (m *Machine) findMark(c *command.Command) int {
 }
 
 // addMark renews a mark that stands, unless it is new. A renewal changes the token, because
-// a replica that has restarted or joined since the mark was made knows only the renewal's.
+// a replica that has lost the mark knows only the renewal's.
 func (m *Machine) addMark(c *command.Command) {
 	if len(c.Pattern) > markPatternBytes {
 		return
@@ -73,6 +74,21 @@ func (m *Machine) addMark(c *command.Command) {
 		m.marks = slices.Delete(m.marks, 0, 1)
 	}
 	m.marks = append(m.marks, k)
+}
+
+func (m *Machine) markRecords() (records []markRecord) {
+	for _, k := range m.marks {
+		if k.stamp+markMillis >= m.stamp {
+			records = append(records, markRecord{k.token, k.former, k.space, k.stamp, uint8(k.area), k.pattern.Encoded, k.budget})
+		}
+	}
+	return records
+}
+
+func (m *Machine) loadMarks(records []markRecord) {
+	for _, r := range records {
+		m.marks = append(m.marks, mark{r.Token, r.Former, r.Space, r.Stamp, wire.Area(r.Area), tuple.MustParsePattern(r.Pattern), r.Budget})
+	}
 }
 
 // eraseMarks drops the marks that new tuples match, and those that are spent.

@@ -57,6 +57,7 @@ func (m *Machine) Save() {
 		Version: m.ledger.version,
 		Floor:   m.ledger.floor,
 		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
+		Marks:   m.markRecords(),
 	}
 	for _, bag := range slices.Sorted(maps.Keys(m.ledger.finished)) {
 		record.Finished = append(record.Finished, bagCounter{string(bag), m.ledger.finished[bag]})
@@ -123,6 +124,7 @@ func (m *Machine) loadLedger() {
 		finished: map[store.BagKey]uint64{},
 		noted:    map[noteBucket]uint64{},
 	}
+	m.loadMarks(record.Marks)
 	for _, finished := range record.Finished {
 		m.ledger.finished[store.BagKey(finished.Bag)] = finished.Value
 	}

@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter noteCounter
+//msgp:tuple namedRecord counter bagCounter noteCounter markRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -53,6 +53,14 @@ type ledgerRecord struct {
 	Finished  []bagCounter  `msg:"j"`
 	Noted     []noteCounter `msg:"n"`
 	Version   uint32        `msg:"v,omitempty"`
+	Marks     []markRecord  `msg:"m,omitempty"`
+}
+
+type markRecord struct {
+	Token, Former, Space, Stamp uint64
+	Area                        uint8
+	Pattern                     []byte
+	Budget                      int
 }
 
 type counter struct {

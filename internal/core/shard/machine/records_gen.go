@@ -190,12 +190,16 @@ func (z counter) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.Marks == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -252,6 +256,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendUint32(o, z.Version)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
+			for za0006 := range z.Marks {
+				o, err = z.Marks[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0006)
+					return
+				}
+			}
 		}
 	}
 	return
@@ -447,6 +463,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
+		case "m":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Marks")
+				return
+			}
+			if cap(z.Marks) >= int(zb0011) {
+				z.Marks = (z.Marks)[:zb0011]
+			} else {
+				z.Marks = make([]markRecord, zb0011)
+			}
+			for za0006 := range z.Marks {
+				bts, err = z.Marks[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Marks", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -465,7 +500,82 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	for za0004 := range z.Finished {
 		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
+	for za0006 := range z.Marks {
+		s += z.Marks[za0006].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *markRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.Token)
+	o = msgp.AppendUint64(o, z.Former)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendUint8(o, z.Area)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendInt(o, z.Budget)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *markRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.Token, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	z.Former, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Former")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.Area, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Area")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.Budget, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Budget")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *markRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.IntSize
 	return
 }
 
