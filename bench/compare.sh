@@ -15,6 +15,10 @@ campaign-6000 | campaign --workers 6000 | -peer valkey -w 6000 -nudge -io-thread
 campaign-512 | campaign --workers 512 | -peer valkey -w 512 -nudge -io-threads 4 -prefetch -jobs 600000
 campaign-64 | campaign --workers 64 | -peer postgres -w 64 -hold -jobs 400000
 campaign-keyed | campaign --workers 6000 --keyed | -peer valkey -w 6000 -groups 8 -nudge -prefetch -jobs 300000
+work-1 | campaign --form work --workers 1 | -peer postgres -w 1 -batch 4096 -copy -jobs 1000000
+work-64 | campaign --form work --workers 64 --jobs 1000000 | -peer postgres -w 64 -batch 512 -copy -pool 24 -jobs 2500000
+work-6000 | campaign --form work --workers 6000 --jobs 1000000 | -peer valkey -w 6000 -batch 16 -nudge -io-threads 6 -jobs 2000000
+work-keyed | campaign --form work --workers 512 --jobs 1000000 --keyed | -peer valkey -w 512 -batch 32 -nudge -groups 4 -jobs 1300000
 single-6000 | single --workers 6000 | -peer valkey -workload single -w 6000 -nudge -io-threads 6
 single-1 | single --workers 1 | -peer postgres -workload single -w 1
 hot-update | hot --mode update --workers 6000 | -peer valkey -workload hot-incr -w 6000 -nudge -io-threads 6

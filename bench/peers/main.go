@@ -24,12 +24,17 @@ var (
 	workers    = flag.Int("w", 64, "workers")
 	duration   = flag.Duration("d", 8*time.Second, "time for which workers start new operations")
 	preload    = flag.Int("jobs", 500_000, "campaign: jobs preloaded into each group's bag")
+	batch      = flag.Int("batch", 0, "campaign: one commit finishes this many jobs and takes as many, with their parameters")
+	think      = flag.Duration("think", 0, "campaign: mean length of a job, log-normal with sigma 0.6")
 	groups     = flag.Int("groups", 1, "campaign, single: independent clusters; worker i uses cluster i mod groups")
 	unsafeSync = flag.Bool("unsafe", false, "valkey: acknowledge writes before they are fsynced")
 	serverCPUs = flag.String("server-cpus", "", "CPU range for all servers, such as 0-11")
 	clientCPUs = flag.String("client-cpus", "", "CPU range for the load generator, such as 12-23")
 	dataDir    = flag.String("dir", os.TempDir(), "parent of the data directory; must be on a real disk")
 )
+
+// maxBatch keeps a take within what Valkey's Lua can unpack.
+const maxBatch = 4096
 
 // ctx ends on an interrupt, or when a run takes far longer than it should.
 var ctx context.Context
@@ -57,6 +62,13 @@ type worker interface {
 	incr() error
 }
 
+// A batcher is a worker that can run with -batch.
+type batcher interface {
+	// exchange finishes done, which is all that the worker holds, and takes up
+	// to n more jobs with their parameters, in one durable transaction.
+	exchange(done []outcome, n int) ([]task, error)
+}
+
 type state struct {
 	Jobs, Results, Items, Counter int64
 	Best                          float64
@@ -69,7 +81,8 @@ var peers = map[string]func() peer{
 
 func main() {
 	flag.Parse()
-	if peers[*peerName] == nil || workloads[*workload] == nil || *groups < 1 || *workers < *groups {
+	if peers[*peerName] == nil || workloads[*workload] == nil || *groups < 1 || *workers < *groups ||
+		*batch < 0 || *batch > maxBatch || *think < 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -83,6 +96,15 @@ func run() (err error) {
 	if *groups > 1 && *workload != "campaign" && *workload != "single" {
 		return errors.New("-groups applies to campaign and single only")
 	}
+	if (*batch > 0 || *think > 0) && *workload != "campaign" {
+		return errors.New("-batch and -think apply to campaign only")
+	}
+	if *batch > 0 && (*holdTxn || *prefetch) {
+		return errors.New("-batch cannot go with -hold or -prefetch")
+	}
+	if *useCopy && *batch == 0 {
+		return errors.New("-copy needs -batch")
+	}
 	if err := pinSelf(); err != nil {
 		return err
 	}
@@ -92,7 +114,7 @@ func run() (err error) {
 	interrupted, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var cancel context.CancelFunc
-	ctx, cancel = context.WithTimeout(interrupted, *duration+50*time.Second)
+	ctx, cancel = context.WithTimeout(interrupted, *duration+50*time.Second+time.Duration(2**batch+10)**think)
 	defer cancel()
 
 	h, err := newHost()
