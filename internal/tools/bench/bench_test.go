@@ -45,17 +45,18 @@ func TestOnARunningCluster(t *testing.T) {
 		workload Workload
 		figure   string
 	}{
-		"campaign":       {plain, Campaign{Jobs: 500, Collectors: 2}, "finish_p99_ms"},
-		"campaign keyed": {keyed, Campaign{Jobs: 500, Separate: true}, "drained_results_per_s"},
-		"single":         {plain, Single{Size: 5000, Read: true}, "read_p999_ms"},
-		"hot update":     {plain, Hot{Mode: "update"}, "ops_per_s"},
-		"hot take":       {plain, Hot{Mode: "take", Beside: 2}, "max_overtaken"},
-		"storm":          {plain, Storm{Mode: "directed", Writers: 2}, "wake_ups_per_out"},
-		"storm open":     {plain, Storm{Mode: "open", Writers: 2}, "wake_ups_per_out"},
-		"storm distinct": {plain, Storm{Mode: "distinct", Writers: 2}, "out_p50_ms"},
-		"wildcard":       {plain, Wildcard{Few: 2}, "nearly_empty_ops_per_s"},
-		"idle":           {plain, Idle{}, "ops_per_s"},
-		"uneven":         {plain, Uneven{JobTime: 50 * time.Millisecond, Lease: time.Second, PoisonEvery: 50}, "dead_workers_job_back_ms"},
+		"campaign":                       {plain, Campaign{Jobs: 500, Collectors: 2}, "finish_p99_ms"},
+		"campaign keyed":                 {keyed, Campaign{Jobs: 500, Separate: true}, "drained_results_per_s"},
+		"campaign in the library's loop": {plain, Campaign{Form: Work, Jobs: 500, JobLength: time.Millisecond, Collectors: 1}, "idle_percent"},
+		"single":                         {plain, Single{Size: 5000, Read: true}, "read_p999_ms"},
+		"hot update":                     {plain, Hot{Mode: "update"}, "ops_per_s"},
+		"hot take":                       {plain, Hot{Mode: "take", Beside: 2}, "max_overtaken"},
+		"storm":                          {plain, Storm{Mode: "directed", Writers: 2}, "wake_ups_per_out"},
+		"storm open":                     {plain, Storm{Mode: "open", Writers: 2}, "wake_ups_per_out"},
+		"storm distinct":                 {plain, Storm{Mode: "distinct", Writers: 2}, "out_p50_ms"},
+		"wildcard":                       {plain, Wildcard{Few: 2}, "nearly_empty_ops_per_s"},
+		"idle":                           {plain, Idle{}, "ops_per_s"},
+		"uneven":                         {plain, Uneven{JobTime: 50 * time.Millisecond, Lease: time.Second, PoisonEvery: 50}, "dead_workers_job_back_ms"},
 	} {
 		t.Run(name, func(t *testing.T) { requireVerified(t, test.config, test.workload, test.figure) })
 	}

@@ -65,7 +65,7 @@ type deepRun struct {
 
 func (d Deep) run(ctx context.Context, b *bench) (err error) {
 	r := &deepRun{Deep: d, bench: b, piled: d.Results / screen.Poses}
-	r.campaign = &campaignRun{bench: b, Campaign: Campaign{Jobs: stockedJobs, Separate: b.Rate > 0}}
+	r.campaign = &campaignRun{bench: b, Campaign: Campaign{Jobs: DefaultJobs, Separate: b.Rate > 0}}
 	if err := r.campaign.prepare(ctx); err != nil {
 		return err
 	}

@@ -31,8 +31,9 @@ type share struct {
 	Marks                              []byte
 	Workers                            int
 	Finished, Lost, TupleOps, Requests int64
+	Busy, Idle                         int64
 	Elapsed                            time.Duration
-	Take, Read, Finish                 *hdrhistogram.Snapshot
+	Take, Read, Finish, Wait           *hdrhistogram.Snapshot
 }
 
 func (c Campaign) parts() int64 { return int64(max(c.Parts, 1)) }
@@ -63,6 +64,7 @@ func (r *campaignRun) handIn(ctx context.Context) error {
 		Marks: r.audit.Export(), Workers: r.Workers, Elapsed: r.elapsed,
 		Finished: r.finished.Load(), Lost: r.lost.Load(), TupleOps: r.tupleOps.Load(), Requests: r.requests.Load(),
 		Take: r.take.merged().Export(), Read: r.read.merged().Export(), Finish: r.finish.merged().Export(),
+		Wait: r.wait.merged().Export(), Busy: r.busy.Load(), Idle: r.idle.Load(),
 	})
 	for chunk, last := 0, false; err == nil && !last; chunk++ {
 		data := encoded.Next(shareChunkBytes)
@@ -122,6 +124,9 @@ func (r *campaignRun) gather(ctx context.Context) error {
 		r.take.add(s.Take)
 		r.read.add(s.Read)
 		r.finish.add(s.Finish)
+		r.wait.add(s.Wait)
+		r.busy.Add(s.Busy)
+		r.idle.Add(s.Idle)
 	}
 	r.report["workers"] = workers
 	return nil

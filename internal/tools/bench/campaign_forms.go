@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/tools/bench/screen"
+)
+
+// Form is the way in which a campaign's workers are written.
+type Form string
+
+// The forms of a campaign.
+const (
+	// Calls makes two requests a job: a read, and a finish that claims the next job.
+	Calls Form = "calls"
+	// Work leaves the claims and finishes to the library's loop.
+	Work Form = "work"
+)
+
+// jobLengthSigma is the spread of the log-normal job lengths.
+const jobLengthSigma = 0.6
+
+// campaignWorker is one worker of a campaign, and its account of its own time.
+type campaignWorker struct {
+	*worker
+	run    *campaignRun
+	docker screen.Worker
+	// restingSince is when the last job ended, from the phase's start. It is 0 before the first.
+	restingSince   time.Duration
+	busy, idle     time.Duration
+	jobs, requests int64
+}
+
+// work runs one worker until the phase is over. The worker holds no job afterwards.
+func (r *campaignRun) work(ctx context.Context, base *worker) error {
+	w := &campaignWorker{worker: base, run: r}
+	time.Sleep(rand.N(r.JobLength + 1)) // real workers are not in step
+	loop := w.claimAndFinish
+	if r.Form == Work {
+		loop = w.useLibraryLoop
+	}
+	if err := loop(ctx); err != nil {
+		return err
+	}
+	r.finished.Add(w.jobs)
+	r.tupleOps.Add(w.jobs * tupleOpsPerJob)
+	r.requests.Add(w.requests)
+	r.busy.Add(int64(w.busy))
+	r.idle.Add(int64(w.idle))
+	return ctx.Err()
+}
+
+// compute spends a job's length on it, and records how long the worker had waited for it.
+func (w *campaignWorker) compute(job, param shardline.Tuple) shardline.Effects {
+	began := time.Since(w.phase.start)
+	if w.restingSince > 0 && w.phase.rate == 0 {
+		w.run.wait.record(w.index, began-w.restingSince)
+		w.idle += began - w.restingSince
+	}
+	if mean := float64(w.run.JobLength); mean > 0 {
+		time.Sleep(time.Duration(mean * math.Exp(jobLengthSigma*(rand.NormFloat64()-jobLengthSigma/2))))
+	}
+	effects := w.docker.Dock(job, param)
+	w.restingSince = time.Since(w.phase.start)
+	w.since = w.restingSince
+	w.busy += w.restingSince - began
+	return effects
+}
+
+// claimAndFinish holds one job at a time.
+func (w *campaignWorker) claimAndFinish(ctx context.Context) (err error) {
+	r := w.run
+	var claim *shardline.Claim
+	for claim != nil || w.next(ctx) {
+		if claim == nil {
+			if claim, err = w.Claim(ctx, screen.JobPattern); err != nil {
+				return fmt.Errorf("claim: %w", err)
+			}
+			w.lap(&r.take)
+			w.requests++
+		}
+		job := claim.Tuple
+		param, err := screen.ReadParam(ctx, w.Client, job)
+		if err != nil {
+			return err
+		}
+		w.lap(&r.read)
+		w.requests += 2
+
+		effects := w.compute(job, param)
+		if r.Separate || w.since >= w.phase.duration {
+			claim, err = nil, claim.Finish(ctx, effects)
+		} else {
+			claim, err = claim.FinishAndClaim(ctx, effects)
+		}
+		if took := w.lap(&r.finish); claim != nil {
+			r.take.record(w.index, took)
+		}
+		switch {
+		case errors.Is(err, shardline.ErrClaimLost):
+			r.lost.Add(1)
+			continue
+		case err == nil:
+			err = r.audit.Finished(job)
+		}
+		if err != nil {
+			return fmt.Errorf("finish: %w", err)
+		}
+		w.jobs++
+	}
+	return nil
+}
+
+// useLibraryLoop counts the jobs that it ran, because the loop does not report single finishes.
+func (w *campaignWorker) useLibraryLoop(ctx context.Context) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	var problem error
+	err := w.Work(running, screen.JobPattern, func(_ context.Context, job shardline.Tuple) (shardline.Effects, error) {
+		w.since = time.Since(w.phase.start)
+		param, err := screen.ReadParam(ctx, w.Client, job)
+		if err != nil {
+			problem = err
+			stop()
+			return shardline.Effects{}, err
+		}
+		w.lap(&w.run.read)
+		effects := w.compute(job, param)
+		if w.since >= w.phase.duration {
+			stop()
+		}
+		w.jobs++
+		return effects, nil
+	})
+	return errors.Join(problem, err)
+}
