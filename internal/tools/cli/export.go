@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/exporter"
@@ -21,13 +22,15 @@ type exportFlags struct {
 	output        string
 	top, by       int
 	lowest, drain bool
+	strictTypes   bool
 }
 
 func newExportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export PATTERN",
 		Short: "Write the matches as CSV, TSV, JSON Lines or Parquet",
-		Long: `Write every waiting match as a row, with all its fields.
+		Long: `Write every waiting match as a row, with all its fields. ?int and ?float each stand for both kinds of
+number here, so that a score of -11 is not left out beside one of -7.5.
 
 With --drain the tuples are removed from the space and added to the file. If a drain is killed, running
 it again completes the file, with each tuple exactly once.`,
@@ -45,6 +48,7 @@ it again completes the file, with each tuple exactly once.`,
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
+	set.BoolVar(&f.strictTypes, "strict-types", false, "leave out tuples that have an int for a ?float, or a float for an ?int")
 	cmd.MarkFlagsMutuallyExclusive("top", "drain")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		export, err := f.prepare(cmd, flags, pattern)
@@ -52,7 +56,11 @@ it again completes the file, with each tuple exactly once.`,
 			return err
 		}
 		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) (err error) {
-			if export.Space = space; f.output == "" && isTerminal(cmd.OutOrStdout()) {
+			export.Space = space
+			if err := f.findBags(ctx, cmd, &export); err != nil {
+				return err
+			}
+			if f.output == "" && isTerminal(cmd.OutOrStdout()) {
 				_, err = export.Write(ctx, cmd.OutOrStdout())
 				return err
 			}
@@ -100,6 +108,23 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 		return e, errors.New("--by and --lowest need --top")
 	}
 	return e, f.Check(pattern)
+}
+
+// findBags widens the export to both kinds of number, and says what it adds and what it leaves out.
+func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *exporter.Export) error {
+	if f.strictTypes {
+		return nil
+	}
+	strays, err := export.FindBags(ctx)
+	for _, bag := range export.Bags {
+		if !slices.Equal(bag, export.Pattern.Encoded) {
+			cmd.PrintErrf("shardline: the matches of %s are included\n", notation.Text(bag))
+		}
+	}
+	for _, stray := range strays {
+		cmd.PrintErrf("shardline: tuples such as %.200s are left out, because they have text for a number\n", notation.Text(stray))
+	}
+	return err
 }
 
 func (f *exportFlags) run(ctx context.Context, cmd *cobra.Command, export exporter.Export) (uint64, error) {

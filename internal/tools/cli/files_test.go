@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +18,8 @@ func TestFiles(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"load twice": loadTwice, "grown and edited": grownAndEdited, "broken file": brokenFile, "several files": severalFiles,
 		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
-		"drain after a full disk": drainAfterFullDisk,
+		"drain after a full disk": drainAfterFullDisk, "drain replays old answers": drainReplaysOldAnswers,
+		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake,
 	})
 }
 
@@ -185,6 +187,64 @@ func drainAfterFullDisk(s *shell) {
 	s.prints("wrote 100000 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv")
 	s.sameLines(exported(0, 100_000), s.read("out.csv"))
 	s.counts(jobs, 0, 0, 0)
+}
+
+// A saved state that is put back makes every take of the first round a replay.
+func drainReplaysOldAnswers(s *shell) {
+	s.start("load", "--as", "job").feed(rows(0, 1000)).exits(0)
+	s.command("sh", "-c", `trap '' XFSZ; ulimit -f 4; exec shardline export "$0" --drain -o out.csv`, jobs).start().exits(4)
+	var state map[string]any
+	require.NoError(s, json.Unmarshal([]byte(s.read("out.csv.drain")), &state))
+	s.ok("out", `("job", 1000.5, "CCO")`)
+	s.prints("wrote 1001 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv")
+
+	state["id"] = "another"
+	saved, err := json.Marshal(state)
+	require.NoError(s, err)
+	s.write("out.csv.drain", string(saved))
+	s.prints("wrote 0 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv")
+	// Takes that found nothing are repeated from here, as after a kill before the last save.
+	state["take"], state["acknowledged"] = 5, 5
+	saved, err = json.Marshal(state)
+	require.NoError(s, err)
+	s.write("out.csv.drain", string(saved))
+	s.ok("out", `("job", 1, "CCN")`)
+	s.prints("wrote 1 tuple to out.csv", "export", jobs, "--drain", "-o", "out.csv")
+	s.counts(jobs, 0, 0, 0)
+}
+
+func intsBesideFloats(s *shell) {
+	const all = "r,0,-7.5\nr,1,-11\nr,2,-8.25"
+	s.ok("out", `("r", 0, -7.5)`, `("r", 1, -11)`, `("r", 2, -8.25)`, `("r", 3, "-9,5")`)
+	for _, pattern := range []string{`("r", ?int, ?float)`, `("r", ?int, ?int)`} {
+		s.prints("r,1,-11\nr,2,-8.25", "export", pattern, "--top", "2", "--lowest")
+		p := s.start("export", pattern)
+		s.sameLines(all, p.exits(0))
+		require.Contains(s, p.stderr.String(), `("r", 3, "-9,5") are left out`)
+	}
+	s.prints("r,1,-11", "export", `("r", ?int, ?int)`, "--strict-types")
+	s.ok("export", `("r", ?int, ?int)`, "--drain", "-o", "r.parquet")
+	s.counts(`("r", ?, ?)`, 1, 0, 0)
+	scores, err := parquet.ReadFile[struct {
+		Score float64 `parquet:"field2"`
+	}](filepath.Join(s.dir, "r.parquet"))
+	require.NoError(s, err)
+	require.Equal(s, "[{-7.5} {-8.25} {-11}]", fmt.Sprint(scores))
+
+	s.ok("out", `("n", 9007199254740993)`, `("n", 9007199254740992.0)`, `("n", 9223372036854775807)`, `("n", 9223372036854775806)`)
+	s.prints("n,9223372036854775807\nn,9223372036854775806\nn,9007199254740993", "export", `("n", ?int)`, "--top", "3")
+	s.fails(2, "would round", "export", `("n", ?int)`, "-o", "n.parquet")
+	s.prints("wrote 4 tuples to n.parquet", "export", `("n", ?int)`, "--drain", "-o", "n.parquet")
+}
+
+// A take that a signal killed outright would have no exit code, and no chance to print what it had won.
+func signalsToATake(s *shell) {
+	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGTERM} {
+		pattern := fmt.Sprintf(`("signal%d", ?int)`, signal)
+		p := s.start("in", pattern)
+		s.untilPrints(fmt.Sprint("signal", int(signal)), "status")
+		p.signal(signal).signal(signal).exits(3)
+	}
 }
 
 // manyRows take long enough to load or drain for a kill to land in the middle.

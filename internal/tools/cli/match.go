@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,7 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 		if _, directed := pattern.Signature(); directed && !named {
 			*id = "take-" + rand.Text()
 		}
+		cmd.SetContext(holdEndingSignals(cmd.Context()))
 		return flags.withCaller(cmd, flags.deadlineOf(op), func(ctx context.Context, call caller) error {
 			reply, err := call(ctx, wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id})
 			switch {
@@ -55,7 +57,6 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 			case len(reply.Tuples) == 0:
 				return errNoMatch
 			}
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // a closed pipe is then an error
 			if err = flags.printTuples(cmd, reply.Tuples); err == nil {
 				return nil
 			}
@@ -71,6 +72,23 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 			return exitError{exitFailed, fmt.Errorf("%w; what was taken is shown above", err)}
 		})
 	})
+}
+
+// signalGrace is how long after a signal further ones are ignored. A closing terminal and
+// timeout(1) each send theirs twice.
+const signalGrace = 5 * time.Second
+
+// holdEndingSignals makes each signal that would end the process cancel the result instead, and
+// a closed pipe an error, so that a take which has won can still print its tuple or put it back.
+func holdEndingSignals(ctx context.Context) context.Context {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ending := []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGABRT}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		ending = append(ending, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(ctx, ending...)
+	context.AfterFunc(ctx, func() { time.AfterFunc(signalGrace, stop) })
+	return ctx
 }
 
 func newRdCommand() *cobra.Command {

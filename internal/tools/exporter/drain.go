@@ -12,10 +12,11 @@ package exporter
 // Once a take is behind the saved state it is acknowledged, and the cluster frees its
 // copy of the tuples. Most copies so never reach the cluster's disks.
 //
-// Several takes are in flight. Each answer starts another, except for a "none" after the
-// run's first. Answers are the same when replayed, and a later run counts "none"s from a later
-// point, so no take that an earlier run made lies beyond the end of a later one. The first
-// "none" is excused because all those in flight may be replays of old answers.
+// A round takes from one bag, with several takes in flight. Each answer starts another, except
+// for a "none" after the round's first. Answers are the same when replayed, and a later run counts
+// "none"s from a later point, so no take that an earlier run made lies beyond the end of the round
+// that replays it. That round's "none"s may all be old, so they do not show that the bag is empty.
+// A resumed drain therefore goes on to a new round for every bag, as a new drain does.
 
 import (
 	"bufio"
@@ -28,6 +29,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -36,6 +38,7 @@ import (
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
@@ -55,7 +58,10 @@ type drainState struct {
 	Space   uint64 `json:"space"`
 	Pattern string `json:"pattern"`
 	Layout  string `json:"layout"`
-	Take    uint64 `json:"take"`
+	// Bag is the encoded pattern of the present round, and Drained are those of all rounds so far.
+	Bag     []byte   `json:"bag"`
+	Drained [][]byte `json:"drained"`
+	Take    uint64   `json:"take"`
 	// Acknowledged is the number of the first take that may not be.
 	Acknowledged uint64 `json:"acknowledged"`
 	Bytes        int64  `json:"bytes"`
@@ -69,9 +75,10 @@ func (u Unfinished) Unwrap() error { return u.error }
 
 type drain struct {
 	Export
-	path  string
-	file  *os.File // the output, or the spool
-	state drainState
+	path    string
+	file    *os.File // the output, or the spool
+	state   drainState
+	resumed bool
 }
 
 // Drain moves the waiting matches to the end of the file at path, and counts them.
@@ -79,6 +86,7 @@ type drain struct {
 func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {
 	d := &drain{Export: e, path: path, state: drainState{
 		ID: rand.Text(), Cluster: cluster, Space: e.Space.ID, Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout),
+		Bag: e.Pattern.Encoded, Drained: [][]byte{slices.Clone(e.Pattern.Encoded)},
 	}}
 	parquet := e.Layout.Format == tabular.Parquet
 	err := d.open(parquet)
@@ -89,7 +97,10 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		return 0, err
 	}
 	if err = d.run(ctx, parquet); err == nil && parquet {
-		err = replaceFile(path, d.convert)
+		err = d.convert(tuple.Float)
+		if errors.Is(err, tabular.ErrInexact) {
+			err = d.convert(tuple.String) // the tuples have left the space, so they must be written somehow
+		}
 	}
 	if err == nil {
 		err = os.Remove(path + stateSuffix)
@@ -141,6 +152,7 @@ func (d *drain) open(parquet bool) (err error) {
 
 func (d *drain) resume(saved []byte, size int64) error {
 	wanted := d.state
+	d.resumed = true
 	if err := json.Unmarshal(saved, &d.state); err != nil {
 		return fmt.Errorf("%s is damaged: %w", d.path+stateSuffix, err)
 	}
@@ -179,6 +191,25 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 		}
 		write = writer.WriteBatch
 	}
+	if d.resumed {
+		if err := d.round(ctx, write); err != nil {
+			return err
+		}
+	}
+	for _, bag := range d.bags() {
+		d.state.Bag, d.state.Drained = bag, withBag(d.state.Drained, bag)
+		if err := d.save(); err != nil {
+			return err
+		}
+		if err := d.round(ctx, write); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// round takes from the state's bag until it is empty, and leaves every take saved and acknowledged.
+func (d *drain) round(ctx context.Context, write func(batch []byte) error) error {
 	var takes []session.Awaited
 	startTake := func() {
 		takes = append(takes, d.Space.Start(ctx, d.request(wire.OpInp, d.state.Take+uint64(len(takes)))))
@@ -215,7 +246,7 @@ func (d *drain) run(ctx context.Context, parquet bool) error {
 
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
 	// With numbers of one width, the records of successive takes lie together on the cluster's disks.
-	return wire.Request{Op: op, Pattern: d.Pattern.Encoded, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%010d", d.state.ID, take)}
+	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%010d", d.state.ID, take)}
 }
 
 // startAcknowledging acknowledges the takes before the present one, which must all be saved.
@@ -244,9 +275,13 @@ func (d *drain) spool(batch []byte) error {
 	return err
 }
 
-// convert writes the spool's tuples to w.
-func (d *drain) convert(w io.Writer) error {
-	writer, err := d.Layout.NewWriter(w, d.Pattern, false)
+// convert writes the spool's tuples as the output. A column of ints and floats gets the kind mixed.
+func (d *drain) convert(mixed tuple.Kind) error {
+	return replaceFile(d.path, func(w io.Writer) error { return d.copySpool(w, columns(d.state.Drained, mixed)) })
+}
+
+func (d *drain) copySpool(w io.Writer, pattern *tuple.Pattern) error {
+	writer, err := d.Layout.NewWriter(w, pattern, false)
 	if err != nil {
 		return err
 	}

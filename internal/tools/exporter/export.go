@@ -18,6 +18,8 @@ import (
 type Export struct {
 	Space   bulk.Space
 	Pattern *tuple.Pattern
+	// Bags are the encoded patterns that FindBags found, to be exported with Pattern.
+	Bags [][]byte
 	// Layout has been checked against Pattern.
 	Layout tabular.Layout
 	// Ranking, if set, keeps only the best tuples.
@@ -28,7 +30,7 @@ type Export struct {
 
 // Write writes the waiting matches to w, removes none, and counts those written.
 func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error) {
-	writer, err := e.Layout.NewWriter(w, e.Pattern, false)
+	writer, err := e.Layout.NewWriter(w, columns(e.bags(), tuple.Float), false)
 	if err != nil {
 		return 0, err
 	}
@@ -36,15 +38,17 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	if e.Ranking != nil {
 		consume = e.Ranking.offer
 	}
-	for page, err := range e.Space.Scan(ctx, wire.Waiting, e.Pattern.Encoded) {
-		if err == nil {
-			err = consume(page.Tuples)
+	for _, bag := range e.bags() {
+		for page, err := range e.Space.Scan(ctx, wire.Waiting, bag) {
+			if err == nil {
+				err = consume(page.Tuples)
+			}
+			if err != nil {
+				return count, err
+			}
+			count += page.Count
+			e.Progress(page.Count)
 		}
-		if err != nil {
-			return count, err
-		}
-		count += page.Count
-		e.Progress(page.Count)
 	}
 	if e.Ranking != nil {
 		if count, err = e.Ranking.writeTo(writer); err != nil {

@@ -23,12 +23,13 @@ type Ranking struct {
 }
 
 type ranked struct {
-	rank  uint64 // lower is better
-	tuple []byte
+	rank     uint64 // of the number as a float; lower is better
+	rounding int64  // orders the large ints that round to one float
+	tuple    []byte
 }
 
 func compare(a, b ranked) int {
-	if order := cmp.Compare(a.rank, b.rank); order != 0 {
+	if order := cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.rounding, b.rounding)); order != 0 {
 		return order
 	}
 	return bytes.Compare(a.tuple, b.tuple)
@@ -47,20 +48,27 @@ func NewRanking(p *tuple.Pattern, keep, field int, lowest bool) (*Ranking, error
 	return &Ranking{keep: keep, field: field, lowest: lowest}, nil
 }
 
-// rank maps numbers to unsigned ones of the same or the opposite order.
-func (r *Ranking) rank(f *tuple.Field) uint64 {
-	rank := f.Bits ^ 1<<63
-	switch {
-	case f.Kind == tuple.Int:
-	case math.IsNaN(f.Float()):
-		return math.MaxUint64
-	case math.Signbit(f.Float()):
-		rank = ^f.Bits
+// rank maps ints and floats alike to keys of the same or the opposite order.
+func (r *Ranking) rank(f *tuple.Field) (rank uint64, rounding int64) {
+	x := f.Float()
+	if n := int64(f.Bits); f.Kind == tuple.Int {
+		x = float64(n)
+		if rounding = n - math.MaxInt64 - 1; x < 1<<63 {
+			rounding = n - int64(x)
+		}
+	}
+	switch rank = math.Float64bits(x); {
+	case math.IsNaN(x):
+		return math.MaxUint64, 0
+	case math.Signbit(x):
+		rank = ^rank
+	default:
+		rank ^= 1 << 63
 	}
 	if r.lowest {
-		return rank
+		return rank, rounding
 	}
-	return ^rank
+	return ^rank, -rounding
 }
 
 func (r *Ranking) offer(batch []byte) (err error) {
@@ -69,7 +77,8 @@ func (r *Ranking) offer(batch []byte) (err error) {
 		if r.fields, rest, err = tuple.Read(batch, r.fields); err != nil {
 			return err
 		}
-		candidate := ranked{r.rank(&r.fields[r.field]), batch[:len(batch)-len(rest)]}
+		rank, rounding := r.rank(&r.fields[r.field])
+		candidate := ranked{rank, rounding, batch[:len(batch)-len(rest)]}
 		if r.cutoff != nil && compare(candidate, *r.cutoff) >= 0 {
 			continue
 		}

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"reflect"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -45,6 +47,7 @@ func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 
 type parquetWriter struct {
 	*parquet.Writer
+	pattern *tuple.Pattern
 	fields  []tuple.Field
 	columns [][]parquet.Value
 	unsent  int
@@ -56,7 +59,7 @@ func (l Layout) newParquetWriter(w io.Writer, p *tuple.Pattern) (Writer, error) 
 		return nil, err
 	}
 	writer := parquet.NewWriter(w, schema, parquet.Compression(&parquet.Snappy))
-	return &parquetWriter{Writer: writer, columns: make([][]parquet.Value, len(p.Fields))}, nil
+	return &parquetWriter{Writer: writer, pattern: p, columns: make([][]parquet.Value, len(p.Fields))}, nil
 }
 
 func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
@@ -66,6 +69,11 @@ func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
 			return err
 		}
 		for i := range w.fields {
+			if kind := w.pattern.Fields[i].Kind; w.fields[i].Kind != kind {
+				if w.fields[i], err = widen(w.fields[i], kind); err != nil {
+					return err
+				}
+			}
 			w.columns[i] = append(w.columns[i], parquetValue(&w.fields[i]).Level(0, 0, i))
 		}
 	}
@@ -81,6 +89,23 @@ func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
 	w.unsent = 0
 	return w.Flush()
 }
+
+// ErrInexact refuses to round an int that stands in a column of floats.
+var ErrInexact = errors.New("a Parquet column of floats would round it; export as CSV or JSON Lines")
+
+// widen makes an int a float, or any number a string.
+func widen(f tuple.Field, kind tuple.Kind) (tuple.Field, error) {
+	switch n := int64(f.Bits); {
+	case kind == tuple.String:
+		return tuple.Field{Kind: kind, Data: notation.AppendPlain(nil, &f)}, nil
+	case !fitsFloat(n):
+		return f, fmt.Errorf("%d: %w", n, ErrInexact)
+	default:
+		return tuple.Field{Kind: kind, Bits: math.Float64bits(float64(n))}, nil
+	}
+}
+
+func fitsFloat(n int64) bool { return -1<<53 <= n && n <= 1<<53 }
 
 func parquetValue(f *tuple.Field) parquet.Value {
 	switch f.Kind {
