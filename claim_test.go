@@ -3,6 +3,7 @@ package shardline_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +59,19 @@ func TestFinishCountsOnce(t *testing.T) {
 		require.NoError(t, s.Wait(s.ctx, jobs))
 		s.requireDoneOnce(1)
 	})
+}
+
+// Every so often the node sends a worker to look at other shards, which here have no jobs.
+func TestFinishAndTryClaimEndsOnlyWithItsShardsJobs(t *testing.T) {
+	s := newSpace(t, map[string]int{"job": 1})
+	jobs := sl.Pattern{"job", sl.Int}
+	require.NoError(t, s.OutMany(s.ctx, slices.Repeat([]sl.Tuple{job(7)}, 600)))
+	for claim := s.claim(jobs); claim != nil; {
+		var err error
+		claim, err = claim.FinishAndTryClaim(s.ctx, sl.Effects{})
+		require.NoError(t, err)
+	}
+	s.requireCounts(jobs, sl.Counts{})
 }
 
 func TestFinishAndClaimWalksTheBag(t *testing.T) {

@@ -139,8 +139,10 @@ func (s *Session) send(c *call) {
 	if !c.sent {
 		c.sent = true
 		c.request.Stamp = s.stamps.next(at)
-		c.request.Attempt = s.hint.use(&c.request, at)
-		c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim
+		if c.request.Attempt == nil {
+			c.request.Attempt = s.hint.use(&c.request, at)
+			c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim
+		}
 	}
 	s.conn.queue(&c.request)
 	c.request.Fresh = false

@@ -117,7 +117,7 @@ func (g *Gateway) Connect(conn Conn, hello *wire.Hello) (*Client, wire.Welcome) 
 	g.Stats.Clients++
 	for _, claim := range hello.Claims {
 		if claim.Shard < view.Shards {
-			g.holds.add(claim, c, 0)
+			g.holds.resume(claim, c)
 		}
 	}
 	return c, wire.Welcome{

@@ -71,6 +71,9 @@ func (p *Request) check() error {
 		if len(p.Updates) != 1 {
 			return errcode.New(errcode.Invalid, "an update request holds one update, not %d", len(p.Updates))
 		}
+		if err := p.checkSize(); err != nil {
+			return err
+		}
 		return p.routeUpdates()
 	case wire.OpFinish:
 		return p.checkFinish()

@@ -222,3 +222,12 @@ func (s *supply) keepsWorker(shard uint32) bool {
 	here := s.stocks[shard]
 	return !s.plentiful(here) || s.after(shard) == here
 }
+
+// redirect returns the hint for a worker that was not kept on a shard. The hint also tells
+// the worker that the shard was not searched, and so may have a free job.
+func (s *supply) redirect(shard uint32) *wire.Attempt {
+	if k := s.choose(); k != nil {
+		shard = k.shard
+	}
+	return &wire.Attempt{Number: 1, Shard: shard}
+}

@@ -80,7 +80,11 @@ func (t *task) settleClaim() {
 		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
 			t.gateway.holds.remove(claim)
 		}
-		t.conclude(claim.Shard, &a.Outcome)
+		reply := t.replyFor(claim.Shard, &a.Outcome, &wire.Reply{})
+		if t.supply != nil && len(c.Pattern) == 0 && reply.Code == "" && reply.Count == 0 {
+			reply.Hint = t.supply.redirect(claim.Shard)
+		}
+		t.reply(reply)
 	})
 }
 

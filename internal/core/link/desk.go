@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -199,6 +200,9 @@ func (l *Links) flushAnswers() {
 
 // Await has w withdrawn if, before the answer, the caller gives up or goes away.
 func (t Ticket) Await(w Waiter) { t.session.waiters[t.call] = w }
+
+// Caller is the node that made the call.
+func (t Ticket) Caller() topology.NodeID { return t.session.caller.node }
 
 // isSharable picks out the answers that are sent once for a run of calls. Otherwise one
 // large tuple that wakes thousands of readers would hold up the node for seconds.

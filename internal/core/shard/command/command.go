@@ -243,4 +243,6 @@ type Answer struct {
 	Later      [][]byte `msg:"later,omitempty"`
 	Claims     []uint64 `msg:"l,omitempty"`
 	Body       []byte   `msg:"b,omitempty,zerocopy"`
+	// Moved are the Orphans of a Hold whose workers another gateway has taken over.
+	Moved []uint64 `msg:"moved,omitempty"`
 }

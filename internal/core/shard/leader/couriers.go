@@ -26,7 +26,7 @@ type courier struct {
 }
 
 type pendingFinish struct {
-	ticket  link.Ticket
+	call    *call
 	outcome command.Outcome
 	stock   uint64
 }
@@ -79,7 +79,7 @@ func (l *leader) awaitDelivery(c *call, outcome command.Outcome, stock uint64) {
 	for _, receipt := range outcome.Receipts {
 		l.markDue(l.courier(receipt.Shard))
 	}
-	l.followReceipts(&pendingFinish{c.ticket, outcome, stock})
+	l.followReceipts(&pendingFinish{c, outcome, stock})
 }
 
 func (l *leader) followReceipts(finish *pendingFinish) {
@@ -89,7 +89,7 @@ func (l *leader) followReceipts(finish *pendingFinish) {
 			return
 		}
 	}
-	finish.ticket.Answer(&command.Answer{Outcome: finish.outcome, Stock: finish.stock})
+	finish.call.ticket.Answer(&command.Answer{Outcome: finish.outcome, Stock: finish.stock})
 }
 
 // dispatch sends the letters that have been posted since the last turn.

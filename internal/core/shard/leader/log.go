@@ -7,6 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -21,6 +23,14 @@ const (
 	// justCommitted is how long after a commit an offer needs no barrier. No read relies on it.
 	justCommitted = 2 * time.Millisecond
 )
+
+// commandBytes is the room in an entry for its last command, after the others and a cold mark.
+const commandBytes = consensus.MaxEntryBytes - 64<<10 - 1
+
+// The largest legal command is a finish. It has its effects, the framing of a run for each tuple
+// and of a letter for each shard, and the next job's pattern and signature. This fails to compile
+// if a change of the limits lets that outgrow an entry.
+const _ = uint(commandBytes - limits.RequestBytes - 6*limits.RequestTuples - 64*limits.Shards - 2*limits.TupleBytes - 64<<10)
 
 // log is the leader's proposals. Consensus applies them in the order proposed, so
 // the oldest entry in flight is always the one being applied.
@@ -46,11 +56,30 @@ func (l *leader) propose(c *call) {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
-	last.data, last.calls = wire.Append(last.data, &c.Command), append(last.calls, c)
+	start := len(last.data)
+	last.data = wire.Append(last.data, &c.Command)
+	// Sightings only shorten the replicas' searches, so a command can do without them.
+	for len(last.data)-start > commandBytes && len(c.Sightings) > 0 {
+		c.Sightings = c.Sightings[:len(c.Sightings)/2]
+		last.data = wire.Append(last.data[:start], &c.Command)
+	}
+	if size := len(last.data) - start; size > commandBytes {
+		last.data = last.data[:start]
+		l.refuseOversize(c, size)
+		return
+	}
+	last.calls = append(last.calls, c)
 	if l.mayNeedDisk(c) {
 		last.data = machine.MarkCold(last.data)
 	}
 	l.markDirty()
+}
+
+// refuseOversize ends a call that no entry can hold. No request within the limits is so large.
+func (l *leader) refuseOversize(c *call, size int) {
+	l.release(c.held)
+	c.held = nil
+	c.answer(command.Refuse(errcode.New(errcode.TooLarge, "a command of %d bytes is over the log's limit of %d", size, commandBytes)))
 }
 
 // A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
@@ -58,10 +87,14 @@ const bulkBytes, farTuples = 16 << 10, 1 << 15
 
 // mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
 func (l *leader) mayNeedDisk(c *call) bool {
-	if p := c.Pick; p != nil && len(p.Spans) > 0 && p.Spans[0].First+farTuples < p.From {
-		if p.Bytes >= bulkBytes || c.Kind == command.Update || c.held.group.pattern.Selective() {
+	switch p := c.Pick; {
+	case p == nil || len(p.Spans) == 0:
+	case c.Kind == command.Update:
+		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag).Tail {
 			return true
 		}
+	case p.Spans[0].First+farTuples < p.From && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
+		return true
 	}
 	return c.Name != "" || len(c.Sightings) > 0 || c.Kind == command.Out && l.store.HasColdBags(c.Space)
 }

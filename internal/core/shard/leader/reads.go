@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -28,7 +29,7 @@ func (l *leader) serveConfirmed(c *call) {
 	case c.Kind == command.Home:
 		c.answer(l.machine.Home(&c.Command))
 	case c.Kind == command.Hold:
-		l.reportEnded(c)
+		l.answerHold(c)
 	case c.Kind == command.Inspect:
 		l.inspect(c)
 	case c.Kind == command.Count:
@@ -59,7 +60,7 @@ func (l *leader) serveRead(c *call) {
 		return
 	}
 	c.group = g
-	c.park(&g.readers)
+	c.park(c.readQueue())
 	g.undecided = append(g.undecided, c)
 	l.wake(g)
 }
@@ -68,9 +69,9 @@ func found(match []byte) command.Outcome {
 	return command.Outcome{Status: command.Done, Tuples: match, Count: 1}
 }
 
-func (l *leader) answerReaders(g *group, match []byte) {
-	for g.readers.Len() > 0 {
-		c := g.readers.Front().Value.(*call)
+func answerReads(queue *list.List, match []byte) {
+	for queue.Len() > 0 {
+		c := queue.Front().Value.(*call)
 		c.unpark()
 		c.answer(found(match))
 	}
@@ -85,6 +86,9 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 		case c.Kind == command.Reserve:
 			c.blocked = true
 			c.answer(command.Outcome{Status: command.Dry})
+		case c.Kind == command.Finish:
+			c.unpark()
+			l.propose(c)
 		case c.Patience == command.Once:
 			l.closeWith(c, command.Missed)
 		default:
@@ -97,7 +101,8 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 	}
 	if match := g.present.findAny(&g.query, l.store, budget); match != nil {
 		// Probing takes are left: what they found is reserved, and may or may not be taken.
-		l.answerReaders(g, match)
+		answerReads(&g.readers, match)
+		answerReads(&g.peekers, match)
 		if g.takers.Len() > 0 && !g.isUnsure {
 			g.isUnsure = true
 			l.waiters.unsure = append(l.waiters.unsure, g)

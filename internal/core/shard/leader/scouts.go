@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -15,9 +14,8 @@ import (
 // scout searches one bag for the first two matches of one pattern.
 type scout struct {
 	query
-	call   *call
-	seen   command.Sighting
-	reader store.Reader
+	firstTwo
+	call *call
 }
 
 type scouts struct {
@@ -29,7 +27,7 @@ type scouts struct {
 // proposeEffects logs a Finish or Deliver, once it has the sightings that it needs.
 func (l *leader) proposeEffects(c *call) {
 	l.machine.Unsighted(&c.Command, func(space uint64, pattern []byte) {
-		s := &scout{query: newQuery(space, wire.Waiting, pattern), call: c, seen: command.Sighting{Space: space, Pattern: pattern}}
+		s := &scout{query: newQuery(space, wire.Waiting, pattern), call: c}
 		c.scouts++
 		l.wakeScout(s)
 	})
@@ -37,9 +35,10 @@ func (l *leader) proposeEffects(c *call) {
 	case c.Kind == command.Deliver && (c.scouts > 0 || len(l.scouts.deliveries) > 0):
 		l.scouts.deliveries = append(l.scouts.deliveries, c)
 		l.proposeDeliveries()
-	case c.scouts > 0:
 	case c.Kind == command.Deliver:
 		l.propose(c)
+	case c.scouts > 0:
+		l.delayFinish(c)
 	default:
 		l.proposeFinish(c)
 	}
@@ -54,14 +53,11 @@ func (l *leader) serveScouts() {
 	for budget := 2 * searchBudget; budget > 0 && len(l.scouts.awake) > 0; {
 		s := l.scouts.awake[0]
 		l.scouts.awake[0], l.scouts.awake = nil, l.scouts.awake[1:]
-		if s.call.Kind == command.Finish {
-			l.renew(s.call.Claim)
-		}
-		switch {
-		case s.search(l.store, &budget):
+		switch unfinished := s.search(&s.query, l.store, &budget); {
+		case unfinished == nil:
 			l.scoutReturned(s)
-		case s.reader.Waiting():
-			s.reader.Then(func() { l.wakeScout(s) })
+		case unfinished.Waiting():
+			unfinished.Then(func() { l.wakeScout(s) })
 		default:
 			l.wakeScout(s)
 		}
@@ -71,26 +67,9 @@ func (l *leader) serveScouts() {
 	}
 }
 
-// search reports whether the sighting is complete.
-func (s *scout) search(shard *store.Shard, budget *int) bool {
-	var second uint64
-	next, done := s.reader.Find(shard, s.bag, s.pattern, s.seen.Next, budget, func(seq uint64, _ []byte) bool {
-		if s.seen.First == 0 {
-			s.seen.First = seq
-		} else {
-			second = seq
-		}
-		return second == 0
-	})
-	if s.seen.Next = next; second != 0 {
-		s.seen.Next = second
-	}
-	return done || second != 0
-}
-
 func (l *leader) scoutReturned(s *scout) {
 	c := s.call
-	c.Sightings = append(c.Sightings, s.seen)
+	c.Sightings = append(c.Sightings, command.Sighting{Space: s.space, Pattern: s.pattern.Encoded, First: s.first, Next: s.next})
 	switch c.scouts--; {
 	case c.scouts > 0:
 	case c.Kind == command.Deliver:

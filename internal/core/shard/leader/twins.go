@@ -23,14 +23,20 @@ func (c *call) requestID() requestID {
 	return requestID{client: c.Client, slot: c.Slot}
 }
 
+// mayHaveTwin leaves out a Finish, which never blocks, and whose answer must wait for its letters.
+func (c *call) mayHaveTwin() bool { return c.Kind == command.Take || c.Kind == command.Update }
+
 func (l *leader) rememberTwin(c *call) {
-	if c.Kind != command.Reserve {
+	if c.mayHaveTwin() {
 		id := c.requestID()
 		l.waiters.twins[id] = append(l.waiters.twins[id], c)
 	}
 }
 
 func (l *leader) forgetTwin(c *call) {
+	if !c.mayHaveTwin() {
+		return
+	}
 	id := c.requestID()
 	if twins := l.waiters.twins[id]; len(twins) > 1 {
 		l.waiters.twins[id] = slices.DeleteFunc(slices.Clone(twins), func(twin *call) bool { return twin == c })

@@ -27,11 +27,15 @@ type group struct {
 	key   string
 	place *list.Element // in waiters.all
 
-	takers, readers list.List
+	// Any match answers the readers. The peekers are reads that do not block. Only a search
+	// answers them, so they get the oldest match, which is the one that an update would change.
+	takers, readers, peekers list.List
 	// free finds unreserved matches, for takers.
 	free search
 	// present finds any match, for readers and probes.
 	present search
+	// firstTwo finds the oldest match, for updates.
+	firstTwo firstTwo
 	// undecided are the calls that have yet to learn that there is no match.
 	undecided []*call
 
@@ -205,7 +209,7 @@ func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
 		g.present.add(bag, from)
 		if g.readers.Len() > 0 {
 			match, _ = tuple.Cut(match)
-			l.answerReaders(g, slices.Clone(match))
+			answerReads(&g.readers, slices.Clone(match))
 		}
 		if g.takers.Len() > 0 {
 			l.wake(g)
@@ -246,10 +250,9 @@ func (g *group) oldest() uint64 {
 // serve does what can be done for g's waiters within the budget. If that was not all, g
 // stays awake, or wakes when the disk has been read.
 func (l *leader) serve(g *group, budget *int) {
-	switch {
-	case !l.serveTakers(g, budget):
-		l.wakeAfter(g, &g.free.reader)
-	case !l.serveUndecided(g, budget):
+	if unfinished := l.serveTakers(g, budget); unfinished != nil {
+		l.wakeAfter(g, unfinished)
+	} else if !l.serveUndecided(g, budget) {
 		l.wakeAfter(g, &g.present.reader)
 	}
 }
@@ -278,10 +281,18 @@ func (c *call) park(queue *list.List) {
 
 func (c *call) reads() bool { return c.Kind == command.Read || c.Kind == command.Watch }
 
+// readQueue is where a read waits.
+func (c *call) readQueue() *list.List {
+	if c.Patience == command.Probe {
+		return &c.group.peekers
+	}
+	return &c.group.readers
+}
+
 // unpark takes c out of its queue.
 func (c *call) unpark() {
 	if c.reads() {
-		c.group.readers.Remove(c.place)
+		c.readQueue().Remove(c.place)
 		if watches := c.leader.waiters.watches; watches[c.watch] > 1 {
 			watches[c.watch]--
 		} else {
@@ -307,7 +318,7 @@ func (c *call) Withdraw() {
 func (l *leader) refuseWaiters(space uint64) {
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		g := place.Value.(*group)
-		for _, queue := range [...]*list.List{&g.takers, &g.readers} {
+		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
 			for g.space == space && queue.Len() > 0 {
 				c := queue.Front().Value.(*call)
 				c.unpark()

@@ -1,0 +1,115 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+const expiriesAtOnce = 4096
+
+func (l *leader) extendLeases(by time.Duration) {
+	for claim := range l.machine.Claims() {
+		claim.Timer.Deadline += by
+	}
+}
+
+func leaseOf(claim *machine.Claim) time.Duration {
+	if claim.Lease.Millis == 0 {
+		return limits.DefaultLease
+	}
+	return time.Duration(claim.Lease.Millis) * time.Millisecond
+}
+
+// restartTimer gives a claim its whole time from now. A connected worker's gateway
+// says when the worker is gone, so silence means that the gateway is.
+func (l *leader) restartTimer(claim *machine.Claim) {
+	timer, lease := &claim.Timer, leaseOf(claim)
+	if !claim.Lease.Detached && !timer.Orphaned {
+		lease *= limits.LostGatewayLeases
+	}
+	if !timer.Running {
+		timer.Running, timer.Started = true, l.now()
+	}
+	timer.Deadline = l.now() + lease
+}
+
+// renew comes before its entry, so that an expiry cannot follow a renewal that succeeded.
+func (l *leader) renew(secret uint64) {
+	if claim := l.machine.Claim(secret); claim != nil {
+		l.restartTimer(claim)
+	}
+}
+
+func (l *leader) expireClaims() {
+	var charged, orphans []uint64
+	now := l.now()
+	for claim := range l.machine.Claims() {
+		timer, maxAge := &claim.Timer, time.Duration(claim.Lease.MaxAgeMillis)*time.Millisecond
+		switch tooOld := maxAge > 0 && now >= timer.Started+maxAge; {
+		case !timer.Running:
+			l.restartTimer(claim)
+		case timer.Expiring || now < timer.Deadline && !tooOld:
+		case claim.Lease.Shared && !tooOld:
+			timer.Expiring, orphans = true, append(orphans, claim.Secret)
+		default:
+			timer.Expiring, charged = true, append(charged, claim.Secret)
+		}
+	}
+	slices.Sort(charged)
+	slices.Sort(orphans)
+	l.host.Stats.Expired += uint64(len(charged) + len(orphans))
+	for secrets := range slices.Chunk(charged, expiriesAtOnce) {
+		l.proposeOwn(&command.Command{Kind: command.Expire, Claims: secrets})
+	}
+	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
+		l.proposeOwn(&command.Command{Kind: command.Expire, Orphans: secrets})
+	}
+}
+
+// delayFinish keeps a finish's claim from running out while the leader searches for that finish.
+func (l *leader) delayFinish(c *call) {
+	l.pauseLease(c.Claim)
+	l.upkeep.delayedFinishes = append(l.upkeep.delayedFinishes, c)
+}
+
+// pauseLease has a claim's lease and maximum age start again at the next check.
+func (l *leader) pauseLease(secret uint64) {
+	if claim := l.machine.Claim(secret); claim != nil {
+		claim.Timer.Running = false
+	}
+}
+
+// pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
+// the job that it has done, nor on the next one, which it has not seen yet.
+func (l *leader) pauseLeasesOfFinishes() {
+	l.upkeep.delayedFinishes = slices.DeleteFunc(l.upkeep.delayedFinishes, func(c *call) bool { return c.scouts == 0 && c.place == nil })
+	for _, c := range l.upkeep.delayedFinishes {
+		l.pauseLease(c.Claim)
+	}
+	for _, courier := range l.couriers.active {
+		for _, finish := range courier.finishes {
+			l.holdNextJob(finish)
+		}
+	}
+}
+
+// holdNextJob stands in for the gateway, which learns of the next job only with the finish's answer.
+func (l *leader) holdNextJob(finish *pendingFinish) {
+	c, next := finish.call, &finish.outcome
+	switch {
+	case next.Count == 0:
+	case c.withdrawn:
+		// Only the gateway knows whether its worker has gone, so it gets the claim now. The
+		// answer to a withdrawn call reaches no client.
+		c.answer(command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret})
+		c.ticket, next.Count = link.Ticket{}, 0
+	default:
+		l.noteConnected(next.Secret, c.ticket.Caller())
+		l.pauseLease(next.Secret)
+	}
+}

@@ -1,0 +1,88 @@
+package leader_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// absentKey is that of no tuple in a deep rig.
+const absentKey = deepTuples + 1
+
+func keepMax(key, score int64) command.Command {
+	update := wire.Update{Kind: wire.KeepMax, Pattern: query{"a", key}.pattern(), Field: 2, Operand: encode("a", key, score)}
+	return command.Command{Kind: command.Update, Parcels: []command.Parcel{{Updates: []wire.Update{update}}}}
+}
+
+// scores takes all the matches of a key, and returns their last fields, oldest first.
+func (r *rig) scores(key int64) (scores []int64) {
+	for {
+		taken := itemsOf(r.do(r.request(command.Command{Kind: command.Take, Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
+		if len(taken) == 0 {
+			return scores
+		}
+		scores = append(scores, taken[0].serial)
+	}
+}
+
+func TestConcurrentUpdatesEachChangeTheOldestMatch(t *testing.T) {
+	t.Parallel()
+	matches := outOf(item{"a", absentKey, 0}, item{"a", absentKey, 1}, item{"a", absentKey, 2})
+	sendUpdates := func(r *rig) {
+		for _, score := range []int64{9, 7, 8} {
+			r.send(r.request(keepMax(absentKey, score)))
+		}
+		r.settle()
+	}
+	scripts := map[string]func(*rig){
+		"the matches come first": func(r *rig) { r.do(r.request(matches)); sendUpdates(r) },
+		"the updates wait":       func(r *rig) { sendUpdates(r); r.do(r.request(matches)) },
+		"the oldest is on offer": func(r *rig) {
+			r.do(r.request(matches))
+			offer := r.do(command.Command{Kind: command.Reserve, Pattern: query{"a", absentKey}.pattern()})
+			sendUpdates(r)
+			r.do(command.Command{Kind: command.Decline, Token: offer.Token})
+		},
+	}
+	for name, script := range scripts {
+		for _, deep := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", deep ", deep), func(t *testing.T) {
+				r := newRig(t, 1)
+				if deep {
+					r = newDeepRig(t)
+				}
+				script(r)
+				require.Equal(t, []int64{9, 7, 8}, r.scores(absentKey))
+			})
+		}
+	}
+}
+
+// A gateway drops a finish's keep-best if it loses to the answer of this read.
+func TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive(t *testing.T) {
+	t.Parallel()
+	r := newDeepRig(t)
+	const key = deepTuples - 1
+	read := r.send(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: query{"a", key}.pattern()})
+	r.send(r.request(outOf(item{"a", key, 100})))
+	r.settle()
+	require.Equal(t, []item{{"a", key, 0}}, itemsOf(read))
+}
+
+func TestAFinishWaitsForTheSearchForItsNextJob(t *testing.T) {
+	t.Parallel()
+	r := newDeepRig(t)
+	for key, want := range map[int64][]item{deepTuples - 1: {{"a", deepTuples - 1, 0}}, absentKey: nil} {
+		r.restart()
+		claim := r.do(r.request(command.Command{Kind: command.Take, Pattern: query{"a", -1}.pattern(), Lease: &wire.Lease{}}))
+		finish := r.do(r.request(command.Command{
+			Kind: command.Finish, Claim: claim.Outcome.Secret, Pattern: query{"a", key}.pattern(), Lease: &wire.Lease{},
+		}))
+		require.Equal(t, command.Done, finish.Outcome.Status)
+		require.Equal(t, want, itemsOf(finish))
+	}
+}

@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+const testLease = time.Second
+
+// leaseScript is three nodes with replicas and two gateways without, and a bag of two jobs.
+type leaseScript struct {
+	*simulation
+	task         *world.Task
+	first, other *server
+	observer     *client
+	worker       *client
+}
+
+var anyJob = encode("job", tuple.Int)
+
+func playLeaseScript(t *testing.T, replicas int, script func(*leaseScript)) {
+	t.Helper()
+	for seed := range uint64(3) {
+		_, err := perform(seed+1, nil, func(s *simulation, task *world.Task) {
+			s.shape = shape{nodes: 3, gateways: 2, replicas: replicas, shards: 4, logBytes: 1 << 20, rebuildAfter: time.Hour}
+			s.startServers()
+			s.mend(task)
+			task.Sleep(5*time.Second, 5*time.Second) // the leaders spread
+			s.space = 1
+			l := &leaseScript{simulation: s, task: task, first: s.servers[3], other: s.servers[4]}
+			l.observer, l.worker = s.newClient(), s.newClientAt(l.first)
+			l.observer.moveTo(s.servers[0])
+			l.observer.must(task, wire.Request{Op: wire.OpOut, Tuples: append(encode("job", 1), encode("job", 2)...)})
+			script(l)
+		})
+		require.NoError(t, err, "seed %d", seed+1)
+	}
+}
+
+func (c *client) moveTo(v *server) {
+	c.only = v
+	c.reconnect()
+}
+
+func (l *leaseScript) pass(d time.Duration) { l.task.Sleep(d, d) }
+
+func (l *leaseScript) claim(lease wire.Lease) wire.ClaimID {
+	return l.worker.must(l.task, wire.Request{Op: wire.OpClaim, Pattern: anyJob, Lease: &lease}).Claims[0]
+}
+
+func (l *leaseScript) claimed() uint64 {
+	return l.observer.must(l.task, wire.Request{Op: wire.OpCount, Pattern: anyJob}).Claimed
+}
+
+// expectEndBetween checks how long from now the one claim lasts.
+func (l *leaseScript) expectEndBetween(least, most time.Duration) {
+	began := l.Now()
+	l.task.Await(time.Minute, func() bool { return l.claimed() == 0 })
+	if lasted := l.Now() - began; lasted < least || lasted > most {
+		l.Failf("the claim lasted %v, and not %v to %v", lasted, least, most)
+	}
+}
+
+// The leader last heard of a worker up to a report's interval before its gateway was lost.
+func (l *leaseScript) expectSixLeases() {
+	l.expectEndBetween(limits.LostGatewayLeases*testLease-300*time.Millisecond, (limits.LostGatewayLeases+3)*testLease)
+}
+
+func (l *leaseScript) expectOneLease() { l.expectEndBetween(testLease, testLease+time.Second) }
+
+func (l *leaseScript) leaderOf(shard uint32) *server {
+	id, _ := l.servers[0].node.Cluster().Leader(shard)
+	for _, v := range l.servers {
+		if v.id == id {
+			return v
+		}
+	}
+	return nil
+}
+
+// replaceLeader restarts the node that leads a shard.
+func (l *leaseScript) replaceLeader(shard uint32) {
+	v := l.leaderOf(shard)
+	v.Kill()
+	v.start()
+}
+
+func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]func(*leaseScript, wire.ClaimID){
+		"the new gateway dies": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.moveTo(l.other)
+			l.pass(3 * testLease)
+			l.other.Kill()
+			l.expectSixLeases()
+		},
+		"the new gateway dies, and then the leader": func(l *leaseScript, claim wire.ClaimID) {
+			l.worker.moveTo(l.other)
+			l.pass(3 * testLease)
+			l.other.Kill()
+			l.replaceLeader(claim.Shard)
+			l.expectSixLeases()
+		},
+		"the old gateway sees the end of its connection late": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.conn.up = l.Now() + 3*testLease
+			l.worker.moveTo(l.other)
+			l.pass(2 * testLease)
+			l.other.Kill()
+			l.expectSixLeases()
+		},
+		"the worker dies at its new gateway": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.worker.die()
+			l.expectOneLease()
+		},
+		"the old gateway dies, and then the worker": func(l *leaseScript, _ wire.ClaimID) {
+			l.first.Kill()
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.worker.die()
+			l.expectOneLease()
+		},
+		"the worker comes back to its first gateway": func(l *leaseScript, claim wire.ClaimID) {
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.worker.moveTo(l.first)
+			l.pass(10 * testLease)
+			l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+		},
+		"a connection that the worker gave up reaches its gateway last": func(l *leaseScript, claim wire.ClaimID) {
+			late := &connection{client: l.worker, server: l.first, life: l.first.Life()}
+			late.toServer(func() {
+				stale, _ := l.first.node.Gateway().Connect(late, &wire.Hello{Version: wire.Version, Client: l.worker.id, Claims: l.worker.claims})
+				stale.Close()
+			})
+			l.pass(10 * testLease)
+			l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playLeaseScript(t, 3, func(l *leaseScript) {
+				claim := l.claim(wire.Lease{Millis: uint64(testLease.Milliseconds())})
+				l.pass(testLease)
+				script(l, claim)
+			})
+		})
+	}
+}
+
+// stallFinish sends a finish that claims the next job, and whose result goes to a node that is
+// frozen until thaw is called.
+func (l *leaseScript) stallFinish(lease wire.Lease) (finish *call, thaw func()) {
+	job := l.claim(lease)
+	l.observer.moveTo(l.leaderOf(job.Shard))
+	placement := tuple.Placement{Space: l.space, Shards: uint32(l.shape.shards)}
+	for i := 0; ; i++ {
+		result := encode(fmt.Sprint("result", i))
+		fields := tuple.Fields(result, nil)
+		if receiver := l.leaderOf(placement.Shard(fields, tuple.AppendSignature(nil, fields))); receiver != l.leaderOf(job.Shard) {
+			request := wire.Request{Op: wire.OpFinish, Space: l.space, Claim: &job, Tuples: result, Pattern: anyJob, Lease: &lease}
+			return l.worker.start(request, forever), receiver.Life().Freeze()
+		}
+	}
+}
+
+func TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt(t *testing.T) {
+	t.Parallel()
+	millis := uint64(testLease.Milliseconds())
+	for name, lease := range map[string]wire.Lease{
+		"attached":    {Millis: millis, Tries: 1},
+		"detached":    {Millis: millis, Tries: 1, Detached: true},
+		"maximum age": {Millis: millis, Tries: 1, MaxAgeMillis: millis},
+	} {
+		for _, moves := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", moves ", moves), func(t *testing.T) {
+				playLeaseScript(t, 1, func(l *leaseScript) {
+					finish, thaw := l.stallFinish(lease)
+					l.pass(2 * testLease)
+					if moves {
+						l.worker.moveTo(l.other)
+					}
+					l.pass(10 * testLease)
+					thaw()
+					next := finish.wait(l.task).Claims[0]
+					l.pass(testLease * 9 / 10)
+					l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &next})
+				})
+			})
+		}
+	}
+}
+
+func TestAJobClaimedByAStalledFinishReturnsWhenItsWorkerIsLost(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*leaseScript){
+		"the worker dies":  func(l *leaseScript) { l.worker.die(); l.expectOneLease() },
+		"its gateway dies": func(l *leaseScript) { l.first.Kill(); l.expectSixLeases() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playLeaseScript(t, 1, func(l *leaseScript) {
+				_, thaw := l.stallFinish(wire.Lease{Millis: uint64(testLease.Milliseconds())})
+				l.pass(2 * testLease)
+				lose(l)
+				thaw()
+			})
+		})
+	}
+}
