@@ -71,7 +71,7 @@ func (l *leaseScript) expectEndBetween(least, most time.Duration) {
 
 // The leader last heard of a worker up to a report's interval before its gateway was lost.
 func (l *leaseScript) expectSixLeases() {
-	l.expectEndBetween(limits.LostGatewayLeases*testLease-300*time.Millisecond, (limits.LostGatewayLeases+3)*testLease)
+	l.expectEndBetween(limits.LostGatewayLeases*testLease-300*time.Millisecond, limits.LostGatewayLeases*testLease+time.Second)
 }
 
 func (l *leaseScript) expectOneLease() { l.expectEndBetween(testLease, testLease+time.Second) }
@@ -107,7 +107,8 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 			l.pass(3 * testLease)
 			l.other.Kill()
 			l.replaceLeader(claim.Shard)
-			l.expectSixLeases()
+			// The lease starts again with the next leader, and once more when the first takes its shard back.
+			l.expectEndBetween(limits.LostGatewayLeases*testLease, 2*limits.LostGatewayLeases*testLease+time.Second)
 		},
 		"the old gateway sees the end of its connection late": func(l *leaseScript, _ wire.ClaimID) {
 			l.worker.conn.up = l.Now() + 3*testLease
@@ -202,8 +203,12 @@ func TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt(t *testing.T) {
 func TestAJobClaimedByAStalledFinishReturnsWhenItsWorkerIsLost(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*leaseScript){
-		"the worker dies":  func(l *leaseScript) { l.worker.die(); l.expectOneLease() },
-		"its gateway dies": func(l *leaseScript) { l.first.Kill(); l.expectSixLeases() },
+		"the worker dies": func(l *leaseScript) { l.worker.die(); l.expectOneLease() },
+		"its gateway dies": func(l *leaseScript) {
+			l.first.Kill()
+			// The six leases start when the leader gives up on the silent gateway, which takes under 3 s.
+			l.expectEndBetween(limits.LostGatewayLeases*testLease, limits.LostGatewayLeases*testLease+3*time.Second)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			playLeaseScript(t, 1, func(l *leaseScript) {
