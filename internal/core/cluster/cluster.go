@@ -80,12 +80,12 @@ type Packet []byte
 
 // NewPacket copies payload. It may be called off the loop.
 func NewPacket(payload []byte) Packet {
-	var envelope [envelopeBytes]byte
+	var envelope [headroom]byte
 	return bytes.Join([][]byte{envelope[:], payload}, nil) // which clears no memory first
 }
 
 // Payload may be changed until the packet is sent.
-func (p Packet) Payload() []byte { return p[envelopeBytes:] }
+func (p Packet) Payload() []byte { return p[headroom:] }
 
 // SendPacket hands p to another node's App, best effort.
 func (c *Cluster) SendPacket(to NodeID, p Packet) {
@@ -104,7 +104,7 @@ type message interface {
 
 // seal starts a message that has room for a body of this size.
 func (c *Cluster) seal(k kind, to NodeID, size int) []byte {
-	return envelope{k, c.me.Cluster, c.me.ID, to}.appendTo(make([]byte, 0, envelopeBytes+size))
+	return envelope{k, c.me.Cluster, c.me.ID, to}.appendTo(make([]byte, 0, headroom+size))
 }
 
 // post sends to a member, which may be this node.
@@ -112,23 +112,23 @@ func (c *Cluster) post(to NodeID, k kind, m message) {
 	c.transmit(to, env.Fast, wire.Append(c.seal(k, to, m.Msgsize()), m))
 }
 
-// postAt sends to whichever node has an address.
+// postAt sends to whichever node has an address. It adds no stamp, so it is for nodes that have not joined.
 func (c *Cluster) postAt(addr string, k kind, m message) {
-	c.env.Send(addr, env.Fast, wire.Append(c.seal(k, 0, m.Msgsize()), m))
+	c.env.Send(addr, env.Fast, wire.Append(c.seal(k, 0, m.Msgsize()), m)[stampBytes:])
 }
 
 func (c *Cluster) transmit(to NodeID, lane env.Lane, msg []byte) {
 	if to == c.me.ID {
-		c.toSelf = append(c.toSelf, msg)
+		c.toSelf = append(c.toSelf, msg[stampBytes:])
 	} else if p := c.peers.byID[to]; p != nil && p.addr != "" {
-		msg[0] = byte(c.version())
-		c.env.Send(p.addr, lane, msg)
+		c.sendAt(p.addr, to, lane, msg)
 	}
 }
 
 // Receive takes a message from the node that advertises fromAddr, and keeps it.
 func (c *Cluster) Receive(fromAddr string, msg []byte) {
-	e, body, ok := openEnvelope(msg)
+	s, rest := openStamp(msg)
+	e, body, ok := openEnvelope(rest)
 	switch {
 	case c.err != nil:
 	case !ok || uint32(msg[0]) > c.supports():
@@ -136,14 +136,14 @@ func (c *Cluster) Receive(fromAddr string, msg []byte) {
 	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.Cluster:
 		c.noteStranger(fromAddr, "it belongs to another cluster")
 		if e.kind != kindStranger {
-			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0))
+			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0)[stampBytes:])
 		}
 	case c.state == nil:
 		c.seeker.receive(fromAddr, e, body)
 	case e.kind == kindHello:
 		decode(c, body, func(m *hello) { c.greet(fromAddr, m) })
 	case e.cluster == 0 || e.from == c.me.ID || e.to != 0 && e.to != c.me.ID:
-	case c.heardFrom(e.from, fromAddr):
+	case c.admit(fromAddr, e, s):
 		c.dispatch(e, body)
 	}
 }
@@ -182,7 +182,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
 	case kindBackupReply:
 		decode(c, body, c.onBackupReply)
-	case kindHello, kindReferral, kindStranger:
+	case kindHello, kindReferral, kindStranger, kindRefused:
 	}
 }
 
@@ -268,9 +268,12 @@ func (c *Cluster) Err() error {
 	if err == nil {
 		err = c.host.Err()
 	}
-	if isDamage(err) {
+	switch {
+	case isDamage(err):
 		c.condemn(err)
-	} else {
+	case errors.Is(err, consensus.ErrSuperseded):
+		c.err = fmt.Errorf("%w to check its disk against the other replicas: %w", ErrRestart, err)
+	default:
 		c.err = err
 	}
 	return c.err

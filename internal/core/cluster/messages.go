@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -12,8 +11,8 @@ import (
 //msgp:ignore envelope kind
 //msgp:tuple heartbeat leadership ledGroup cursor
 
-// peerProtocol is the first byte of a message to a node that may be of any age. To a
-// member, that byte is the cluster version.
+// peerProtocol is the first byte of an envelope. From cluster version 2 on, a message
+// to a member has a stamp before that, whose first byte is the cluster version.
 const peerProtocol = 1
 
 // kind says what follows an envelope.
@@ -38,6 +37,7 @@ const (
 	kindCondition                   // condition
 	kindBackupOrder                 // backupOrder
 	kindBackupReply                 // backupReply
+	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
 )
 
 // envelope starts every message, so that none is taken for another cluster's or
@@ -51,7 +51,9 @@ type envelope struct {
 
 const envelopeBytes = 2 + 3*8
 
+// appendTo also leaves room for a stamp, before the envelope.
 func (e envelope) appendTo(dst []byte) []byte {
+	dst = append(dst, make([]byte, stampBytes)...)
 	dst = append(dst, peerProtocol, byte(e.kind))
 	dst = binary.BigEndian.AppendUint64(dst, e.cluster)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(e.from))
@@ -59,7 +61,7 @@ func (e envelope) appendTo(dst []byte) []byte {
 }
 
 func openEnvelope(msg []byte) (e envelope, body []byte, ok bool) {
-	if len(msg) < envelopeBytes || msg[0] < peerProtocol || msg[0] > wire.LatestVersion {
+	if len(msg) < envelopeBytes || msg[0] != peerProtocol {
 		return e, nil, false
 	}
 	return envelope{

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -220,7 +221,7 @@ func (c *Cluster) pullFromAnyone() {
 	}
 	if len(c.me.Join) > 0 {
 		if addr := c.me.Join[turn%len(c.me.Join)]; addr != c.me.Addr {
-			c.postAt(addr, kindPull, &pull{c.state.Version})
+			c.sendAt(addr, 0, env.Fast, wire.Append(c.seal(kindPull, 0, 0), &pull{c.state.Version}))
 		}
 	}
 }

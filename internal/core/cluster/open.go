@@ -88,7 +88,7 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	logBytes, unsavedBytes := config.checkpointBytes()
 	c.host, err = consensus.Open(e, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
-		MemoryDir: config.MemoryDir, Headroom: envelopeBytes, Log: c.log,
+		MemoryDir: config.MemoryDir, Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/core/consensus"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	// missedHeartbeats of silence make a peer down.
 	missedHeartbeats = 5
 	// addressLoyalty is how long an address must be silent before its node is believed
-	// to have moved. It keeps a copy of a running node's folder from posing as that node.
+	// to have moved. It keeps a copy of a running node's folder from taking that node's place.
 	addressLoyalty = time.Second
 	// strangerMemory is how long a node that is no member is remembered.
 	strangerMemory = 30 * time.Second
@@ -37,6 +39,8 @@ type peers struct {
 	nextHeartbeat time.Duration
 	// full counts the watched peers whose disks are nearly full.
 	full int
+	// heardStamp is set once a member has sent a stamp.
+	heardStamp bool
 
 	stranger   string
 	strangerAt time.Duration
@@ -49,6 +53,9 @@ type peer struct {
 	// heard is when any message last came, or zero. closed is set if the connection broke since.
 	heard  time.Duration
 	closed bool
+	// start and vouched are from that message's stamp.
+	start   consensus.Start
+	vouched bool
 
 	watched, down bool
 	boot          uint64
@@ -112,19 +119,6 @@ func (c *Cluster) listPeers() {
 
 func (c *Cluster) lately(p *peer) bool {
 	return p.heard != 0 && !p.closed && c.awake-p.heard < addressLoyalty
-}
-
-// heardFrom notes a message from this cluster, and reports whether to accept it.
-func (c *Cluster) heardFrom(id NodeID, addr string) bool {
-	p := c.peer(id)
-	if p.addr != addr {
-		if c.lately(p) {
-			return false
-		}
-		p.addr = addr
-	}
-	p.heard, p.closed = max(c.awake, 1), false
-	return true
 }
 
 func (c *Cluster) noteStranger(addr, why string) {

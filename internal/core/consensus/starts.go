@@ -57,7 +57,8 @@ type starts struct {
 	// doubt is the least that each replica was in at Open.
 	doubt uint8
 	// latest is what the log holds for each node, this one included.
-	latest map[NodeID]startRecord
+	latest     map[NodeID]startRecord
+	nextNumber uint32
 	// written is the log batch of the last change.
 	written uint64
 	// vouched is set once no replica has been in doubt.
@@ -76,14 +77,14 @@ type startRecord struct {
 // openStarts reads the starts from the log, and chooses this process's.
 func (h *Host) openStarts() {
 	s := &h.starts
-	s.latest = map[NodeID]startRecord{}
+	s.latest, s.nextNumber = map[NodeID]startRecord{}, firstStartRecord
 	s.doubt = uint8(h.log.Trust())
 	for _, number := range h.log.Groups() {
 		if number < firstStartRecord {
 			continue
 		}
 		state, _ := h.log.State(number)
-		s.latest[NodeID(state.Replica)] = startRecord{number, Start(state.Term)}
+		s.latest[NodeID(state.Replica)], s.nextNumber = startRecord{number, Start(state.Term)}, number+1
 		if state.Doubt != trusted {
 			s.doubt, s.contested = state.Doubt, true
 		}
@@ -99,7 +100,8 @@ func (h *Host) recordStart(node NodeID, start Start, doubt uint8) {
 	s := &h.starts
 	record, known := s.latest[node]
 	if !known {
-		record.number = firstStartRecord + uint32(len(s.latest))
+		record.number = s.nextNumber
+		s.nextNumber++
 	}
 	s.latest[node] = startRecord{record.number, start}
 	h.log.SetState(record.number, wal.State{Replica: uint64(node), Term: uint64(start), Doubt: doubt, Removed: true})

@@ -48,6 +48,8 @@ var faults = map[string]fault{
 	"older-folder":    olderFolder,
 	"folder-returns":  folderReturns,
 	"two-disks":       twoDisks,
+	"moved-folder":    movedFolder,
+	"running-copy":    runningCopy,
 	"add-and-drain":   addAndDrain,
 	"replace":         replace,
 	"stay-dead":       stayDead,

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A copy of a data folder has the original's NodeID, so an envelope does not say which process
+// a message is from. From cluster version 2 on, a stamp goes before it, which names the sender's
+// start (consensus/starts.go). A node hears only the latest start of each member. Every
+// message passes that one test, whether it is for Raft, the catalog or a link.
+
+// stamp is the first part of a message, after the byte that holds the cluster version.
+type stamp struct {
+	// present is false in a message of version 1.
+	present bool
+	// vouched is set if the sender's replicas have been vouched for since it started.
+	vouched bool
+	// from is the sender's start, and to is the receiver's latest that the sender knows of.
+	from, to consensus.Start
+}
+
+const (
+	stampBytes = 2 + 2*8
+	// headroom is the space before the body of a message that is being built.
+	headroom = stampBytes + envelopeBytes
+)
+
+// openStamp splits a message into its stamp, if it has one, and the rest.
+func openStamp(msg []byte) (s stamp, rest []byte) {
+	if len(msg) < stampBytes || msg[0] < wire.Version2 {
+		return s, msg
+	}
+	return stamp{
+		present: true, vouched: msg[1] != 0,
+		from: consensus.Start(binary.BigEndian.Uint64(msg[2:])), to: consensus.Start(binary.BigEndian.Uint64(msg[10:])),
+	}, msg[stampBytes:]
+}
+
+// stamps reports whether all members understand stamps, and must therefore send them. A
+// node with an old copy of the catalog learns that from the first one that it gets.
+func (c *Cluster) stamps() bool { return c.peers.heardStamp || c.version() >= wire.Version2 }
+
+// sendAt sends a sealed message to addr. It stamps it for the node to, which may be zero.
+func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
+	if !c.stamps() {
+		c.env.Send(addr, lane, msg[stampBytes:])
+		return
+	}
+	start, vouched := c.host.Start()
+	msg[0], msg[1] = byte(max(c.version(), wire.Version2)), 0
+	if vouched {
+		msg[1] = 1
+	}
+	binary.BigEndian.PutUint64(msg[2:], uint64(start))
+	binary.BigEndian.PutUint64(msg[10:], uint64(c.host.StartOf(to)))
+	c.env.Send(addr, lane, msg)
+}
+
+// admit notes a message from a node of this cluster, and reports whether to act on it.
+func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
+	c.peers.heardStamp = c.peers.heardStamp || s.present
+	if own, _ := c.host.Start(); e.to == c.me.ID && s.to > own {
+		c.host.LearnStart(c.me.ID, s.to)
+		return false
+	}
+	latest := c.host.StartOf(e.from)
+	if s.from < latest || c.stamps() && !s.present {
+		if e.kind != kindRefused {
+			c.sendAt(addr, e.from, env.Fast, c.seal(kindRefused, e.from, 0))
+		}
+		return false
+	}
+	// A process that is in use keeps its place, so a stray copy disturbs nothing. One that
+	// has not been vouched for yields, or two copies could each hold on to some peers for ever.
+	p := c.peer(e.from)
+	if p.addr != addr && c.lately(p) && p.start == latest && (p.vouched || s.from == latest) {
+		return false
+	}
+	c.host.LearnStart(e.from, s.from)
+	p.addr, p.start, p.vouched = addr, s.from, s.vouched
+	p.heard, p.closed = max(c.awake, 1), false
+	return true
+}
