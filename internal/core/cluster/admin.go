@@ -160,6 +160,8 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		c.Sync(func(err error) { reply(c.View().Spaces(), err) })
 	case command == admin.ListSettings:
 		c.Sync(func(err error) { reply(c.View().Settings(), err) })
+	case command == admin.ListMembers:
+		c.Sync(func(err error) { reply(c.listMembers(), err) })
 	case isBackupCommand(command):
 		c.backupCommand(command, body, done)
 	case command == admin.VouchNode:

@@ -158,7 +158,8 @@ func (o *office) hear(from NodeID, m *report) {
 		o.noteLeader(from, led)
 	}
 	for _, settle := range m.Settles {
-		if group := &c.state.Groups[settle.Group]; group.Moving() && group.Epoch == settle.Epoch {
+		// A deposed leader's members may match the catalog's only because it has missed their changes.
+		if group := &c.state.Groups[settle.Group]; group.Moving() && group.Epoch == settle.Epoch && o.groups[settle.Group].leader == from {
 			o.enqueue(petition{change: settle})
 		}
 	}
@@ -247,14 +248,22 @@ func (o *office) flush() {
 	}
 }
 
+// propose offers the next entry. No other is in flight, so the entry is applied to the node's own copy.
 func (o *office) propose() {
-	var changes []catalog.Change
-	for size := 0; len(changes) < len(o.queued) && size < entryBytes; {
-		change := o.queued[len(changes)].change
+	state := o.c.state
+	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) })
+	if len(o.queued) == 0 {
+		return
+	}
+	changes, count := []catalog.Change{o.queued[0].change}, 1
+	changes = append(changes, state.LineageChanges(&changes[0])...)
+	for size := changes[0].Msgsize(); count < len(o.queued) && size < entryBytes && !o.queued[count].change.EndsSpace(); count++ {
+		change := o.queued[count].change
 		changes, size = append(changes, change), size+change.Msgsize()
 	}
 	if o.keeper.propose(changes) {
-		o.proposed, o.queued = o.queued[:len(changes):len(changes)], o.queued[len(changes):]
+		unasked := make([]petition, len(changes)-count)
+		o.proposed, o.queued = slices.Concat(o.queued[:1], unasked, o.queued[1:count]), o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}
 }

@@ -11,13 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
-const (
-	loadSampleGap = time.Second
-	// leastTerm lets a leader that must go first serve the calls that waited for its election.
-	leastTerm = 2 * time.Second
-	// giveUpAfter is the silence that tells a dead node from one that restarts while it is removed.
-	giveUpAfter = 10 * time.Second
-)
+const loadSampleGap = time.Second
 
 // replicas is the groups that this node leads, and its work on them.
 type replicas struct {
@@ -28,6 +22,8 @@ type replicas struct {
 	nextSample time.Duration
 	// opening holds the machines made while the Host opens.
 	opening []consensus.Machine
+	// changes counts the local replicas made and deleted, and the memberships that they have applied.
+	changes uint64
 }
 
 // replica wraps a Machine to learn when it leads.
@@ -41,6 +37,8 @@ type replica struct {
 	// unsettled is set until the group's members are known to be the catalog's Voters.
 	unsettled bool
 	settle    *catalog.Change
+	// informed is set once the catalog has been read in this term, and reading while that read is open.
+	informed, reading bool
 
 	load      float64
 	commands  uint64
@@ -108,6 +106,7 @@ func (o owner) LeaderChanged(group uint32, leader NodeID, term uint64) {
 func (o owner) MembersChanged(group uint32) {
 	c := o.c
 	c.peers.stale, c.stirredAt = true, c.awake
+	c.replicas.changes++
 	if c.leaders.groups[group].node == 0 {
 		c.Refresh(group) // a deleted replica hears no more
 	}
@@ -115,6 +114,12 @@ func (o owner) MembersChanged(group uint32) {
 		c.replicas.led[at].unsettled, c.replicas.stirred = true, true
 	}
 }
+
+// Replica describes the local replica of a group, if there is one.
+func (c *Cluster) Replica(group uint32) (consensus.Status, bool) { return c.host.Status(group) }
+
+// MembershipChanges grows whenever the Membership of some Replica does.
+func (c *Cluster) MembershipChanges() uint64 { return c.replicas.changes }
 
 // applyCatalog acts on the latest version.
 func (c *Cluster) applyCatalog() {
@@ -166,8 +171,7 @@ func (c *Cluster) tickReplicas() {
 	}
 	c.replicas.stirred = false
 	for _, r := range slices.Clone(c.replicas.led) {
-		// A new leader first hears from the catalog, or it might undo a move that it has missed.
-		if r.unsettled && c.copy.freshAt > r.since {
+		if r.unsettled {
 			r.steer()
 		}
 		c.replicas.stirred = c.replicas.stirred || r.unsettled
@@ -187,104 +191,6 @@ func (r *replica) sampleLoad() {
 		r.load += (rate - r.load) / 2
 	}
 	r.commands, r.sampledAt = commands, now
-}
-
-// steer takes one step towards the catalog's Voters. A voter that may be needed again is
-// removed only after its successor votes, so a move never costs redundancy. One that was given
-// up goes just before: beside it, the rest would be too few to vouch for a successor that
-// reboots. Steps that fail are taken again on the next tick.
-func (r *replica) steer() {
-	c, want := r.c, &r.c.state.Groups[r.group]
-	status, _ := c.host.Status(r.group)
-	if status.Busy {
-		return
-	}
-	var extra []consensus.Member
-	voters := 0
-	for _, member := range status.Members {
-		if !slices.Contains(want.Voters, uint64(member.Node)) {
-			extra = append(extra, member)
-		}
-		if !member.Learner {
-			voters++
-		}
-	}
-	slices.SortStableFunc(extra, func(a, b consensus.Member) int { return cmp.Compare(c.worth(a), c.worth(b)) })
-	if len(extra) > 0 {
-		successorReady := slices.ContainsFunc(status.Progress, func(p consensus.Progress) bool { return p.Learner && p.CaughtUp })
-		if worth := c.worth(extra[0]); worth == worthless || worth == givenUp && successorReady || voters > len(want.Voters) {
-			r.dismiss(extra[0].Node, want.Voters)
-			return
-		}
-	}
-	reached := len(extra) == 0
-	for _, id := range want.Voters {
-		switch member, ok := status.On(NodeID(id)); {
-		case !ok:
-			_ = c.host.AddLearner(r.group, NodeID(id))
-			return
-		case member.Learner:
-			if reached = false; c.host.Promote(r.group, member.Node) == nil {
-				return
-			}
-		}
-	}
-	if !reached {
-		return
-	}
-	if r.unsettled = false; want.Moving() {
-		settled := &catalog.Configuration{Index: status.Index}
-		for _, member := range status.Members {
-			settled.Replicas = append(settled.Replicas, catalog.Replica{ID: member.ID, Node: uint64(member.Node)})
-		}
-		r.settle, c.copy.urgent = &catalog.Change{Kind: catalog.Settle, Group: r.group, Epoch: want.Epoch, Settled: settled}, true
-	}
-}
-
-// What an unwanted member is still worth to its group, in the order of removal.
-const (
-	worthless = iota // it does not vote, or never will again
-	givenUp          // it is long silent, and the operator has removed it
-	unreachable
-	useful
-	leading
-)
-
-func (c *Cluster) worth(member consensus.Member) int {
-	listed := c.state.Member(uint64(member.Node))
-	switch down := c.isDown(member.Node); {
-	case member.Learner || down && listed == nil:
-		return worthless
-	case listed != nil && listed.State == catalog.Replaced && (down || c.displaced(listed)):
-		return worthless
-	case down && listed.State == catalog.Removed && c.awake-c.peer(member.Node).heard > giveUpAfter:
-		return givenUp
-	case down:
-		return unreachable
-	case member.Node != c.me.ID:
-		return useful
-	}
-	return leading
-}
-
-// displaced reports whether a replaced member's successor has spoken since it last did. They
-// share an address, so if both were voters, losing one machine would lose two votes of four.
-func (c *Cluster) displaced(member *catalog.Member) bool {
-	successor := c.state.MemberAt(member.Addr)
-	if successor == nil || NodeID(member.ID) == c.me.ID {
-		return false
-	}
-	return NodeID(successor.ID) == c.me.ID || c.peer(NodeID(successor.ID)).heard > c.peer(NodeID(member.ID)).heard
-}
-
-func (r *replica) dismiss(node NodeID, successors []uint64) {
-	if node != r.c.me.ID {
-		_ = r.c.host.Remove(r.group, node)
-		return
-	}
-	if r.c.awake-r.since >= leastTerm {
-		r.handOver(successors, 0)
-	}
 }
 
 // handOver starts a transfer to the first of successors, from offset on, that can

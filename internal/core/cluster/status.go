@@ -30,13 +30,15 @@ type surveyor struct {
 	round     int
 	nextRound time.Duration
 
-	last      *admin.Status
-	lastUntil time.Duration
+	// last describes the catalog at lastVersion.
+	last        *admin.Status
+	lastVersion uint64
+	lastUntil   time.Duration
 }
 
 func (c *Cluster) status(done func(*admin.Status)) {
 	s := &c.surveyor
-	if c.awake < s.lastUntil {
+	if c.awake < s.lastUntil && s.lastVersion == c.state.Version {
 		done(s.last)
 		return
 	}
@@ -46,7 +48,7 @@ func (c *Cluster) status(done func(*admin.Status)) {
 	s.lastID++
 	s.conditions, s.silent, s.round = map[NodeID]*condition{}, nil, 0
 	for _, member := range c.state.Members {
-		if member.State != catalog.Replaced {
+		if !c.superseded(&member) {
 			s.silent = append(s.silent, NodeID(member.ID))
 		}
 	}
@@ -107,7 +109,7 @@ func (c *Cluster) endSurvey() {
 	status, waiting := c.describe(s.conditions), s.waiting
 	s.conditions, s.waiting = nil, nil
 	if len(c.state.Members) > smallCluster {
-		s.last, s.lastUntil = status, c.awake+c.scaled(0, statusLifePerMember)
+		s.last, s.lastVersion, s.lastUntil = status, c.state.Version, c.awake+c.scaled(0, statusLifePerMember)
 	}
 	for _, done := range waiting {
 		done(status)
@@ -117,14 +119,11 @@ func (c *Cluster) endSurvey() {
 func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 	status := &admin.Status{Cluster: clusterName(c.state.Cluster), ClusterVersion: c.version()}
 	groups := make([]admin.ShardStatus, len(c.state.Groups))
-	for i := range groups {
-		groups[i] = admin.ShardStatus{ID: uint32(i), Replicas: c.addrsOf(c.state.Groups[i].Voters)}
-	}
 	var members []surveyed
 	led := make([]ledGroup, len(groups))
 	for _, member := range c.state.Members {
 		m := surveyed{member, conditions[NodeID(member.ID)]}
-		if member.State == catalog.Replaced {
+		if c.superseded(&member) {
 			continue
 		}
 		m.Addr = c.addrOf(NodeID(member.ID))
@@ -133,15 +132,14 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 		}
 		for _, g := range m.LedGroups {
 			if g.Term > led[g.Group].Term {
-				led[g.Group], groups[g.Group] = g, admin.ShardStatus{
-					ID: g.Group, Leader: m.Addr, Term: g.Term, Load: max(float64(g.Load), 0),
-					Replicas: c.addrsOf(g.Voters), Learners: c.addrsOf(g.Learners),
-				}
+				led[g.Group], groups[g.Group] = g, admin.ShardStatus{Leader: m.Addr, Term: g.Term, Load: max(float64(g.Load), 0)}
 			}
 		}
 	}
 	copying := map[uint64]bool{}
 	for i, group := range c.state.Groups {
+		voters, others := holdersOf(&group, &led[i])
+		groups[i].ID, groups[i].Replicas, groups[i].Learners = uint32(i), c.addrsOf(voters), c.addrsOf(others)
 		for _, id := range group.Voters {
 			arrived := slices.Contains(led[i].Voters, id) && !slices.Contains(led[i].Copying, id)
 			if !arrived && (led[i].Term != 0 || group.Moving()) {
@@ -159,9 +157,53 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 	return status
 }
 
+// holdersOf returns a group's voters as they were last committed, never as they are planned: its
+// leader's, or else those that its last move ended with. The others are arriving, or are leaving
+// and may still be needed.
+func holdersOf(group *catalog.Group, led *ledGroup) (voters, others []uint64) {
+	voters, candidates := led.Voters, slices.Concat(led.Learners, group.Leaving)
+	if led.Term == 0 {
+		for _, replica := range group.Settled.Replicas {
+			voters = append(voters, replica.Node)
+		}
+		candidates = group.Holders()
+	}
+	for _, id := range candidates {
+		if !slices.Contains(voters, id) && !slices.Contains(others, id) {
+			others = append(others, id)
+		}
+	}
+	return voters, others
+}
+
+// superseded reports whether a member was replaced and has not turned up at another address.
+// A status leaves it out, since its address stands for its successor.
+func (c *Cluster) superseded(member *catalog.Member) bool {
+	id := NodeID(member.ID)
+	return member.State == catalog.Replaced && (c.state.MemberAt(c.addrOf(id)) != nil || c.isDown(id))
+}
+
+var memberStates = map[catalog.MemberState]admin.MemberState{
+	catalog.Active: admin.Active, catalog.Draining: admin.Draining, catalog.Removed: admin.Removed, catalog.Replaced: admin.Replaced,
+}
+
+func (c *Cluster) listMembers() []admin.Member {
+	holding := map[uint64]int{}
+	for i := range c.state.Groups {
+		for _, id := range c.state.Groups[i].Holders() {
+			holding[id]++
+		}
+	}
+	var members []admin.Member
+	for _, m := range slices.Concat(c.state.Members, c.state.Former) {
+		members = append(members, admin.Member{ID: catalog.MemberName(m.ID), Addr: m.Addr, State: memberStates[m.State], Replicas: holding[m.ID]})
+	}
+	return members
+}
+
 func (c *Cluster) addrsOf(ids []uint64) (addrs []string) {
 	for _, id := range ids {
-		if member := c.state.Member(id); member != nil && member.State != catalog.Replaced {
+		if member := c.state.Member(id); member != nil && !c.superseded(member) {
 			addrs = append(addrs, c.addrOf(NodeID(id)))
 		}
 	}

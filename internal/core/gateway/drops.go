@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Dropping or emptying a space has three steps, each safe to repeat. The catalog notes the
@@ -25,21 +26,38 @@ func (t *task) dropSpace() {
 		t.fail(err)
 		return
 	}
+	t.afterSync(func() { t.endSpace(target) })
+}
+
+// endSpace takes the three steps for one ID. If an empty retired that ID first, a drop goes on
+// to the ID that the space has now. An empty need not: the other one fell within its own call.
+func (t *task) endSpace(target admin.Space) {
 	g := t.gateway
-	t.afterSync(func() {
-		if _, exists := g.cluster.View().SpaceByID(target.ID); !exists {
-			t.askCatalog()
-			return
-		}
-		note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: t.Name}) // plain data
-		t.ask(admin.PutSetting, note, func(_ []byte, err error) {
-			switch {
-			case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
+	body, _ := json.Marshal(target) // plain data
+	forget := func() {
+		t.ask(t.Name, body, func(reply []byte, err error) {
+			switch heir, emptied := g.cluster.View().Heir(target.ID, target.Name); {
+			case err != nil:
 				t.fail(err)
+			case emptied && t.Name == admin.DropSpace:
+				t.endSpace(admin.Space{ID: heir, Name: target.Name})
 			default:
-				g.dropOnShards(target.ID, t.call, t.askCatalog)
+				t.reply(&wire.Reply{Body: reply})
 			}
 		})
+	}
+	if _, exists := g.cluster.View().SpaceByID(target.ID); !exists {
+		forget()
+		return
+	}
+	note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: t.Name}) // plain data
+	t.ask(admin.PutSetting, note, func(_ []byte, err error) {
+		switch {
+		case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
+			t.fail(err)
+		default:
+			g.dropOnShards(target.ID, t.call, forget)
+		}
 	})
 }
 

@@ -70,6 +70,9 @@ func (v *View) WasSpace(id uint64) bool {
 	return !exists && id >= 1 && id <= v.state.LastSpace
 }
 
+// Heir returns the present ID of a space that has been emptied since it had this one. name may be empty.
+func (v *View) Heir(id uint64, name string) (uint64, bool) { return v.state.Heir(id, name) }
+
 // Spaces returns every space, in order of ID.
 func (v *View) Spaces() []admin.Space {
 	spaces := make([]admin.Space, len(v.state.Spaces))

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"strings"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/operator"
 )
 
 const drainPoll = 200 * time.Millisecond
@@ -23,107 +22,50 @@ func newNodeCommand() *cobra.Command {
 }
 
 func newNodeDrainCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	return retireCommand(operator.Operator.Drain, &cobra.Command{
 		Use:   "drain ADDR",
 		Short: "Move a node's replicas to other nodes, and wait until it holds none",
-		Long:  "Move a node's replicas to other nodes, and wait until it holds none. The move goes on if this command is stopped.",
-		Args:  exactArgs(1),
-	}
-	flags := addClientFlags(cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
-			if err := client.Admin(ctx, admin.DrainNode, admin.NodeRef{Addr: args[0]}, nil); err != nil {
-				return err
-			}
-			if err := awaitDrained(ctx, cmd, client, args[0]); err != nil {
-				return err
-			}
-			return flags.report(cmd, struct{}{}, "")
-		})
-	}
-	return cmd
-}
-
-func awaitDrained(ctx context.Context, cmd *cobra.Command, client *shardline.Client, addr string) error {
-	for shown := 0; ; {
-		var status admin.Status
-		if err := client.Admin(ctx, admin.GetStatus, nil, &status); err != nil {
-			return err
-		}
-		left := 0
-		for _, shard := range status.Shards {
-			for _, replica := range append(shard.Replicas, shard.Learners...) {
-				if replica == addr {
-					left++
-				}
-			}
-		}
-		if left == 0 {
-			return nil
-		}
-		if left != shown {
-			shown = left
-			cmd.PrintErrf("%s still holds %d replicas\n", addr, left)
-		}
-		if !pace.Sleep(ctx, drainPoll) {
-			return ctx.Err()
-		}
-	}
+		Long: `Move a node's replicas to other nodes, and wait until it holds none. Once this succeeds, its machine may be
+switched off. The move goes on if this command is stopped.`,
+	})
 }
 
 func newNodeRemoveCommand() *cobra.Command {
-	cmd := &cobra.Command{
+	return retireCommand(operator.Operator.Remove, &cobra.Command{
 		Use:   "remove ADDR|ID",
 		Short: "Take a drained or dead node out of the cluster for good",
-		Long: `Take a drained or dead node out of the cluster for good. An address is refused if two members have it, or if
-its node is up and not drained, since it may have passed to that node from a dead one. An ID, which the refusal
-and "shardline status --json" give, names any node.`,
-		Args: exactArgs(1),
-	}
+		Long: `Take a drained or dead node out of the cluster for good, and wait until other nodes have all its replicas.
+Once this succeeds, its disk may be wiped. An address is refused if two members have it, or if its node is up and
+not fully drained. An ID, which the refusal and "shardline status --json" give, names any node.`,
+	})
+}
+
+func retireCommand(retire func(operator.Operator, string) error, cmd *cobra.Command) *cobra.Command {
+	cmd.Args = exactArgs(1)
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
-			node, err := nodeToRemove(ctx, client, args[0])
-			if err != nil {
-				return err
-			}
-			if err := client.Admin(ctx, admin.RemoveNode, node, nil); err != nil {
+		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
+			shown := 0
+			err := retire(operator.Operator{
+				Ask: func(command string, request, reply any) error { return client.Admin(ctx, command, request, reply) },
+				Pause: func(leaving admin.Member) error {
+					if leaving.Replicas != shown {
+						shown = leaving.Replicas
+						cmd.PrintErrf("%s still holds %d replicas\n", leaving.Addr, shown)
+					}
+					pace.Sleep(ctx, drainPoll)
+					return ctx.Err()
+				},
+			}, args[0])
+			if _, unfinished := errors.AsType[operator.UnfinishedError](err); unfinished {
+				return stoppedPartway(err, "The node may still be needed, so keep its data. Its replicas go on moving; run this command again to wait for them.")
+			} else if err != nil {
 				return err
 			}
 			return flags.report(cmd, struct{}{}, "")
 		})
 	}
 	return cmd
-}
-
-// nodeToRemove turns an address into an ID, so that the node that was checked is the one that goes.
-func nodeToRemove(ctx context.Context, client *shardline.Client, name string) (admin.NodeRef, error) {
-	if !strings.Contains(name, ":") {
-		return admin.NodeRef{Node: name}, nil
-	}
-	var status admin.Status
-	if err := client.Admin(ctx, admin.GetStatus, nil, &status); err != nil {
-		return admin.NodeRef{}, err
-	}
-	nodes := slices.DeleteFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Addr != name })
-	switch {
-	case len(nodes) == 0:
-		return admin.NodeRef{Addr: name}, nil // the cluster knows whether it has gone already
-	case len(nodes) > 1:
-		choices := ""
-		for _, node := range nodes {
-			condition := "not answering"
-			if node.Up {
-				condition = "up"
-			}
-			choices += fmt.Sprintf("\n  shardline node remove %s   # %s", node.ID, condition)
-		}
-		return admin.NodeRef{}, fmt.Errorf("%d nodes have the address %s; name one by its ID:%s", len(nodes), name, choices)
-	case nodes[0].Up && nodes[0].State != "draining":
-		return admin.NodeRef{}, fmt.Errorf("the node at %s is up and not drained; run `shardline node drain %[1]s` first, "+
-			"or name it by its ID, %s", name, nodes[0].ID)
-	}
-	return admin.NodeRef{Node: nodes[0].ID}, nil
 }
 
 func newNodeVouchCommand() *cobra.Command {

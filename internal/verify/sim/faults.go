@@ -91,6 +91,8 @@ var lastingFaults = []mishap{
 		}
 	}},
 	{"node retired", (*simulation).retire},
+	{"two nodes retired", (*simulation).retireTwo},
+	{"empty node at a moved one's address", (*simulation).usurp},
 	{"new address", func(s *simulation, t *world.Task, v *server) {
 		// An operator lists a wiped node under its old address until it has rejoined.
 		if !v.leaving && !v.lost() {
@@ -252,24 +254,6 @@ func (s *simulation) troubleClients(t *world.Task, _ *server) {
 		}
 	}
 	t.Sleep(longest, longest)
-}
-
-// retire drains and removes a server, and adds another if the rest would be too few.
-func (s *simulation) retire(_ *world.Task, v *server) {
-	if v.leaving || v.lost() || v.node == nil || v.node.Cluster().View() == nil {
-		return
-	}
-	v.leaving = true
-	if stores := slices.DeleteFunc(s.members(), func(v *server) bool { return v.gatewayOnly }); len(stores) < s.shape.replicas {
-		s.addServer(false).start()
-	}
-	s.Spawn(func(t *world.Task) {
-		if s.Chance(0.5) {
-			s.command(t, admin.DrainNode, v)
-			t.Sleep(0, time.Second)
-		}
-		s.command(t, admin.RemoveNode, v)
-	})
 }
 
 // command repeats a command about a server until it succeeds.

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/node"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -48,6 +49,9 @@ type server struct {
 	backup               *vfs.MemFS
 	// formerAddrs are where it was before it moved.
 	formerAddrs []string
+	// checkedNode and checkedChanges say how far checkCopies has followed its memberships.
+	checkedNode    *node.Node
+	checkedChanges uint64
 }
 
 // found starts the cluster, in some runs under faults.
@@ -168,21 +172,30 @@ func (s *simulation) shuffledServers() []*server {
 	return servers
 }
 
-// ask runs an administrative command on the node itself, and reports whether it succeeded.
-func (v *server) ask(t *world.Task, command string, request, reply any) bool {
+var errNoAnswer = errcode.New(errcode.Unavailable, "the node did not answer")
+
+// admin runs an administrative command on the node itself.
+func (v *server) admin(t *world.Task, command string, request, reply any) error {
 	life, n := v.Life(), v.node
 	if life == nil {
-		return false
+		return errNoAnswer
 	}
 	body, _ := json.Marshal(request) // plain data
-	var answered, succeeded bool
+	answered, outcome := false, error(errNoAnswer)
 	life.Post(func() {
 		n.Cluster().Admin(command, body, func(body []byte, err error) {
-			answered, succeeded = true, err == nil && (reply == nil || json.Unmarshal(body, reply) == nil)
+			if answered, outcome = true, err; err == nil && reply != nil {
+				outcome = json.Unmarshal(body, reply)
+			}
 		})
 	})
 	t.Await(10*time.Second, func() bool { return answered || v.Life() != life })
-	return succeeded
+	return outcome
+}
+
+// ask reports whether admin succeeded.
+func (v *server) ask(t *world.Task, command string, request, reply any) bool {
+	return v.admin(t, command, request, reply) == nil
 }
 
 // whole reports whether every member is ready and the status has nothing to remark on.

@@ -57,6 +57,7 @@ type simulation struct {
 	busy            int
 
 	nemesis nemesis
+	copies  copies
 	bag     bag
 	jobs    campaign
 	hot     hotTuples
@@ -80,7 +81,7 @@ func perform(seed uint64, log io.Writer, script func(*simulation, *world.Task)) 
 		script(s, t)
 		done = true
 	})
-	if !s.RunUntil(forever, func() bool { return done }) {
+	if !s.RunUntil(forever, func() bool { s.checkCopies(); return done }) {
 		s.Failf("the run did not end: %s", s.openCalls())
 	}
 	return report, err

@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"encoding/json"
+	"slices"
+	"strconv"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// The catalog's leader makes the decisions in this file before it proposes, and Apply knows
+// nothing of them. So replicas of every release apply the same log in the same way.
+
+// Outdates reports whether c is a plan that would give a replica to a member that has since
+// been told to leave. That member may have been reported as drained already.
+func (s *State) Outdates(c *Change) bool {
+	return c.Kind == Retarget && slices.ContainsFunc(c.Voters, func(id uint64) bool {
+		member := s.Member(id)
+		return !slices.Contains(s.Groups[c.Group].Voters, id) && (member == nil || !member.Stores())
+	})
+}
+
+// Emptying a space gives it a new ID. Its lineage is the IDs that it had before, which lets a
+// drop that was sent for one of them find it, and never a later space of the same name.
+// A setting holds the first of them and the latest few, oldest first.
+const (
+	lineagePrefix = "emptied/"
+	lineageLength = 32
+)
+
+func lineageKey(id uint64) string { return lineagePrefix + strconv.FormatUint(id, 10) }
+
+func (s *State) lineage(id uint64) (earlier []uint64) {
+	value, _ := s.Setting(lineageKey(id))
+	_ = json.Unmarshal([]byte(value), &earlier) // a space that was never emptied has none
+	return earlier
+}
+
+// EndsSpace reports whether c retires a space's ID. Such a change must come first in its entry.
+func (c *Change) EndsSpace() bool { return c.Kind == DropSpace || c.Kind == EmptySpace }
+
+// LineageChanges returns the changes that must follow c in its entry, if c is the next one to be applied.
+func (s *State) LineageChanges(c *Change) []Change {
+	if !c.EndsSpace() {
+		return nil
+	}
+	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == c.Space.ID })
+	if i < 0 || s.Spaces[i].Name == admin.DefaultSpace { // to drop the default space is to empty it
+		return nil
+	}
+	changes := []Change{{Kind: DeleteSetting, Setting: &Setting{Key: lineageKey(c.Space.ID)}}}
+	if c.Kind == DropSpace {
+		return changes
+	}
+	earlier := append(s.lineage(c.Space.ID), c.Space.ID)
+	if len(earlier) > lineageLength {
+		earlier = slices.Delete(earlier, 1, 2)
+	}
+	value, _ := json.Marshal(earlier) // plain data
+	return append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: lineageKey(s.LastSpace + 1), Value: string(value)}})
+}
+
+// Heir returns the present ID of the space that had this one before it was emptied. With the
+// space's name, it is found however often it has been emptied since.
+func (s *State) Heir(id uint64, name string) (uint64, bool) {
+	for _, space := range s.Spaces {
+		earlier := s.lineage(space.ID)
+		if slices.Contains(earlier, id) || space.Name == name && len(earlier) > 0 && earlier[0] <= id && id < space.ID {
+			return space.ID, true
+		}
+	}
+	return 0, false
+}

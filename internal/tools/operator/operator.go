@@ -1,0 +1,141 @@
+// Package operator takes nodes out of a cluster. Success from Drain or Remove means that the
+// node's machine may be switched off and wiped at once: no group needs it, and none will again.
+// The command line, the simulation and the fault check all run this code.
+package operator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+)
+
+// Operator is a connection to a cluster.
+type Operator struct {
+	// Ask runs a command of package admin on any node. reply may be nil.
+	Ask func(command string, request, reply any) error
+	// Pause is called between two looks at a node that is leaving. An error ends the wait.
+	Pause func(leaving admin.Member) error
+}
+
+// UnfinishedError says that the node has been told to leave, but may still be needed.
+type UnfinishedError struct{ Cause error }
+
+func (e UnfinishedError) Error() string { return e.Cause.Error() }
+func (e UnfinishedError) Unwrap() error { return e.Cause }
+
+// Drain moves the replicas of the node at addr to others, and waits until it holds none.
+func (o Operator) Drain(addr string) error {
+	member, _, err := o.find(addr)
+	switch {
+	case err != nil:
+		return err
+	case member.State == admin.Replaced:
+		return errReplaced(member)
+	case member.State == admin.Removed && member.Replicas == 0:
+		return fmt.Errorf("the node at %s has been removed already", addr)
+	}
+	if member, err = o.retire(member, admin.DrainNode); err == nil && member.State == admin.Replaced {
+		return UnfinishedError{errReplaced(member)}
+	}
+	return err
+}
+
+// Remove takes the node with this address or ID out of the cluster, and waits until others have
+// all its replicas. An address is refused while its node is up and not drained.
+func (o Operator) Remove(name string) error {
+	member, up, err := o.find(name)
+	switch {
+	case err != nil:
+		return err
+	case up && member.State == admin.Replaced:
+		return errReplaced(member)
+	case up && isAddr(name) && (member.State == admin.Active || member.Replicas > 0):
+		return fmt.Errorf("the node at %s is up and not drained; run `shardline node drain %[1]s` first, "+
+			"or name it by its ID, %s", name, member.ID)
+	}
+	_, err = o.retire(member, admin.RemoveNode)
+	return err
+}
+
+func errReplaced(member admin.Member) error {
+	return fmt.Errorf("the node at %s is being replaced, and its machine may join again as a new node; "+
+		"try again once `shardline status` lists that one", member.Addr)
+}
+
+func isAddr(name string) bool { return strings.Contains(name, ":") }
+
+// retire gives the command, and waits until the catalog says that no group needs the member. From then
+// on none does. It goes by ID, so that the node that was checked is the one that leaves.
+func (o Operator) retire(member admin.Member, command string) (admin.Member, error) {
+	give := func() error { return o.Ask(command, admin.NodeRef{Node: member.ID}, nil) }
+	obeys := func() bool {
+		return member.State != admin.Active && (command == admin.DrainNode || member.State != admin.Draining)
+	}
+	err := give()
+	if err != nil || member.State != admin.Active && member.Replicas == 0 {
+		return member, err
+	}
+	for {
+		var members []admin.Member
+		err = o.Ask(admin.ListMembers, nil, &members)
+		if i := slices.IndexFunc(members, func(m admin.Member) bool { return m.ID == member.ID }); i >= 0 {
+			member = members[i]
+			switch {
+			case !obeys(): // it was replaced, and has got its place back
+				err = give()
+			case member.Replicas == 0:
+				return member, nil
+			}
+		}
+		if err == nil || !errcode.From(err).Code.Refusal() {
+			err = o.Pause(member)
+		}
+		if err != nil {
+			return member, UnfinishedError{err}
+		}
+	}
+}
+
+// find returns the member with this address or ID, and whether it answers. A node that has left is found too.
+func (o Operator) find(name string) (member admin.Member, up bool, err error) {
+	var members []admin.Member
+	var status admin.Status
+	if err = o.Ask(admin.ListMembers, nil, &members); err != nil {
+		return member, false, err
+	}
+	if err = o.Ask(admin.GetStatus, nil, &status); err != nil {
+		return member, false, err
+	}
+	// A status knows of a node's new address sooner than the catalog does.
+	nodes := slices.DeleteFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Addr != name && node.ID != name })
+	if len(nodes) > 1 {
+		return member, false, errShared(name, nodes)
+	}
+	named := func(m admin.Member) bool { return m.Addr == name || m.ID == name }
+	if len(nodes) == 1 {
+		named, up = func(m admin.Member) bool { return m.ID == nodes[0].ID }, nodes[0].Up
+	}
+	switch i := slices.IndexFunc(members, named); {
+	case i >= 0:
+		return members[i], up, nil
+	case isAddr(name):
+		return member, false, fmt.Errorf("no node has the address %.300q; `shardline status` lists them", name)
+	default:
+		return member, false, fmt.Errorf("%.64q is neither a node's host:port nor its ID; `shardline status --json` lists them", name)
+	}
+}
+
+func errShared(addr string, nodes []admin.NodeStatus) error {
+	choices := ""
+	for _, node := range nodes {
+		condition := "not answering"
+		if node.Up {
+			condition = "up"
+		}
+		choices += fmt.Sprintf("\n  shardline node remove %s   # %s", node.ID, condition)
+	}
+	return fmt.Errorf("%d nodes have the address %s; name one by its ID:%s", len(nodes), addr, choices)
+}
