@@ -45,13 +45,12 @@ func (c *Client) EmptySpace(ctx context.Context, name string) error {
 
 // endSpace goes by ID, so that a resend cannot hit a later space of the same name.
 func (c *Client) endSpace(ctx context.Context, command, name string) error {
-	c.session.ForgetSpace(name)
 	defer c.session.ForgetSpace(name)
-	id, err := c.session.SpaceID(ctx, name)
+	id, err := c.session.LookUpSpace(ctx, name)
 	if err != nil {
 		return err
 	}
-	return c.Admin(ctx, command, admin.Space{ID: id}, nil)
+	return c.Admin(ctx, command, admin.Space{ID: id, Name: name}, nil)
 }
 
 // Spaces lists the spaces.

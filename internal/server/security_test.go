@@ -63,6 +63,16 @@ func TestEveryWayInNeedsTLSAndAToken(t *testing.T) {
 	}
 }
 
+func TestANodeThatCannotReachTheCatalogCallsNoTokenWrong(t *testing.T) {
+	f := startSecure(t, 3)
+	f.Kill(1)
+	f.Kill(2)
+	status, _ := f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer made.elsewhere")
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	status, _ = f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer "+f.token)
+	require.Equal(t, http.StatusOK, status)
+}
+
 func TestAWorkerCannotActAsAPeer(t *testing.T) {
 	f := startSecure(t, 1)
 	const body = `{"version":1,"addr":"127.0.0.1:1"}`

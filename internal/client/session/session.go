@@ -136,6 +136,11 @@ func (s *Session) SpaceID(ctx context.Context, name string) (uint64, error) {
 	if ok {
 		return id, nil
 	}
+	return s.LookUpSpace(ctx, name)
+}
+
+// LookUpSpace is SpaceID without the cache: it returns an ID that the name had during this call.
+func (s *Session) LookUpSpace(ctx context.Context, name string) (uint64, error) {
 	reply, err := s.Call(ctx, &wire.Request{Op: wire.OpSpace, Name: name})
 	if err != nil {
 		return 0, err

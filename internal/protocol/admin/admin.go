@@ -8,7 +8,7 @@ const (
 	ListBags      = "bags"           // → Bags
 	ListSpaces    = "space.list"     // → []Space
 	CreateSpace   = "space.create"   // Space (Name, Keys) → Space; "exists" only if the keys differ
-	DropSpace     = "space.drop"     // Space (ID); the default space is emptied instead
+	DropSpace     = "space.drop"     // Space (ID, and Name if known); the default space is emptied instead
 	EmptySpace    = "space.empty"    // Space (ID); the name and keys stay, under a new ID
 	DrainNode     = "node.drain"     // NodeRef
 	RemoveNode    = "node.remove"    // NodeRef

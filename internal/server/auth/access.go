@@ -69,6 +69,9 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 		if r.Name == admin.CreateSpace {
 			return g.checkName(space.Name)
 		}
+		if err := g.checkName(space.Name); space.Name != "" && err != nil { // a drop may go by the name too
+			return err
+		}
 		return g.checkID(space.ID, catalog)
 	default:
 		return errcode.New(errcode.Forbidden, "%.64s needs an admin token that is not limited to spaces", r.Name)

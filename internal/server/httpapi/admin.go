@@ -70,10 +70,10 @@ func (x *exchange) endSpace(command string) error {
 	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTimeout)
 	defer cancel()
 	name := x.r.PathValue("space")
-	x.session.ForgetSpace(name)
-	id, err := x.session.SpaceID(ctx, name)
+	defer x.session.ForgetSpace(name)
+	id, err := x.session.LookUpSpace(ctx, name)
 	if err == nil {
-		err = x.admin(command, admin.Space{ID: id}, nil)
+		err = x.admin(command, admin.Space{ID: id, Name: name}, nil)
 	}
 	return x.reply(object{}, err)
 }

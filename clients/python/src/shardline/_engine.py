@@ -185,7 +185,13 @@ class Engine:
                 call.request["space"], call.cached_space = self._space_ids[name], True
             self._unsent[call] = None
             self._send_unsent()
-        elif name not in self._resolving:
+        else:
+            # The answer to a lookup that began before this call is as old as a cached one.
+            call.cached_space = name in self._resolving
+            self._resolve(name)
+
+    def _resolve(self, name: str) -> None:
+        if name not in self._resolving:
             self._resolving.add(name)
             self._start_own({"op": _wire.SPACE, "name": name}, self._resolved)
 
@@ -197,11 +203,14 @@ class Engine:
         for call in list(self._calls):
             if call.ended or call.space != name or "space" in call.request:
                 continue
-            if lookup.error is not None:
-                self._end(call, errors.from_code(lookup.error.code, str(lookup.error)))
-            else:
-                call.request["space"], call.cached_space = self._space_ids[name], False
+            if lookup.error is None:
+                call.request["space"] = self._space_ids[name]
                 self._unsent[call] = None
+            elif call.cached_space and lookup.error.code == "no_space":
+                call.cached_space = False
+                self._resolve(name)
+            else:
+                self._end(call, errors.from_code(lookup.error.code, str(lookup.error)))
 
     def _send_unsent(self) -> None:
         while self._unsent and self.stream is not None and len(self._slots) < _wire.MAX_SLOTS:

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+func onCluster(t *testing.T, nodes, gateways int, script func(*simulation, *world.Task)) {
+	t.Helper()
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: nodes, gateways: gateways, replicas: 3, shards: 8, logBytes: 1 << 20, rebuildAfter: time.Minute}
+		s.startServers()
+		s.mend(task)
+		script(s, task)
+	})
+	require.NoError(t, err)
+}
+
+func (c *client) findSpace(t *world.Task, name string) (space admin.Space, exists bool) {
+	var spaces []admin.Space
+	_ = json.Unmarshal(c.admin(t, admin.ListSpaces, nil), &spaces) // a bad reply lists none
+	if i := slices.IndexFunc(spaces, func(space admin.Space) bool { return space.Name == name }); i >= 0 {
+		return spaces[i], true
+	}
+	return space, false
+}
+
+func TestADropFindsASpaceThatWasEmptiedAfterItsLookup(t *testing.T) {
+	onCluster(t, 3, 0, func(s *simulation, task *world.Task) {
+		c := s.newClient()
+		for _, test := range []struct {
+			before, after int
+			named         bool // The released libraries send only the ID.
+		}{{0, 1, false}, {3, 20, false}, {3, 50, true}} {
+			space := c.createSpace(task, admin.Space{Name: s.newName()})
+			empty := func(times int) {
+				for range times {
+					_ = json.Unmarshal(c.admin(task, admin.EmptySpace, space), &space) // a bad reply fails below
+				}
+			}
+			empty(test.before)
+			drop := admin.Space{ID: space.ID}
+			if test.named {
+				drop.Name = space.Name
+			}
+			empty(test.after)
+			c.admin(task, admin.DropSpace, drop)
+			if _, exists := c.findSpace(task, space.Name); exists {
+				s.Failf("%+v: the drop left the space in place", test)
+			}
+
+			space = c.createSpace(task, admin.Space{Name: space.Name})
+			empty(1)
+			c.admin(task, admin.DropSpace, drop)
+			if now, _ := c.findSpace(task, space.Name); now.ID != space.ID {
+				s.Failf("%+v: a repeat of the drop hit a later space of that name", test)
+			}
+			c.admin(task, admin.DropSpace, space)
+		}
+		if left := c.admin(task, admin.ListSettings, nil); string(left) != "[]" {
+			s.Failf("settings are left: %s", left)
+		}
+	})
+}
+
+func TestACutOffNodeGivesNoOldSpaceID(t *testing.T) {
+	onCluster(t, 3, 1, func(s *simulation, task *world.Task) {
+		gateway, owner := s.servers[3], s.newClientAt(s.servers[0])
+		space, asker := owner.createSpace(task, admin.Space{Name: "x"}), s.newClientAt(gateway)
+		lookUp := wire.Request{Op: wire.OpSpace, Name: "x"}
+		asker.must(task, lookUp)
+		heal := s.Net.Isolate(gateway.Machine)
+		_ = json.Unmarshal(owner.admin(task, admin.EmptySpace, space), &space) // a bad reply fails below
+		s.After(3*time.Second, heal)
+		if got := asker.must(task, lookUp).Space; got != space.ID {
+			s.Failf("the name has the ID %d, but a node said %d", space.ID, got)
+		}
+	})
+}
+
+func TestANameIsResolvedWhileTheCatalogIsDown(t *testing.T) {
+	onCluster(t, 6, 1, func(s *simulation, task *world.Task) {
+		asker, down := s.newClientAt(s.servers[6]), 0
+		space := asker.createSpace(task, admin.Space{Name: "x"})
+		for _, v := range s.servers {
+			if _, keeps := v.node.Cluster().Replica(uint32(s.shape.shards)); keeps && down < 2 {
+				down++
+				v.Kill()
+			}
+		}
+		began := s.Now()
+		if got := asker.must(task, wire.Request{Op: wire.OpSpace, Name: "x"}).Space; got != space.ID || s.Now()-began > progressTime {
+			s.Failf("the name has the ID %d, but a node said %d after %v", space.ID, got, s.Now()-began)
+		}
+	})
+}
