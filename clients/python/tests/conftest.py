@@ -1,3 +1,4 @@
+import asyncio
 import os
 import subprocess
 import sys
@@ -8,6 +9,7 @@ from textwrap import dedent
 import pytest
 
 import shardline
+from driven import Driven
 from proxy import Proxy
 from support import ROOT
 
@@ -71,3 +73,16 @@ def spawn(shardline_cluster, space):
 
     with ExitStack() as stack:
         yield start
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def either_api(request, shardline_space, shardline_cluster):
+    """The test's space, once blocking and once through asyncio."""
+    if request.param == "blocking":
+        yield shardline_space
+        return
+    loop = asyncio.new_event_loop()
+    opening = shardline.aio.connect(shardline_cluster.nodes, space=shardline_space.name)
+    with Driven(loop.run_until_complete(opening), loop) as driven:
+        yield driven
+    loop.close()

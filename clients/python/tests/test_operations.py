@@ -1,6 +1,5 @@
 """Every operation on a running cluster, through both APIs."""
 
-import asyncio
 import inspect
 
 import numpy as np
@@ -11,49 +10,9 @@ from shardline import ANY, _wire, aio
 from shardline._link import Link
 
 
-class Driven:
-    """Drives an asyncio space or job to completion, so that one test serves both APIs."""
-
-    def __init__(self, target, loop):
-        self._target, self._loop = target, loop
-
-    def _settle(self, value):
-        if inspect.isawaitable(value):
-            value = self._loop.run_until_complete(value)
-        if inspect.isasyncgen(value):
-            return self._iterate(value)
-        if isinstance(value, list):
-            return [self._settle(item) for item in value]
-        return Driven(value, self._loop) if isinstance(value, (aio.Space, aio.Job)) else value
-
-    def _iterate(self, items):
-        try:
-            while (item := self._settle(anext(items, None))) is not None:
-                yield item
-        finally:
-            self._settle(items.aclose())
-
-    def __getattr__(self, name):
-        member = getattr(self._target, name)
-        return (lambda *a, **k: self._settle(member(*a, **k))) if callable(member) else member
-
-    def __enter__(self):
-        return self.__aenter__()
-
-    def __exit__(self, *error):
-        return self.__aexit__(*error)
-
-
-@pytest.fixture(params=["blocking", "asyncio"])
-def space(request, shardline_space, shardline_cluster):
-    if request.param == "blocking":
-        yield shardline_space
-        return
-    loop = asyncio.new_event_loop()
-    opening = aio.connect(shardline_cluster.nodes, space=shardline_space.name)
-    with Driven(loop.run_until_complete(opening), loop) as driven:
-        yield driven
-    loop.close()
+@pytest.fixture
+def space(either_api):
+    return either_api
 
 
 def test_the_two_apis_have_the_same_methods_and_parameters():
@@ -211,16 +170,6 @@ def test_a_job_loop_runs_a_campaign_to_its_end(space):
             job.out("result", job.tuple[1], 10 // (job.tuple[1] - 7))
     assert sorted(row[1] for row in space.scan("result", int, int)) == [*range(7), *range(8, 50)]
     assert space.count("job", int) == (0, 0, 1)
-
-
-def test_only_a_loop_that_ends_without_a_job_says_so(space, caplog):
-    space.out("job", 1.0)
-    for job in space.jobs("job", float, until_done=True):
-        job.finish()
-    assert not caplog.text
-    space.out("job", 2.0)
-    assert list(space.jobs("job", int, until_done=True)) == []
-    assert "jobs('job', int) ended without a job" in caplog.text
 
 
 def test_a_job_loop_that_stops_keeps_no_job(space):

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
 from ._wire import Message
@@ -57,6 +57,10 @@ class Call(Generic[T]):
     def failure(self) -> ShardlineError:
         assert self.error is not None
         return self.error
+
+
+Steps = Generator[Call[Any] | float, Any, T]
+"""Logic that both APIs share. It yields a call and gets its result, or yields seconds to sleep."""
 
 
 def ignore(_reply: object = None) -> None:

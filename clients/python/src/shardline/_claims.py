@@ -1,4 +1,4 @@
-"""What blocking and asyncio jobs share: their results, how they end, and the job loop."""
+"""What blocking and asyncio jobs share: their results, and how they end."""
 
 from __future__ import annotations
 
@@ -7,11 +7,13 @@ import os
 import struct
 import time
 from collections.abc import Iterable
-from typing import Any, NamedTuple
+from contextlib import suppress
+from typing import TYPE_CHECKING, NamedTuple
 
 from . import _operations, _wire
-from ._call import Call, ignore
-from ._fields import Tuple, encode_pattern, encode_tuple
+from ._call import Call, Steps, T, ignore, seconds
+from ._fields import Tuple, encode_tuple
+from ._health import Verdict
 from ._log import warn
 from ._operations import Batch, Fields, new_call
 from ._wire import ClaimID, Message
@@ -20,15 +22,21 @@ from .errors import (
     Closed,
     DiskFull,
     Invalid,
+    LoopError,
     OutcomeUnknown,
     Overloaded,
+    Refused,
+    ShardlineError,
     TooLarge,
     Unavailable,
 )
 from .updates import Update
 
-# A loop that asks for its next job within this long of ending one is prompt.
-_PROMPT_SECONDS = 0.02
+if TYPE_CHECKING:
+    from ._loop import JobLoop
+
+# A job that has been lost this often beside others may be what killed their workers.
+_SUSPECT_LOSSES = 2
 _HAND_BACK_SECONDS = 2.0
 _CLAIM_ID_LAYOUT = ">QIQ"
 
@@ -40,6 +48,7 @@ class Claimed(NamedTuple):
     claim: ClaimID
     fields: Tuple = ()
     failures: int = 0
+    losses: int = 0
 
 
 def claim(
@@ -48,12 +57,16 @@ def claim(
     request: Message = {"op": _wire.CLAIM, "pattern": pattern, "lease": terms}
     if limit != 1:
         request["max"] = _operations.positive("limit", limit, _wire.MAX_BATCH_CLAIMS)
-    return new_call(space, request, _granted, name)
+    return new_call(space, request, granted, name)
 
 
-def _granted(reply: Message) -> list[Claimed]:
+def granted(reply: Message) -> list[Claimed]:
     jobs = zip(reply.get("claims", ()), _operations.with_history(reply), strict=True)
-    return [Claimed(reply["space"], claim_id, job.tuple, job.failures) for claim_id, job in jobs]
+    losses = {note.get("index", 0): note.get("losses", 0) for note in reply.get("notes", ())}
+    return [
+        Claimed(reply["space"], claim_id, job.tuple, job.failures, losses.get(index, 0))
+        for index, (claim_id, job) in enumerate(jobs)
+    ]
 
 
 def format_claim_id(claimed: Claimed) -> str:
@@ -71,7 +84,7 @@ def parse_claim_id(text: str) -> Claimed:
 
 def _is_jobs_fault(error: BaseException | None) -> bool:
     """Ctrl-C, exit, cancellation and the cluster's own troubles must not park a good job."""
-    troubles = (Closed, DiskFull, OutcomeUnknown, Overloaded, Unavailable)
+    troubles = (Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable)
     return isinstance(error, Exception) and not isinstance(error, troubles)
 
 
@@ -83,11 +96,14 @@ class BaseJob:
     failures: int
     """How many earlier tries failed."""
 
-    def __init__(self, claimed: Claimed, loop: JobLoop | None = None) -> None:
+    def __init__(self, claimed: Claimed, loop: JobLoop | None = None, runner: int = 0) -> None:
         self.tuple = claimed.fields
         self.failures = claimed.failures
         self._claimed = claimed
         self._loop = loop
+        self._started_at = time.monotonic()
+        # The thread or task that has the job.
+        self._runner = runner
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
         self._ended = False
@@ -101,6 +117,10 @@ class BaseJob:
     def id(self) -> str:
         """The claim's ID, with which any client can end it. Keep it secret."""
         return format_claim_id(self._claimed)
+
+    @property
+    def _is_suspect(self) -> bool:
+        return self._claimed.losses >= _SUSPECT_LOSSES
 
     def out(self, *fields: object) -> None:
         """Add a tuple to write when the job is finished."""
@@ -141,9 +161,17 @@ class BaseJob:
 
     def _note_end(self, reply: Message) -> bool:
         self._ended = True
-        if self._loop is not None:
-            self._loop.job_ended_at = time.monotonic()
+        self._leave_loop()
         return bool(reply.get("changed"))
+
+    def _note_finish(self, reply: Message) -> bool:
+        if self._loop is not None:
+            self._loop.note_finish(self)
+        return self._note_end(reply)
+
+    def _leave_loop(self) -> None:
+        if self._loop is not None:
+            self._loop.note_end(self)
 
     def _finish(self, name: str | None) -> Call[bool]:
         request = self._request(_wire.FINISH)
@@ -151,7 +179,7 @@ class BaseJob:
             request["tuples"] = bytes(self._outs.encoded)
         if self._updates:
             request["updates"] = list(self._updates)
-        call = new_call(None, request, self._note_end, name)
+        call = new_call(None, request, self._note_finish, name)
         if self._loop is not None and name is None:  # a name must be repeated with the same request
             self._loop.claim_next_with(self._claimed, call)
         return call
@@ -168,100 +196,71 @@ class BaseJob:
     def _renew(self) -> Call[None]:
         return new_call(None, self._request(_wire.RENEW), ignore)
 
-    # The `with` block.
+    def _fail_or_pass_over(
+        self, reason: object, name: str | None, timeout: float | None, may_end_loop: bool = False
+    ) -> Steps[bool]:
+        """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
+        call, loop = self._fail(reason, name), self._loop
+        # A name must be repeated with the same request.
+        if loop is not None and name is None and not self._ended:
+            verdict = yield from self._releasing_on_error(
+                loop.judge(self, str(reason), may_end_loop)
+            )
+            if verdict is not Verdict.CHARGE:
+                call = self._release(None)
+        call.timeout = None if timeout is None else seconds("timeout", timeout)
+        parked: bool = yield call
+        if loop is not None:
+            yield from loop.after_failure()
+        return parked
 
-    def _enter_block(self) -> None:
-        self._block_pid = os.getpid()
-
-    def _ends_here(self) -> bool:
-        """A forked child that leaves its parent's `with` block must not end the job."""
-        return not self._ended and self._block_pid == os.getpid()
-
-    def _abort_block(self, error: BaseException) -> Call[bool]:
-        if _is_jobs_fault(error):
-            return self._fail(f"{type(error).__name__}: {error}", None)
+    def _hand_back(self) -> Steps[None]:
+        """Release the job on the way out, without waiting long or hiding the cause."""
         call = self._release(None)
         call.timeout = _HAND_BACK_SECONDS
-        return call
+        with suppress(ShardlineError):
+            yield call
+        self._leave_loop()
 
-    def _leave_block(self, error: BaseException | None) -> bool:
-        """Return whether the loop goes on despite error."""
-        if self._loop is None or not (self._loop.keep_going and _is_jobs_fault(error)):
+    def _releasing_on_error(self, steps: Steps[T]) -> Steps[T]:
+        try:
+            return (yield from steps)
+        except GeneratorExit:  # nobody is left to run a step
+            raise
+        except BaseException:
+            yield from self._hand_back()
+            raise
+
+    # The `with` block.
+
+    def _enter_block(self, runner: int) -> None:
+        self._block_pid, self._runner = os.getpid(), runner
+
+    def _exit_block(self, error: BaseException | None) -> Steps[bool]:
+        """End the job as its block ended, and return whether the loop goes on despite error."""
+        keep_going = self._loop is not None and self._loop.options.keep_going
+        # A forked child that leaves its parent's block must not end the job.
+        ends_here = not self._ended and self._block_pid == os.getpid()
+        try:
+            if ends_here and error is None:
+                yield from self._finish_block()
+            elif ends_here and not _is_jobs_fault(error):
+                yield from self._hand_back()
+            elif ends_here:
+                reason = f"{type(error).__name__}: {error}"
+                with suppress(Refused, OutcomeUnknown, Unavailable):
+                    yield from self._fail_or_pass_over(reason, None, None, not keep_going)
+        finally:
+            self._leave_loop()
+        if not (keep_going and _is_jobs_fault(error)):
             return False
         warn(f"job {self.tuple!r:.200} failed", error)
         return True
 
-
-class JobLoop:
-    """The state of one `jobs()` loop.
-
-    A finish can claim the next job in the same round trip. That job must not sit here
-    while other workers are idle, so it is asked for only when the loop has just shown
-    that it comes straight back, and the engine releases it if the loop does not.
-    """
-
-    def __init__(
-        self,
-        space: str,
-        pattern: Fields,
-        terms: Message,
-        limit: int | None,
-        until_done: bool,
-        keep_going: bool,
-    ) -> None:
-        self.keep_going = keep_going
-        self.job_ended_at: float | None = None
-        self.remaining = -1 if limit is None else _operations.positive("limit", limit, 1 << 63)
-        self._space, self._pattern, self._terms = space, encode_pattern(pattern), terms
-        self._until_done = until_done
-        self._fields, self._worked = pattern, False
-        self._pid = os.getpid()
-        self._current: Claimed | None = None
-        self._prompt = False
-        self._spare: list[Message] = []
-
-    def claim(self) -> Call[list[Claimed]]:
-        call = claim(self._space, self._pattern, 1, self._terms, None)
-        call.until_done = self._until_done
-        return call
-
-    def resume(self) -> list[Claimed]:
-        """Note that the loop wants a job, and return the one that a finish claimed, if any."""
-        ended_at, self.job_ended_at = self.job_ended_at, None
-        self._prompt = ended_at is not None and time.monotonic() - ended_at < _PROMPT_SECONDS
-        self._current = None
-        if self._pid != os.getpid():
-            self._pid, self._spare = os.getpid(), []
+    def _finish_block(self) -> Steps[None]:
         try:
-            return _granted(self._spare.pop())
-        except IndexError:
-            return []
-
-    def start(self, claimed: Claimed) -> None:
-        self._current = claimed
-        self._worked = True
-        self.remaining -= 1
-
-    def note_done(self) -> None:
-        """A pattern with one wrong type looks just like a finished campaign, so say so."""
-        if not self._worked:
-            shown = (f.__name__ if isinstance(f, type) else repr(f) for f in self._fields)
-            warn(
-                f"jobs({', '.join(shown)}) ended without a job. If you expected some, "
-                "compare its types with the bags that `shardline status` lists."
-            )
-
-    def claim_next_with(self, claimed: Claimed, finish: Call[Any]) -> None:
-        in_loop = claimed is self._current and self._pid == os.getpid()
-        if self._prompt and in_loop and self.remaining != 0:
-            self._current = None  # a finish that is tried again must not claim a second job
-            finish.request["pattern"], finish.request["lease"] = self._pattern, self._terms
-            finish.spare = self._spare
-
-    def stop(self) -> Call[bool] | None:
-        """Return the release of a job that was claimed ahead, if there is one."""
-        for claimed in self.resume():
-            call = BaseJob(claimed)._release(None)
-            call.timeout = _HAND_BACK_SECONDS
-            return call
-        return None
+            yield self._finish(None)
+        except ShardlineError as failure:
+            goes_on = yield from self._exit_block(failure)
+            if not goes_on:
+                raise

@@ -24,6 +24,7 @@ _WILDCARDS: dict[type, tuple[int]] = {
     bytes: (4,),
     bool: (5,),
 }
+WILDCARD_TYPES = {encoded: kind for kind, encoded in _WILDCARDS.items()}
 _ALWAYS_FITS = frozenset({float, str, bytes, bool})
 _MIN_INT, _MAX_INT = -(1 << 63), (1 << 63) - 1
 

@@ -124,10 +124,11 @@ def update(space: str, change: Update, name: str | None) -> Call[Updated]:
 
 
 def count(space: str, pattern: Fields) -> Call[Counts]:
-    def parse(reply: Message) -> Counts:
-        return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
+    return new_call(space, {"op": _wire.COUNT, "pattern": encode_pattern(pattern)}, counts)
 
-    return new_call(space, {"op": _wire.COUNT, "pattern": encode_pattern(pattern)}, parse)
+
+def counts(reply: Message) -> Counts:
+    return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
 
 
 def wait(space: str, pattern: Fields) -> Call[None]:

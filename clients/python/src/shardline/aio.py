@@ -5,19 +5,20 @@ from __future__ import annotations
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from contextlib import closing, suppress
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any, TypeVar, cast
 
 from . import _claims, _operations, _wire
-from ._call import Call, ignore, seconds
-from ._claims import BaseJob, Claimed, JobLoop
+from ._call import Call, Steps, ignore, seconds
+from ._claims import BaseJob, Claimed
 from ._client import Client
 from ._dial import Addresses, Path, find_space, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple, encode_pattern
+from ._loop import JobLoop, check_options
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
 from ._progress import Progress
 from ._scan import Scan
-from .errors import ShardlineError, Timeout
 from .updates import Update
 
 T = TypeVar("T")
@@ -150,22 +151,14 @@ class Space:
         tries: int | None = None,
     ) -> AsyncGenerator[Job, None]:
         terms = lease_terms(lease, max_age, tries)
-        loop = JobLoop(self.name, pattern, terms, limit, until_done, keep_going)
+        loop = JobLoop(
+            check_options(self.name, pattern, terms, limit, idle_timeout, until_done, keep_going)
+        )
         try:
-            while loop.remaining:
-                try:
-                    granted = loop.resume() or await self._run(loop.claim(), idle_timeout)
-                except Timeout:
-                    return
-                if not granted:
-                    loop.note_done()
-                    return
-                loop.start(granted[0])
-                yield Job(self, granted[0], loop)
+            while job := await self._drive(loop.next_job(partial(Job, self))):
+                yield job
         finally:
-            if release := loop.stop():
-                with suppress(ShardlineError):
-                    await self._run(release)
+            await self._drive(loop.stop())
 
     async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
         return await self._run(_operations.count(self.name, pattern), timeout)
@@ -229,6 +222,21 @@ class Space:
     ) -> closing[Scan[asyncio.Future[None]]]:
         return closing(Scan(self._client, self.name, pattern, area, timeout, _signal))
 
+    async def _drive(self, steps: Steps[T]) -> T:
+        resume: Callable[[], Call[Any] | float] = partial(next, steps)
+        while True:
+            try:
+                step = resume()
+            except StopIteration as end:
+                return cast(T, end.value)
+            try:
+                result = await (self._run(step) if isinstance(step, Call) else asyncio.sleep(step))
+                resume = partial(steps.send, result)
+            except GeneratorExit:  # the coroutine is being destroyed, and may not wait
+                raise
+            except BaseException as error:
+                resume = partial(steps.throw, error)
+
     async def _run(self, call: Call[T], timeout: float | None = None) -> T:
         if timeout is not None:
             call.timeout = seconds("timeout", timeout)
@@ -254,8 +262,8 @@ class Job(BaseJob):
     """A claimed tuple. `async with job:` finishes it, or fails it if the block raises."""
 
     def __init__(self, space: Space, claimed: Claimed, loop: JobLoop | None = None) -> None:
-        super().__init__(claimed, loop)
-        self._run = space._run
+        super().__init__(claimed, loop, id(asyncio.current_task()) if loop else 0)
+        self._run, self._drive = space._run, space._drive
 
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
         await self._run(self._finish(id), timeout)
@@ -266,28 +274,19 @@ class Job(BaseJob):
     async def fail(
         self, reason: str, *, id: str | None = None, timeout: float | None = None
     ) -> bool:
-        return await self._run(self._fail(reason, id), timeout)
+        return await self._drive(self._fail_or_pass_over(reason, id, timeout))
 
     async def renew(self, *, timeout: float | None = None) -> None:
         await self._run(self._renew(), timeout)
 
     async def __aenter__(self) -> Job:
-        self._enter_block()
+        self._enter_block(id(asyncio.current_task()))
         return self
 
     async def __aexit__(
         self, _kind: object, error: BaseException | None, _traceback: object
     ) -> bool:
-        if error is None and self._ends_here():
-            try:
-                await self._run(self._finish(None))
-            except ShardlineError as failure:
-                if not await self.__aexit__(None, failure, None):
-                    raise
-        elif error is not None and self._ends_here():
-            with suppress(ShardlineError):
-                await self._run(self._abort_block(error))
-        return self._leave_block(error)
+        return await self._drive(self._exit_block(error))
 
 
 def _signal() -> tuple[asyncio.Future[None], Callable[[], None]]:

@@ -113,6 +113,28 @@ class OutcomeUnknown(ShardlineError):
     code = "outcome_unknown"
 
 
+class LoopError(ShardlineError):
+    """A loop of jobs stopped although its campaign is not done. No node sends these."""
+
+
+class WorkerFailing(LoopError):
+    """This worker fails job after job, so it stopped before using up their tries."""
+
+    code = "worker_failing"
+
+
+class JobsLeft(LoopError):
+    """Jobs are waiting that differ from the pattern only by int against float."""
+
+    code = "jobs_left"
+
+
+class NoJobs(LoopError):
+    """The pattern has never had a job, and none came in time."""
+
+    code = "no_jobs"
+
+
 _BY_CODE: dict[str, type[ShardlineError]] = {
     kind.code: kind for kind in (*ShardlineError.__subclasses__(), *Refused.__subclasses__())
 }

@@ -1,0 +1,95 @@
+"""What a loop asks before it ends as done, since a wrong pattern looks like a finished campaign."""
+
+from __future__ import annotations
+
+import base64
+import itertools
+
+import msgpack
+
+from . import _operations, _wire
+from ._call import Steps
+from ._fields import ANY, WILDCARD_TYPES, Tuple, encode_pattern
+from ._operations import Fields
+
+_NUMBERS = (int, float)
+# Each whole number in a pattern doubles the scans, so later ones are left open instead.
+_MOST_SPELLED_OUT = 4
+
+
+def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
+    """Return a waiting tuple that differs from pattern only by int against float."""
+    wanted = _decode(pattern)
+    if not any(_kind(field) in _NUMBERS for field in wanted):
+        return None
+    for loosened in itertools.product(*_spellings(wanted)):
+        cursor: bytes | None = b""
+        while cursor is not None:
+            call = _operations.scan(space, loosened, _wire.WAITING)
+            if cursor:
+                call.request["cursor"] = cursor
+            page = yield call
+            for found in _operations.many(page):
+                if _is_twin(wanted, found):
+                    return found
+            cursor = page.get("cursor") or None
+    return None
+
+
+def has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
+    """Look in the cluster's list of bags. Return None if it shows none but is incomplete."""
+    space_id = yield _operations.lookup(space)
+    listing = yield _operations.admin("bags")
+    wanted = _decode(pattern)
+    found = any(
+        bag["space"] == space_id
+        and any(bag.get(state) for state in ("waiting", "claimed", "done", "parked", "removed"))
+        and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
+        for bag in listing["bags"]
+    )
+    return None if not found and (listing.get("cut") or listing.get("missing")) else found
+
+
+def describe(pattern: bytes) -> str:
+    shown = (f.__name__ if isinstance(f, type) else repr(f) for f in _decode(pattern))
+    return f"({', '.join(shown)})"
+
+
+def _decode(pattern: bytes) -> Fields:
+    fields = msgpack.unpackb(pattern, use_list=False)
+    return [WILDCARD_TYPES[field] if isinstance(field, tuple) else field for field in fields]
+
+
+def _kind(field: object) -> type:
+    return field if isinstance(field, type) else type(field)
+
+
+def _spellings(wanted: Fields) -> list[Fields]:
+    """For each field, the pattern fields that between them match it as an int and as a float."""
+    spellings: list[Fields] = []
+    for field in wanted:
+        if _kind(field) not in _NUMBERS:
+            spellings.append([field])
+        elif isinstance(field, type) or sum(len(s) > 1 for s in spellings) == _MOST_SPELLED_OUT:
+            spellings.append([ANY])
+        elif isinstance(field, _NUMBERS) and abs(field) < 1 << 63 and field == int(field):
+            spellings.append([int(field), float(field)])
+        else:
+            spellings.append([field])
+    return spellings
+
+
+def _is_twin(wanted: Fields, found: Tuple) -> bool:
+    numeric = [(f, value) for f, value in zip(wanted, found, strict=True) if _kind(f) in _NUMBERS]
+    return any(_kind(field) is not type(value) for field, value in numeric) and all(
+        type(value) in _NUMBERS and (isinstance(field, type) or field == value)
+        for field, value in numeric
+    )
+
+
+def _admits(wanted: Fields, bag: Fields) -> bool:
+    return (
+        len(wanted) == len(bag)
+        and all(_kind(w) in (ANY, _kind(b)) for w, b in zip(wanted, bag, strict=True))
+        and (isinstance(wanted[0], type) or encode_pattern(wanted[:1]) == encode_pattern(bag[:1]))
+    )

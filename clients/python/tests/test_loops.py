@@ -1,0 +1,220 @@
+"""The rules of worker loops: broken machines, bad jobs, suspects and the end of a campaign."""
+
+import multiprocessing
+import threading
+from contextlib import suppress
+
+import pytest
+
+import shardline
+from shardline import ANY, _ending, _health, _loop
+
+
+@pytest.fixture(autouse=True)
+def short_pauses(monkeypatch):
+    monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(_loop, "_LOOK_AGAIN_SECONDS", 0.01)
+
+
+def run(space, pattern=("job", int), is_bad=lambda _: False, **options):
+    for job in space.jobs(*pattern, until_done=True, keep_going=True, **options):
+        with job:
+            if is_bad(job.tuple[1]):
+                raise OSError("no licence")
+            job.out("result", job.tuple[1])
+
+
+def tries_used(space):
+    return sum(job.failures for job in space.claim_many("job", int, limit=1000))
+
+
+def raising(job):
+    with job:
+        raise OSError("no licence")
+
+
+def catching(job):
+    with suppress(OSError):
+        raising(job)
+
+
+def for_each(space, handle, **options):
+    for job in space.jobs("job", int, until_done=True, **options):
+        handle(job)
+
+
+@pytest.mark.parametrize(
+    ("fail", "keep_going"),
+    [(raising, True), (catching, False), (lambda job: job.fail("no licence"), False)],
+)
+def test_a_broken_machine_stops_and_spares_the_jobs(either_api, space, fail, keep_going):
+    space.out_many(("job", i) for i in range(30))
+    with pytest.raises(shardline.WorkerFailing, match="no licence"):
+        for_each(either_api, fail, keep_going=keep_going)
+    assert space.count("job", int) == (30, 0, 0)
+    assert tries_used(space) == 3
+
+
+def test_a_broken_machine_stops_when_its_jobs_run_in_a_pool(space):
+    space.out_many(("job", i) for i in range(10))
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        with pytest.raises(shardline.WorkerFailing):
+            for_each(space, lambda job: pool.apply(raising, [job]), keep_going=True)
+        assert tries_used(space) == 3
+
+
+def test_a_worker_whose_failed_jobs_others_finish_ends_with_an_error(either_api, space):
+    def fail_until_a_healthy_worker_comes(job):
+        job.fail("no licence")
+        if job.tuple[1] == 9:
+            run(space)
+
+    space.out_many(("job", i) for i in range(20))
+    with pytest.raises(shardline.WorkerFailing):
+        for_each(either_api, fail_until_a_healthy_worker_comes)
+    assert space.count("result", int).waiting == 20
+
+
+@pytest.mark.parametrize("bad", [range(20), range(20, 40), range(0, 40, 2)])
+@pytest.mark.parametrize("tries", [1, 3])
+def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(either_api, bad, tries, caplog):
+    either_api.out_many(("job", i) for i in range(40))
+    run(either_api, is_bad=bad.__contains__, tries=tries)
+    assert sorted(job.tuple[1] for job in either_api.parked("job", int)) == list(bad)
+    assert either_api.count("result", int).waiting == 20
+    assert "parked jobs of ('job', int): 20" in caplog.text
+
+
+def test_a_bad_job_is_parked_by_workers_that_exit_at_their_first_failure(space):
+    space.out_many(("job", i) for i in range(10))
+    for _ in range(20):
+        with pytest.raises(OSError, match="no licence"):
+            raising(next(space.jobs("job", int, tries=2)))
+    assert space.count("job", int) == (0, 0, 10)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "matching", "twin"),
+    [
+        (("job", int, float), [("job", 1, 0.5)], ("job", 2, 7)),
+        (("job", int), [], ("job", 2.0)),
+        (("job", int, 3), [("job", 1, 3)], ("job", 2, 3.0)),
+        (("job", 1.0, 1.0, 1.0, 1.0, 1.0), [], ("job", 1, 1.0, 1.0, 1.0, 1)),
+    ],
+)
+def test_no_loop_ends_as_done_beside_jobs_of_the_other_number_type(
+    either_api, pattern, matching, twin
+):
+    either_api.out_many([*matching, twin])
+    with pytest.raises(shardline.JobsLeft) as raised:
+        run(either_api, pattern)
+    assert repr(twin) in str(raised.value)
+    assert either_api.count("result", ANY).waiting == len(matching)
+    with pytest.raises(shardline.JobsLeft):
+        list(either_api.jobs(*pattern, idle_timeout=0.01))
+
+
+def test_other_tuples_do_not_hold_up_the_end(space):
+    space.out_many([("job", 1, 3), ("job", "2", 3), ("job", True, 3), ("job", 2.0, 4.0)])
+    run(space, ("job", int, 3))
+    assert list(space.scan("result", ANY)) == [("result", 1)]
+
+
+@pytest.mark.parametrize("loaded_at_look", [1, 3])
+def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch, loaded_at_look):
+    looks, has_had_job = [], _ending.has_had_job
+
+    def load_before_a_look(*arguments):
+        looks.append(arguments)
+        if len(looks) == loaded_at_look:
+            space.out_many(("job", i) for i in range(5))
+        return has_had_job(*arguments)
+
+    monkeypatch.setattr(_ending, "has_had_job", load_before_a_look)
+    run(either_api)
+    assert space.count("result", int).waiting == 5
+
+
+def test_a_loop_ends_with_an_error_only_if_its_bag_never_had_a_job(either_api, monkeypatch):
+    monkeypatch.setattr(_loop, "FIRST_JOB_SECONDS", 0.1)
+    either_api.out_many([("job", "1"), ("other", 1), ("job", 1, 2)])
+    with pytest.raises(shardline.NoJobs, match=r"\('job', int\)"):
+        run(either_api)
+    either_api.out("job", 1)
+    run(either_api)
+    run(either_api)
+
+
+def test_a_loop_inside_a_job_does_not_wait_for_it(space, monkeypatch):
+    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0)
+    space.out_many([("batch", 1), ("job", 1)])
+    for batch in space.jobs("batch", int, until_done=True):
+        with batch:
+            run(space)
+    assert space.count("result", int).waiting == 1
+
+
+def test_suspects_of_different_threads_run_one_at_a_time(space, monkeypatch):
+    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0)
+    space.out_many(("job", i) for i in range(20))
+    running, seen = set(), []
+
+    def note_company(number):
+        running.add(number)
+        space.count("job", int)  # lets the other threads run
+        seen.append(len(running))
+        running.remove(number)
+
+    threads = [
+        threading.Thread(target=run, args=(space, ("job", int), note_company)) for _ in range(4)
+    ]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert seen == [1] * 20
+
+
+KILLED_BY_JOB_3 = {
+    "threads": """
+        import os, threading, time
+        def work():
+            for job in space.jobs("job", int, until_done=True, lease=1, tries=1):
+                with job:
+                    time.sleep(0.3)
+                    if job.tuple[1] == 3:
+                        os._exit(9)
+                    time.sleep(0.1)
+                    job.out("result", job.tuple[1])
+        threads = [threading.Thread(target=work) for _ in range(4)]
+        [thread.start() for thread in threads]
+        [thread.join() for thread in threads]
+    """,
+    "tasks of one loop": """
+        import asyncio, os
+        async def dock(job):
+            async with job:
+                await asyncio.sleep(0.3)
+                if job.tuple[1] == 3:
+                    os._exit(9)
+                await asyncio.sleep(0.1)
+                job.out("result", job.tuple[1])
+        async def main():
+            own = await shardline.aio.connect(space=space.name)
+            jobs = own.jobs("job", int, until_done=True, lease=1, tries=1)
+            await asyncio.gather(*[asyncio.create_task(dock(job)) async for job in jobs])
+        asyncio.run(main())
+    """,
+}
+
+
+@pytest.mark.parametrize("form", KILLED_BY_JOB_3)
+def test_a_job_that_kills_its_worker_is_parked_alone(space, spawn, form):
+    space.out_many(("job", i) for i in range(4))
+    exits = []
+    while 0 not in exits:
+        exits.append(spawn(KILLED_BY_JOB_3[form]).wait())
+        assert exits[-1] in (0, 9)
+    assert [job.tuple for job in space.parked("job", int)] == [("job", 3)]
+    assert sorted(space.scan("result", int)) == [("result", i) for i in range(3)]
