@@ -268,19 +268,10 @@ func (c *Cluster) Err() error {
 	if err == nil {
 		err = c.host.Err()
 	}
-	switch {
-	case isDamage(err):
-		c.condemn(err)
-	case errors.Is(err, consensus.ErrSuperseded):
-		c.err = fmt.Errorf("%w to check its disk against the other replicas: %w", ErrRestart, err)
-	default:
-		c.err = err
+	if err != nil {
+		c.stopFor(err)
 	}
 	return c.err
-}
-
-func isDamage(err error) bool {
-	return err != nil && (errors.Is(err, store.ErrDamaged) || errors.Is(err, consensus.ErrDamaged))
 }
 
 // condemn stops the node so that it comes back empty, if others hold its data.
@@ -293,7 +284,7 @@ func (c *Cluster) condemn(cause error) {
 
 // Close releases the data folder, after all env.Go work has ended.
 func (c *Cluster) Close() error {
-	err := errors.Join(c.host.Close(), c.engine.Close())
+	err := errors.Join(c.host.Close(), c.engine.Close(), c.noteStoreDamage(c.engine.Err()))
 	if c.me.Condemned != "" {
 		err = c.folder.writeIdentity(c.me) // damaged data need not close cleanly
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
 const diskCheckGap = 500 * time.Millisecond
@@ -27,8 +29,10 @@ func (c *Cluster) watchDisk() {
 		return
 	}
 	c.disk.checking, c.disk.nextCheck = true, c.awake+diskCheckGap
-	// Once every shard has a leader, none depends on what this node set aside.
-	tidy := !c.disk.tidied && c.Ready() && c.awake-c.copy.freshAt < diskCheckGap
+	if c.state != nil {
+		c.pruneDamaged()
+	}
+	tidy := !c.disk.tidied && c.setAsideIsSpare()
 	var usage vfs.DiskUsage
 	var usageErr, tidyErr error
 	c.env.Go(func() {
@@ -45,6 +49,16 @@ func (c *Cluster) watchDisk() {
 			c.noteDiskUsage(usage)
 		}
 	})
+}
+
+// setAsideIsSpare reports whether the cluster can do without what this node set aside. That is
+// so once it has its replicas again, or once every shard has a leader if their copies need the room.
+func (c *Cluster) setAsideIsSpare() bool {
+	if !c.Ready() || c.awake-c.copy.freshAt >= diskCheckGap {
+		return false
+	}
+	arriving := func(group catalog.Group) bool { return group.Moving() }
+	return c.disk.full || len(c.host.Damaged()) == 0 && !slices.ContainsFunc(c.state.Groups, arriving)
 }
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {

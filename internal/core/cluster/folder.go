@@ -27,6 +27,8 @@ const (
 	storeName    = "store"
 	catalogName  = "catalog"
 	asidePrefix  = "set-aside-"
+	// copySuffix names the second copy of the identity and of the catalog.
+	copySuffix = ".copy"
 )
 
 var errDamaged = errors.New("the file is damaged")
@@ -124,6 +126,27 @@ func (f *folder) read(path string) ([]byte, error) {
 	return content, nil
 }
 
+// writeTwice writes a file's copy first, so that the copy is never the older one.
+func (f *folder) writeTwice(format uint32, path string, content []byte) error {
+	if err := f.writeAs(format, path+copySuffix, content); err != nil {
+		return err
+	}
+	return f.writeAs(format, path, content)
+}
+
+// readEither reads a file, or its copy if it is missing or damaged.
+func (f *folder) readEither(path string) ([]byte, error) {
+	content, err := f.read(path)
+	if !lost(err) {
+		return content, err
+	}
+	content, copyErr := f.read(path + copySuffix)
+	if lost(copyErr) {
+		return nil, err
+	}
+	return content, copyErr
+}
+
 func unknownFormat(path string, format, latest uint32) error {
 	return fmt.Errorf("%s has format %d, and this build reads formats up to %d; use a newer one", path, format, latest)
 }
@@ -132,7 +155,7 @@ func unknownFormat(path string, format, latest uint32) error {
 func lost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) }
 
 func (f *folder) readIdentity() (id identity, err error) {
-	content, err := f.read(f.path(identityName))
+	content, err := f.readEither(f.path(identityName))
 	if err == nil {
 		err = json.Unmarshal(content, &id)
 	}
@@ -144,11 +167,11 @@ func (f *folder) writeIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	return f.writeAs(wire.OrVersion1(id.Marked), f.path(identityName), append(content, '\n'))
+	return f.writeTwice(wire.OrVersion1(id.Marked), f.path(identityName), append(content, '\n'))
 }
 
 func (f *folder) readCatalog() (*catalog.State, error) {
-	content, err := f.read(f.path(dataName, catalogName))
+	content, err := f.readEither(f.path(dataName, catalogName))
 	if err != nil {
 		return nil, err
 	}
@@ -156,10 +179,14 @@ func (f *folder) readCatalog() (*catalog.State, error) {
 }
 
 func (f *folder) writeCatalog(encoded []byte) error {
-	return f.write(f.path(dataName, catalogName), encoded)
+	return f.writeTwice(wire.Version1, f.path(dataName, catalogName), encoded)
 }
 
-func (f *folder) hasData() bool { return f.has(dataName) }
+// hasData is true if in doubt.
+func (f *folder) hasData() bool {
+	found, err := f.exists(dataName)
+	return found || err != nil
+}
 
 func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
 
@@ -168,10 +195,14 @@ func (f *folder) setAside(tag uint64) error {
 	if !f.hasData() {
 		return nil
 	}
-	if err := f.fs.Rename(f.path(dataName), f.path(fmt.Sprintf("%s%016x", asidePrefix, tag))); err != nil {
+	if err := f.fs.Rename(f.path(dataName), f.asidePath(tag)); err != nil {
 		return err
 	}
 	return durable.SyncDir(f.fs, f.dir)
+}
+
+func (f *folder) asidePath(tag uint64) string {
+	return f.path(fmt.Sprintf("%s%016x", asidePrefix, tag))
 }
 
 func (f *folder) removeSetAside() error {

@@ -75,8 +75,8 @@ func TestNodesThatAreAllToldToFoundMakeOneCluster(t *testing.T) {
 func TestLostOrDamagedFolderIsRebuilt(t *testing.T) {
 	harms := map[string]func(*world.Disk){
 		"empty":    (*world.Disk).Wipe,
-		"identity": func(d *world.Disk) { d.Corrupt("/node/identity") },
-		"catalog":  func(d *world.Disk) { d.Corrupt("/node/data/catalog") },
+		"identity": func(d *world.Disk) { d.Corrupt("/node/identity"); d.Delete("/node/identity.copy") },
+		"catalog":  func(d *world.Disk) { d.Corrupt("/node/data/catalog"); d.Corrupt("/node/data/catalog.copy") },
 		"no log":   func(d *world.Disk) { d.Delete("/node/data/log") },
 		"no data":  func(d *world.Disk) { d.Delete("/node/data") },
 	}
@@ -165,6 +165,7 @@ func TestOnlyCopyIsNeverSetAside(t *testing.T) {
 	n := r.nodes[0]
 	n.Kill()
 	n.Disk.Corrupt("/node/data/catalog")
+	n.Disk.Corrupt("/node/data/catalog.copy")
 	n.Start()
 	require.ErrorContains(t, n.err, "left as it is")
 	assert.NotEmpty(t, n.Disk.Files("/node/data/log"))

@@ -10,9 +10,9 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
-	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -33,6 +33,9 @@ func Open(e env.Env, config Config, app App) (*Cluster, error) {
 		return nil, err
 	}
 	c, err := open(e, config, app, f, nil)
+	if needsSalvage(err) {
+		c, err = open(e, config, app, f, nil) // The first attempt has marked the store.
+	}
 	if isDamage(err) {
 		c, err = open(e, config, app, f, err)
 	}
@@ -81,13 +84,28 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	} else {
 		c.seeker = newSeeker(c)
 	}
-	c.engine, err = store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: config.MemoryBytes, Cores: config.Cores, Log: c.log})
-	if err != nil {
+	if err := c.openReplicas(); err != nil {
+		if failed := c.noteStoreDamage(err); failed != nil {
+			return nil, failed
+		}
 		return nil, err
 	}
+	return c, nil
+}
+
+func (c *Cluster) openReplicas() error {
+	config, f := &c.config, c.folder
+	headers, err := f.readHeaders()
+	if err != nil {
+		return err
+	}
+	if c.engine, err = c.openStore(); err != nil {
+		return err
+	}
 	logBytes, unsavedBytes := config.checkpointBytes()
-	c.host, err = consensus.Open(e, consensus.Config{
+	c.host, err = consensus.Open(c.env, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
+		Repair: c.me.mayRepair(), Headers: headers, SaveHeaders: f.writeHeaders,
 		MemoryDir: config.MemoryDir, Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
@@ -97,10 +115,10 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 			machine.Close()
 		}
 		_ = c.engine.Close() // the first error says what is wrong
-		return nil, err
+		return err
 	}
 	c.replicas.opening = nil
-	return c, nil
+	return nil
 }
 
 // loadFolder sets c.me, and returns the saved catalog if the node has joined.
@@ -147,6 +165,10 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 			return nil, err
 		}
 		c.log.Warn("cannot save the node's flags", "error", err) // a full disk must not keep a node from starting
+	}
+	if state != nil {
+		// This makes or mends the catalog's copy. If it fails, the file that was read is still there.
+		_ = c.folder.writeCatalog(wire.Append(nil, state))
 	}
 	return state, c.folder.makeData()
 }

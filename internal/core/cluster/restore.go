@@ -78,7 +78,8 @@ func (f *folder) refuseUnfinishedRestore() error {
 }
 
 func (f *folder) removeNode() error {
-	return errors.Join(f.fs.RemoveAll(f.path(identityName)), f.fs.RemoveAll(f.path(dataName)), durable.SyncDir(f.fs, f.dir))
+	return errors.Join(f.fs.RemoveAll(f.path(identityName+copySuffix)), f.fs.RemoveAll(f.path(identityName)),
+		f.fs.RemoveAll(f.path(dataName)), durable.SyncDir(f.fs, f.dir))
 }
 
 func (f *folder) fill(e *offline, seed Seed) error {

@@ -118,7 +118,7 @@ func (h *Host) checkpointIfDue() {
 
 func (r *replica) checkpointed(saved header) {
 	first := r.saved.Applied == 0
-	r.saved = saved
+	r.saved, r.host.headerCopies.outdated = saved, true
 	switch {
 	case r.retired:
 	case first:

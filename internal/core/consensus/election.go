@@ -153,7 +153,7 @@ func (r *replica) campaign() {
 func (r *replica) mayCampaign() bool {
 	self, _ := r.members.byID(r.id)
 	return !self.Learner && !r.leaving && r.log.last().compare(r.floor) >= 0 && r.majorityReachable() &&
-		r.host.log.WaitedTicks() < stuckTicks
+		r.host.log.WaitedTicks() < stuckTicks && (!r.stateless() || r.election.tries > statelessTries)
 }
 
 func (r *replica) majorityReachable() bool {

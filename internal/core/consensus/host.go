@@ -44,6 +44,8 @@ type Host struct {
 	storeBusy map[uint32]bool
 	unvouched int
 	starts    starts
+	// lost holds the groups whose replica waits for a snapshot because its log is damaged.
+	lost map[uint32]bool
 
 	// Work lists, so that a turn costs only as much as happened in it.
 	dirty, ticking, applying []*replica
@@ -52,14 +54,15 @@ type Host struct {
 	outboxes                 map[NodeID]*outbox
 	filled                   []*outbox
 
-	applySlice  applySlice
-	checkpoints checkpoints
-	cut         *Cut
-	retention   retention
-	catchups    []*catchup
-	sending     []*snapshotSend
-	waitingSend []*snapshotSend
-	receiving   []*snapshotReceive
+	applySlice   applySlice
+	checkpoints  checkpoints
+	headerCopies headerCopies
+	cut          *Cut
+	retention    retention
+	catchups     []*catchup
+	sending      []*snapshotSend
+	waitingSend  []*snapshotSend
+	receiving    []*snapshotReceive
 	// refuseUntil is the tick until which snapshots are refused, after one could not be stored.
 	refuseUntil int
 
@@ -89,6 +92,7 @@ func (h *Host) Flush() (more bool) {
 	h.applySlice.emptied = h.applySlice.emptied || len(h.applying) == 0
 	h.advanceCut()
 	h.checkpointIfDue()
+	h.copyHeaders()
 	if err := h.engine.Err(); err != nil {
 		h.fail(err)
 	}

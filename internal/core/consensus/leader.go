@@ -46,6 +46,8 @@ type follower struct {
 	// doubtful is set while a restart would have it vouched for. It must not become a voter
 	// then: with a dead voter beside it, too few sound ones would be left to do that.
 	doubtful bool
+	// stateless is set while it needs a snapshot although it has the log; see repair.go.
+	stateless bool
 	// stuckUntil is the tick until which its disk counts as stuck.
 	stuckUntil int
 	// held is an append without entries. The next append makes it needless, so it
@@ -191,7 +193,7 @@ func (l *leadership) heard(m *message) {
 		}
 		return
 	}
-	f.doubtful = m.token == inDoubt
+	f.doubtful, f.stateless = m.token == inDoubt || m.token == lacksState, m.token == lacksState
 	if f.applied, f.owed, f.stuckUntil = m.index, false, 0; m.flag {
 		f.stuckUntil = r.host.ticks + recoveryTicks
 	}
@@ -234,6 +236,7 @@ func (l *leadership) tick() (active bool) {
 		}
 	}
 	l.tickTransfer()
+	l.handOverIfStateless()
 	if !r.members.majority(func(m Member) bool {
 		return m.ID == r.id || !r.host.unreachable[m.Node] && l.follower(m.ID).silent < quorumTicks
 	}) {
@@ -298,7 +301,7 @@ func (l *leadership) progress() []Progress {
 	for i, m := range l.r.members.Members {
 		progress[i] = Progress{Member: m, Match: l.r.stable, CaughtUp: true}
 		if f := l.follower(m.ID); f != nil {
-			progress[i] = Progress{Member: m, Match: f.match, CaughtUp: l.caughtUp(f), Snapshot: f.snapshot != nil || f.missing > 0}
+			progress[i] = Progress{Member: m, Match: f.match, CaughtUp: l.caughtUp(f), Snapshot: f.snapshot != nil || f.missing > 0 || f.stateless}
 		}
 	}
 	return progress

@@ -46,14 +46,18 @@ const (
 	msgStarts
 )
 
-// inDoubt is a heartbeat response's token; see message.
-const inDoubt = 1
+// The tokens of a heartbeat's response; see message.
+const (
+	inDoubt = 1
+	// lacksState comes with flag, so that a leader which does not know it hands nothing over.
+	lacksState = 2
+)
 
 // message is a Raft message or one of the above. Raft's heartbeats carry more than usual:
 //
 //	heartbeat: index and logTerm are the follower's last acknowledged entry
 //	response:  index is the follower's applied index, flag says that its disk is stuck,
-//	           and token is inDoubt if a restart would find it in doubt
+//	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless
 //
 // token is the reject hint in an append's response, and the index up to which every
 // member has the log in appends and heartbeats.

@@ -94,11 +94,11 @@ func (h *Host) releaseLog() {
 	limit, entries := max(h.config.RetainBytes, h.retention.savedBytes), 0
 	stale := h.log.FirstWithin(staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes)
 	for _, r := range h.inOrder() {
-		if segment, ok := r.log.segmentAfter(min(r.saved.Applied, r.raftApplied())); ok {
+		if segment, ok := r.log.segmentAfter(r.replayAfter()); ok {
 			replayFrom = min(replayFrom, segment)
-			if segment < stale {
-				r.relocate()
-			}
+		}
+		if segment, ok := r.log.segmentAfter(min(r.saved.Applied, r.raftApplied())); ok && segment < stale {
+			r.relocate()
 		}
 		wanted := r.allHave
 		if index, ok := r.snapshotInUse(); ok {

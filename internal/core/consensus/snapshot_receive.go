@@ -74,6 +74,7 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 // needsSnapshot reports whether the offered state may replace the replica's, log
 // and all. That is safe whoever sent it, because it is committed, unless the log has
 // its last entry: later entries may then have been acknowledged and be committed too.
+// A stateless replica takes the state even then, and keeps its log.
 func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	r := h.replicas[offer.group]
 	if h.storeBusy[offer.group] || r == nil {
@@ -81,6 +82,9 @@ func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	}
 	if r.advance(); r.id != offer.to || r.raft == nil || r.removed {
 		return false
+	}
+	if r.stateless() {
+		return offered.Applied >= r.saved.Applied
 	}
 	if offered.Applied > r.state.Commit && r.log.term(offered.Applied) != offered.Term {
 		return true
@@ -192,8 +196,13 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	}
 	h.stats.SnapshotsReceived++
 	h.adopt(r)
-	h.log.Reset(r.group)
+	if old != nil && old.stateless() && r.continueWith(old.log) {
+		r.stable = max(r.stable, old.stable)
+	} else {
+		h.log.Reset(r.group)
+	}
 	r.saveState()
 	r.trustWritten = r.written
 	r.begin()
+	r.respondOnceStable(nil)
 }

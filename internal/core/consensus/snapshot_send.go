@@ -71,7 +71,7 @@ func (l *leadership) checkpointed() {
 // checkSnapshotNeed is called when a follower has just answered a heartbeat.
 func (l *leadership) checkSnapshotNeed(f *follower) {
 	r := l.r
-	needed := false
+	needed := f.stateless
 	if f.match < r.log.base.index {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 			needed = needed || id == f.ID && p.Next <= r.log.base.index
@@ -89,7 +89,11 @@ func (l *leadership) checkSnapshotNeed(f *follower) {
 
 func (l *leadership) wantSnapshot(f *follower) {
 	r, h := l.r, l.r.host
-	if _, ok := r.saved.byID(f.ID); !ok {
+	if r.stateless() {
+		return
+	}
+	// A stateless follower has no log from before its own checkpoint.
+	if _, ok := r.saved.byID(f.ID); !ok || f.stateless && r.saved.Applied < f.applied {
 		h.checkpoints.wanted = true
 	} else if f.snapshot == nil {
 		f.snapshot = &snapshotSend{r: r, to: f}

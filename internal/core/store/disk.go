@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,13 +23,20 @@ import (
 // ErrDamaged is wrapped by errors that mean the stored data cannot be trusted.
 var ErrDamaged = errors.New("the store is damaged")
 
-func damaged(what string) error { return fmt.Errorf("%w: %s is malformed", ErrDamaged, what) }
+// ErrMalformed is damage behind a sound checksum. Salvage cannot tell it from sound data.
+var ErrMalformed = fmt.Errorf("%w: a value is malformed", ErrDamaged)
+
+// ErrStopped is wrapped by a failure to write after which the store must be opened again.
+// It has lost nothing.
+var ErrStopped = errors.New("the store cannot go on")
+
+func damaged(what string) error { return fmt.Errorf("%w: %s", ErrMalformed, what) }
 
 // classify marks an error from reading as damage, unless the operating system
 // reported it about a file that exists.
 func classify(err error) error {
 	var errno syscall.Errno
-	if errors.Is(err, ErrDamaged) || errors.As(err, &errno) && errno != syscall.ENOENT {
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrStopped) || errors.As(err, &errno) && errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -51,9 +61,14 @@ type disk struct {
 // backgroundPause keeps Pebble from retrying a failed compaction in a busy loop.
 const backgroundPause = 100 * time.Millisecond
 
-func openDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*disk, error) {
+func newDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) *disk {
 	d := &disk{fs: fs, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
 	d.options = d.pebbleOptions(cacheBytes)
+	return d
+}
+
+func openDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*disk, error) {
+	d := newDisk(fs, dir, cacheBytes, log)
 	if err := d.openPebble(dir); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
@@ -73,10 +88,10 @@ func (d *disk) openPebble(dir string) (err error) {
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%v", cause)
+			err = errorOf("%v", cause)
 		}
 		if err != nil {
-			err = errors.Join(classify(err), d.options.Lock.Close())
+			err = errors.Join(classify(cmp.Or(d.err(), err)), d.options.Lock.Close())
 		}
 	}()
 	d.db, err = pebble.Open(dir, d.options)
@@ -85,7 +100,7 @@ func (d *disk) openPebble(dir string) (err error) {
 
 func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
 	o := &pebble.Options{
-		FS:                         d.fs,
+		FS:                         guardedFS{d.fs, d},
 		Logger:                     d,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		DisableWAL:                 true,
@@ -124,10 +139,38 @@ func (d *disk) Infof(format string, args ...any) { d.log.Debug(fmt.Sprintf(forma
 // Errorf is part of pebble.Logger.
 func (d *disk) Errorf(format string, args ...any) { d.log.Warn(fmt.Sprintf(format, args...)) }
 
-// Fatalf is part of pebble.Logger. It stops the engine and not the process.
-// Pebble calls it when its manifest cannot be written, and then returns the error.
+// Fatalf is part of pebble.Logger. Pebble calls it when its manifest cannot be written, and
+// when a table is missing. It stops the engine and not the process; see guardedFS.
 func (d *disk) Fatalf(format string, args ...any) {
-	err := fmt.Errorf("the store cannot go on: "+format, args...)
+	if err := errorOf(format, args...); errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
+		d.fail(err)
+	} else {
+		d.stop(err)
+	}
+}
+
+// errorOf is fmt.Errorf, but wraps every error among args.
+func errorOf(format string, args ...any) error {
+	causes := wrapped{text: fmt.Sprintf(format, args...)}
+	for _, arg := range args {
+		if err, ok := arg.(error); ok {
+			causes.errs = append(causes.errs, err)
+		}
+	}
+	return &causes
+}
+
+type wrapped struct {
+	text string
+	errs []error
+}
+
+func (w *wrapped) Error() string   { return w.text }
+func (w *wrapped) Unwrap() []error { return w.errs }
+
+// stop records a failure to write that cannot be tried again.
+func (d *disk) stop(cause error) {
+	err := fmt.Errorf("%w: %w", ErrStopped, cause)
 	d.failure.CompareAndSwap(nil, &err)
 }
 
@@ -171,7 +214,11 @@ func (d *disk) close() error {
 	}
 	clear(d.open)
 	d.mu.Unlock()
-	return errors.Join(d.db.Close(), d.options.Lock.Close())
+	err := d.db.Close()
+	if d.err() != nil {
+		err = nil // Pebble only repeats the failure.
+	}
+	return errors.Join(err, d.options.Lock.Close())
 }
 
 // view is the disk at one moment. One goroutine at a time may use it.
@@ -220,6 +267,15 @@ func (v *view) get(key []byte) (value []byte, found bool, err error) {
 	}
 	value, err = v.points.ValueAndErr()
 	return value, err == nil, err
+}
+
+// groups returns, in order, the groups that have saved state.
+func (v *view) groups() (groups []uint32, err error) {
+	err = v.scan([]byte{byte(kindShard)}, []byte{byte(kindShard + 1)}, func(key, _ []byte) bool {
+		groups = append(groups, binary.BigEndian.Uint32(key[1:]))
+		return true
+	})
+	return groups, err
 }
 
 // scan visits the keys of [lower, upper) until visit returns false. visit may

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"container/list"
-	"encoding/binary"
 	"log/slog"
 
 	"github.com/shardline/shardline/internal/core/env"
@@ -116,11 +115,8 @@ func (e *Engine) newHome(group uint32) home {
 
 // Groups returns, in order, the groups that have saved state.
 func (e *Engine) Groups() ([]uint32, error) {
-	var groups []uint32
-	e.scan([]byte{byte(kindShard)}, []byte{byte(kindShard + 1)}, func(key, _ []byte) bool {
-		groups = append(groups, binary.BigEndian.Uint32(key[1:]))
-		return true
-	})
+	groups, err := e.view.groups()
+	e.fail(err)
 	return groups, e.Err()
 }
 
@@ -161,8 +157,8 @@ func (e *Engine) Tick() {
 	e.evict()
 }
 
-// Err returns the first damage or read failure that was seen. From then on,
-// results are void. Damage wraps ErrDamaged.
+// Err returns the first damage, failed read or ErrStopped. From then on, results are
+// void and no file changes. Damage wraps ErrDamaged.
 func (e *Engine) Err() error { return e.disk.err() }
 
 // Close frees the engine without saving anything. No work given to env.Go may be

@@ -36,15 +36,22 @@ func (s *Shard) Export() (*Exporter, error) {
 		return nil, err
 	}
 	if found {
-		saved, err := decodeShard(e, s.home.group, record)
-		if err != nil {
-			return nil, err
+		x, err := newExporter(e.view, s.home.group, record)
+		if err != nil || x.home == s.home {
+			return x, err
 		}
-		if saved.home == s.home {
-			return &Exporter{view: e.view.clone(), home: s.home, header: saved.header, record: slices.Clone(record), kinds: snapshotKinds}, nil
-		}
+		x.Close()
 	}
 	return nil, fmt.Errorf("store: shard %d has no checkpoint to export", s.home.group)
+}
+
+// newExporter exports the state that a shard's record describes, from its own clone of v.
+func newExporter(v *view, group uint32, record []byte) (*Exporter, error) {
+	saved, err := decodeShard(nil, group, record)
+	if err != nil {
+		return nil, err
+	}
+	return &Exporter{view: v.clone(), home: saved.home, header: saved.header, record: slices.Clone(record), kinds: snapshotKinds}, nil
 }
 
 // Header returns the header that was saved with the checkpoint.

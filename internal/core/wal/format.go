@@ -64,7 +64,12 @@ type segmentHeader struct {
 	previousEnd int64
 	// replayFrom is the first segment that a restart needs.
 	replayFrom uint64
+	// guessed is set if the stored header is damaged.
+	guessed bool
 }
+
+// unknownEnd is the end of a segment that no sound header follows.
+const unknownEnd = -1
 
 func (h segmentHeader) append(b []byte) []byte {
 	start := len(b)
@@ -85,10 +90,14 @@ func parseSegmentHeader(b []byte) (segmentHeader, error) {
 	if version := le.Uint32(b[12:]); version != FormatVersion {
 		return segmentHeader{}, fmt.Errorf("%w: %d, where this program reads %d", ErrVersion, version, FormatVersion)
 	}
+	return segmentHeaderFields(b), nil
+}
+
+func segmentHeaderFields(b []byte) segmentHeader {
 	return segmentHeader{
 		owner: le.Uint64(b[16:]), number: le.Uint64(b[24:]), salt: le.Uint64(b[32:]),
 		previousEnd: int64(le.Uint64(b[40:])), replayFrom: le.Uint64(b[48:]),
-	}, nil
+	}
 }
 
 // Entry is one Raft log entry.

@@ -27,6 +27,8 @@ type Options struct {
 	Owner uint64
 	// Create allows a missing log, and replaces an unused one of another Owner.
 	Create bool
+	// Salvage has Open read around damaged records, where it would give ErrDamaged.
+	Salvage bool
 	// SegmentBytes is the size that segments grow to under load.
 	SegmentBytes int64
 	Log          *slog.Logger
@@ -46,11 +48,12 @@ type batch struct {
 
 // Log appends records and tells when they are durable.
 type Log struct {
-	env     env.Env
-	options Options
-	writer  *writer
-	states  map[uint32]State
-	trust   Trust
+	env      env.Env
+	options  Options
+	writer   *writer
+	states   map[uint32]State
+	trust    Trust
+	salvaged bool
 
 	// segments are consecutive, oldest first. The last one takes new batches.
 	segments []*segment

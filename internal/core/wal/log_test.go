@@ -405,3 +405,5 @@ func TestOpenDeletesNothingBeforeAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
 }
+
+func (r *rig) Gap() {}
