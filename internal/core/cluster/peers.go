@@ -56,6 +56,8 @@ type peer struct {
 	// start and vouched are from that message's stamp.
 	start   consensus.Start
 	vouched bool
+	// rival is the last start that was ignored in its favour.
+	rival consensus.Start
 
 	watched, down bool
 	boot          uint64

@@ -74,14 +74,30 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 		}
 		return false
 	}
-	// A process that is in use keeps its place, so a stray copy disturbs nothing. One that
-	// has not been vouched for yields, or two copies could each hold on to some peers for ever.
 	p := c.peer(e.from)
-	if p.addr != addr && c.lately(p) && p.start == latest && (p.vouched || s.from == latest) {
+	if c.keepsPlace(p, addr, s) {
+		if s.from > latest && s.from != p.rival {
+			p.rival = s.from
+			c.log.Warn("ignoring a copy of a running node's data folder; stop one of the two", "node", p.addr, "copy", addr)
+		}
 		return false
 	}
-	c.host.LearnStart(e.from, s.from)
+	// A node that shares no group with the sender may not have heard from the running process
+	// lately, so it leaves the choice to the others. Meanwhile it only helps the sender to find them.
+	switch undecided := s.from > latest && !s.vouched && !p.watched && addr != p.listed && e.kind != kindRaft; {
+	case !undecided:
+		c.host.LearnStart(e.from, s.from)
+	case e.kind == kindApp:
+		return false
+	}
 	p.addr, p.start, p.vouched = addr, s.from, s.vouched
 	p.heard, p.closed = max(c.awake, 1), false
 	return true
+}
+
+// keepsPlace reports whether the process last heard as p goes before one at another address.
+// While it is in use it does, so a stray copy disturbs nothing. If it has not been vouched for, it
+// yields to a later start, or two copies could each hold on to some peers for ever.
+func (c *Cluster) keepsPlace(p *peer, addr string, s stamp) bool {
+	return p.addr != addr && c.lately(p) && p.start == c.host.StartOf(p.id) && (p.vouched || s.from == p.start)
 }

@@ -18,9 +18,9 @@ type Trust uint8
 const (
 	// Current: the log ends where it did when it last reported a batch durable.
 	Current Trust = iota
-	// Unknown: there is no mirror, as after a reboot, or it is of an earlier time, a copy, or in use.
+	// Unknown: there is no mirror, as after a reboot, or it is a copy or of an earlier time.
 	Unknown
-	// Older: the log lacks batches that it had reported durable.
+	// Older: the log lacks batches that it had reported durable, or a copy of it is in use.
 	Older
 )
 
@@ -42,9 +42,11 @@ const (
 // It must vouch for one process at a time, however the folder is copied. So it is locked
 // while in use, and it records its own place, which a copy of it does not share.
 type mirror struct {
-	file   vfs.File
-	lock   io.Closer
-	place  uint64
+	file  vfs.File
+	lock  io.Closer
+	place uint64
+	// taken is set if another process has the lock.
+	taken  bool
 	buffer [mirrorBytes]byte
 }
 
@@ -60,6 +62,7 @@ func (m *mirror) open(memory vfs.FS, dir string, owner uint64, log *slog.Logger)
 	lock, err := memory.Lock(path + ".lock")
 	if err != nil {
 		log.Warn("cannot lock this node's mirror, so its replicas wait for their peers; is a copy of the data folder running?", "error", err)
+		m.taken = true
 		return file.Close()
 	}
 	m.file, m.lock = file, lock
@@ -88,7 +91,10 @@ func placeOf(memory vfs.FS, file vfs.File) (uint64, error) {
 // judge compares the mirror with the log's last two batches. The process may have
 // died between syncing the last one and mirroring it, and so before reporting it.
 func (m *mirror) judge(previous, last mark) Trust {
-	if m.file == nil {
+	switch {
+	case m.taken:
+		return Older
+	case m.file == nil:
 		return Unknown
 	}
 	b := m.buffer[:]
