@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The node that a backup's client uses leads the steps of a consensus.Cut, and then passes
@@ -41,16 +42,17 @@ func isBackupCommand(command string) bool {
 // backupCommand fails with "unavailable" if the same command may yet succeed.
 func (c *Cluster) backupCommand(command string, body []byte, done func(reply []byte, err error)) {
 	var fields struct {
+		admin.BackupReader
 		admin.BackupChunk
 		Holders []NodeID `json:"holders"`
 	}
 	switch {
 	case len(c.backups.orders) >= limits.Nodes:
 		done(nil, errBusy)
-	case command == admin.BeginBackup:
-		(&cutting{c: c, id: c.env.Random() | 1, done: done}).start()
-	case json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
+	case len(body) > 0 && json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
 		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
+	case command == admin.BeginBackup:
+		(&cutting{c: c, id: c.env.Random() | 1, supports: wire.OrVersion1(fields.Supports), done: done}).start()
 	case command == admin.ReadBackup:
 		read := backupOrder{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number}
 		c.order(NodeID(fields.Holder), read, func(m *backupReply, err error) { done(m.Chunk, err) })
@@ -113,6 +115,9 @@ type cutting struct {
 	c    *Cluster
 	id   uint64
 	done func(reply []byte, err error) // nil once called
+	// supports is the client's. An older one would label the backup with its own format, which
+	// an older program would then restore without the parts that it does not know.
+	supports uint32
 
 	nodes []NodeID
 	// freezes are the nodes' backupReply.Freeze.
@@ -194,6 +199,10 @@ func (k *cutting) readCatalog(next func(admin.BackupCatalog)) {
 			return
 		}
 		view, state := k.c.View(), k.c.state
+		if view.ClusterVersion > k.supports {
+			k.finish(nil, errcode.New(errcode.Version, "the cluster has version %d; take the backup with a newer program", view.ClusterVersion))
+			return
+		}
 		next(admin.BackupCatalog{
 			Cluster: clusterName(state.Cluster), ClusterVersion: view.ClusterVersion, Replicas: state.Replicas,
 			Spaces: view.Spaces(), LastSpace: state.LastSpace, Settings: view.Settings(),

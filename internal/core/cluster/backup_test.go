@@ -90,7 +90,7 @@ func TestBackupsAreOneInstantHoweverLateTheirOrdersCome(t *testing.T) {
 		r.Net.Weather = world.Fair
 		r.Net.Straggling, r.Net.MaxStraggle, r.Net.Duplication = 0.1, 30*time.Millisecond, 0.01
 		var b admin.Backup
-		err := r.admin(n, admin.BeginBackup, nil, &b)
+		err := r.admin(n, admin.BeginBackup, latestReader, &b)
 		if r.Net.Weather = world.Fair; err != nil {
 			r.Run(100 * time.Millisecond)
 			continue
@@ -108,9 +108,9 @@ func TestAbandonedBackupsAreBoundedAndLetGo(t *testing.T) {
 	r := found(t, 3, cluster.Config{Shards: 3})
 	n, backups := r.nodes[0], make([]admin.Backup, limits.Backups)
 	for i := range backups {
-		require.NoError(t, r.admin(n, admin.BeginBackup, nil, &backups[i]))
+		require.NoError(t, r.admin(n, admin.BeginBackup, latestReader, &backups[i]))
 	}
-	require.ErrorContains(t, r.admin(n, admin.BeginBackup, nil, nil), "which is the limit")
+	require.ErrorContains(t, r.admin(n, admin.BeginBackup, latestReader, nil), "which is the limit")
 	for range 3 {
 		r.Run(limits.BackupIdle / 2)
 		require.NoError(t, r.admin(n, admin.KeepBackup, backups[0].Pin, nil))
@@ -118,7 +118,7 @@ func TestAbandonedBackupsAreBoundedAndLetGo(t *testing.T) {
 	r.readBackup(n, backups[0])
 	_, err := r.readChunk(n, admin.BackupChunk{ID: backups[1].Pin.ID, Holder: backups[1].Pin.Holders[0]})
 	require.ErrorContains(t, err, "let go of the backup")
-	require.NoError(t, r.admin(n, admin.BeginBackup, nil, nil))
+	require.NoError(t, r.admin(n, admin.BeginBackup, latestReader, nil))
 }
 
 func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
@@ -127,7 +127,7 @@ func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
 		old.count(shard)
 	}
 	var b admin.Backup
-	require.NoError(t, old.admin(old.nodes[1], admin.BeginBackup, nil, &b))
+	require.NoError(t, old.admin(old.nodes[1], admin.BeginBackup, latestReader, &b))
 	seed, _ := old.readBackup(old.nodes[1], b)
 
 	r := &rig{World: world.New(2, nil), t: t, base: old.base}

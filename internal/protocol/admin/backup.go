@@ -3,11 +3,17 @@ package admin
 // The commands of a backup. Any node takes them. They are not safe to repeat in one
 // way: each BeginBackup pins another state, which is let go when it is not kept.
 const (
-	BeginBackup = "backup.begin" // → Backup
+	BeginBackup = "backup.begin" // BackupReader → Backup
 	ReadBackup  = "backup.read"  // BackupChunk → the chunk's bytes, which are not JSON
 	KeepBackup  = "backup.keep"  // BackupPin; due within limits.BackupIdle of the last use
 	EndBackup   = "backup.end"   // BackupPin
 )
+
+// BackupReader describes the program that takes a backup.
+type BackupReader struct {
+	// Supports is the highest cluster version whose backups it can label. Absent, it is 1.
+	Supports uint32 `json:"supports,omitempty"`
+}
 
 // Backup is the cluster at one instant.
 type Backup struct {

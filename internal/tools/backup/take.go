@@ -107,7 +107,7 @@ func passing(err error) bool {
 }
 
 func (t *Taker) begin(ctx context.Context, begun *admin.Backup) error {
-	reply, err := t.insist(ctx, admin.BeginBackup, nil, t.Patience, passing)
+	reply, err := t.insist(ctx, admin.BeginBackup, admin.BackupReader{Supports: wire.LatestVersion}, t.Patience, passing)
 	if passing(err) {
 		return errcode.New(errcode.Unavailable, "could not catch all shards at one instant: %v", err)
 	} else if err != nil {

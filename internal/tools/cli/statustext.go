@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // tableRows is how much of each list fits a terminal. --json has all of it.
@@ -53,14 +54,17 @@ func (r *statusReport) nodesText() string {
 		if node.State != "active" {
 			state += ", " + node.State
 		}
+		if node.Supports > wire.OrVersion1(r.ClusterVersion) {
+			state += ", upgraded"
+		}
 		if node.DiskFull {
 			state += ", disk full"
 		}
 		*rows = append(*rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%.0f",
 			node.Addr, state, cmp.Or(indent(node.Zone), "-"), leads[node.Addr], holds[node.Addr], load[node.Addr]))
 	}
-	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader.\n\n%s",
-		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards),
+	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.\n\n%s",
+		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), wire.OrVersion1(r.ClusterVersion),
 		table("NODE\tSTATE\tZONE\tLEADS\tREPLICAS\tCOMMANDS/S", append(down, up...)))
 }
 

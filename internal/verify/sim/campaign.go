@@ -54,7 +54,7 @@ func (s *simulation) load(t *world.Task, c *client) {
 func (s *simulation) work(t *world.Task, c *client) {
 	claim := wire.Request{
 		Op: wire.OpClaim, Space: s.space, Pattern: encode("job", world.Pick(s.World, tuple.Int, tuple.Int, tuple.Any)),
-		Lease: &wire.Lease{Millis: 1000, Tries: 1000},
+		Lease: &wire.Lease{Millis: 1000, Tries: 1000, Shared: c.id&2 != 0},
 	}
 	if s.jobs.parks {
 		claim.Lease.Tries = 2

@@ -106,6 +106,9 @@ func (v *server) open(e env.Env) (world.Process, error) {
 		Found: v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
 		MemoryBytes: 16 << 20, LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),
 	}
+	if s.supports != nil {
+		config.Supports = s.supports(v)
+	}
 	for _, other := range s.servers {
 		if !other.gone {
 			config.Join = append(config.Join, other.Addr())

@@ -45,6 +45,8 @@ type simulation struct {
 	servers []*server
 	clients []*client
 	counts  map[string]int
+	// supports gives the cluster version of the program that a server runs next. Nil is the latest.
+	supports func(*server) uint32
 	// removedIDs are servers' former selves that the operator removed. A backup may hold one.
 	removedIDs []string
 

@@ -23,5 +23,6 @@ var Bugs = slices.Concat(
 	machineBugs,
 	startBugs,
 	storeBugs,
+	versionBugs,
 	walBugs,
 )

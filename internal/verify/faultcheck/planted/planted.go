@@ -29,6 +29,8 @@ type Bug struct {
 	// breaks are the promises of which one must be reported. Any other failure, such as
 	// a node that does not start, would prove nothing.
 	breaks []verdict.Promise
+	// test, if set, must fail in place of the check. It is for a bug that the check's faults do not reach.
+	test goTest
 }
 
 // edit replaces text that occurs exactly once in a file.
@@ -40,6 +42,9 @@ func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error
 	overlay, err := b.writeOverlay(dir)
 	if err != nil {
 		return "", err
+	}
+	if b.test.name != "" {
+		return b.test.catch(ctx, overlay)
 	}
 	node, err := faultcheck.Build(ctx, dir, faultcheck.NodeProgram, "-overlay", overlay)
 	if err != nil {

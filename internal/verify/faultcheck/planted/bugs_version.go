@@ -1,0 +1,19 @@
+package planted
+
+var versionBugs = []Bug{
+	{
+		Name:  "version-raised-before-folders-are-marked",
+		edits: []edit{{"internal/core/cluster/version.go", "o.members[id].marked)", "o.members[id].supports)"}},
+		test:  goTest{"./internal/verify/sim", "TestAnUpgradeUnderFaults", "runs the old program"},
+	},
+	{
+		Name:  "command-logged-ahead-of-its-version",
+		edits: []edit{{"internal/core/shard/leader/log.go", "l.reachVersion(c.Needs())", ""}},
+		test:  goTest{"./internal/core/shard/leader", "TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt", "ahead of its version"},
+	},
+	{
+		Name:  "gateway-ignores-the-version",
+		edits: []edit{{"internal/core/shard/command/versions.go", "if version >= wire.Version2 {", "if version >= wire.Version1 {"}},
+		test:  goTest{"./internal/verify/sim", "TestSharedClaimsBeginWithVersion2", "the job's note should be"},
+	},
+}
