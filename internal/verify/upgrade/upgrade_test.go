@@ -1,0 +1,151 @@
+package upgrade
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+)
+
+const patience, poll = time.Minute, 20 * time.Millisecond
+
+// fleet is a cluster whose nodes can each be given another program.
+type fleet struct {
+	*localcluster.Cluster
+	t *testing.T
+	// installed is a link to the program that the next node to start runs.
+	installed string
+}
+
+func startFleet(t *testing.T, program string) *fleet {
+	f := &fleet{t: t, installed: filepath.Join(t.TempDir(), "shardline")}
+	require.NoError(t, os.Symlink(program, f.installed))
+	f.Cluster = clustertest.Start(t, localcluster.Options{Binary: f.installed, Shards: 8})
+	return f
+}
+
+// replace takes the steps of docs/operating.md for one node.
+func (f *fleet) replace(node int, program string) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	defer cancel()
+	require.NoError(f.t, f.Signal(node, syscall.SIGTERM), "node %d has stopped by itself", node)
+	<-f.Exited(node)
+	require.NoError(f.t, os.Remove(f.installed))
+	require.NoError(f.t, os.Symlink(program, f.installed))
+	if err := f.Restart(ctx, node); err != nil {
+		return err
+	}
+	return f.WaitReady(ctx)
+}
+
+// run returns what a command printed, and whether it succeeded.
+func (f *fleet) run(program string, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, args...)
+	command.Env = append(os.Environ(), "SHARDLINE_ADDR="+f.Addrs()[0])
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func (f *fleet) requireRefusal(says, program string, args ...string) {
+	output, err := f.run(program, args...)
+	require.Error(f.t, err, output)
+	require.Contains(f.t, output, says)
+}
+
+func dial(t *testing.T, addr string) *session.Session {
+	s, err := session.Dial(t.Context(), session.Config{Addrs: []string{addr}, FixedAddrs: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+// claimShared claims the one ("canary") through a node, and returns its note and the claim's holder.
+func claimShared(t *testing.T, addr string) (note wire.Note, holder *session.Session) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	pattern, err := tuple.Append(nil, "canary")
+	require.NoError(t, err)
+	holder = dial(t, addr)
+	reply, err := holder.Call(ctx, &wire.Request{Op: wire.OpClaim, Space: 1, Pattern: pattern, Lease: &wire.Lease{Millis: 1000, Shared: true}})
+	require.NoError(t, err)
+	if len(reply.Notes) > 0 {
+		note = reply.Notes[0]
+	}
+	return note, holder
+}
+
+func TestARollingUpgradeFromTheRelease(t *testing.T) {
+	source := releaseSource(t)
+	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
+	f := startFleet(t, released)
+	c := startCampaign(t, f.Addrs(), map[string]string{"released": source, "present": absolute(t, checkout)})
+	c.awaitProgress("on the release")
+
+	require.NoError(t, f.replace(0, present))
+	c.awaitProgress("with one node upgraded")
+	require.NoError(t, f.replace(1, present))
+	c.awaitProgress("with two nodes upgraded")
+
+	// A new gateway keeps what version 2 adds from the released replica.
+	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
+	_, holder := claimShared(t, f.Addrs()[0])
+	require.NoError(t, holder.Close())
+	note, holder := claimShared(t, f.Addrs()[0])
+	require.Equal(t, wire.Note{Failures: 1}, note)
+
+	require.NoError(t, f.replace(1, released))
+	c.awaitProgress("after one node went back")
+	require.NoError(t, f.replace(2, present))
+	require.EqualValues(t, wire.Version1, holder.ClusterVersion())
+	require.NoError(t, f.replace(1, present))
+	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.Version2 }, patience, poll, "a connected client learns of the raise")
+	c.awaitProgress("at version 2")
+	status, err := f.run(present, "status")
+	require.NoError(t, err)
+	require.Contains(t, status, "The cluster version is 2.")
+
+	// A claim keeps the terms that it was granted with.
+	require.NoError(t, holder.Close())
+	note, holder = claimShared(t, f.Addrs()[0])
+	require.Equal(t, wire.Note{Failures: 2}, note)
+	require.NoError(t, holder.Close())
+
+	require.ErrorContains(t, f.replace(2, released), "identity has format 2, and this build reads format 1")
+	f.requireRefusal("it has cluster version 2", released,
+		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
+	c.awaitProgress("after the release was refused")
+	c.finish()
+
+	note, _ = claimShared(t, f.Addrs()[0])
+	require.Equal(t, wire.Note{Failures: 2, Losses: 1}, note)
+	f.checkBackups(released, present)
+}
+
+// checkBackups runs while the canary is claimed, so a restore counts another loss.
+func (f *fleet) checkBackups(released, present string) {
+	t, backup := f.t, f.t.TempDir()
+	f.requireRefusal("take the backup with a newer program", released, "backup", backup)
+	output, err := f.run(present, "backup", backup)
+	require.NoError(t, err, output)
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
+	f.requireRefusal("the backup has format 2", released, "restore", backup, "--data", options.DataDir(0))
+	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
+	require.NoError(t, err, output)
+	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
+	require.EqualValues(t, wire.Version2, holder.ClusterVersion())
+	require.Equal(t, wire.Note{Failures: 2, Losses: 2}, note)
+}
