@@ -87,6 +87,23 @@ func TestTheVersionRisesOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 	require.EqualValues(t, wire.Version2, r.status(r.nodes[0]).ClusterVersion)
 }
 
+func TestTheVersionWaitsUntilEveryFolderIsMarked(t *testing.T) {
+	r := found(t, 3, oldCluster)
+	full := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(5 * time.Second)
+	full.runProgram(wire.Version2)
+	r.Run(time.Second)
+	full.Disk.Full++
+	for _, n := range r.nodes[:3] {
+		n.runProgram(wire.Version2)
+	}
+	r.Run(raiseTime)
+	require.NoError(t, full.err)
+	require.True(t, r.allHaveVersion(wire.Version1), "the version rose while the old program could still open a folder")
+	full.Disk.Full--
+	r.awaitRaise()
+}
+
 // A node goes back to the old program, or an old one joins, at each stage of a raise.
 func TestAnOldProgramIsEitherRefusedOrHoldsTheVersionBack(t *testing.T) {
 	for name, intrude := range map[string]func(*rig) *testNode{

@@ -4,6 +4,11 @@ var versionBugs = []Bug{
 	{
 		Name:  "version-raised-before-folders-are-marked",
 		edits: []edit{{"internal/core/cluster/version.go", "o.members[id].marked)", "o.members[id].supports)"}},
+		test:  goTest{"./internal/core/cluster", "TestTheVersionWaitsUntilEveryFolderIsMarked", "could still open a folder"},
+	},
+	{
+		Name:  "version-raised-past-an-old-member",
+		edits: []edit{{"internal/core/cluster/version.go", "\to.agreed = supported\n", "\to.agreed, marked = supported, c.supports()\n"}},
 		test:  goTest{"./internal/verify/sim", "TestAnUpgradeUnderFaults", "runs the old program"},
 	},
 	{
