@@ -85,7 +85,7 @@ func (c *campaign) awaitProgress(stage string) {
 	for _, worker := range c.workers {
 		results := func() int64 {
 			counts, _ := c.client.Count(c.t.Context(), shardline.Pattern{"result", shardline.Int, worker}) // a failure shows no progress
-			return int64(counts.Waiting)
+			return counts.Waiting
 		}
 		before := results()
 		require.Eventually(c.t, func() bool { return results() >= before+some }, patience, poll, "the %s worker, %s", worker, stage)
