@@ -91,7 +91,13 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			sum := bags[key]
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
+			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
 			bags[key] = bag
+		}
+		for _, load := range report.Loads { // one load may have several markers
+			if !slices.Contains(total.Loads, load) {
+				total.Loads = append(total.Loads, load)
+			}
 		}
 		// An open pattern waits on many shards at once, so the counts are not added.
 		for _, row := range report.Blocked {

@@ -82,10 +82,12 @@ type ShardStatus struct {
 
 // Bags is what the shard leaders hold, summed. It is not one consistent point.
 type Bags struct {
-	// Bags are the largest signatures of each shard, and those that jobs are claimed from.
+	// Bags are the keyed signatures of each shard, and the largest of the others.
 	Bags []Bag `json:"bags"`
 	// Blocked are the patterns with the most waiters.
 	Blocked []Blocked `json:"blocked"`
+	// Loads are the loads that are unfinished.
+	Loads []Load `json:"loads,omitempty"`
 	// Missing are the shards that did not answer.
 	Missing []uint32 `json:"missing,omitempty"`
 	// Cut is set if some shard may have left bags out.
@@ -107,6 +109,10 @@ type Bag struct {
 	Claimed uint64 `json:"claimed"`
 	Done    uint64 `json:"done"`
 	Parked  uint64 `json:"parked"`
+	// Removed counts the waiting tuples that were taken without a claim, as cancelled jobs
+	// are, and Dropped the parked ones. Both start at cluster version 2.
+	Removed uint64 `json:"removed,omitempty"`
+	Dropped uint64 `json:"dropped,omitempty"`
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`

@@ -116,7 +116,8 @@ func TestWhatEachTokenMayDo(t *testing.T) {
 func TestALimitedTokenSeesNoOtherSpaceWhateverCommandItNames(t *testing.T) {
 	_, node := newFolder(t)
 	tenant, secret := &Grant{Role: ReadOnly, Spaces: []string{"mine"}}, []byte("theirs")
-	bags := encode(admin.Bags{Bags: []admin.Bag{{Space: 1, Waiting: 77}, {Space: 2, Pattern: secret}}, Blocked: []admin.Blocked{{Space: 2, Pattern: secret}}})
+	bags := encode(admin.Bags{Bags: []admin.Bag{{Space: 1, Waiting: 77}, {Space: 2, Pattern: secret}}, Blocked: []admin.Blocked{{Space: 2, Pattern: secret}},
+		Loads: []admin.Load{{Space: 2, File: "theirs.csv"}}})
 	spaces := encode([]admin.Space{{ID: 1, Name: "mine"}, {ID: 2, Name: "theirs"}})
 	status := encode(admin.Status{Advice: []string{"space theirs is hot"}})
 	for _, command := range []string{admin.ListBags, admin.ListSpaces, admin.GetStatus, admin.ListSettings, ""} {

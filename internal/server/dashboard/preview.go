@@ -140,5 +140,5 @@ func (q query) advice(ctx context.Context) (string, error) {
 			bags = append(bags, named.Bag)
 		}
 	}
-	return mismatch.NewIndex(bags).Advice(admin.Space{Name: q.space}, tuple.MustParsePattern(q.pattern)), nil
+	return mismatch.NewUnfinishedIndex(bags).Advice(admin.Space{Name: q.space}, tuple.MustParsePattern(q.pattern)), nil
 }

@@ -91,7 +91,15 @@ type bag struct {
 	Claimed uint64 `json:"claimed"`
 	Done    uint64 `json:"done"`
 	Parked  uint64 `json:"parked"`
+	Removed uint64 `json:"removed"`
+	Dropped uint64 `json:"dropped"`
 	Written uint64 `json:"written"`
+}
+
+type load struct {
+	admin.Load
+	Space  string `json:"space"`
+	Advice string `json:"advice"`
 }
 
 type blocked struct {
@@ -122,13 +130,19 @@ func serveBags(x *exchange) error {
 		admin.Bags
 		Named   []bag     `json:"bags"`
 		Blocked []blocked `json:"blocked"`
-	}{found, []bag{}, []blocked{}}
-	for _, b := range found.Bags {
-		if at, ok := locate(b.Space, b.Pattern); ok {
-			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Written})
+		Loads   []load    `json:"loads"`
+	}{found, []bag{}, []blocked{}, []load{}}
+	for _, l := range found.Loads {
+		if name, ok := names[l.Space]; ok {
+			reply.Loads = append(reply.Loads, load{l, name, l.Advice()})
 		}
 	}
-	stored := mismatch.NewIndex(found.Bags)
+	for _, b := range found.Bags {
+		if at, ok := locate(b.Space, b.Pattern); ok {
+			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written})
+		}
+	}
+	stored := mismatch.NewUnfinishedIndex(found.Bags)
 	for _, b := range found.Blocked {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			advice := stored.Advice(admin.Space{ID: b.Space, Name: at.Space}, tuple.MustParsePattern(b.Pattern))

@@ -593,12 +593,13 @@ components:
     Bags:
       type: object
       additionalProperties: false
-      required: [bags, blocked]
+      required: [bags, blocked, loads]
       properties:
         bags: {type: array, items: {$ref: "#/components/schemas/Bag"}}
         blocked: {type: array, items: {$ref: "#/components/schemas/Blocked"}}
+        loads: {type: array, items: {$ref: "#/components/schemas/Load"}}
         missing: {type: array, items: {type: integer}}
-        cut: {type: boolean}
+        cut: {type: boolean, description: "Some shard left bags out, so bags may be missing or too small."}
         reservations: {type: integer}
         outbox: {type: integer}
         inserts: {type: integer}
@@ -606,7 +607,7 @@ components:
     Bag:
       type: object
       additionalProperties: false
-      required: [space, pattern, text, waiting, claimed, done, parked, written]
+      required: [space, pattern, text, waiting, claimed, done, parked, removed, dropped, written]
       properties:
         space: {type: string}
         pattern: {$ref: "#/components/schemas/Pattern"}
@@ -615,7 +616,19 @@ components:
         claimed: {type: integer}
         done: {type: integer}
         parked: {type: integer}
+        removed: {type: integer, description: "Waiting tuples that were taken without a claim, as by cancel."}
+        dropped: {type: integer, description: Parked jobs that were dropped.}
         written: {type: integer}
+    Load:
+      type: object
+      description: A load that is running or was interrupted.
+      additionalProperties: false
+      required: [space, as, file, advice]
+      properties:
+        space: {type: string}
+        as: {type: string}
+        file: {type: string}
+        advice: {type: string}
     Blocked:
       type: object
       additionalProperties: false

@@ -149,7 +149,7 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 			r.Bags = append(r.Bags, bagReport{bag, name, bag.Pattern})
 		}
 	}
-	stored := mismatch.NewIndex(bags.Bags)
+	stored := mismatch.NewUnfinishedIndex(bags.Bags)
 	for _, blocked := range bags.Blocked {
 		name, ok := names[blocked.Space]
 		if !ok {

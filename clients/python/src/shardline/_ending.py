@@ -13,6 +13,7 @@ from ._fields import ANY, WILDCARD_TYPES, Tuple, encode_pattern
 from ._operations import Fields
 
 _NUMBERS = (int, float)
+_JOB_STATES = ("waiting", "claimed", "done", "parked", "removed", "dropped")
 # Each whole number in a pattern doubles the scans, so later ones are left open instead.
 _MOST_SPELLED_OUT = 4
 
@@ -43,7 +44,7 @@ def has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
     wanted = _decode(pattern)
     found = any(
         bag["space"] == space_id
-        and any(bag.get(state) for state in ("waiting", "claimed", "done", "parked", "removed"))
+        and any(bag.get(state) for state in _JOB_STATES)
         and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
         for bag in listing["bags"]
     )

@@ -5,27 +5,32 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // An inspection is for display, so it looks at and reports only so much.
 const (
-	inspectedBags  = 512
-	reportedRows   = 32
-	reportedBytes  = 512 // longer patterns are left out
-	inspectedQueue = 4096
+	inspectedBags = 512
+	reportedRows  = 32
+	// A keyed bag has a part on every shard, and its sum is wrong if one of them leaves it out.
+	reportedKeyedRows = 1024
+	reportedBytes     = 512 // longer patterns are left out
+	inspectedQueue    = 4096
 )
 
 func (l *leader) inspect(c *call) {
 	report := admin.Bags{
-		Bags: l.inspectBags(), Blocked: l.inspectBlocked(),
+		Blocked: l.inspectBlocked(), Loads: l.inspectLoads(),
 		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
 	}
-	report.Cut = len(report.Bags) == reportedRows
+	report.Bags, report.Cut = l.inspectBags()
 	for _, shard := range l.machine.Destinations() {
 		delivered, posted := l.machine.Outbox(shard)
 		report.Outbox += posted - delivered
@@ -34,7 +39,8 @@ func (l *leader) inspect(c *call) {
 	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body})
 }
 
-func (l *leader) inspectBags() []admin.Bag {
+// inspectBags also reports whether it left any out.
+func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 	rows := map[store.BagKey]*admin.Bag{}
 	row := func(bag store.BagKey) *admin.Bag {
 		if rows[bag] == nil {
@@ -49,6 +55,7 @@ func (l *leader) inspectBags() []admin.Bag {
 				row(store.NewBagKey(space, wire.Waiting, bag.Signature()))
 				bag, ok = l.store.NextBag(space, area, nil, bag)
 			}
+			cut = cut || ok
 		}
 	}
 	for claim := range l.machine.Claims() {
@@ -62,16 +69,64 @@ func (l *leader) inspectBags() []admin.Bag {
 			row(bag).Written = written
 		}
 	}
-	var bags []admin.Bag
+	for bag, removed := range l.machine.Removed() {
+		if bag.Area() == wire.Parked {
+			row(store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature())).Dropped = removed
+		}
+	}
+	for bag, removed := range l.machine.Removed() {
+		// Every bag that was ever taken from has this count, which alone does not earn a row.
+		if bag.Area() == wire.Waiting && (rows[bag] != nil || l.isKeyed(bag)) {
+			row(bag).Removed = removed
+		}
+	}
+	var keyed []admin.Bag
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
-		if r := rows[bag]; len(bag) <= reportedBytes {
-			r.Pattern = bag.Signature().Pattern()
-			r.Waiting = l.store.Bag(bag).Live
-			r.Parked = l.store.Bag(store.NewBagKey(bag.Space(), wire.Parked, bag.Signature())).Live
+		if len(bag) > reportedBytes {
+			continue
+		}
+		r := rows[bag]
+		r.Pattern = bag.Signature().Pattern()
+		r.Waiting = l.store.Bag(bag).Live
+		r.Parked = l.store.Bag(store.NewBagKey(bag.Space(), wire.Parked, bag.Signature())).Live
+		if l.isKeyed(bag) {
+			keyed = append(keyed, *r)
+		} else {
 			bags = append(bags, *r)
 		}
 	}
-	return top(bags, func(b admin.Bag) uint64 { return b.Waiting + b.Claimed + b.Done + b.Parked + b.Written })
+	size := func(b admin.Bag) uint64 { return b.Waiting + b.Claimed + b.Done + b.Parked + b.Written }
+	bags = slices.Concat(top(bags, reportedRows, size), top(keyed, reportedKeyedRows, size))
+	return bags, cut || len(bags) < len(rows)
+}
+
+func (l *leader) isKeyed(bag store.BagKey) bool {
+	view := l.host.links.View()
+	if view == nil {
+		return false
+	}
+	space, _ := view.SpaceByID(bag.Space())
+	placement := tuple.Placement{Keys: space.Keys}
+	return len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
+}
+
+// loadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
+var loadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})
+
+func (l *leader) inspectLoads() (loads []admin.Load) {
+	for _, space := range l.store.Spaces() {
+		bag := store.NewBagKey(space, wire.Loading, loadMarkers)
+		first, end, count, _ := l.store.Span(bag, 0, reportedRows, limits.BatchBytes)
+		if count == 0 {
+			continue
+		}
+		for markers, _ := l.store.Read(bag, first, end, nil); len(markers) > 0; _, markers = tuple.Cut(markers) {
+			fields := tuple.Fields(markers, nil)
+			words := strings.SplitN(string(fields[2].Data), " ", 3) // a kind, an ID and the file
+			loads = append(loads, admin.Load{Space: space, As: string(fields[1].Data), File: words[len(words)-1]})
+		}
+	}
+	return loads
 }
 
 func (l *leader) inspectBlocked() []admin.Blocked {
@@ -83,10 +138,10 @@ func (l *leader) inspectBlocked() []admin.Blocked {
 			blocked = append(blocked, admin.Blocked{Space: g.space, Pattern: g.pattern.Encoded, Waiters: uint64(waiters)})
 		}
 	}
-	return top(blocked, func(b admin.Blocked) uint64 { return b.Waiters })
+	return top(blocked, reportedRows, func(b admin.Blocked) uint64 { return b.Waiters })
 }
 
-func top[Row any](rows []Row, size func(Row) uint64) []Row {
+func top[Row any](rows []Row, most int, size func(Row) uint64) []Row {
 	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(size(b), size(a)) })
-	return rows[:min(len(rows), reportedRows)]
+	return rows[:min(len(rows), most)]
 }

@@ -225,7 +225,9 @@ func (m *Machine) drop(space uint64) {
 			m.removeClaim(claim)
 		}
 	}
-	maps.DeleteFunc(m.ledger.finished, func(bag store.BagKey, _ uint64) bool { return bag.Space() == space })
+	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
+	maps.DeleteFunc(m.ledger.finished, inSpace)
+	maps.DeleteFunc(m.ledger.removed, inSpace)
 	maps.DeleteFunc(m.ledger.noted, func(bucket noteBucket, _ uint64) bool { return bucket.space == space })
 	m.store.DropSpace(space)
 }

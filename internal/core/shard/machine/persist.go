@@ -33,8 +33,8 @@ type ledger struct {
 	floor    uint64
 	dropped  map[uint64]bool
 	received map[uint32]uint64
-	// finished counts each bag's finished jobs.
-	finished map[store.BagKey]uint64
+	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
+	finished, removed map[store.BagKey]uint64
 	// noted counts the tuples that have a note, so that most removals need not look for one.
 	noted map[noteBucket]uint64
 }
@@ -59,9 +59,7 @@ func (m *Machine) Save() {
 		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
 		Marks:   m.markRecords(),
 	}
-	for _, bag := range slices.Sorted(maps.Keys(m.ledger.finished)) {
-		record.Finished = append(record.Finished, bagCounter{string(bag), m.ledger.finished[bag]})
-	}
+	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
 	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
 		record.Noted = append(record.Noted, noteCounter{bucket.space, bucket.hash, m.ledger.noted[bucket]})
 	}
@@ -121,13 +119,11 @@ func (m *Machine) loadLedger() {
 		floor:    record.Floor,
 		dropped:  map[uint64]bool{},
 		received: map[uint32]uint64{},
-		finished: map[store.BagKey]uint64{},
+		finished: mapTallies(record.Finished),
+		removed:  mapTallies(record.Removed),
 		noted:    map[noteBucket]uint64{},
 	}
 	m.loadMarks(record.Marks)
-	for _, finished := range record.Finished {
-		m.ledger.finished[store.BagKey(finished.Bag)] = finished.Value
-	}
 	for _, noted := range record.Noted {
 		m.ledger.noted[noteBucket{noted.Space, noted.Hash}] = noted.Value
 	}
@@ -140,6 +136,21 @@ func (m *Machine) loadLedger() {
 	for _, delivered := range record.Delivered {
 		m.outbox(delivered.Shard).delivered = delivered.Value
 	}
+}
+
+func listTallies(tallies map[store.BagKey]uint64) (counters []bagCounter) {
+	for _, bag := range slices.Sorted(maps.Keys(tallies)) {
+		counters = append(counters, bagCounter{string(bag), tallies[bag]})
+	}
+	return counters
+}
+
+func mapTallies(counters []bagCounter) map[store.BagKey]uint64 {
+	tallies := map[store.BagKey]uint64{}
+	for _, counter := range counters {
+		tallies[store.BagKey(counter.Bag)] = counter.Value
+	}
+	return tallies
 }
 
 func (r *slotRecord) key() string {

@@ -53,6 +53,7 @@ type ledgerRecord struct {
 	Finished  []bagCounter  `msg:"j"`
 	Noted     []noteCounter `msg:"n"`
 	Version   uint32        `msg:"v,omitempty"`
+	Removed   []bagCounter  `msg:"t,omitempty"`
 	Marks     []markRecord  `msg:"m,omitempty"`
 }
 

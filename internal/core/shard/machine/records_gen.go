@@ -190,16 +190,20 @@ func (z counter) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Marks == nil {
+	if z.Removed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Marks == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -258,13 +262,24 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Version)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "t"
+			o = append(o, 0xa1, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Removed)))
+			for za0006 := range z.Removed {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Removed[za0006].Bag)
+				o = msgp.AppendUint64(o, z.Removed[za0006].Value)
+			}
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
-			for za0006 := range z.Marks {
-				o, err = z.Marks[za0006].MarshalMsg(o)
+			for za0007 := range z.Marks {
+				o, err = z.Marks[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Marks", za0006)
+					err = msgp.WrapError(err, "Marks", za0007)
 					return
 				}
 			}
@@ -463,22 +478,56 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Version")
 				return
 			}
-		case "m":
+		case "t":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Removed")
+				return
+			}
+			if cap(z.Removed) >= int(zb0011) {
+				z.Removed = (z.Removed)[:zb0011]
+			} else {
+				z.Removed = make([]bagCounter, zb0011)
+			}
+			for za0006 := range z.Removed {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0006)
+					return
+				}
+				if zb0012 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0012}
+					return
+				}
+				z.Removed[za0006].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0006, "Bag")
+					return
+				}
+				z.Removed[za0006].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Removed", za0006, "Value")
+					return
+				}
+			}
+		case "m":
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Marks")
 				return
 			}
-			if cap(z.Marks) >= int(zb0011) {
-				z.Marks = (z.Marks)[:zb0011]
+			if cap(z.Marks) >= int(zb0013) {
+				z.Marks = (z.Marks)[:zb0013]
 			} else {
-				z.Marks = make([]markRecord, zb0011)
+				z.Marks = make([]markRecord, zb0013)
 			}
-			for za0006 := range z.Marks {
-				bts, err = z.Marks[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Marks {
+				bts, err = z.Marks[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Marks", za0006)
+					err = msgp.WrapError(err, "Marks", za0007)
 					return
 				}
 			}
@@ -501,8 +550,12 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
 	}
 	s += 2 + msgp.ArrayHeaderSize + (len(z.Noted) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.Uint32Size + 2 + msgp.ArrayHeaderSize
-	for za0006 := range z.Marks {
-		s += z.Marks[za0006].Msgsize()
+	for za0006 := range z.Removed {
+		s += 1 + msgp.StringPrefixSize + len(z.Removed[za0006].Bag) + msgp.Uint64Size
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0007 := range z.Marks {
+		s += z.Marks[za0007].Msgsize()
 	}
 	return
 }

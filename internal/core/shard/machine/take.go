@@ -40,6 +40,8 @@ func (m *Machine) take(c *command.Command) command.Outcome {
 	case c.Lease != nil:
 		haul.Secret = c.Pick.Secret
 		m.addClaims(bag, c.Lease, &haul)
+	default:
+		m.tallyRemoval(bag, haul.Count)
 	}
 	return haul
 }

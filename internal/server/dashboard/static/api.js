@@ -15,7 +15,8 @@ export async function get(path, patienceSeconds) {
     if (response.status === 431) return { error: "the request is too long" };
     const body = await response.json();
     return response.ok ? { value: body } : { error: body.error.message, status: response.status };
-  } catch {
-    return { error: "this node does not answer" };
+  } catch (error) {
+    // A live node is late too when it has to wait for the others.
+    return { error: error.name === "TimeoutError" ? `no answer came in ${patienceSeconds} s` : "this node does not answer" };
   }
 }

@@ -24,6 +24,16 @@ export function showCluster(status) {
   showDetail();
 }
 
+// Says that shards have lost their majority, if any has. An election alone is no such loss.
+export function lostMajority({ nodes, shards }) {
+  const up = new Set(nodes.filter((node) => node.up).map((node) => node.addr));
+  const hasMajority = (replicas) => 2 * replicas.filter((addr) => up.has(addr)).length > replicas.length;
+  const lost = shards.filter((shard) => !shard.leader && !hasMajority(shard.replicas ?? []));
+  return lost.length > 0 &&
+    `No majority for ${count(lost.length)} of ${counted(shards.length, "shard")}: this node reaches ${up.size} of ${counted(nodes.length, "node")}. ` +
+    "Their tuples cannot be read or changed until more nodes are back.";
+}
+
 function showHealth(nodes, leaderless) {
   const up = nodes.filter((node) => node.up).length;
   show(byId("health"),

@@ -6,7 +6,7 @@ const KEPT_SECONDS = 30 * 60;
 const RATE_SECONDS = 20;
 const RATE_EVENTS = 20;
 
-export const isJobs = (bag) => bag.claimed + bag.done + bag.parked > 0;
+export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0;
 const keyOf = (bag) => `${bag.space} ${bag.text}`;
 const unfinished = (bag) => bag.waiting + bag.claimed;
 

@@ -2,20 +2,21 @@
 
 import { forgetToken, get, hasToken, setToken } from "./api.js";
 import { showBags } from "./bags.js";
-import { showCluster } from "./cluster.js";
+import { lostMajority, showCluster } from "./cluster.js";
 import { byId, notice, show, showOptions } from "./dom.js";
 import { counted } from "./format.js";
 import { History } from "./history.js";
-import { clearPreview } from "./preview.js";
+import { clearPreview, previewSpace } from "./preview.js";
 
 const REFRESH_SECONDS = 2;
 const HIDDEN_REFRESH_SECONDS = 30;
 const PATIENCE_SECONDS = 5;
-const MISMATCH_NOTICES = 3;
+const NOTICES_OF_A_KIND = 3;
+const NO_TUPLES = { bags: [], blocked: [], loads: [], whole: false };
 
 const main = document.querySelector("main");
 let history = new History();
-let tuples = { bags: [], blocked: [] };
+let tuples = NO_TUPLES;
 let problems = [];
 let timer; // set only between refreshes
 
@@ -37,8 +38,10 @@ async function refresh() {
     const options = spaces.value.spaces.map(({ name }) => [name, name]);
     showOptions(byId("space"), [["", "All"], ...options]);
     showOptions(byId("try-space"), options);
+    previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
   if (bags.value) tuples = { ...bags.value, bags: history.record(bags.value.bags, bags.value.missing, bags.time) };
+  tuples = { ...tuples, whole: Boolean(bags.value) && !bags.value.missing };
   byId("sign-out").hidden = !hasToken();
   main.classList.toggle("stale", !status.value);
   problems = listProblems(status, bags);
@@ -53,25 +56,30 @@ async function getBags() {
 function listProblems(status, bags) {
   if (status.error) return [["bad", `Not up to date: ${status.error}. This page keeps trying, and every other node serves it too.`]];
   const found = (status.value.advice ?? []).map((text) => ["warn", text]);
+  const majority = lostMajority(status.value);
+  if (majority) found.unshift(["bad", majority]);
   if (bags.error) found.push(["bad", `The bags are not up to date: ${bags.error}.`]);
   if (bags.value?.missing) found.push(["warn", `${counted(bags.value.missing.length, "shard")} did not answer, so the counts may be too low.`]);
+  if (bags.value?.cut) found.push(["warn", "There are too many bags to list, so small ones may be missing or too low. Try a pattern for its exact counts."]);
   return found;
 }
 
 function showTuples() {
   const chosen = (row) => [row.space, ""].includes(byId("space").value);
   const blocked = tuples.blocked.filter(chosen);
-  const mismatches = blocked.filter((row) => row.advice).slice(0, MISMATCH_NOTICES);
-  showBags(tuples.bags.filter(chosen), blocked);
+  const mismatches = blocked.filter((row) => row.advice).slice(0, NOTICES_OF_A_KIND);
+  const loads = tuples.loads.filter(chosen);
+  showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole });
   show(byId("notices"),
     problems.map(([level, text]) => notice(level, text)),
+    loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
     mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
 }
 
 // Polling rests until there is a token, and what the last one saw is forgotten.
 function askForToken(refusal) {
   forgetToken();
-  [history, tuples, problems] = [new History(), { bags: [], blocked: [] }, []];
+  [history, tuples, problems] = [new History(), NO_TUPLES, []];
   showTuples();
   clearPreview();
   byId("try-form").reset();
@@ -96,7 +104,7 @@ byId("sign-out").addEventListener("click", () => {
 });
 
 byId("space").addEventListener("change", () => {
-  byId("try-space").value = byId("space").value || byId("try-space").value;
+  previewSpace(byId("space").value || byId("try-space").value);
   showTuples();
 });
 

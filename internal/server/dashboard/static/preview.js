@@ -8,6 +8,7 @@ import { count, counted } from "./format.js";
 const PATIENCE_SECONDS = 15;
 
 let latest = 0;
+let triedSpace;
 
 // Empties the box, and drops the answers that are on their way.
 export function clearPreview() {
@@ -15,10 +16,17 @@ export function clearPreview() {
   show(byId("matches"));
 }
 
+// Chooses the space, and takes away the matches of any other.
+export function previewSpace(space) {
+  byId("try-space").value = space;
+  if (space !== triedSpace) clearPreview();
+}
+
 async function tryPattern() {
+  triedSpace = byId("try-space").value;
   const turn = ++latest;
   show(byId("matches"), quiet("Looking…"));
-  const query = new URLSearchParams({ space: byId("try-space").value, pattern: byId("pattern").value });
+  const query = new URLSearchParams({ space: triedSpace, pattern: byId("pattern").value });
   const { value, error } = await get(`dashboard/preview?${query}`, PATIENCE_SECONDS);
   if (turn !== latest) return;
   show(byId("matches"), value ? matches(value) : notice("bad", error));
@@ -42,6 +50,8 @@ byId("try-form").addEventListener("submit", (event) => {
   event.preventDefault();
   tryPattern();
 });
+
+byId("try-space").addEventListener("change", ({ target }) => previewSpace(target.value));
 
 document.addEventListener("click", ({ target }) => {
   if (!target.dataset.pattern) return;
