@@ -564,6 +564,7 @@ components:
       required: [cluster, nodes, shards]
       properties:
         cluster: {type: string}
+        cluster_version: {type: integer}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
         advice: {type: array, items: {type: string}}
@@ -579,6 +580,7 @@ components:
         zone: {type: string}
         state: {type: string}
         disk_full: {type: boolean}
+        supports: {type: integer, description: The highest cluster version that the node can follow.}
     Shard:
       type: object
       additionalProperties: false
