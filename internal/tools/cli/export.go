@@ -84,8 +84,8 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if f.output == "-" {
 		f.output = ""
 	}
-	var named tabular.Format
-	if named, f.Gzip = tabular.FormatOf(f.output); named == "" && flags.json {
+	named, compression := tabular.FormatOf(f.output)
+	if f.Gzip = compression == ".gz"; named == "" && flags.json {
 		named = tabular.JSONLines
 	}
 	if f.Format = cmp.Or(f.Format, named, tabular.CSV); slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
@@ -93,6 +93,8 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	}
 	e = exporter.Export{Pattern: pattern, Layout: f.Layout, Progress: func(uint64) {}}
 	switch set := cmd.Flags(); {
+	case compression != "" && !f.Gzip:
+		return e, errors.New("export compresses only with gzip; end the name in .gz")
 	case f.drain && f.output == "":
 		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
 	case f.Format == tabular.Parquet && f.output == "" && isTerminal(cmd.OutOrStdout()):
@@ -119,6 +121,17 @@ func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *
 	for _, bag := range export.Bags {
 		if !slices.Equal(bag, export.Pattern.Encoded) {
 			cmd.PrintErrf("shardline: the matches of %s are included\n", notation.Text(bag))
+		}
+	}
+	// The list of bags is cheap but may be incomplete, so it serves only to point out tuples of another length.
+	var all admin.Bags
+	listing, cancel := context.WithTimeout(ctx, bagsWait)
+	defer cancel()
+	_ = callAdmin(listing, export.Space, admin.ListBags, &all)
+	for _, bag := range all.Bags {
+		fields, wanted := tuple.Fields(bag.Pattern, nil), export.Pattern.Fields
+		if bag.Space == export.Space.ID && bag.Waiting > 0 && len(fields) != len(wanted) && !wanted[0].Wild && wanted[0].Accepts(&fields[0]) {
+			cmd.PrintErrf("shardline: left out %s of the form %s\n", plural(bag.Waiting, "tuple"), notation.Text(bag.Pattern))
 		}
 	}
 	for _, stray := range strays {

@@ -19,6 +19,7 @@ func TestFiles(t *testing.T) {
 		"load twice": loadTwice, "grown and edited": grownAndEdited, "broken file": brokenFile, "several files": severalFiles,
 		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
 		"drain after a full disk": drainAfterFullDisk, "drain replays old answers": drainReplaysOldAnswers,
+		"files agree": filesAgree, "concurrent loads share no number": concurrentLoadsShareNoNumber, "interrupted again": interruptedAgain,
 		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake,
 	})
 }
@@ -77,19 +78,75 @@ func brokenFile(s *shell) {
 
 func severalFiles(s *shell) {
 	args := []string{"load", s.write("a.csv", rows(0, 3)), s.write("b.csv", rows(3, 6)+"x"), "--as", "job"}
-	s.start(args...).exits(4)
-	s.sameLines(exported(0, 3), s.ok("export", jobs))
-	s.ok("cancel", jobs)
-	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	s.fails(2, "b.csv: line 4", args...)
+	s.counts(jobs, 0, 0, 0)
 	s.write("b.csv", rows(3, 6))
-	s.ok(args...)
-	s.sameLines(exported(3, 6), s.ok("export", jobs))
+	s.prints(jobs, append(args, "a.csv")...)
+	s.sameLines(exported(0, 6), s.ok("export", jobs))
 	s.ok("cancel", jobs)
 	s.ok("wait", jobs)
 }
 
-func (s *shell) startPipedLoad() *process {
-	p := s.start("load", "--as", "job")
+func filesAgree(s *shell) {
+	const pattern = `("job", ?int, ?string, ?float)`
+	load := func(paths ...string) []string { return append([]string{"load", "--as", "job", "--number"}, paths...) }
+	s.prints(pattern, load(s.write("a.csv", "smiles,mw\nCCO,46\n"), s.write("b.csv", "MW,SMILES\n44.1,CCC\n"))...)
+	s.prints(pattern, load(s.write("c.csv", "mw,smiles\n45,CCN\n"))...)
+	s.prints(pattern, load(s.write("a.csv", "smiles,mw\nCCO,46\nCO,32\n"), "b.csv", "c.csv")...)
+	s.fails(2, `this one has ["smiles" "logp"]`, load(s.write("d.csv", "smiles,logp\nCCCC,2.9\n"))...)
+	s.fails(2, `this one is ("job", ?int, ?string, ?string)`, load(s.write("e.csv", "smiles,mw\nCCCC,heavy\n"))...)
+	s.fails(2, "has its molecules in column 1", load(s.write("f.csv", "58,CCCC\n"))...)
+	s.fails(2, "--number", "load", "c.csv", "--as", "job")
+	s.prints(pattern, load("d.csv", "--columns", "smiles,logp")...)
+	s.sameLines("job,0,CCO,46.0\njob,1,CCC,44.1\njob,2,CCN,45.0\njob,3,CO,32.0\njob,4,CCCC,2.9", s.ok("export", pattern))
+}
+
+func concurrentLoadsShareNoNumber(s *shell) {
+	var loads []*process
+	for i := range 6 {
+		loads = append(loads, s.startPipedLoad("--number").feed(rows(3*i, 3*i+3)))
+	}
+	for _, p := range loads {
+		require.NoError(s, p.stdin.Close())
+	}
+	for _, p := range loads {
+		p.exits(0)
+	}
+	var numbers []string
+	for line := range strings.Lines(s.ok("export", `("job", ?int, ?int, ?string)`)) {
+		numbers = append(numbers, strings.Split(line, ",")[1])
+	}
+	s.sameLines(numbered("%d\n", 0, 18), strings.Join(numbers, "\n"))
+}
+
+func interruptedAgain(s *shell) {
+	args := []string{"load", s.write("a.csv", rows(0, 3)), s.write("b.csv", rows(3, manyRows/4)), "--as", "job"}
+	s.ok(args...)
+	s.ok("cancel", jobs)
+	p := s.start(append(args, "--again")...)
+	s.until(func() bool { return len(s.ok("count", jobs)) > 1 })
+	_ = p.Process.Kill()
+	if p.Wait() != nil && strings.Contains(s.ok("status", "--json"), "unfinished_loads") {
+		require.NoError(s, os.Mkdir(filepath.Join(s.dir, "moved"), 0o700))
+		s.ok("load", s.write("moved/b.csv", s.read("b.csv")), s.write("moved/a.csv", s.read("a.csv")), "--as", "job", "--again")
+	}
+	s.sameLines(exported(0, manyRows/4), s.ok("export", jobs))
+	s.ok("cancel", jobs)
+	s.ok("wait", jobs)
+
+	// The marker of a loader that was killed earlier makes the next one pause after its last row.
+	s.startPipedLoad().kill()
+	p = s.start("load", "--as", "job", "--again").feed(rows(0, 2))
+	require.NoError(s, p.stdin.Close())
+	s.untilPrints(`"waiting":2`, "count", jobs, "--json")
+	p.kill()
+	s.start("load", "--as", "job", "--again").feed(rows(0, 2)).exits(0)
+	s.prints("2", "cancel", jobs)
+	s.ok("wait", jobs)
+}
+
+func (s *shell) startPipedLoad(flags ...string) *process {
+	p := s.start(append([]string{"load", "--as", "job"}, flags...)...)
 	s.untilPrints(`"unfinished_loads":[{"as":"job","file":"stdin"}]`, "status", "--json")
 	return p
 }
@@ -143,7 +200,7 @@ func killedPipe(s *shell) {
 func export(s *shell) {
 	const results = `("r", ?int, ?string, ?float)`
 	s.ok("out", `("r", 1, "=cmd", -7.0)`, `("r", 2, "007", nan)`)
-	s.prints("r,1,\"'=cmd\",-7.0\nr,2,\"007\",nan", "export", results)
+	s.prints("r,1,\"'=cmd\",-7.0\nr,2,\"007\",NaN", "export", results)
 	s.prints(`["r",1,"=cmd",-7.0]`+"\n"+`["r",2,"007",{"float":"nan"}]`, "export", results, "--json")
 	s.prints("wrote 2 tuples to r.jsonl.gz", "export", results, "-o", "r.jsonl.gz", "--names", "kind,id,text,score")
 	before := s.ok("scan", results)
@@ -164,8 +221,8 @@ func top(s *shell) {
 	s.start("out", "-").feed(`("r", -1, nan)` + "\n" + numbered("(\"r\", %[1]d, -%[1]d.5)\n", 0, 100) + `("r", 100, 3.0)`).exits(0)
 	s.prints("r,100,3.0\nr,0,-0.5\nr,1,-1.5", "export", results, "--top", "3")
 	s.prints("r,99,-99.5\nr,98,-98.5", "export", results, "--top", "2", "--lowest")
-	s.prints("r,-1,nan\nr,0,-0.5", "export", results, "--top", "2", "--by", "1", "--lowest")
-	require.True(s, strings.HasSuffix(s.ok("export", results, "--top", "500"), "r,99,-99.5\nr,-1,nan"))
+	s.prints("r,-1,NaN\nr,0,-0.5", "export", results, "--top", "2", "--by", "1", "--lowest")
+	require.True(s, strings.HasSuffix(s.ok("export", results, "--top", "500"), "r,99,-99.5\nr,-1,NaN"))
 	s.fails(2, "must be ?int or ?float", "export", results, "--top", "1", "--by", "0")
 }
 
@@ -215,12 +272,13 @@ func drainReplaysOldAnswers(s *shell) {
 
 func intsBesideFloats(s *shell) {
 	const all = "r,0,-7.5\nr,1,-11\nr,2,-8.25"
-	s.ok("out", `("r", 0, -7.5)`, `("r", 1, -11)`, `("r", 2, -8.25)`, `("r", 3, "-9,5")`)
+	s.ok("out", `("r", 0, -7.5)`, `("r", 1, -11)`, `("r", 2, -8.25)`, `("r", 3, "-9,5")`, `("r", 4)`)
 	for _, pattern := range []string{`("r", ?int, ?float)`, `("r", ?int, ?int)`} {
 		s.prints("r,1,-11\nr,2,-8.25", "export", pattern, "--top", "2", "--lowest")
 		p := s.start("export", pattern)
 		s.sameLines(all, p.exits(0))
 		require.Contains(s, p.stderr.String(), `("r", 3, "-9,5") are left out`)
+		require.Contains(s, p.stderr.String(), `left out 1 tuple of the form ("r", ?int)`)
 	}
 	s.prints("r,1,-11", "export", `("r", ?int, ?int)`, "--strict-types")
 	s.ok("export", `("r", ?int, ?int)`, "--drain", "-o", "r.parquet")

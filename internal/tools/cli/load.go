@@ -22,11 +22,11 @@ import (
 func newLoadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load [FILE...]",
-		Short: "Write each row of a CSV, TSV, JSON Lines or SMILES file as a tuple",
-		Long: `Write each row of a file as a tuple, and print the pattern that matches them. A file may be gzipped.
-With no file, or "-", read standard input.
+		Short: "Write each row of a CSV, TSV, JSON Lines, SMILES, SD or Parquet file as a tuple",
+		Long: `Write each row of a file as a tuple, and print the pattern that matches them. A text file may be
+compressed with gzip, bzip2, xz or zstd. With no file, or "-", read standard input.
 
-The whole file is checked before any row is written. Running a load again adds no duplicate: it
+All files are checked before any row is written. Running a load again adds no duplicate: it
 completes an interrupted load, and adds only the new rows of a file that has grown.`,
 		Example: `  shardline load jobs.csv --as job
   shardline load library.smi.gz --as job --number
@@ -35,16 +35,17 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	flags, set := addClientFlags(cmd), cmd.Flags()
 	var o loader.Options
 	set.StringVar(&o.As, "as", "", "the `name` that becomes each tuple's first field (default: the file's first column)")
-	set.BoolVar(&o.Number, "number", false, "put each row's number, from 0, after the name")
+	set.BoolVar(&o.Number, "number", false, "put a number after the name, counting on from 0 or from earlier loads of that name")
 	set.BoolVar(&o.Again, "again", false, "load the file anew, even if it was loaded before")
 	set.StringSliceVar(&o.Columns, "columns", nil, "keep these columns, by name or by number from 1")
 	set.StringSlice("types", nil, "the type of each column: int, float, string, bytes, bool or any (inferred)")
-	set.StringVar((*string)(&o.Format), "format", "", "csv, tsv, jsonl or smi (default: by the file's name and content)")
+	set.StringVar((*string)(&o.Format), "format", "", "csv, tsv, jsonl, smi, sdf or parquet (default: by the file's name and content)")
 	set.StringVar(&o.Encoding, "encoding", "", "the text's encoding, such as windows-1252 (default UTF-8)")
 	set.String("delimiter", "", `the character between cells, or "tab" (default: comma, semicolon or tab)`)
 	set.String("decimal", "", "the decimal mark, . or ,")
 	set.Bool("header", false, "the first row names the columns")
 	set.Bool("no-header", false, "the first row is data")
+	set.StringVar((*string)(&o.Notes), "notes", "", "skip or load the rows that look like notes, units or sums (default: ask)")
 	set.IntVar(&o.Skip, "skip", 0, "ignore this many lines at the top")
 	abandon := set.Bool("abandon", false, "load nothing, and stop wait from waiting for interrupted loads of the name in --as")
 	dryRun := set.Bool("dry-run", false, "check the file and print its tuples, without a cluster")
@@ -62,13 +63,8 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 		} else if len(paths) == 0 {
 			paths = []string{"-"}
 		}
-		if len(paths) > 1 && (o.As == "" || o.Number) {
-			return errors.New("several files need --as, and cannot have --number")
-		}
-		for _, path := range paths {
-			if _, err := os.Stat(path); err != nil && path != "-" {
-				return err
-			}
+		if len(paths) > 1 && o.As == "" {
+			return errors.New("several files need --as")
 		}
 		if *dryRun {
 			return previewFiles(cmd, flags, paths, o)
@@ -77,10 +73,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 			return newProgressBar(cmd, stage, bytes, progressbar.OptionShowBytes(true))
 		}
 		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
-			if len(paths) == 1 {
-				return loadFiles(ctx, cmd, flags, space, paths, o)
-			}
-			return loader.Together(ctx, space, o.As, paths, func() error { return loadFiles(ctx, cmd, flags, space, paths, o) })
+			return loadFiles(ctx, cmd, flags, space, paths, o)
 		})
 	}
 	return cmd
@@ -91,6 +84,9 @@ func readLayoutFlags(cmd *cobra.Command, o *tabular.Options) error {
 	set := cmd.Flags()
 	if header, _ := set.GetBool("header"); set.Changed("header") || set.Changed("no-header") {
 		o.Header = &header
+	}
+	if o.Notes != "" && o.Notes != tabular.SkipNotes && o.Notes != tabular.LoadNotes {
+		return errors.New("--notes takes skip or load")
 	}
 	types, _ := set.GetStringSlice("types")
 	for _, name := range types {
@@ -119,67 +115,52 @@ func readLayoutFlags(cmd *cobra.Command, o *tabular.Options) error {
 }
 
 func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space, paths []string, o loader.Options) error {
-	err := eachSource(paths, func(path string, source *loader.Source) error {
-		result, err := loader.Load(ctx, space, source, o)
-		if err != nil {
-			return err
-		}
-		return reportLoad(cmd, flags, path, result)
-	})
-	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished || err != nil && len(paths) > 1 {
+	results, err := loader.Load(ctx, space, paths, o)
+	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished {
 		return stoppedPartway(err, "the load is unfinished; running it again completes it and adds no duplicate")
+	} else if err != nil {
+		return err
 	}
-	return err
+	var pattern []byte
+	for _, result := range results {
+		if result.Pattern != nil {
+			pattern = result.Pattern
+		}
+		err = cmp.Or(err, reportLoad(cmd, flags, result))
+	}
+	if err != nil || pattern == nil || flags.json {
+		return err
+	}
+	return flags.report(cmd, nil, "%s", notation.Text(pattern))
 }
 
 func previewFiles(cmd *cobra.Command, flags *clientFlags, paths []string, o loader.Options) error {
 	out := bufio.NewWriter(cmd.OutOrStdout())
-	return eachSource(paths, func(path string, source *loader.Source) error {
-		result, err := loader.Preview(cmd.Context(), source, o, func(encoded []byte) error {
-			_, err := out.Write(append(flags.appendTuple(out.AvailableBuffer(), encoded), '\n'))
-			return err
-		})
-		printNotes(cmd, path, result)
-		return cmp.Or(err, out.Flush())
+	results, err := loader.Preview(cmd.Context(), paths, o, func(encoded []byte) error {
+		_, err := out.Write(append(flags.appendTuple(out.AvailableBuffer(), encoded), '\n'))
+		return err
 	})
-}
-
-// eachSource opens each file in turn, and names it in any error.
-func eachSource(paths []string, visit func(path string, source *loader.Source) error) error {
-	for _, path := range paths {
-		source, err := loader.OpenSource(path)
-		if err != nil {
-			return err
-		}
-		if path == "-" {
-			path = "stdin"
-		}
-		err = visit(path, source)
-		if source.Close(); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	for _, result := range results {
+		printNotes(cmd, result)
 	}
-	return nil
+	return cmp.Or(err, out.Flush())
 }
 
-func printNotes(cmd *cobra.Command, path string, r loader.Result) {
+func printNotes(cmd *cobra.Command, r loader.Result) {
 	for _, note := range r.Notes {
-		cmd.PrintErrf("%s: %s\n", path, note)
+		cmd.PrintErrf("%s: %s\n", r.Path, note)
 	}
 }
 
-func reportLoad(cmd *cobra.Command, flags *clientFlags, path string, r loader.Result) error {
-	var names []string
-	for _, column := range r.Columns {
-		names = append(names, column.Name)
-	}
+func reportLoad(cmd *cobra.Command, flags *clientFlags, r loader.Result) error {
+	path, names := r.Path, r.Columns
 	if flags.json {
 		return printJSON(cmd, map[string]any{
 			"file": path, "pattern": jsonTuple(r.Pattern), "columns": names, "rows": r.Rows,
 			"already_loaded": r.Earlier, "resumed": r.Resumed, "notes": append([]string{}, r.Notes...),
 		})
 	}
-	printNotes(cmd, path, r)
+	printNotes(cmd, r)
 	summary := "loaded " + plural(r.Rows-r.Earlier, "row")
 	switch {
 	case r.Rows == 0:
@@ -196,7 +177,7 @@ func reportLoad(cmd *cobra.Command, flags *clientFlags, path string, r loader.Re
 		summary += "; the columns are " + indent(strings.Join(names, ", "))
 	}
 	cmd.PrintErrf("%s: %s\n", path, summary)
-	return flags.report(cmd, nil, "%s", notation.Text(r.Pattern))
+	return nil
 }
 
 func abandonLoads(cmd *cobra.Command, flags *clientFlags, name string, paths []string) error {

@@ -2,23 +2,17 @@ package loader
 
 import (
 	"bytes"
-	"context"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
-	"github.com/shardline/shardline/internal/tools/bulk"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
-
-// planTag starts the ("loaded", name, plan as JSON) tuples of the loading area. A
-// plan is written before its first row, and again with Done after its last.
-const planTag = "loaded"
 
 // sampleSize is how many rows of a plan are remembered, to recognise an edited file.
 const sampleSize = 16
@@ -39,6 +33,33 @@ type plan struct {
 	// Replaces are earlier plans of versions of the file, which no longer matter.
 	Replaces []string `json:"replaces,omitempty"`
 	Done     bool     `json:"done,omitempty"`
+	// Run is shared by the plans that one command made.
+	Run   string `json:"run,omitempty"`
+	Shape *shape `json:"shape,omitempty"`
+	// Offset is added to a row's place in the file to give its number.
+	Offset uint64 `json:"offset,omitempty"`
+
+	// turn makes the request ID of a new plan's record. Of concurrent plans with one turn, only one is recorded.
+	turn string
+}
+
+// run names the plan's marker. Plans that version 0.1 made have one each.
+func (p *plan) run() string { return cmp.Or(p.Run, p.ID) }
+
+// shape takes a plan of version 0.1, which has only its pattern, to be numbered if it could be.
+func (p *plan) shape(numbered bool) shape {
+	if p.Shape != nil {
+		return *p.Shape
+	}
+	var s shape
+	for i, f := range tuple.Fields(p.Pattern, nil)[1:] {
+		if i == 0 && numbered && f.Kind == tuple.Int {
+			s.Numbered = true
+		} else {
+			s.Fields = append(s.Fields, field{Kind: f.Kind})
+		}
+	}
+	return s
 }
 
 // digest sums up a sequence of rows.
@@ -60,10 +81,9 @@ func (d *digest) sum() uint64 { return d.hash.Sum64() }
 
 // history compares the file being surveyed with the earlier plans for one name.
 type history struct {
-	space      bulk.Space
-	name, file string
-	again      bool
-	plans      map[string]*plan
+	*ledger
+	file  string
+	again bool
 
 	seen     digest
 	ahead    []*plan         // by Rows; those that the survey has not passed
@@ -74,12 +94,9 @@ type history struct {
 	sample   []uint64
 }
 
-func newHistory(name, file string, again bool, plans []*plan) *history {
-	h := &history{name: name, file: file, again: again, plans: map[string]*plan{}, seen: newDigest(), sought: map[uint64]bool{}}
-	for _, p := range plans {
-		if h.plans[p.ID] == nil || p.Done {
-			h.plans[p.ID] = p
-		}
+func (l *ledger) history(file string, again bool) *history {
+	h := &history{ledger: l, file: file, again: again, seen: newDigest(), ahead: l.sorted, sought: map[uint64]bool{}}
+	for _, p := range l.sorted {
 		if p.File == file {
 			h.sought[p.First] = false
 			for _, rowHash := range p.Sample {
@@ -87,28 +104,7 @@ func newHistory(name, file string, again bool, plans []*plan) *history {
 			}
 		}
 	}
-	h.ahead = slices.SortedFunc(maps.Values(h.plans), func(a, b *plan) int {
-		return slices.Compare([]uint64{a.Rows, uint64(a.Copy), a.From}, []uint64{b.Rows, uint64(b.Copy), b.From})
-	})
 	return h
-}
-
-func readHistory(ctx context.Context, space bulk.Space, name, file string, again bool) (*history, error) {
-	var plans []*plan
-	notes, err := readNotes(ctx, space, planTag, name)
-	if err != nil {
-		return nil, err
-	}
-	for _, note := range notes {
-		p := &plan{}
-		if err := json.Unmarshal([]byte(note.text), p); err != nil {
-			return nil, fmt.Errorf("cannot read the record of an earlier load: %w", err)
-		}
-		plans = append(plans, p)
-	}
-	h := newHistory(name, file, again, plans)
-	h.space = space
-	return h, nil
 }
 
 // see takes in the file's next row.
@@ -135,6 +131,15 @@ func (h *history) see(rowHash uint64) {
 
 // decide returns, in order, the plans that must run to complete the surveyed file.
 func (h *history) decide(pattern []byte, o Options) ([]*plan, error) {
+	for i, p := range h.prefixes {
+		h.prefixes[i] = h.plans[p.ID] // the ledger may have been read again
+	}
+	h.prefixes = slices.DeleteFunc(h.prefixes, func(p *plan) bool { return p == nil || p.Rows == h.seen.rows })
+	for _, p := range h.sorted { // which has the plans that were made since the survey
+		if p.Rows == h.seen.rows && p.Digest == h.seen.sum() {
+			h.prefixes = append(h.prefixes, p)
+		}
+	}
 	var same, base *plan
 	for _, p := range h.prefixes {
 		switch {
@@ -145,7 +150,7 @@ func (h *history) decide(pattern []byte, o Options) ([]*plan, error) {
 			base = p
 		}
 	}
-	if same != nil && (!h.again || same.Copy > 0 && !same.Done) {
+	if same != nil && (!h.again || h.interrupted(same)) {
 		return h.unfinished(same), nil
 	}
 	p := &plan{File: h.file, Pattern: pattern, Rows: h.seen.rows, Digest: h.seen.sum(), First: h.first, Sample: h.sample}
@@ -165,42 +170,49 @@ func (h *history) decide(pattern []byte, o Options) ([]*plan, error) {
 			p.Replaces = append(p.Replaces, old.ID)
 		}
 	}
-	p.ID = fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, batchBytes, p.Pattern, p.Rows, p.Digest, p.Base, p.Copy)))
+	if len(h.plans) == 0 {
+		p.turn = "first"
+	}
+	switch {
+	case !o.Number:
+	case same != nil && same.From == 0:
+		p.Offset = same.Offset
+	case h.again:
+		p.Offset = h.nextNumber(p.Replaces)
+	default:
+		next := h.nextNumber(nil)
+		p.Offset, p.turn = next-p.From, cmp.Or(p.turn, fmt.Sprint(next))
+	}
+	p.ID = fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, batchBytes, p.Pattern, p.Rows, p.Digest, p.Base, p.Copy, p.Offset)))
+	p.turn = cmp.Or(p.turn, p.ID)
 	return h.unfinished(p), nil
 }
 
 // versions returns the plans that still matter and share rows with the file.
 func (h *history) versions() (versions []*plan) {
 	replaced := h.replaced(false)
-	for _, id := range slices.Sorted(maps.Keys(h.plans)) {
-		p, shared := h.plans[id], 0
+	for _, p := range h.sorted {
+		if p.File != h.file || replaced[p.ID] {
+			continue
+		}
+		shared := 0
 		for _, rowHash := range p.Sample {
 			if h.sought[rowHash] {
 				shared++
 			}
 		}
-		if !replaced[id] && p.File == h.file && (h.sought[p.First] || shared*4 >= len(p.Sample)) {
+		if h.sought[p.First] || shared*4 >= len(p.Sample) {
 			versions = append(versions, p)
 		}
 	}
 	return versions
 }
 
-func (h *history) replaced(onlyByDone bool) map[string]bool {
-	replaced := map[string]bool{}
-	for _, p := range h.plans {
-		for _, id := range p.Replaces {
-			replaced[id] = replaced[id] || p.Done || !onlyByDone
-		}
-	}
-	return replaced
-}
-
 // conflict refuses a new plan that would repeat rows of an old one by accident.
 func (h *history) conflict(old, p *plan, o Options) error {
 	prefix, retyped := slices.Contains(h.prefixes, old), !bytes.Equal(old.Pattern, p.Pattern)
 	switch {
-	case h.again, prefix && !retyped, retyped && (o.Types != nil || prefix && old.Rows == p.Rows):
+	case h.again, prefix && !retyped, retyped && o.Types != nil:
 		return nil
 	case retyped:
 		return fmt.Errorf("an earlier version of it was loaded as %s, and this one is %s; give --again to load all of it anew",
@@ -217,28 +229,4 @@ func (h *history) unfinished(p *plan) (parts []*plan) {
 		parts = slices.Insert(parts, 0, p)
 	}
 	return parts
-}
-
-// begin records a plan and marks it as unfinished.
-func (h *history) begin(ctx context.Context, p *plan, path string) error {
-	if err := putNote(ctx, h.space, markerTag, h.name, planMarker(p.ID, path)); err != nil || h.plans[p.ID] != nil {
-		return err
-	}
-	return h.record(ctx, p)
-}
-
-func (h *history) finish(ctx context.Context, p *plan) error {
-	p.Done = true
-	return h.record(ctx, p)
-}
-
-func (h *history) record(ctx context.Context, p *plan) error {
-	h.plans[p.ID] = p
-	text, _ := json.Marshal(p) // a plain struct
-	return putNote(ctx, h.space, planTag, h.name, string(text))
-}
-
-// settled reports whether nobody needs to wait for the plan with this ID.
-func (h *history) settled(id string) bool {
-	return h.plans[id] != nil && h.plans[id].Done || h.replaced(true)[id]
 }

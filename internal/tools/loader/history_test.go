@@ -19,7 +19,7 @@ func TestEachRowOfAGrowingFileHasOnePlan(t *testing.T) {
 		stored, owners := map[string]*plan{}, map[uint64]string{}
 		for range 12 {
 			rows := 1 + random.Uint64N(40)
-			h := newHistory("job", "jobs.csv", false, slices.Collect(maps.Values(stored)))
+			h := newLedger("job", slices.Collect(maps.Values(stored))).history("jobs.csv", false)
 			for row := range rows {
 				h.see(xxhash.Sum64(binary.BigEndian.AppendUint64(nil, row)))
 			}

@@ -1,8 +1,9 @@
-// Package loader writes a file's rows to a space exactly once, however often the
+// Package loader writes the rows of files to a space exactly once, however often the
 // load is interrupted and run again.
 //
-// A load first surveys the whole file, which refuses a broken one and gives a
-// digest of its rows. The digest names a plan, and the plan's ID names each batch.
+// A load first surveys all its files, which refuses a broken one and gives a digest of
+// each one's rows, and makes their columns agree (shape.go). The digest names a plan, and
+// the plan's ID names each batch.
 // Batches are cut by size alone, so a second run sends the same bytes under the
 // same request IDs, and shards ignore those that they have. Plans are kept in the
 // space (history.go), which lets a later load see that a file has grown or was
@@ -13,13 +14,16 @@ package loader
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"time"
 
-	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
@@ -30,7 +34,7 @@ type Options struct {
 	// As is the first field of every tuple. Without it, the file's first column is,
 	// and must hold one string throughout.
 	As string
-	// Number adds each row's number, from 0, as the second field.
+	// Number adds a number as the second field, which counts on from earlier loads of the name.
 	Number bool
 	// Again loads a file in full even if it was loaded before.
 	Again bool
@@ -39,11 +43,13 @@ type Options struct {
 	Progress func(stage string, bytes int64) io.WriteCloser
 }
 
-// Result is what a load found and did.
+// Result is what a load found in one file, and did with it.
 type Result struct {
+	Path string
 	// Pattern matches the file's tuples. It is nil if there are none.
 	Pattern []byte
-	Columns []tabular.Column
+	// Columns are the names in the header, in the order of the fields.
+	Columns []string
 	Notes   []string
 	// Rows are all now loaded. Earlier of them were loaded by finished loads.
 	Rows, Earlier uint64
@@ -51,173 +57,236 @@ type Result struct {
 	Resumed bool
 }
 
-// Unfinished is the error of a load that may have written part of its file.
+// Unfinished is the error of a load that may have written some of its rows.
 type Unfinished struct{ error }
 
 func (u Unfinished) Unwrap() error { return u.error }
 
 type load struct {
 	Options
+	name  string  // the tuples' first field
+	files []*file // after the survey, only those with rows
+	shape shape
+
 	space  bulk.Space
-	source *Source
-	name   string // the tuples' first field
 	marker *runMarker
-	schema *tabular.Schema
+	ledger *ledger
 }
 
-func newLoad(source *Source, o Options) *load {
-	if o.Format == "" {
-		o.Format, _ = tabular.FormatOf(source.Name)
+// newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
+func newLoad(paths []string, o Options) (l *load, results []Result, release func(), err error) {
+	l, results = &load{Options: o, name: o.As}, make([]Result, len(paths))
+	var sources []*source
+	release = func() {
+		for _, s := range sources {
+			s.close()
+		}
 	}
-	return &load{Options: o, source: source, name: o.As}
+	for i, path := range paths {
+		s, err := newSource(path)
+		if err != nil {
+			release()
+			return nil, nil, nil, err
+		}
+		if path == "-" {
+			path = "stdin"
+		}
+		sources, results[i].Path = append(sources, s), path
+		l.files = append(l.files, &file{path: path, source: s, result: &results[i]})
+	}
+	return l, results, release, nil
 }
 
-// Preview checks source as Load does, and passes its tuples to visit instead of a space.
-func Preview(ctx context.Context, source *Source, o Options, visit func(encoded []byte) error) (Result, error) {
-	l := newLoad(source, o)
-	result, err := l.survey(ctx, func() (func(uint64), error) { return func(uint64) {}, nil })
+// surveyAll surveys the files, leaves out those without rows, and makes the rest agree.
+func (l *load) surveyAll(ctx context.Context, named func(*file) (see func(rowHash uint64), err error)) error {
+	for _, f := range l.files {
+		if err := l.survey(ctx, f, named); err != nil {
+			return f.fault(err)
+		}
+	}
+	if l.files = slices.DeleteFunc(l.files, func(f *file) bool { return f.schema.Rows == 0 }); len(l.files) == 0 {
+		return nil
+	}
+	return l.agree()
+}
+
+// Preview checks files as Load does, and passes their tuples to visit instead of a space.
+func Preview(ctx context.Context, paths []string, o Options, visit func(encoded []byte) error) ([]Result, error) {
+	l, results, release, err := newLoad(paths, o)
 	if err != nil {
-		return result, err
+		return nil, err
+	}
+	defer release()
+	if err := l.surveyAll(ctx, func(*file) (func(uint64), error) { return func(uint64) {}, nil }); err != nil {
+		return nil, err
 	}
 	var encoded []byte
-	return result, l.eachTuple(ctx, func(_ uint64, fields []tuple.Field) error {
-		encoded = tuple.AppendFields(encoded[:0], fields)
-		return visit(encoded)
-	})
+	var number uint64
+	for _, f := range l.files {
+		f.conform(l.shape, l.name)
+		err := l.eachTuple(ctx, f, func(_ uint64, fields []tuple.Field) error {
+			if l.Number {
+				fields[1].Bits, number = number, number+1
+			}
+			encoded = tuple.AppendFields(encoded[:0], fields)
+			return visit(encoded)
+		})
+		if err != nil {
+			return nil, f.fault(err)
+		}
+	}
+	return results, nil
 }
 
-// Load loads source. Unless its error is Unfinished, a load that fails has written no row.
-func Load(ctx context.Context, space bulk.Space, source *Source, o Options) (result Result, err error) {
-	l := newLoad(source, o)
+// Load loads files, of which "-" is standard input. Several need Options.As. Unless its
+// error is Unfinished, a load that fails has written no row.
+func Load(ctx context.Context, space bulk.Space, paths []string, o Options) (_ []Result, err error) {
+	l, results, release, err := newLoad(paths, o)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	l.space = space
-	defer func() {
-		if l.marker != nil {
-			if stopErr := l.marker.stop(ctx); err == nil && stopErr != nil {
-				err = Unfinished{stopErr}
+	defer func() { err = cmp.Or(err, l.marker.stop(ctx)) }()
+	if err := l.start(ctx); err != nil {
+		return nil, err
+	}
+	err = l.surveyAll(ctx, func(f *file) (func(uint64), error) {
+		if err := l.start(ctx); err != nil || l.name == "" {
+			return func(uint64) {}, err
+		}
+		f.past = l.ledger.history(filepath.Base(f.source.name), o.Again)
+		return f.past.see, nil
+	})
+	if err != nil || len(l.files) == 0 {
+		return results, err
+	}
+	if err := l.plan(ctx); err != nil {
+		return nil, err
+	}
+	if err := l.write(ctx); err != nil {
+		return nil, Unfinished{err}
+	}
+	return results, nil
+}
+
+// start sets the marker and reads the earlier plans, as soon as the tuples' name is known.
+func (l *load) start(ctx context.Context) (err error) {
+	if l.marker != nil || l.name == "" {
+		return nil
+	}
+	if l.marker, err = startMarker(ctx, l.space, l.name, l.files); err != nil {
+		return err
+	}
+	l.ledger = newLedger(l.name, nil)
+	return l.ledger.read(ctx, l.space)
+}
+
+// racePause lets the plan of a concurrent load arrive.
+const racePause = 20 * time.Millisecond
+
+// plan decides what each file has left to write, and records that. It starts over if
+// a concurrent load has set the name's shape or taken the next numbers in the meantime.
+func (l *load) plan(ctx context.Context) error {
+	run, deadline := rand.Text(), time.Now().Add(l.space.Patience)
+	for {
+		fresh, err := l.decide(run)
+		if err != nil {
+			return err
+		}
+		for _, p := range fresh {
+			if err == nil {
+				err = l.ledger.record(ctx, l.space, p)
 			}
 		}
-	}()
-	if err := l.mark(ctx); err != nil {
-		return result, err
-	}
-	var past *history
-	result, err = l.survey(ctx, func() (func(uint64), error) {
-		if err = l.mark(ctx); err == nil {
-			past, err = readHistory(ctx, space, l.name, filepath.Base(source.Name), o.Again)
+		if !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) || time.Now().After(deadline) {
+			return err
 		}
-		return past.see, err
-	})
-	if err != nil || result.Rows == 0 {
-		return result, err
-	}
-	parts, err := past.decide(result.Pattern, o)
-	if err != nil {
-		return result, err
-	}
-	if result.Earlier = result.Rows; len(parts) > 0 {
-		result.Earlier, result.Resumed = parts[0].From, past.plans[parts[0].ID] != nil
-	}
-	if err := l.write(ctx, past, parts); err != nil {
-		return result, Unfinished{err}
-	}
-	return result, nil
-}
-
-// mark sets the marker as soon as the tuples' name is known.
-func (l *load) mark(ctx context.Context) (err error) {
-	if l.marker == nil && l.name != "" {
-		l.marker, err = startMarker(ctx, l.space, l.name, l.source.Name)
-	}
-	return err
-}
-
-var errNeedsName = errors.New("the first column is not one word throughout; name the tuples, as in --as job")
-
-// survey reads the whole file. Once the tuples' name is known it calls named, whose
-// result gets the hash of each row.
-func (l *load) survey(ctx context.Context, named func() (see func(rowHash uint64), err error)) (result Result, err error) {
-	input := l.source.open(ctx, "checking", l.Progress)
-	defer input.close()
-	table, err := tabular.Open(input, l.Options.Options)
-	if err != nil {
-		return result, err
-	}
-	if l.name = cmp.Or(l.name, table.First); len(l.name) > limits.NameBytes {
-		return result, fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
-	}
-	see, err := named()
-	if err != nil {
-		return result, err
-	}
-	if l.schema, err = table.Survey(see); err != nil {
-		return result, err
-	}
-	result = Result{Columns: l.schema.Columns, Notes: l.schema.Notes, Rows: l.schema.Rows}
-	switch {
-	case result.Rows == 0:
-	case l.As == "" && (l.schema.Label == "" || l.schema.Label != l.name):
-		err = errNeedsName
-	default:
-		result.Pattern, err = l.pattern()
-	}
-	return result, err
-}
-
-// eachTuple reads the surveyed file again. The fields are valid during the visit.
-func (l *load) eachTuple(ctx context.Context, visit func(rowHash uint64, fields []tuple.Field) error) error {
-	input := l.source.open(ctx, "loading", l.Progress)
-	defer input.close()
-	table, err := tabular.Open(input, l.Options.Options)
-	if err != nil {
-		return err
-	}
-	var fields []tuple.Field
-	name, number := []byte(l.name), uint64(0)
-	return table.Encode(l.schema, func(rowHash uint64, row []tuple.Field) error {
-		fields = l.assemble(fields[:0], row, name, number)
-		number++
-		return visit(rowHash, fields)
-	})
-}
-
-// assemble appends a tuple's fields to dst, given those of its row.
-func (l *load) assemble(dst, row []tuple.Field, name []byte, number uint64) []tuple.Field {
-	dst = append(dst, tuple.Field{Kind: tuple.String, Data: name})
-	if l.Number {
-		dst = append(dst, tuple.Field{Kind: tuple.Int, Bits: number})
-	}
-	if l.As == "" {
-		row = row[1:]
-	}
-	return append(dst, row...)
-}
-
-func (l *load) pattern() ([]byte, error) {
-	var row []tuple.Field
-	for _, column := range l.schema.Columns {
-		row = append(row, tuple.Field{Kind: column.Kind})
-	}
-	fields := l.assemble(nil, row, []byte(l.name), 0)
-	if len(fields) > limits.Fields {
-		return nil, fmt.Errorf("a row makes %d fields, and the limit is %d; pick some with --columns", len(fields), limits.Fields)
-	}
-	return tuple.AppendSignature(nil, fields).Pattern(), nil
-}
-
-// write sends the unfinished parts of the file. Each step can be repeated.
-func (l *load) write(ctx context.Context, past *history, parts []*plan) error {
-	for _, part := range parts {
-		if err := past.begin(ctx, part, l.source.Name); err != nil {
+		if !pace.Sleep(ctx, racePause) {
+			return ctx.Err()
+		}
+		if err := l.ledger.read(ctx, l.space); err != nil {
 			return err
 		}
 	}
-	if err := l.send(ctx, parts); err != nil {
-		return err
+}
+
+// decide returns the plans that the load adds to the ledger.
+func (l *load) decide(run string) (fresh []*plan, err error) {
+	if err := l.follow(l.precedents()); err != nil {
+		return nil, err
 	}
-	for _, part := range parts {
-		if err := past.finish(ctx, part); err != nil {
-			return err
+	pattern := l.shape.pattern(l.name)
+	for _, f := range l.files {
+		if f.parts, err = f.past.decide(pattern, l.Options); err != nil {
+			return nil, f.fault(err)
+		}
+		// A file that is given twice, or has a twin, is written once.
+		f.parts = slices.DeleteFunc(f.parts, func(p *plan) bool { return slices.Contains(fresh, p) })
+		if f.result.Earlier = f.result.Rows; len(f.parts) == 0 {
+			continue
+		}
+		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != run && l.ledger.plans[f.parts[0].ID] != nil
+		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
+			p.Run, p.Shape = run, new(l.shape)
+			l.ledger.add(p)
+			fresh = append(fresh, p)
 		}
 	}
-	return l.marker.clearStale(ctx, past.settled)
+	return fresh, nil
+}
+
+// precedents returns the earlier plans whose shape the load should follow, its own files' first.
+// With Again, the load is free of the versions of its files that it replaces.
+func (l *load) precedents() []*plan {
+	var own, others []*plan
+	files := map[string]bool{}
+	for _, f := range l.files {
+		own, files[f.past.file] = append(own, f.past.prefixes...), true
+	}
+	slices.Reverse(own)
+	replaced := l.ledger.replaced(false)
+	for _, p := range l.ledger.sorted {
+		if !l.Again || !files[p.File] {
+			others = append(others, p)
+		}
+	}
+	return slices.DeleteFunc(append(own, others...), func(p *plan) bool {
+		return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p)
+	})
+}
+
+// write sends what is left of each file. Each step can be repeated. The markers of the runs
+// go last, since they are what tells an interrupted Again from a finished one.
+func (l *load) write(ctx context.Context) error {
+	for _, f := range l.files {
+		f.conform(l.shape, l.name)
+		for _, part := range f.parts {
+			if err := l.ledger.open(ctx, l.space, part.run(), l.marker.path); err != nil {
+				return err
+			}
+		}
+	}
+	if err := l.marker.stop(ctx); err != nil {
+		return err
+	}
+	met := map[string]bool{}
+	for _, f := range l.files {
+		if err := l.send(ctx, f); err != nil {
+			return f.fault(err)
+		}
+		for _, part := range f.parts {
+			part.Done = true
+			if err := l.ledger.record(ctx, l.space, part); err != nil {
+				return err
+			}
+		}
+		for _, p := range slices.Concat(f.parts, f.past.prefixes, f.past.versions()) {
+			met[p.run()] = true
+		}
+	}
+	if err := l.marker.clearDead(ctx); err != nil {
+		return err
+	}
+	return l.ledger.closeSettled(ctx, l.space, met)
 }

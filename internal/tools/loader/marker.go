@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -17,11 +15,11 @@ import (
 )
 
 // markerTag starts the ("loading", name, text) tuples that hold back "wait". The text
-// is "plan ID PATH" from a plan's first row until it is done, by whichever run. It is
-// "run NONCE PATH" while a loader runs, because until it has read the whole input it
-// has no plan. A live loader changes its nonce every beat, which lets the next load
-// of that path tell the marker of a killed loader from that of a concurrent one.
-const markerTag = "loading"
+// is "plan RUN PATH" from the first row of a run's plans until all are done, by whichever
+// loader. Until a loader has read its whole input it has no plan, and the text is
+// "run NONCE:FINGERPRINT PATH". A live loader changes its nonce every beat, which lets the
+// next load of those files tell the marker of a killed loader from that of a concurrent one.
+const markerTag, planKind = "loading", "plan"
 
 const (
 	beat       = time.Second
@@ -29,8 +27,6 @@ const (
 	// lastCallWait bounds the removal of a marker by a load that was told to stop.
 	lastCallWait = 5 * time.Second
 )
-
-func planMarker(id, path string) string { return "plan " + id + " " + path }
 
 func parseMarker(text string) (kind, id, path string) {
 	kind, text, _ = strings.Cut(text, " ")
@@ -42,13 +38,26 @@ func parseMarker(text string) (kind, id, path string) {
 type runMarker struct {
 	space      bulk.Space
 	name, path string
-	run        string // starts each of its nonces
-	cancel     context.CancelFunc
-	done       chan struct{}
+	// fingerprint recognises the files under another path. It is empty if one is a pipe.
+	fingerprint string
+	stopped     bool
+	run         string // starts each of its nonces
+	cancel      context.CancelFunc
+	done        chan struct{}
 }
 
-func startMarker(ctx context.Context, space bulk.Space, name, path string) (*runMarker, error) {
-	m := &runMarker{space: space, name: name, path: path, run: rand.Text(), done: make(chan struct{})}
+func startMarker(ctx context.Context, space bulk.Space, name string, files []*file) (*runMarker, error) {
+	m := &runMarker{space: space, name: name, path: files[0].source.name, run: rand.Text(), done: make(chan struct{})}
+	if len(files) > 1 {
+		m.path += fmt.Sprintf(" and %d more", len(files)-1)
+	}
+	var sum uint64
+	for _, f := range files {
+		sum += f.source.fingerprint
+	}
+	if !slices.ContainsFunc(files, func(f *file) bool { return f.source.copy != nil }) {
+		m.fingerprint = fmt.Sprintf("%x", sum)
+	}
 	text := m.newText()
 	if err := putNote(ctx, space, markerTag, name, text); err != nil {
 		return nil, err
@@ -68,10 +77,15 @@ func startMarker(ctx context.Context, space bulk.Space, name, path string) (*run
 	return m, nil
 }
 
-func (m *runMarker) newText() string { return "run " + m.run + rand.Text() + " " + m.path }
+func (m *runMarker) newText() string {
+	return "run " + m.run + rand.Text() + ":" + m.fingerprint + " " + m.path
+}
 
-// stop removes the marker, even if ctx has ended.
+// stop removes the marker, if there is one, even if ctx has ended.
 func (m *runMarker) stop(ctx context.Context) error {
+	if m == nil || m.stopped {
+		return nil
+	}
 	m.cancel()
 	last, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
@@ -80,19 +94,20 @@ func (m *runMarker) stop(ctx context.Context) error {
 	case <-last.Done():
 	}
 	_, err := removeMarkers(last, m.space, m.name, func(text string) bool { return strings.Contains(text, m.run) })
+	m.stopped = err == nil
 	return err
 }
 
-// clearStale removes the markers of settled plans, and of dead runs on the same path.
-func (m *runMarker) clearStale(ctx context.Context, settled func(planID string) bool) error {
+// clearDead removes the markers of loaders that were killed while they checked the same files.
+func (m *runMarker) clearDead(ctx context.Context) error {
 	var suspects []string
-	_, err := removeMarkers(ctx, m.space, m.name, func(text string) bool {
-		kind, id, path := parseMarker(text)
-		if kind == "run" && path == m.path && !strings.HasPrefix(id, m.run) {
-			suspects = append(suspects, text)
+	markers, err := readNotes(ctx, m.space, markerTag, m.name)
+	for _, marker := range markers {
+		kind, id, path := parseMarker(marker.text)
+		if kind != planKind && (path == m.path || m.fingerprint != "" && strings.HasSuffix(id, ":"+m.fingerprint)) {
+			suspects = append(suspects, marker.text)
 		}
-		return kind == "plan" && settled(id)
-	})
+	}
 	if err != nil || suspects == nil {
 		return err
 	}
@@ -112,21 +127,6 @@ func removeMarkers(ctx context.Context, space bulk.Space, name string, chosen fu
 		}
 	}
 	return removed, err
-}
-
-// Together holds back "wait" from before the loads of several files until all of them
-// have succeeded, in this run or in a later one.
-func Together(ctx context.Context, space bulk.Space, name string, paths []string, loadAll func() error) error {
-	id := xxhash.Sum64String(strings.Join(paths, "\x00"))
-	marker := strings.ToValidUTF8(fmt.Sprintf("files %x %s and %d more", id, paths[0], len(paths)-1), "?")
-	if err := putNote(ctx, space, markerTag, name, marker); err != nil {
-		return err
-	}
-	if err := loadAll(); err != nil {
-		return err
-	}
-	_, err := removeMarkers(ctx, space, name, func(text string) bool { return text == marker })
-	return err
 }
 
 // Pending is a load that is running or was interrupted.
@@ -178,9 +178,13 @@ func readNotes(ctx context.Context, space bulk.Space, tag string, name any) (not
 }
 
 func putNote(ctx context.Context, space bulk.Space, tag, name, text string) error {
+	return putNamedNote(ctx, space, "", tag, name, text)
+}
+
+func putNamedNote(ctx context.Context, space bulk.Space, id, tag, name, text string) error {
 	encoded, err := tuple.Append(nil, tag, name, text)
 	if err == nil {
-		_, err = space.Call(ctx, wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: encoded})
+		_, err = space.Call(ctx, wire.Request{Op: wire.OpOut, Area: wire.Loading, Tuples: encoded, Name: id})
 	}
 	return err
 }

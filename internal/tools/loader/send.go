@@ -18,8 +18,9 @@ const (
 	batchesInFlight = 8
 )
 
-// send reads the file again and writes the rows of parts, which follow one another to its end.
-func (l *load) send(ctx context.Context, parts []*plan) error {
+// send reads the file again and writes the rows of its parts, which follow one another to its end.
+func (l *load) send(ctx context.Context, f *file) error {
+	parts := f.parts
 	if len(parts) == 0 {
 		return nil
 	}
@@ -27,10 +28,13 @@ func (l *load) send(ctx context.Context, parts []*plan) error {
 	group.SetLimit(batchesInFlight)
 	var batch []byte
 	seen, first := newDigest(), parts[0].From // first is the batch's first row
-	err := l.eachTuple(ctx, func(rowHash uint64, fields []tuple.Field) error {
+	err := l.eachTuple(ctx, f, func(rowHash uint64, fields []tuple.Field) error {
 		part := parts[0]
 		if seen.add(rowHash); seen.rows <= part.From {
 			return nil
+		}
+		if l.Number {
+			fields[1].Bits = part.Offset + seen.rows - 1
 		}
 		batch = tuple.AppendFields(batch, fields)
 		if seen.rows == part.Rows {

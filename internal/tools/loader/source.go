@@ -4,31 +4,38 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
-// Source is a file or pipe that can be read twice. A pipe is copied to a nameless
-// temporary file as it is read.
-type Source struct {
-	// Name is the file's absolute path, or "stdin" for any pipe with no name of its own.
-	Name        string
-	file        *os.File // the input, or the copy of a pipe
+// source is a file or pipe that can be read twice. A pipe is copied to a nameless
+// temporary file as it is read. A file is open only during a pass, since a load may have thousands.
+type source struct {
+	// name is the file's absolute path, or "stdin" for any pipe with no name of its own.
+	name, path  string
 	start, size int64
+	fingerprint uint64 // of a file's size and head
+	copy        *os.File
 	pipe        io.Reader // nil once it has been read
 }
 
-// OpenSource opens a file, or standard input if path is "-".
-func OpenSource(path string) (s *Source, err error) {
-	s, input := &Source{Name: "stdin"}, os.Stdin
+// fingerprintBytes is how much of a file's head goes into its fingerprint.
+const fingerprintBytes = 64 << 10
+
+// newSource takes "-" for standard input.
+func newSource(path string) (s *source, err error) {
+	s, input := &source{name: "stdin", path: path}, os.Stdin
 	if dir := filepath.Dir(path); path != "-" && dir != "/dev" && dir != "/dev/fd" {
-		if s.Name, err = filepath.Abs(path); err != nil {
+		if s.name, err = filepath.Abs(path); err != nil {
 			return nil, err
 		}
-		s.Name = strings.ToValidUTF8(s.Name, "?")
+		s.name = strings.ToValidUTF8(s.name, "?")
 	}
 	info, err := input.Stat()
 	if path != "-" {
@@ -41,23 +48,45 @@ func OpenSource(path string) (s *Source, err error) {
 	case info.IsDir():
 		return nil, fmt.Errorf("%s is a folder", path)
 	case !info.Mode().IsRegular():
-		if s.file, err = os.CreateTemp("", "shardline-load-"); err != nil {
+		if s.copy, err = os.CreateTemp("", "shardline-load-"); err != nil {
 			return nil, err
 		}
 		s.pipe = &pipe{path, input}
-		return s, os.Remove(s.file.Name())
+		return s, os.Remove(s.copy.Name())
 	case path == "-":
-		s.file = input
-		s.start, err = s.file.Seek(0, io.SeekCurrent)
-	default:
-		s.file, err = os.Open(path)
+		if s.start, err = input.Seek(0, io.SeekCurrent); err != nil {
+			return nil, err
+		}
 	}
 	s.size = info.Size() - s.start // what is appended from now on belongs to a later load
+	file, closeFile, err := s.openFile()
+	if err != nil {
+		return nil, err
+	}
+	defer closeFile()
+	hash := xxhash.NewWithSeed(uint64(s.size))
+	_, err = io.Copy(hash, io.NewSectionReader(file, s.start, fingerprintBytes))
+	s.fingerprint = hash.Sum64()
 	return s, err
 }
 
-// Close closes the file, or frees the copy of the pipe.
-func (s *Source) Close() { _ = s.file.Close() }
+func (s *source) openFile() (_ *os.File, closeFile func(), err error) {
+	switch {
+	case s.copy != nil:
+		return s.copy, func() {}, nil
+	case s.path == "-":
+		return os.Stdin, func() {}, nil
+	}
+	file, err := os.Open(s.path)
+	return file, func() { _ = file.Close() }, err
+}
+
+// close frees the copy of a pipe.
+func (s *source) close() {
+	if s.copy != nil {
+		_ = s.copy.Close()
+	}
+}
 
 // pipe opens a named pipe when it is first read, because that waits for a writer.
 type pipe struct {
@@ -77,32 +106,44 @@ func (p *pipe) Read(b []byte) (n int, err error) {
 	return n, err
 }
 
-// pass is one reading of a source.
+// pass is one reading of a source. Its reads fail once its context ends, even if a pipe is silent.
 type pass struct {
 	io.Reader
+	ctx   context.Context
+	whole io.ReaderAt
 	close func()
 }
 
-// open starts a pass, whose reads fail once ctx ends, even if a pipe is silent.
-func (s *Source) open(ctx context.Context, stage string, progress func(string, int64) io.WriteCloser) pass {
+func (p pass) ReadAt(b []byte, offset int64) (int, error) {
+	if err := p.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return p.whole.ReadAt(b, offset)
+}
+
+func (s *source) open(ctx context.Context, stage string, progress func(string, int64) io.WriteCloser) (pass, error) {
+	file, closeFile, err := s.openFile()
+	if err != nil {
+		return pass{}, err
+	}
 	size := s.size
-	var input io.Reader = io.NewSectionReader(s.file, s.start, size)
+	var input io.Reader = io.NewSectionReader(file, s.start, size)
 	if s.pipe != nil {
 		s.pipe, size, input = nil, -1, io.TeeReader(s.pipe, spool{s})
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	p := pass{bulk.Interruptible(ctx, input), cancel}
-	if progress == nil {
-		return p
+	p := pass{bulk.Interruptible(ctx, input), ctx, io.NewSectionReader(file, s.start, math.MaxInt64), func() { cancel(); closeFile() }}
+	if progress != nil {
+		bar, closeInput := progress(stage, size), p.close
+		p.Reader, p.close = io.TeeReader(p.Reader, bar), func() { closeInput(); _ = bar.Close() }
 	}
-	bar := progress(stage, size)
-	return pass{io.TeeReader(p.Reader, bar), func() { p.close(); _ = bar.Close() }}
+	return p, nil
 }
 
-type spool struct{ *Source }
+type spool struct{ *source }
 
 func (s spool) Write(b []byte) (int, error) {
-	n, err := s.file.Write(b)
+	n, err := s.copy.Write(b)
 	if s.size += int64(n); err != nil {
 		return n, fmt.Errorf("cannot keep a copy of the pipe; set TMPDIR to a larger disk: %w", err)
 	}

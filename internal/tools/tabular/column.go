@@ -12,10 +12,20 @@ import (
 
 // Column is how one column of a file becomes a field.
 type Column struct {
-	Name    string
-	Kind    tuple.Kind
-	index   int
-	decimal byte
+	Name string
+	Kind tuple.Kind
+	// Molecules is set if the column starts with SMILES strings.
+	Molecules bool
+	index     int
+	decimal   byte
+	given     bool // Kind is the user's
+	inexact   bool // holds an int that a float would round
+	blank     bool // holds only missing values
+}
+
+// Accepts reports whether Kind may be set to kind, with every cell still read faithfully.
+func (c *Column) Accepts(kind tuple.Kind) bool {
+	return kind == c.Kind || !c.given && (kind == tuple.String || kind == tuple.Float && (c.blank || c.Kind == tuple.Int && !c.inexact))
 }
 
 func (c *Column) String() string {
@@ -84,20 +94,29 @@ func (r *reading) numeric() bool {
 	return r.refused == nil && (r.kind == tuple.Int || r.kind == tuple.Float)
 }
 
+// moleculeRows decide whether a column holds molecules.
+const moleculeRows = 5
+
 // tally gathers what the cells of one column have in common.
 type tally struct {
 	Column
-	given        bool    // Kind is the user's
 	point, comma reading // by decimal mark
 	cells        int
 	filled       bool
 	missing      witness
 	withComma    witness
 	withPoint    bool
-	inexact      bool // holds an int that a float would round
+	quoted       bool // some cell is in quotes
+	unmarked     bool // some cell has no quotes, or needs them for the delimiter in it
 }
 
-func (t *tally) see(c cell, line int) {
+func (t *tally) see(c cell, line int, delimiter byte) {
+	if t.quoted = t.quoted || c.quoted; !t.unmarked && len(c.text) > 0 {
+		t.unmarked = !c.quoted || bytes.IndexByte(c.text, delimiter) >= 0
+	}
+	if t.cells < moleculeRows {
+		t.Molecules = (t.cells == 0 || t.Molecules) && len(c.text) > 1 && isMolecule(string(c.text))
+	}
 	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
 	if t.cells++; t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
 		return // its type is settled, and it had its chance to show values

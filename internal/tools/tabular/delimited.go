@@ -27,10 +27,10 @@ func (r *records) next() ([]cell, error) {
 			return nil, err
 		}
 		r.start, r.cells = r.lines.number, r.cells[:0]
-		if bytes.IndexByte(line, '"') < 0 {
+		if bytes.IndexByte(line, '"') < 0 || bytes.HasPrefix(line, []byte("# ")) { // a comment's quotes need not pair up
 			for more := true; more; {
 				var text []byte
-				text, line, more = r.cut(line)
+				text, line, more = cutCell(line, r.delimiter)
 				r.cells = append(r.cells, cell{text: text})
 			}
 		} else if err := r.splitQuoted(line); err != nil {
@@ -42,8 +42,8 @@ func (r *records) next() ([]cell, error) {
 	}
 }
 
-func (r *records) cut(line []byte) (text, rest []byte, more bool) {
-	if end := bytes.IndexByte(line, r.delimiter); end >= 0 {
+func cutCell(line []byte, delimiter byte) (text, rest []byte, more bool) {
+	if end := bytes.IndexByte(line, delimiter); end >= 0 {
 		return bytes.TrimSpace(line[:end]), line[end+1:], true
 	}
 	return bytes.TrimSpace(line), nil, false
@@ -61,11 +61,15 @@ func (r *records) splitQuoted(line []byte) (err error) {
 			}
 		}
 		var plain []byte
-		if plain, line, more = r.cut(line); quoted && len(plain) > 0 {
+		if plain, line, more = cutCell(line, r.delimiter); quoted && len(plain) > 0 {
 			return lineError(r.start, "%.20q follows a closing quote; a quote is missing, or one inside a cell is not doubled", plain)
 		}
 		r.text = append(r.text, plain...)
-		r.cells = append(r.cells, cell{text: r.text[begin:]})
+		text := r.text[begin:]
+		if quoted && len(text) > 0 && text[0] == '\'' && needsApostrophe(text[1:]) {
+			text = text[1:]
+		}
+		r.cells = append(r.cells, cell{text: text, quoted: quoted})
 	}
 	return nil
 }
@@ -107,6 +111,9 @@ type delimitedRows struct {
 	header []string
 	// A row has at least minWidth cells, and none filled past maxWidth.
 	minWidth, maxWidth int
+	// hashIsData is set if the first column's cells start with #, so that a full row which does is no comment.
+	hashIsData bool
+	notes      NoteRows
 }
 
 func (d *delimitedRows) line() int       { return d.start }
@@ -118,6 +125,11 @@ func (d *delimitedRows) next() ([]cell, error) {
 		switch {
 		case err != nil:
 			return nil, err
+		case isComment(row) && (isRemark(row[0].text) && !d.hashIsData || len(row) < d.minWidth):
+		case isComment(row) && !d.hashIsData && d.notes != LoadNotes && !repeatsHeader(row, d.header):
+			if d.notes != SkipNotes {
+				return nil, lineError(d.start, "the row starts with #, so it may be commented out; give --notes skip or --notes load")
+			}
 		case len(row) < d.minWidth:
 			return nil, lineError(d.start, "the row has %d of the table's %d columns", len(row), d.minWidth)
 		case filledWidth(row) > d.maxWidth:
@@ -127,6 +139,15 @@ func (d *delimitedRows) next() ([]cell, error) {
 			return row[:min(len(row), d.maxWidth)], nil
 		}
 	}
+}
+
+func isComment(row []cell) bool {
+	return len(row[0].text) > 0 && row[0].text[0] == '#' && !row[0].quoted
+}
+
+// isRemark tells "# a remark" from a cell such as #17.
+func isRemark(text []byte) bool {
+	return len(text) == 1 || bytes.HasPrefix(text, []byte("##")) || bytes.IndexByte(text, ' ') >= 0
 }
 
 // repeatsHeader finds the headers inside files that were joined end to end.

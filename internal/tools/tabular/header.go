@@ -1,7 +1,7 @@
 package tabular
 
 import (
-	"regexp"
+	"path"
 	"slices"
 	"strings"
 	"unicode"
@@ -22,39 +22,71 @@ var headerWords = strings.Fields(`id ids name names smiles smi inchi inchikey mo
 	title label key value param params parameter score path file filename url text description type category
 	sequence input job task code note notes comment date`)
 
-// judgeHeader decides whether row names the columns of body.
-func judgeHeader(row sampled, body []sampled) verdict {
-	var textOverValues, values, known, overCodes int
-	plainWords := true
+// evidence counts the cells of a row by how they compare with the cells below them.
+type evidence struct {
+	certain    int // a molecule over molecules, or the one text of its column
+	values     int // numbers, bools and dates
+	alike      int // text that recurs below, or is built as the text below is
+	overValues int // words over numbers
+	overCodes  int // words over molecules or ids
+	known      int // usual names of columns
+	irregular  int // text that is more than words
+}
+
+func weigh(row sampled, body []sampled) (seen evidence) {
 	for i := range row.cells {
 		text := row.cell(i)
+		repeats := share(body, i, func(cell string) bool { return cell == text })
 		switch {
 		case isMissing([]byte(text)):
-		case isValue(text):
-			values++
+		case isValue(text), isCensored(text):
+			seen.values++
+		case isMolecule(text) && holdsMolecules(body, i), repeats == 1:
+			seen.certain++
+		case repeats > 0.1:
+			seen.alike++
+		case isKnownName(text, body, i), namesSMILES(text) && holdsMolecules(body, i):
+			if seen.known++; holdsValues(body, i) {
+				seen.overValues++
+			}
 		case holdsValues(body, i):
-			textOverValues++
-		case looksLikeSMILES([]byte(text)) && len(text) > 2, strings.ContainsAny(text, "0123456789=/\\.@<>"),
-			share(body, i, func(cell string) bool { return cell == text }) > 0.1:
-			plainWords = false
-		case len(body) > 1 && share(body, i, func(cell string) bool { return hasDigit(cell) || looksLikeSMILES([]byte(cell)) }) == 1 &&
-			!looksLikeSMILES([]byte(text)):
-			overCodes++
-		}
-		if isKnownName(text, body, i) {
-			known++
+			seen.overValues++
+		case hasDigit(text) && share(body, i, hasDigit) > 0.5, isMolecule(text) && len(text) > 2,
+			strings.ContainsAny(text, "./") && share(body, i, func(cell string) bool { return path.Ext(cell) == path.Ext(text) }) > 0.5:
+			seen.alike++
+		case strings.ContainsAny(text, "0123456789=/\\.@<>"):
+			seen.irregular++
+		case len(body) > 1 && share(body, i, func(cell string) bool { return hasDigit(cell) || isMolecule(cell) }) == 1 && !isMolecule(text):
+			seen.overCodes++
 		}
 	}
+	return seen
+}
+
+// judgeHeader decides whether row names the columns of body. A row that shows signs of both is left to the user.
+func judgeHeader(row sampled, body []sampled) verdict {
+	// Files that were joined end to end repeat their header, which says nothing about it.
+	body = slices.DeleteFunc(slices.Clone(body), func(other sampled) bool { return slices.Equal(other.cells, row.cells) })
+	seen := weigh(row, body)
+	asData := seen.values+seen.alike > 0
 	switch {
-	case textOverValues > values, known > 0 && (values == 0 || textOverValues > 0):
-		return isHeader
-	case values > 0 || !plainWords || len(body) == 0:
+	case seen.certain > 0:
 		return isData
-	case overCodes > 0 && len(row.cells) > 1:
+	case seen.known > 0 && (seen.values == 0 && seen.alike <= seen.known || seen.overValues > 0), seen.overValues > 0 && !asData:
+		return isHeader
+	case seen.known+seen.overValues > 0:
+		return unsure
+	case asData || seen.irregular > 0 || len(body) == 0:
+		return isData
+	case seen.overCodes > 0 && len(row.cells) > 1:
 		return isHeader
 	default:
 		return unsure
 	}
+}
+
+func askAboutHeader(row sampled) error {
+	return lineError(row.line, "cannot tell whether %.60q names the columns; give --header or --no-header", row.text())
 }
 
 // isKnownName reports whether text is a usual name for a column, and unlike the cells below it.
@@ -102,6 +134,10 @@ func isValue(text string) bool {
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
-var smilesShape = regexp.MustCompile(`^(\[[^\] ]+\]|Cl|Br|[BCNOPSFIcnops*])(\[[^\] ]+\]|Cl|Br|[BCNOPSFIcnops*0-9()=#$:/\\.%+@-])*$`)
+func holdsMolecules(rows []sampled, column int) bool { return share(rows, column, isMolecule) > 0.6 }
 
-func looksLikeSMILES(text []byte) bool { return smilesShape.Match(text) }
+// isCensored reports whether text is a bound on a number, such as >10.
+func isCensored(text string) bool {
+	number := strings.TrimLeft(text, "<>=~≤≥ ")
+	return number != text && isValue(number)
+}

@@ -24,6 +24,9 @@ func (r *jsonRows) names() []string { return r.keys }
 
 func (r *jsonRows) next() ([]cell, error) {
 	line, err := r.lines.filled()
+	for err == nil && line[0] == '#' {
+		line, err = r.lines.filled()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +48,7 @@ func (r *jsonRows) next() ([]cell, error) {
 	}
 	r.width, r.cells = len(r.members), r.cells[:0]
 	for _, m := range r.members {
-		r.cells = append(r.cells, cell{m.Text, m.Kind})
+		r.cells = append(r.cells, cell{text: m.Text, kind: m.Kind})
 	}
 	return r.cells, nil
 }
@@ -67,7 +70,7 @@ func (r *jsonRows) object() ([]cell, error) {
 		if r.cells[column].text != nil {
 			return nil, lineError(r.line(), "the key %.40q occurs twice", m.Key)
 		}
-		r.cells[column] = cell{m.Text, m.Kind}
+		r.cells[column] = cell{text: m.Text, kind: m.Kind}
 	}
 	return r.cells, nil
 }

@@ -25,6 +25,26 @@ func (s sampled) cell(i int) string {
 	return ""
 }
 
+func sampledRow(cells []cell, line int) sampled {
+	row := sampled{line: line, last: line}
+	for _, c := range cells {
+		row.cells = append(row.cells, string(c.text))
+	}
+	return row
+}
+
+// sampleOf stops at a broken row, which the full read reports.
+func sampleOf(r rowReader) (rows []sampled) {
+	for cells, err := r.next(); err == nil && len(rows) < sampleRows; cells, err = r.next() {
+		rows = append(rows, sampledRow(cells, r.line()))
+	}
+	return rows
+}
+
+func (s sampled) hashed() bool { return strings.HasPrefix(s.cell(0), "#") }
+
+func (s sampled) text() string { return strings.Join(s.cells, ", ") }
+
 func (s sampled) filled() (count, width int) {
 	for i := range s.cells {
 		if s.cell(i) != "" {
@@ -38,11 +58,10 @@ func (s sampled) filled() (count, width int) {
 func sampleRecords(s sample, delimiter byte) (rows []sampled) {
 	r := records{lines: s.lines(), delimiter: delimiter}
 	for cells, err := r.next(); err == nil && len(rows) < sampleRows; cells, err = r.next() {
-		row := sampled{line: r.start, last: r.lines.number}
-		for _, c := range cells {
-			row.cells = append(row.cells, string(c.text))
+		row := sampledRow(cells, r.start)
+		if row.last = r.lines.number; len(cells) > 1 || !isComment(cells) || !isRemark(cells[0].text) {
+			rows = append(rows, row)
 		}
-		rows = append(rows, row)
 	}
 	return rows
 }
@@ -95,8 +114,8 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	if o.Delimiter == 0 {
 		o.Delimiter = findDelimiter(s, o.Format)
 	}
-	d := &delimitedRows{records: records{lines: lines, delimiter: o.Delimiter}, minWidth: 1, maxWidth: headBytes}
-	rows := sampleRecords(s, o.Delimiter)
+	d := &delimitedRows{records: records{lines: lines, delimiter: o.Delimiter}, minWidth: 1, maxWidth: headBytes, notes: o.Notes}
+	rows := withoutComments(sampleRecords(s, o.Delimiter))
 	if len(rows) == 0 {
 		return d, nil
 	}
@@ -118,12 +137,37 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 		for i := range rows[0].cells {
 			d.header = append(d.header, rows[0].cell(i))
 		}
-		if len(rows) > 2 && isUnits(rows[1], rows[2:]) {
-			lines.skip = rows[1].last
-			t.note("skipped line %d as a row of units", rows[1].line)
+		if rows = rows[1:]; len(rows) > 1 && isUnits(rows[0], rows[1:]) {
+			t.note("skipped line %d as a row of units", rows[0].line)
+			lines.skip, rows = rows[0].last, rows[1:]
 		}
 	}
-	return d, nil
+	d.hashIsData = share(rows, 0, func(text string) bool { return text[0] == '#' }) == 1
+	if !d.hashIsData {
+		rows = slices.DeleteFunc(rows, sampled.hashed)
+	}
+	return t.withoutNotes(d, rows), nil
+}
+
+// withoutComments drops the rows that start with # and are not as wide as the table, or are remarks.
+// What is left may be a header such as #id,smiles, or data such as #ff0000,red.
+func withoutComments(rows []sampled) []sampled {
+	plain := slices.DeleteFunc(slices.Clone(rows), sampled.hashed)
+	if len(plain) == 0 {
+		return rows
+	}
+	width, _ := commonWidth(plain)
+	rows = slices.DeleteFunc(rows, func(row sampled) bool { return row.hashed() && len(row.cells) != width })
+	// Of the comments above the first plain row, only the last can be a header, and only if that row is none.
+	if top := slices.IndexFunc(rows, func(row sampled) bool { return !row.hashed() }); top > 0 {
+		if judgeHeader(plain[0], plain[1:]) == isHeader {
+			return rows[top:]
+		}
+		if count, _ := rows[top-1].filled(); count == width && judgeHeader(rows[top-1], plain) == isHeader {
+			return rows[top-1:]
+		}
+	}
+	return rows
 }
 
 // findTop returns the table's first row, and whether that is a header. It skips
@@ -144,7 +188,7 @@ func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
 		count, _ := row.filled()
 		return count >= fullest || count == fullest-1 && row.cell(0) == "" && judgeHeader(row, rows[1:]) == isHeader
 	})
-	if top > 0 && top <= titleRows {
+	if top > 0 && top <= titleRows && !slices.ContainsFunc(rows[:top], func(row sampled) bool { return weigh(row, rows[top:]).certain > 0 }) {
 		body := rows[top+1:]
 		verdict := judgeHeader(rows[top], body)
 		if verdict == isHeader || verdict == unsure && given != nil {
@@ -160,8 +204,7 @@ func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
 	}
 	verdict := judgeHeader(rows[0], rows[1:])
 	if verdict == unsure {
-		return 0, false, lineError(rows[0].line, "cannot tell whether %.60q names the columns; give --header or --no-header",
-			strings.Join(rows[0].cells, ", "))
+		return 0, false, askAboutHeader(rows[0])
 	}
 	return 0, verdict == isHeader, nil
 }
@@ -174,5 +217,5 @@ func isTitle(above, table []sampled) bool {
 			return false
 		}
 	}
-	return len(table) > 1 && (table[0].line > above[len(above)-1].last+1 || holdsValues(table, 0) || strings.HasPrefix(above[0].cell(0), "#"))
+	return len(table) > 1 && (table[0].line > above[len(above)-1].last+1 || holdsValues(table, 0) || above[0].hashed())
 }

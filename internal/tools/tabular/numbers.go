@@ -31,6 +31,8 @@ func classify(text []byte, decimal byte) tuple.Kind {
 		}
 	case bytes.EqualFold(text, []byte("true")), bytes.EqualFold(text, []byte("false")):
 		return tuple.Bool
+	case bytes.HasPrefix(text, []byte("0x")) && len(text)%2 == 0 && len(bytes.Trim(text[2:], "0123456789abcdef")) == 0:
+		return tuple.Bytes
 	}
 	return tuple.String
 }

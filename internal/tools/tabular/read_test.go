@@ -3,11 +3,16 @@ package tabular
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/hex"
+	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+	"github.com/ulikunitz/xz"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -45,6 +50,32 @@ const (
 	cleanRows = `(1, "CCO", 46.07)(2, "C/C=C\\C", 1056.1)`
 )
 
+const molfile = "methane\n  sketch 2D\n\n  1  0  0  0  0  0  0  0  0  0999 V2000\n    0.0000    0.0000    0.0000 C   0  0\nM  END\n"
+
+func TestCompressedFilesLoadUnlessCutShort(t *testing.T) {
+	var xzFile, zstdFile bytes.Buffer
+	xzWriter, err := xz.NewWriter(&xzFile)
+	require.NoError(t, err)
+	zstdWriter, err := zstd.NewWriter(&zstdFile)
+	require.NoError(t, err)
+	for _, w := range []io.WriteCloser{xzWriter, zstdWriter} {
+		_, err = io.WriteString(w, clean)
+		require.NoError(t, errors.Join(err, w.Close()))
+	}
+	bzip2File, err := hex.DecodeString("425a6839314159265359c88f57f7000012df8000100005f7820800800406e60c802000314000d032" +
+		"64114fd4d232790086ca32cab643c35cba8a922815b5e12cf3807905f3b4374dbc7468e3f177245385090c88f57f70") // Go has no writer for it
+	require.NoError(t, err)
+	for _, file := range []string{xzFile.String(), zstdFile.String(), string(bzip2File)} {
+		rows, _, err := read(t, file+file, Options{})
+		require.NoError(t, err)
+		require.Equal(t, cleanRows+cleanRows, rows)
+		for end := 10; end < len(file); end++ {
+			_, _, err = read(t, file[:end], Options{})
+			require.Error(t, err, "%q", file[:end])
+		}
+	}
+}
+
 func gzipped(text string) string {
 	var b bytes.Buffer
 	w := gzip.NewWriter(&b)
@@ -75,6 +106,9 @@ func savedForms() map[string]string {
 		"quotes and spaces": "\"id\", \"smiles\", \"weight\" \n\"1\", CCO , \"46.07\"\n2,\"C/C=C\\C\",1056.1 \n",
 		"units":             "id,smiles,weight\n,,g/mol\n" + body,
 		"totals":            clean + "Total,,1102.17\n",
+		"comments":          "# made by hand, in a hurry, \"today\n#\nid,smiles,weight\n# first, second, third\n" + body + "#end\n",
+		"all in quotes":     "\"id\",\"smiles\",\"weight\"\n\"1\",\"CCO\",\"46.07\"\n\"2\",\"C/C=C\\C\",\"1056.1\"\n",
+		"header after #":    "# a remark\n#" + clean,
 		"joined files":      "id,smiles,weight\n1,CCO,46.07\nid,smiles,weight\n2,C/C=C\\C,1056.1\n",
 		"row labels":        ",smiles,weight\n" + body,
 		"JSON objects":      `{"id":1,"smiles":"CCO","weight":46.07}` + "\n\n" + `{"weight":1056.1,"id":2,"smiles":"C/C=C\\C"}`,
@@ -118,6 +152,18 @@ func TestTypesAndLayouts(t *testing.T) {
 		{file: "9,9,9,9\n" + clean, rows: cleanRows, Options: Options{Skip: 1}},
 		{file: clean, rows: `(46.07, 1)(1056.1, 2)`, Options: Options{Columns: []string{"Weight", "1"}}},
 		{file: "007,1,0xff,2\n", rows: `(7, "1", 0xff, 2)`, Options: Options{Types: []tuple.Kind{tuple.Int, tuple.String, tuple.Bytes, tuple.Any}}},
+		{file: "CC(=O)O,>10\nCCN,1.5\nCCC,2.5\n", rows: `("CC(=O)O", ">10")("CCN", "1.5")("CCC", "2.5")`},
+		{file: "C\tmethane\nCCN\t12\nCCC\t23\n", rows: `("C", "methane")("CCN", "12")("CCC", "23")`},
+		{file: "CCO,,\nCCN,no name,failed\nCCC,x,1\n", rows: `("CCO", "", "")("CCN", "no name", "failed")("CCC", "x", "1")`},
+		{file: "#ff0000,1\n#00ff00,2\n", rows: `("#ff0000", 1)("#00ff00", 2)`},
+		{file: "smiles,mw\nnone,g/mol\nCCO,46\nMade by hand,\n#CCN,45\nMean,46\n", rows: `("CCO", 46)`, Options: Options{Notes: SkipNotes}},
+		{file: "smiles,mw\nCCO,46\nnot a molecule,\n", rows: `("CCO", 46.0)("not a molecule", nan)`, Options: Options{Notes: LoadNotes}},
+		{file: "SMILES Name mw \nCCO  46.07\nCCN amine 45.08\n", Options: Options{Format: SMILES}, rows: `("CCO", "", 46.07)("CCN", "amine", 45.08)`},
+		{file: "Z1\tCCO\nZ2\tCCN\n", rows: `("Z1", "CCO")("Z2", "CCN")`, Options: Options{Format: SMILES}},
+		{file: "smiles id name\nCCO 1 ethyl alcohol\n", rows: `("CCO", 1, "ethyl alcohol")`},
+		{file: "Canonical SMILES\tid\tmw\n\tZ1\t2\nCCO\tZ2\t3\nCCN\t\t4\n", Options: Options{Format: SMILES}, rows: `("", "Z1", 2)("CCO", "Z2", 3)("CCN", "", 4)`},
+		{file: molfile + "> <MW>\n16.04\n\n$$$$\n" + molfile + "$$$$\n", Options: Options{Columns: []string{"name", "mw"}}, rows: `("methane", 16.04)("methane", nan)`},
+		{file: strings.ReplaceAll(molfile, "\n", "\r\n"), rows: fmt.Sprintf(`(%q, "methane")`, molfile)},
 		{file: "id,smiles\n"},
 		{file: ""},
 		{file: "CCO ethyl alcohol\n# a comment\n[Na+]\nC |c:1| odd\n", rows: `("CCO", "ethyl alcohol")("[Na+]", "")("C |c:1|", "odd")`, Options: Options{Format: SMILES}},
@@ -157,6 +203,27 @@ func TestBrokenFilesAreRefusedWithCauseAndLine(t *testing.T) {
 		{file: clean + "3," + strings.Repeat("C", limits.TupleBytes) + ",1\n", cause: "line 4: the row does not fit a tuple"},
 		{file: clean + strings.Repeat("C", limits.RowBytes), cause: "line 4: the row is longer than the limit"},
 		{file: long[:len(long)-4], cause: "cut short"},
+		{file: "<!DOCTYPE html>\n<html>\n", cause: "an HTML or XML page", Options: Options{Format: SMILES}},
+		{file: "404: Not Found", cause: "a web server's answer"},
+		{file: `{"error": "no such file", "code": 404}`, cause: "this is JSON", Options: Options{Format: CSV}},
+		{file: "# made by hand\n@<TRIPOS>MOLECULE\nx\n", cause: "a MOL2 file"},
+		{file: "REMARK  Name = x\nROOT\nATOM      1  C   UNL\n", cause: "a PDB or PDBQT structure"},
+		{file: ">sp|P1\nMKV\n", cause: "a FASTA"},
+		{file: "Access denied\nPlease log in\n", cause: "most lines have no SMILES", Options: Options{Format: SMILES}},
+		{file: molfile + "$$$$\n" + molfile[:40], cause: `line 8: the molecule has no "M  END"`},
+		{file: molfile + molfile, cause: "no $$$$ line between"},
+		{file: molfile, cause: `no molecule has the data item "mw"`, Options: Options{Columns: []string{"mw"}}},
+		{file: "Z1,failed\nZ2,1.5\nZ3,2.5\n", cause: "line 1: cannot tell whether"},
+		{file: "smiles,0,1\nCCO,0.5,0.25\n", cause: "line 1: cannot tell whether"},
+		{file: "id,smiles,weight\nRESULT_TYPE,,FLOAT\nRESULT_UNIT,,DALTON\n1,CCO,46\n", cause: "line 2: \"RESULT_TYPE, , FLOAT\" looks like a note"},
+		{file: "smiles,weight\n-,g/mol\nCCO,46\n", cause: "line 2: \"-, g/mol\" looks like a note"},
+		{file: clean + "Source: a catalogue,,\n", cause: "line 4: \"Source: a catalogue, , \" looks like a note"},
+		{file: clean + "smiles,id,weight\nCCC,3,44\n", cause: "line 4: \"smiles, id, weight\" looks like a note"},
+		{file: clean + "#3,CCC,44\n", cause: "line 4: the row starts with #"},
+		{file: "CCO a\nCCN b\nThis file was made by hand\n", cause: "line 3: \"This, file was made by hand\" looks like a note"},
+		{file: "smiles name mw\nCCO ethyl alcohol 46\n", cause: "line 2: the row does not split"},
+		{file: "smiles name mw\nCCO 46\n", cause: "line 2: the row does not split"},
+		{file: "CCO\ta\t1\nCCN\t2\nCCC\tc\t3\n", cause: "line 2: the row does not split", Options: Options{Format: SMILES}},
 		{file: "PK\x03\x04", cause: "save it as CSV"},
 		{file: "pear\nplum\n", cause: "line 1: cannot tell whether"},
 		{file: "1\t2,125\n", cause: "line 1: column 2: the comma in 2,125"},

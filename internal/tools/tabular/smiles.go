@@ -2,35 +2,72 @@ package tabular
 
 import (
 	"bytes"
+	"errors"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
+
+var smilesShape = regexp.MustCompile(
+	`^(\[[^\] ]+\]|Cl|Br|[BCNOPSFIbcnops*])(\[[^\] ]+\]|Cl|Br|[BCNOPSFIbcnops*0-9()=#$:/\\.%+@<>~-])*( \|.*\|)?$`)
+
+// isMolecule reports whether text is spelled as SMILES or CXSMILES is. It checks no chemistry.
+func isMolecule(text string) bool { return smilesShape.MatchString(text) }
 
 // smilesRows reads a SMILES string and then a name, which may hold spaces. More
 // columns need tabs or a header.
 type smilesRows struct {
 	lines  *lines
 	header []string
-	width  int
+	width  int // 0 while the head of the file is sampled
 	cells  []cell
 }
 
-func openSMILES(s sample, lines *lines, header *bool) *smilesRows {
-	head := &smilesRows{lines: s.lines(), width: headBytes}
+func (t *Table) openSMILES(s sample, lines *lines) (rowReader, error) {
 	r := &smilesRows{lines: lines, width: 2}
-	first, err := head.next()
-	if err != nil {
-		return r
+	rows := sampleOf(&smilesRows{lines: s.lines()})
+	if len(rows) == 0 {
+		return r, nil
 	}
-	if header != nil && *header || header == nil && strings.Contains(strings.ToLower(string(first[0].text)), "smiles") {
-		for _, c := range first {
-			r.header = append(r.header, string(c.text))
+	named, hasMolecule := rows[0], rowHasMolecule(rows[0])
+	if line, _ := (sample{s.text, s.whole, named.line - 1}).lines().next(); bytes.Contains(line, []byte("\t")) {
+		named.cells = strings.Split(strings.TrimSpace(string(line)), "\t")
+	} else {
+		named.cells = strings.Fields(string(line))
+	}
+	header := !isMolecule(rows[0].cell(0)) && slices.ContainsFunc(named.cells, namesSMILES)
+	molecules := 0
+	for _, row := range rows {
+		if rowHasMolecule(row) || header && slices.ContainsFunc(strings.Fields(row.cell(1)), isMolecule) {
+			molecules++
 		}
-		r.width, lines.skip = max(2, len(first)), head.line()
 	}
-	return r
+	switch {
+	case t.options.Header != nil:
+		header = *t.options.Header
+	case !header && !hasMolecule && molecules > 0:
+		if header = isKnownName(named.cell(0), rows[1:], 0); !header && !strings.ContainsAny(named.cell(0), "0123456789()=[]") {
+			return nil, askAboutHeader(named)
+		}
+	}
+	if header {
+		r.header, r.width, lines.skip, rows = named.cells, max(2, len(named.cells)), named.line, rows[1:]
+		s.skip = named.line
+	} else if width, _ := commonWidth(rows); width > r.width {
+		r.width = width
+	}
+	if molecules*2 < len(rows) {
+		return nil, errors.New("most lines have no SMILES string; if this is a table, give --format csv")
+	}
+	return t.withoutNotes(r, sampleOf(&smilesRows{lines: s.lines(), header: r.header, width: r.width})), nil
 }
+
+// rowHasMolecule looks at every cell, since some libraries put the name first.
+func rowHasMolecule(row sampled) bool { return slices.ContainsFunc(row.cells, isMolecule) }
+
+func namesSMILES(name string) bool { return strings.Contains(strings.ToLower(name), "smiles") }
 
 func (r *smilesRows) line() int       { return r.lines.number }
 func (r *smilesRows) names() []string { return r.header }
@@ -41,38 +78,73 @@ func (r *smilesRows) next() ([]cell, error) {
 		if err != nil {
 			return nil, err
 		}
-		if line = bytes.TrimSpace(line); line[0] == '#' {
+		if line = bytes.TrimLeft(bytes.TrimPrefix(line, []byte("\ufeff")), " "); len(line) == 0 || line[0] == '#' {
 			continue
 		}
-		if r.split(line); !repeatsHeader(r.cells, r.header) {
+		switch fits := r.split(line); {
+		case repeatsHeader(r.cells, r.header):
+		case !fits:
+			return nil, lineError(r.line(), "the row does not split into the table's %d columns; put one tab between cells", r.width)
+		default:
 			return r.cells, nil
 		}
 	}
 }
 
-func (r *smilesRows) split(line []byte) {
+// split cuts a line into cells, and reports whether it is sure that each is in its column.
+func (r *smilesRows) split(line []byte) (fits bool) {
 	end := bytes.IndexAny(line, " \t")
 	if end < 0 {
 		end = len(line)
-	} else if extension, ok := bytes.CutPrefix(line[end:], []byte(" |")); ok { // CXSMILES
+	}
+	r.cells = append(r.cells[:0], cell{text: line[:end], kind: tuple.String})
+	if extension, ok := bytes.CutPrefix(line[end:], []byte(" |")); ok { // CXSMILES
 		if size := bytes.IndexByte(extension, '|'); size >= 0 {
 			end += len(" ||") + size
+			r.cells[0].text = line[:end]
 		}
 	}
-	r.cells = append(r.cells[:0], cell{line[:end], tuple.String})
-	rest := bytes.TrimPrefix(bytes.TrimLeft(line[end:], " "), []byte("\t"))
-	tabs := bytes.IndexByte(line, '\t') >= 0
-	for len(rest) > 0 {
-		text := rest
-		switch {
-		case tabs:
-			text, rest, _ = bytes.Cut(rest, []byte("\t"))
-		case len(r.cells) < r.width-1:
-			text, rest, _ = bytes.Cut(rest, []byte(" "))
-			rest = bytes.TrimLeft(rest, " ")
-		default:
-			rest = nil
-		}
-		r.cells = append(r.cells, cell{text: bytes.TrimSpace(text)})
+	rest := line[end:]
+	switch {
+	case len(bytes.TrimSpace(rest)) == 0:
+		return true
+	case bytes.IndexByte(rest, '\t') >= 0:
+		r.appendCells(bytes.TrimPrefix(bytes.TrimLeft(rest, " "), []byte("\t")), '\t')
+		return r.width == 0 || len(r.cells) >= r.width && filledWidth(r.cells) <= r.width
+	case r.width <= 2:
+		r.cells = append(r.cells, cell{text: bytes.TrimSpace(rest)})
+		return true
+	default:
+		return r.splitAtSpaces(rest[1:])
+	}
+}
+
+// splitAtSpaces splits what follows the SMILES string in a table of three or more columns.
+func (r *smilesRows) splitAtSpaces(rest []byte) (fits bool) {
+	// RDKit writes one space between cells, even around an empty one. Others pad with spaces.
+	if r.appendCells(rest, ' '); len(r.cells) == r.width {
+		return true
+	}
+	r.cells = slices.DeleteFunc(r.cells, func(c cell) bool { return len(c.text) == 0 })
+	if len(r.cells) <= r.width {
+		return len(r.cells) == r.width
+	}
+	// Spare words can only belong to the last column if it is the first to hold words.
+	last := r.width - 1
+	if slices.IndexFunc(r.cells[1:], func(c cell) bool { return !isValue(string(c.text)) }) != last-1 {
+		return false
+	}
+	for _, c := range r.cells[1:last] {
+		rest = bytes.TrimSpace(rest)[len(c.text):]
+	}
+	r.cells = append(r.cells[:last], cell{text: bytes.TrimSpace(rest)})
+	return true
+}
+
+func (r *smilesRows) appendCells(text []byte, delimiter byte) {
+	for more := true; more; {
+		var first []byte
+		first, text, more = cutCell(text, delimiter)
+		r.cells = append(r.cells, cell{text: first})
 	}
 }

@@ -1,7 +1,6 @@
 package tabular
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -33,44 +31,28 @@ type survey struct {
 	count   uint64
 	first   int // the line of the first row
 	label   string
-	hasher  rowHasher
-	visit   func(rowHash uint64)
+	// unquoted is set if some filled cell has no quotes, so that quotes around others mean something.
+	unquoted bool
+	hasher   rowHasher
+	visit    func(rowHash uint64)
 }
 
 // Survey reads the whole table and returns its schema. If it succeeds, so does
 // Encode on the same bytes. It passes visit a hash of each row's kept cells.
 func (t *Table) Survey(visit func(rowHash uint64)) (*Schema, error) {
 	s := &survey{Table: t, visit: visit, first: t.rows.line()}
-	var total []cell // a row of totals, unless another row follows it
-	var totalLine int
 	for {
 		row, err := t.next()
 		if errors.Is(err, io.EOF) {
-			break
+			return s.schema()
 		}
-		if err == nil && total != nil {
-			err, total = s.add(total, totalLine), nil
+		if err == nil {
+			err = s.add(row, t.rows.line())
 		}
 		if err != nil {
 			return nil, err
 		}
-		if s.isTotal(row) {
-			for _, c := range row {
-				total, totalLine = append(total, cell{bytes.Clone(c.text), c.kind}), t.rows.line()
-			}
-		} else if err := s.add(row, t.rows.line()); err != nil {
-			return nil, err
-		}
 	}
-	if total != nil {
-		t.note("skipped line %d as a row of totals", totalLine)
-	}
-	return s.schema()
-}
-
-func (s *survey) isTotal(row []cell) bool {
-	return s.count > 0 && row[0].kind == tuple.Any && bytes.EqualFold(row[0].text, []byte("total")) &&
-		(s.tallies[0].index == 0 && s.tallies[0].point.numeric() || slices.ContainsFunc(row, func(c cell) bool { return len(c.text) == 0 }))
 }
 
 // track starts a tally for each kept column that has none yet.
@@ -94,7 +76,7 @@ func (s *survey) track(width int) error {
 			t.comma.kind = tuple.String // which saves reading each cell both ways
 		}
 		if s.count > 0 {
-			t.see(cell{}, s.first)
+			t.see(cell{}, s.first, 0)
 		}
 		s.tallies = append(s.tallies, t)
 	}
@@ -102,7 +84,7 @@ func (s *survey) track(width int) error {
 }
 
 func findColumn(wanted string, names []string, width int) (int, error) {
-	if i := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, wanted) }); i >= 0 {
+	if i := indexOfName(names, wanted); i >= 0 {
 		return i, nil
 	}
 	if number, err := strconv.Atoi(wanted); err == nil && number >= 1 && number <= width {
@@ -131,10 +113,11 @@ func (s *survey) add(row []cell, line int) error {
 	} else if s.label != string(first) {
 		s.label = ""
 	}
+	s.unquoted = s.unquoted || slices.ContainsFunc(row, func(c cell) bool { return !c.quoted && len(c.text) > 0 })
 	size := rowOverhead
 	for _, t := range s.tallies {
 		c := cellAt(row, t.index)
-		t.see(c, line)
+		t.see(c, line, s.options.Delimiter)
 		s.hasher.add(t.index, c.text)
 		size += len(c.text) + 9
 	}
@@ -174,7 +157,7 @@ func (s *survey) schema() (*Schema, error) {
 	}
 	if s.options.Columns == nil {
 		s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool {
-			return !t.filled && !t.given && t.Name == "" && s.options.Format != JSONLines
+			return !t.filled && !t.given && t.Name == "" && s.options.Format != JSONLines && !s.quotedAsText(t)
 		})
 	}
 	if given := len(s.options.Types); given > 0 && given != len(s.tallies) {
@@ -193,8 +176,19 @@ func (s *survey) schema() (*Schema, error) {
 	return schema, nil
 }
 
+// quotedAsText reports whether quotes mark a column as text, as they do in exported files.
+func (s *survey) quotedAsText(t *tally) bool {
+	return s.unquoted && t.quoted && !t.unmarked && !t.given
+}
+
 // settle gives a column its decimal mark and its type.
 func (s *survey) settle(t *tally) (err error) {
+	if s.quotedAsText(t) {
+		if t.Kind = tuple.String; t.point.numeric() {
+			s.note("%s is string, because its numbers are in quotes; --types overrides that", &t.Column)
+		}
+		return nil
+	}
 	if t.decimal, err = s.decimal(t); err != nil {
 		return err
 	}
@@ -205,7 +199,7 @@ func (s *survey) settle(t *tally) (err error) {
 	if t.given {
 		return r.refused
 	}
-	t.Kind = cmp.Or(r.kind, tuple.String)
+	t.Kind, t.blank = cmp.Or(r.kind, tuple.String), r.kind == tuple.Any
 	if t.missing.line != 0 && t.Kind != tuple.String {
 		if r.numeric() && !t.inexact && (s.options.Format != SMILES || r.kind == tuple.Float) {
 			t.Kind = tuple.Float
@@ -215,6 +209,8 @@ func (s *survey) settle(t *tally) (err error) {
 		}
 	}
 	switch {
+	case t.blank && s.options.Format == JSONLines:
+		t.Kind = tuple.Float // export writes nan as null
 	case t.Kind == tuple.Float && t.inexact:
 		t.Kind = tuple.String
 		s.note("%s is string, because a float would round its largest whole numbers", &t.Column)

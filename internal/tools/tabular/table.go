@@ -7,14 +7,16 @@ package tabular
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 
-	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -26,40 +28,47 @@ import (
 // Format is a kind of file.
 type Format string
 
-// The formats. SMILES is only read, and Parquet only written.
+// The formats. SMILES and SD are only read.
 const (
 	CSV       Format = "csv"
 	TSV       Format = "tsv"
 	JSONLines Format = "jsonl"
 	SMILES    Format = "smi"
+	SD        Format = "sdf"
 	Parquet   Format = "parquet"
 )
 
-// FormatOf returns the format that a file's name implies, or "", and whether the name ends in .gz.
-func FormatOf(path string) (format Format, gzipped bool) {
-	path, gzipped = strings.CutSuffix(strings.ToLower(path), ".gz")
+// FormatOf returns the format that a file's name implies, or "", and the ending of a compressed file, or "".
+func FormatOf(path string) (format Format, compression string) {
+	path = strings.ToLower(path)
+	if ending := filepath.Ext(path); slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, ending) {
+		path, compression = strings.TrimSuffix(path, ending), ending
+	}
 	return map[string]Format{
 		".csv": CSV, ".tsv": TSV, ".tab": TSV, ".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSONLines,
 		".smi": SMILES, ".smiles": SMILES, ".ism": SMILES, ".cxsmiles": SMILES, ".parquet": Parquet,
-	}[filepath.Ext(path)], gzipped
+		".sdf": SD, ".sd": SD, ".mol": SD,
+	}[filepath.Ext(path)], compression
 }
 
 // Options say what cannot be told from a file, or override what can.
 type Options struct {
 	Format    Format
-	Encoding  string       // a name such as windows-1252; "" is UTF-8, or what a byte-order mark says
-	Delimiter byte         // between cells
-	Decimal   byte         // '.' or ','
-	Header    *bool        // whether the first row names the columns
-	Skip      int          // lines to ignore at the top
+	Encoding  string // a name such as windows-1252; "" is UTF-8, or what a byte-order mark says
+	Delimiter byte   // between cells
+	Decimal   byte   // '.' or ','
+	Header    *bool  // whether the first row names the columns
+	Skip      int    // lines to ignore at the top
+	Notes     NoteRows
 	Columns   []string     // names, or numbers from 1, of the columns to keep
 	Types     []tuple.Kind // of the kept columns; Any is inferred
 }
 
 // cell is one value of a row. Its kind is Any unless the format fixes it.
 type cell struct {
-	text []byte
-	kind tuple.Kind
+	text   []byte
+	kind   tuple.Kind
+	quoted bool
 }
 
 // rowReader yields a file's rows, and then io.EOF. A row is valid until the next
@@ -83,37 +92,27 @@ type Table struct {
 // headBytes is how much of a file decides its layout.
 const headBytes = 256 << 10
 
-// Open unzips and decodes r, and finds its layout.
-func Open(r io.Reader, o Options) (*Table, error) {
-	text, err := decode(r, o.Encoding)
+// Input is a file. ReadAt is used only for Parquet, and only once Read has reached the end.
+type Input interface {
+	io.Reader
+	io.ReaderAt
+}
+
+// Open unpacks and decodes r, and finds its layout.
+func Open(r Input, o Options) (t *Table, err error) {
+	t = &Table{options: o}
+	raw := bufio.NewReader(r)
+	if magic, _ := raw.Peek(5); len(magic) == 5 && string(magic[:4]) == "PAR1" && magic[4] < ' ' { // an error comes up again below
+		var size int64
+		if size, err = io.Copy(io.Discard, raw); err == nil {
+			t.options.Format = Parquet
+			t.rows, err = openParquet(r, size, o.Columns)
+		}
+	} else {
+		t.rows, err = t.openText(raw)
+	}
 	if err != nil {
 		return nil, err
-	}
-	head, err := text.Peek(headBytes)
-	whole := errors.Is(err, io.EOF)
-	if err != nil && !whole {
-		return nil, readError(err)
-	}
-	if bytes.HasPrefix(head, []byte("PK\x03\x04")) || bytes.HasPrefix(head, []byte("PAR1")) {
-		return nil, errors.New("this is a workbook, zip or Parquet file; save it as CSV")
-	}
-	sample := sample{head, whole, o.Skip}
-	if o.Format == "" {
-		o.Format = guessFormat(sample)
-	}
-	t := &Table{options: o}
-	lines := newLines(text, o.Skip)
-	switch o.Format {
-	case CSV, TSV:
-		if t.rows, err = t.openDelimited(sample, lines); err != nil {
-			return nil, err
-		}
-	case JSONLines:
-		t.rows = &jsonRows{lines: lines, index: map[string]int{}}
-	case SMILES:
-		t.rows = openSMILES(sample, lines, o.Header)
-	default:
-		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl or smi", o.Format)
 	}
 	if t.pending, err = t.rows.next(); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -123,6 +122,45 @@ func Open(r io.Reader, o Options) (*Table, error) {
 	}
 	return t, nil
 }
+
+func (t *Table) openText(r io.Reader) (rowReader, error) {
+	o := &t.options
+	text, err := decode(r, o.Encoding)
+	if err != nil {
+		return nil, readError(err)
+	}
+	head, err := text.Peek(headBytes)
+	whole := errors.Is(err, io.EOF)
+	if err != nil && !whole {
+		return nil, readError(err)
+	}
+	sample, lines := sample{head, whole, o.Skip}, newLines(text, o.Skip)
+	if molfileStart.Match(head[:min(len(head), signatureBytes)]) {
+		o.Format = SD
+	} else if err := checkIsTable(head); err != nil && o.Delimiter == 0 && o.Skip == 0 {
+		return nil, err
+	}
+	guess := guessFormat(sample)
+	if o.Format = cmp.Or(o.Format, guess); guess == JSONLines && o.Format != guess && o.Delimiter == 0 && jsonStart.Match(head) {
+		return nil, errors.New("this is JSON, such as a failed download leaves; if it has a row on each line, give --format jsonl")
+	}
+	switch o.Format {
+	case CSV, TSV:
+		return t.openDelimited(sample, lines)
+	case JSONLines:
+		return &jsonRows{lines: lines, index: map[string]int{}}, nil
+	case SMILES:
+		return t.openSMILES(sample, lines)
+	case SD:
+		return openSD(lines, o.Columns), nil
+	case Parquet:
+		return nil, errors.New("this is no Parquet file, since it does not start as one does")
+	default:
+		return nil, fmt.Errorf("cannot read the format %q; use csv, tsv, jsonl, smi, sdf or parquet", o.Format)
+	}
+}
+
+var jsonStart = regexp.MustCompile(`\A\s*(\{\s*"|\[\s*[{"])`)
 
 func (t *Table) next() ([]cell, error) {
 	if row := t.pending; row != nil {
@@ -137,16 +175,9 @@ func (t *Table) note(format string, args ...any) {
 }
 
 func decode(r io.Reader, encoding string) (*bufio.Reader, error) {
-	raw := bufio.NewReaderSize(r, headBytes)
-	r = raw
-	magic, err := raw.Peek(2)
-	if err != nil && !errors.Is(err, io.EOF) {
+	r, err := decompress(r)
+	if err != nil {
 		return nil, err
-	}
-	if string(magic) == "\x1f\x8b" {
-		if r, err = gzip.NewReader(raw); err != nil {
-			return nil, readError(err)
-		}
 	}
 	var decoder transform.Transformer = transform.Nop
 	if encoding != "" {
@@ -157,13 +188,6 @@ func decode(r io.Reader, encoding string) (*bufio.Reader, error) {
 		decoder = named.NewDecoder()
 	}
 	return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(decoder)), headBytes), nil
-}
-
-func readError(err error) error {
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return errors.New("the compressed file is cut short")
-	}
-	return err
 }
 
 // sample is the head of a file.
@@ -185,10 +209,13 @@ func guessFormat(s sample) Format {
 	lines := s.lines()
 	rows, named := 0, 0
 	for line, err := lines.filled(); err == nil && rows < sampleRows; line, err = lines.filled() {
-		if line = bytes.TrimSpace(line); rows == 0 && (line[0] == '{' || line[0] == '[' && json.Valid(line)) {
+		if line = bytes.TrimSpace(line); line[0] == '#' {
+			continue
+		}
+		if rows == 0 && (line[0] == '{' || line[0] == '[' && json.Valid(line)) {
 			return JSONLines
 		}
-		if first, _, ok := bytes.Cut(line, []byte(" ")); ok && (looksLikeSMILES(first) || bytes.EqualFold(first, []byte("smiles"))) {
+		if first, _, ok := bytes.Cut(line, []byte(" ")); ok && (isMolecule(string(first)) || bytes.EqualFold(first, []byte("smiles"))) {
 			named++
 		}
 		rows++

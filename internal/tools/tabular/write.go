@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
+	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
@@ -153,7 +155,11 @@ func (t *formatter) appendJSON(dst []byte, fields []tuple.Field) []byte {
 		if dst, before = append(dst, before), ','; t.Names != nil {
 			dst = append(notation.AppendQuoted(dst, []byte(t.Names[i])), ':')
 		}
-		dst = notation.AppendJSONField(dst, &fields[i])
+		if t.Names != nil && isNaN(&fields[i]) {
+			dst = append(dst, "null"...) // the one spelling that both pyarrow and Polars read in a column of floats
+		} else {
+			dst = notation.AppendJSONField(dst, &fields[i])
+		}
 	}
 	return append(dst, closer, '\n')
 }
@@ -166,6 +172,8 @@ func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
 	for i := range fields {
 		if f := &fields[i]; f.Kind == tuple.String {
 			dst = t.appendText(dst, f.Data)
+		} else if isNaN(f) {
+			dst = append(dst, "NaN"...) // Polars takes nan for text
 		} else {
 			dst = notation.AppendPlain(dst, f)
 		}
@@ -175,12 +183,27 @@ func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
 	return dst
 }
 
+// readsAsValue reports whether text that starts with a letter would load as something else, as nan or true would.
+func readsAsValue(text []byte) bool {
+	return (len(text) <= len("infinity") && strings.IndexByte("nNiItTfF", text[0]) >= 0 || text[0] == minus[0]) &&
+		(isMissing(text) || classify(text, '.') != tuple.String)
+}
+
+// needsApostrophe reports whether a spreadsheet would run text as a formula. Apostrophes
+// that it already has do not count, so that load can take off the one that export put on.
+func needsApostrophe(text []byte) bool {
+	text = bytes.TrimLeft(text, "' \n")
+	return len(text) > 0 && strings.IndexByte("=+-@\t\r", text[0]) >= 0
+}
+
+func isNaN(f *tuple.Field) bool { return f.Kind == tuple.Float && math.IsNaN(f.Float()) }
+
 var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': true, '\n': true}
 
 // appendText quotes text that could be split or taken for a number, and puts an
 // apostrophe before what a spreadsheet would run as a formula.
 func (t *formatter) appendText(dst, text []byte) []byte {
-	plain := len(text) > 0 && text[0] >= 'A' && text[len(text)-1] != ' '
+	plain := len(text) > 0 && text[0] >= 'A' && len(bytes.TrimSpace(text)) == len(text) && !readsAsValue(text)
 	for _, c := range text {
 		plain = plain && !needsQuotes[c]
 	}
@@ -188,7 +211,7 @@ func (t *formatter) appendText(dst, text []byte) []byte {
 		return append(dst, text...)
 	}
 	dst = append(dst, '"')
-	if start := bytes.TrimLeft(text, " \n"); !t.Verbatim && len(start) > 0 && bytes.IndexByte([]byte("=+-@\t\r"), start[0]) >= 0 {
+	if !t.Verbatim && needsApostrophe(text) {
 		dst = append(dst, '\'')
 	}
 	for _, c := range text {

@@ -54,6 +54,22 @@ func TestWrittenFilesLoadAgain(t *testing.T) {
 	}
 }
 
+func TestTextThatLooksLikeSomethingElseLoadsAgain(t *testing.T) {
+	for _, text := range []string{"123", "1.5", "-O3", "'-O3", "'a", "=1", "nan", "NA", "True", "Infinity", "", "0x00", "−5", "a\u00a0", "# a b c", "total", "name"} {
+		first, second := fmt.Sprintf(`("r", %q, 0xff, nan)`, text), fmt.Sprintf(`("r", %q, 0x, nan)`, text)
+		for _, l := range []Layout{{Format: CSV}, {Format: TSV}, {Format: Parquet}, {Format: JSONLines, Names: []string{"a", "b", "c", "d"}}} {
+			rows, _, err := read(t, write(t, l, `("r", ?string, ?bytes, ?float)`, first, second), Options{})
+			require.NoError(t, err, "%q as %s", text, l.Format)
+			require.Equal(t, first+second, rows, l.Format)
+		}
+	}
+}
+
+func TestNaNIsWrittenAsDataFramesReadIt(t *testing.T) {
+	require.Equal(t, "r,NaN\n", write(t, Layout{Format: CSV}, `(?, ?)`, `("r", nan)`))
+	require.Equal(t, `{"a":"r","b":null}`+"\n", write(t, Layout{Format: JSONLines, Names: []string{"a", "b"}}, `(?, ?)`, `("r", nan)`))
+}
+
 func TestALargeBatchKeepsItsOrder(t *testing.T) {
 	var batch []byte
 	var want strings.Builder

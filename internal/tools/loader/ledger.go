@@ -1,0 +1,135 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/bulk"
+)
+
+// planTag starts the ("loaded", name, plan as JSON) tuples of the loading area. A
+// plan is written before its first row, and again with Done after its last.
+const planTag = "loaded"
+
+// ledger holds the plans for one name.
+type ledger struct {
+	name   string
+	plans  map[string]*plan
+	sorted []*plan // by Rows; replaced, and never changed, since surveys walk it
+	// marked holds the runs that have a marker, which are those that no loader has seen to their end.
+	marked map[string]bool
+}
+
+func newLedger(name string, plans []*plan) *ledger {
+	l := &ledger{name: name, plans: map[string]*plan{}, marked: map[string]bool{}}
+	for _, p := range plans {
+		if l.plans[p.ID] == nil || p.Done {
+			l.plans[p.ID] = p
+		}
+	}
+	l.sorted = slices.SortedFunc(maps.Values(l.plans), comparePlans)
+	return l
+}
+
+func comparePlans(a, b *plan) int {
+	return cmp.Or(cmp.Compare(a.Rows, b.Rows), cmp.Compare(a.Copy, b.Copy), cmp.Compare(a.From, b.From), cmp.Compare(a.ID, b.ID))
+}
+
+// read replaces the ledger with what the space holds.
+func (l *ledger) read(ctx context.Context, space bulk.Space) error {
+	notes, err := readNotes(ctx, space, planTag, l.name)
+	if err != nil {
+		return err
+	}
+	plans := make([]*plan, len(notes))
+	for i, note := range notes {
+		if err := json.Unmarshal([]byte(note.text), &plans[i]); err != nil {
+			return fmt.Errorf("cannot read the record of an earlier load: %w", err)
+		}
+	}
+	*l = *newLedger(l.name, plans)
+	markers, err := readNotes(ctx, space, markerTag, l.name)
+	for _, marker := range markers {
+		if kind, run, _ := parseMarker(marker.text); kind == planKind {
+			l.marked[run] = true
+		}
+	}
+	return err
+}
+
+func (l *ledger) add(p *plan) {
+	at, _ := slices.BinarySearchFunc(l.sorted, p, comparePlans)
+	l.plans[p.ID], l.sorted = p, slices.Insert(slices.Clip(l.sorted), at, p)
+}
+
+// record stores a plan. It fails with IDMismatch if another plan has taken its turn.
+func (l *ledger) record(ctx context.Context, space bulk.Space, p *plan) error {
+	text, _ := json.Marshal(p) // a plain struct
+	id := ""
+	if !p.Done {
+		id = fmt.Sprintf("load/%x/turn/%s", xxhash.Sum64String(l.name), p.turn)
+	}
+	return putNamedNote(ctx, space, id, planTag, l.name, string(text))
+}
+
+// interrupted reports whether p is a repeated load whose command has not been seen to its end.
+func (l *ledger) interrupted(p *plan) bool { return p.Copy > 0 && (!p.Done || l.marked[p.run()]) }
+
+// nextNumber returns the first number above those of all plans but the ones in except.
+func (l *ledger) nextNumber(except []string) (next uint64) {
+	for _, p := range l.sorted {
+		if p.shape(true).Numbered && !slices.Contains(except, p.ID) {
+			next = max(next, p.Offset+p.Rows)
+		}
+	}
+	return next
+}
+
+func (l *ledger) replaced(onlyByDone bool) map[string]bool {
+	replaced := map[string]bool{}
+	for _, p := range l.sorted {
+		for _, id := range p.Replaces {
+			replaced[id] = replaced[id] || p.Done || !onlyByDone
+		}
+	}
+	return replaced
+}
+
+// open gives a run its marker.
+func (l *ledger) open(ctx context.Context, space bulk.Space, run, path string) error {
+	if l.marked[run] {
+		return nil
+	}
+	l.marked[run] = true
+	return putNote(ctx, space, markerTag, l.name, planKind+" "+run+" "+path)
+}
+
+// closeSettled removes the marker of each run whose plans are all done or replaced. A run
+// that repeated a load keeps it until a loader has met one of its plans, so that an unrelated
+// load cannot make it look finished. Being told to stop does not cut this last step short.
+func (l *ledger) closeSettled(ctx context.Context, space bulk.Space, met map[string]bool) error {
+	ctx, cancel := pace.Outlive(ctx, lastCallWait)
+	defer cancel()
+	if err := l.read(ctx, space); err != nil {
+		return err
+	}
+	known, held, replaced := map[string]bool{}, map[string]bool{}, l.replaced(true)
+	for _, p := range l.sorted {
+		known[p.run()] = true
+		if !replaced[p.ID] && (!p.Done || p.Copy > 0 && !met[p.run()]) {
+			held[p.run()] = true
+		}
+	}
+	_, err := removeMarkers(ctx, space, l.name, func(text string) bool {
+		kind, run, _ := parseMarker(text)
+		return kind == planKind && (known[run] || met[run]) && !held[run]
+	})
+	return err
+}

@@ -1,0 +1,157 @@
+package loader
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+// shape is what the files of one name must agree on, so that one pattern finds all their
+// rows and each field means the same in all of them.
+type shape struct {
+	Numbered bool    `json:"numbered,omitempty"`
+	Fields   []field `json:"fields"`
+}
+
+// field describes a field that comes from a column.
+type field struct {
+	Name      string     `json:"name,omitempty"`
+	Kind      tuple.Kind `json:"kind"`
+	Molecules bool       `json:"molecules,omitempty"`
+}
+
+func shapeOf(columns []*tabular.Column, numbered bool) shape {
+	s := shape{Numbered: numbered}
+	for _, c := range columns {
+		s.Fields = append(s.Fields, field{c.Name, c.Kind, c.Molecules})
+	}
+	return s
+}
+
+// pattern returns the encoded pattern that matches the tuples.
+func (s shape) pattern(name string) []byte {
+	fields := []tuple.Field{{Kind: tuple.String, Data: []byte(name)}}
+	if s.Numbered {
+		fields = append(fields, tuple.Field{Kind: tuple.Int, Wild: true})
+	}
+	for _, f := range s.Fields {
+		fields = append(fields, tuple.Field{Kind: f.Kind, Wild: true})
+	}
+	return tuple.AppendFields(nil, fields)
+}
+
+func (s shape) names() (names []string) {
+	for _, f := range s.Fields {
+		names = append(names, strings.ToLower(f.Name))
+	}
+	return names
+}
+
+// lineUp returns the places in s of the fields of target. Headers decide if both have one, unless
+// the user has picked the columns. Otherwise fields keep their places.
+func (s shape) lineUp(target shape, name string, picked bool) (order []int, err error) {
+	if s.Numbered != target.Numbered || len(s.Fields) != len(target.Fields) {
+		return nil, s.differs(target, name)
+	}
+	own, wanted := s.names(), target.names()
+	byName := !picked && strings.Join(own, "") != "" && strings.Join(wanted, "") != ""
+	for i := range wanted {
+		place := i
+		if byName && own[i] != wanted[i] {
+			place = slices.Index(own, wanted[i])
+		}
+		if place < 0 || slices.Contains(order, place) {
+			return nil, fmt.Errorf("has the columns %.40q, and this one has %.40q; if they mean the same, list them in order with --columns", wanted, own)
+		}
+		order = append(order, place)
+	}
+	hasMolecules := func(f field) bool { return f.Molecules }
+	here, there := slices.IndexFunc(s.Fields, hasMolecules), slices.IndexFunc(target.Fields, hasMolecules)
+	if !byName && !picked && here >= 0 && there >= 0 && !s.Fields[there].Molecules && !target.Fields[here].Molecules {
+		return nil, fmt.Errorf("has its molecules in column %d, and this one in column %d; put them in order with --columns", there+1, here+1)
+	}
+	return order, nil
+}
+
+func (s shape) differs(target shape, name string) error {
+	return fmt.Errorf("is %s, and this one is %s; make them agree with --columns, --types or --number",
+		notation.Text(target.pattern(name)), notation.Text(s.pattern(name)))
+}
+
+// agree gives all of a load's files one shape: that of the first, with types that hold every file's cells.
+func (l *load) agree() error {
+	first := l.files[0]
+	target := first.shape
+	target.Fields = slices.Clone(target.Fields)
+	for _, f := range l.files {
+		order, err := f.shape.lineUp(target, l.name, l.Columns != nil)
+		if err != nil {
+			return f.fault(fmt.Errorf("%s %w", first.path, err))
+		}
+		f.reorder(order)
+		for i, c := range f.columns {
+			common := &target.Fields[i]
+			common.Name, common.Molecules = cmp.Or(common.Name, c.Name), common.Molecules || c.Molecules
+		}
+	}
+	for i := range target.Fields {
+		target.Fields[i].Kind = l.commonKind(i)
+	}
+	l.shape = target
+	return nil
+}
+
+// commonKind returns the narrowest kind that a field can have in every file.
+func (l *load) commonKind(field int) tuple.Kind {
+	for _, kind := range []tuple.Kind{tuple.Int, tuple.Bool, tuple.Bytes, tuple.Float} {
+		has := func(f *file) bool { return f.columns[field].Kind == kind }
+		if slices.ContainsFunc(l.files, has) && l.accepts(field, kind) {
+			return kind
+		}
+	}
+	return tuple.String
+}
+
+func (l *load) accepts(field int, kind tuple.Kind) bool {
+	return !slices.ContainsFunc(l.files, func(f *file) bool { return !f.columns[field].Accepts(kind) })
+}
+
+// follow gives the load the shape of one of the earlier loads of its name, the first that fits.
+// If none does, it refuses, unless the user has chosen the types.
+func (l *load) follow(earlier []*plan) (err error) {
+	for _, p := range earlier {
+		mismatch := l.adopt(p.shape(l.Number))
+		if mismatch == nil {
+			return nil
+		}
+		if err == nil && l.Types == nil {
+			err = l.files[0].fault(fmt.Errorf("the earlier load of %s %w, or use another name or space", p.File, mismatch))
+		}
+	}
+	return err
+}
+
+// adopt changes nothing unless the load fits target.
+func (l *load) adopt(target shape) error {
+	order, err := l.shape.lineUp(target, l.name, l.Columns != nil)
+	if err != nil {
+		return err
+	}
+	adopted := shape{Numbered: target.Numbered, Fields: slices.Clone(target.Fields)}
+	for i, place := range order {
+		if !l.accepts(place, target.Fields[i].Kind) {
+			return l.shape.differs(target, l.name)
+		}
+		adopted.Fields[i].Name = cmp.Or(target.Fields[i].Name, l.shape.Fields[place].Name)
+	}
+	for _, f := range l.files {
+		f.reorder(order)
+	}
+	l.shape = adopted
+	return nil
+}

@@ -1,0 +1,39 @@
+package tabular
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// nonTables are kinds of file that get passed to load by mistake, and whose lines would pass for rows.
+var nonTables = []struct {
+	head *regexp.Regexp
+	what string
+}{
+	{regexp.MustCompile(`\APK\x03\x04`), "a workbook or a zip archive; unpack it, or save it as CSV"},
+	{regexp.MustCompile(`\A%PDF-`), "a PDF document"},
+	{regexp.MustCompile(`\APAR1.*\x00`), "a compressed Parquet file; unpack it first"},
+	{regexp.MustCompile(`\A(?s:.{257})ustar[\x00 ]`), "a tar archive; unpack it first"},
+	{regexp.MustCompile(`(?i)\A\s*<(!doctype|!--|\?xml|html|head|body|title|h1|error)`), "an HTML or XML page, such as a failed download leaves"},
+	{regexp.MustCompile(`\A\s*<[A-Za-z][^>]*>\s*<`), "an HTML or XML page, such as a failed download leaves"},
+	{regexp.MustCompile(`\A(HTTP/[\d.]+ \d{3}|Status: \d{3}\s|[45]\d\d:? [A-Z][A-Za-z ]+\s*\z)`), "a web server's answer, such as a failed download leaves"},
+	{regexp.MustCompile(`\Aversion https://git-lfs`), "a Git LFS pointer; fetch the file with git lfs pull"},
+	{regexp.MustCompile(`(?m)^@<TRIPOS>`), "a MOL2 file; convert it to an SD file"},
+	{regexp.MustCompile(`(?m)^(ATOM  |HETATM)[ \d]{4}\d |\A(HEADER|REMARK|MODEL |COMPND) .*\n[A-Z]{4}`), "a PDB or PDBQT structure; list such files' paths in a table"},
+	{regexp.MustCompile(`(?m)^data_\S*\s+(#.*\s+)*(_\w|loop_)`), "a CIF structure; list such files' paths in a table"},
+	{regexp.MustCompile(`\A>.*\r?\n[A-Za-z*-]+(\r?\n|\z)|\A@.*\r?\n[A-Z]+\r?\n\+`), "a FASTA or FASTQ file; convert it to a table"},
+	{regexp.MustCompile(`\A\s*\d+\s*\n.*\n\s*[A-Z][a-z]?( +-?\d+\.\d+){3}`), "an XYZ structure; list such files' paths in a table"},
+}
+
+// signatureBytes is how much of a file's head is searched for the signs of another kind.
+const signatureBytes = 4 << 10
+
+// checkIsTable names the kind of a file that is known to be no table.
+func checkIsTable(head []byte) error {
+	for _, kind := range nonTables {
+		if kind.head.Match(head[:min(len(head), signatureBytes)]) {
+			return fmt.Errorf("this is no table, but %s", kind.what)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package tabular
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+// NoteRows says what becomes of rows that look like notes, units or sums. By default the file is refused.
+type NoteRows string
+
+// The user's answers.
+const (
+	SkipNotes NoteRows = "skip"
+	LoadNotes NoteRows = "load"
+)
+
+// reportedNotes is how many skipped rows the user is told of.
+const reportedNotes = 10
+
+// summaries label the rows that a spreadsheet's user adds below a table.
+var summaries = strings.Fields("total totals sum mean average median min max count stdev")
+
+// noteFilter passes on the rows of a table that are not notes. It knows a note by two things:
+// the row has neither a number nor a molecule in the columns that hold them, and it reads as a label.
+type noteFilter struct {
+	rowReader
+	table  *Table
+	body   []sampled // the rows of the file's head that have a number or a molecule
+	traits []columnTraits
+	// leading holds until the first row of data.
+	leading bool
+	skipped int
+}
+
+type columnTraits struct {
+	// holds accepts the cells of a column of numbers or molecules. It is nil for any other.
+	holds  func(text string) bool
+	spaced bool // some cell has a space in it
+}
+
+// withoutNotes wraps rows, given the sampled head of the table without its header.
+func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
+	body := slices.DeleteFunc(slices.Clone(head), func(row sampled) bool {
+		return isSummary([]byte(row.cell(0))) || !slices.ContainsFunc(row.cells, func(text string) bool { return isValue(text) || isMolecule(text) })
+	})
+	if len(body) == 0 || t.options.Notes == LoadNotes {
+		return rows
+	}
+	f := &noteFilter{rowReader: rows, table: t, body: body, leading: true}
+	width, _ := commonWidth(body)
+	for i := range width {
+		traits := columnTraits{spaced: share(body, i, func(text string) bool { return strings.Contains(text, " ") && !isMolecule(text) }) > 0}
+		if holdsValues(body, i) {
+			traits.holds = isValue
+		} else if holdsMolecules(body, i) {
+			traits.holds = isMolecule
+		}
+		f.traits = append(f.traits, traits)
+	}
+	if share(head, 0, func(text string) bool { return text == head[0].cell(0) }) == 1 && len(head) > 1 && !isValue(head[0].cell(0)) {
+		return rows // every row starts with the name of its tuple, as in an export
+	}
+	return f
+}
+
+func (f *noteFilter) next() ([]cell, error) {
+	for {
+		row, err := f.rowReader.next()
+		switch {
+		case err != nil:
+			return nil, err
+		case !f.isNote(row):
+			f.leading = false
+			return row, nil
+		case bytes.EqualFold(row[0].text, []byte("total")):
+			f.skip()
+		case f.table.options.Notes != SkipNotes:
+			return nil, lineError(f.line(), "%.60q looks like a note, units or a sum, and not like the other rows; give --notes skip or --notes load",
+				sampledRow(row, 0).text())
+		default:
+			f.skip()
+		}
+	}
+}
+
+func (f *noteFilter) skip() {
+	if f.skipped++; f.skipped <= reportedNotes {
+		f.table.note("skipped line %d as a note or a row of totals", f.line())
+	}
+}
+
+func (f *noteFilter) isNote(cells []cell) bool {
+	first := cells[0].text
+	if len(cells) > 1 && len(first) <= len("average:") && len(first) > 2 && first[0] > '9' && isSummary(first) {
+		return f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 })
+	}
+	if !f.leading && !f.mayBeNote(cells) {
+		return false
+	}
+	row := sampledRow(cells, 0)
+	count, _ := row.filled()
+	label := false
+	for i, traits := range f.traits {
+		text := row.cell(i)
+		switch {
+		case isMissing([]byte(text)):
+		case traits.holds != nil && (traits.holds(text) || isCensored(text)):
+			return false
+		case traits.holds != nil && (count == 1 && len(f.traits) > 1 || indexOfName(f.names(), text) >= 0):
+			label = true
+		case !traits.spaced && (strings.Count(text, " ") > 1 || strings.Contains(text, ": ") || traits.holds != nil && strings.Contains(text, " ")):
+			label = true
+		}
+	}
+	if seen := weigh(row, f.body); f.leading && len(f.traits) > 1 && seen.overValues > 0 && seen.alike+seen.values == 0 {
+		return true
+	}
+	return label
+}
+
+// mayBeNote is a quick test that nearly every row of data fails.
+func (f *noteFilter) mayBeNote(cells []cell) bool {
+	first, second := cells[0].text, cellAt(cells, 1).text
+	return len(first) == 0 || len(second) == 0 && len(f.traits) > 1 ||
+		!f.traits[0].spaced && bytes.IndexByte(first, ' ') >= 0 && first[len(first)-1] != '|' ||
+		len(f.traits) > 1 && !f.traits[1].spaced && bytes.IndexByte(second, ' ') >= 0 ||
+		slices.ContainsFunc(f.names(), func(name string) bool { return len(name) == len(first) && strings.EqualFold(name, string(first)) })
+}
+
+func isSummary(text []byte) bool {
+	text = bytes.TrimSuffix(text, []byte(":"))
+	return slices.ContainsFunc(summaries, func(word string) bool { return len(word) == len(text) && strings.EqualFold(word, string(text)) })
+}
