@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -25,7 +26,13 @@ const tuplesToDrop = 8
 func startDrops(r *Run) (audit func()) {
 	d := &drops{Run: r}
 	r.repeat(1, d.round)
-	return d.audit
+	kept := r.plain[0].in(r.plain[0].space + "-kept")
+	kept.insist("create space", kept.space, func(ctx context.Context) (any, error) { return kept.CreateSpace(ctx, kept.space, nil) })
+	r.repeat(1, func() { d.emptyTwice(kept) })
+	return func() {
+		kept.insist("drop space", kept.space, func(ctx context.Context) (any, error) { return nil, kept.DropSpace(ctx, kept.space) })
+		d.audit()
+	}
 }
 
 func (d *drops) round() {
@@ -54,7 +61,18 @@ func (d *drops) round() {
 			return
 		}
 	}
+	var rival sync.WaitGroup
+	if !emptying && oneIn(2) {
+		other := pick(d.plain).in(c.space)
+		rival.Go(func() {
+			other.insist("empty space", c.space, unlessGone(func(ctx context.Context) (any, error) { return nil, other.EmptySpace(ctx, c.space) }))
+		})
+	}
 	c.insist(op, c.space, unlessGone(send))
+	rival.Wait()
+	if !emptying && slices.ContainsFunc(d.list(), func(s shardline.SpaceInfo) bool { return s.Name == c.space }) {
+		d.Violate(verdict.Linearizable, "the space %s is listed after it was dropped", c.space)
+	}
 	reader, anyTuple := d.anyGateway([]*client{c}), shardline.Pattern{shardline.Int}
 	var f found
 	s, answered := reader.read("rdp", anyTuple, unlessGone(func(ctx context.Context) (any, error) {
@@ -65,6 +83,19 @@ func (d *drops) round() {
 	}
 	if emptying {
 		c.insist("drop space", c.space, unlessGone(func(ctx context.Context) (any, error) { return nil, c.DropSpace(ctx, c.space) }))
+	}
+}
+
+// emptyTwice gives a space a new ID and a tuple, and then empties it through a gateway that may
+// be cut off, and so may remember an old ID.
+func (d *drops) emptyTwice(c *client) {
+	const patience = 3 * time.Second
+	c.insist("empty space", c.space, func(ctx context.Context) (any, error) { return nil, c.EmptySpace(ctx, c.space) })
+	c.insist("out", c.space, unlessGone(func(ctx context.Context) (any, error) { return nil, c.Out(ctx, shardline.Tuple{0}) }))
+	other := d.anyGateway([]*client{c})
+	s, err := other.try(patience, "empty space", c.space, func(ctx context.Context) (any, error) { return nil, other.EmptySpace(ctx, c.space) })
+	if err == nil && d.count(c) > 0 {
+		d.Violate(verdict.Linearizable, "client %d emptied %s during %v, and its tuple is still there", other.number, c.space, s)
 	}
 }
 
@@ -79,22 +110,29 @@ func unlessGone(do request) request {
 	}
 }
 
-func (d *drops) hasBegun(c *client) bool {
+func (d *drops) hasBegun(c *client) bool { return d.count(c) < tuplesToDrop }
+
+// count is zero for a space that has gone.
+func (d *drops) count(c *client) int {
 	var counts shardline.Counts
 	c.insist("count", c.space, unlessGone(func(ctx context.Context) (_ any, err error) {
 		counts, err = c.Count(ctx, shardline.Pattern{shardline.Int})
 		return counts, err
 	}))
-	return counts.Waiting < tuplesToDrop
+	return int(counts.Waiting)
 }
 
-func (d *drops) stillListed(spaces []shardline.SpaceInfo) []shardline.SpaceInfo {
+func (d *drops) list() (listed []shardline.SpaceInfo) {
 	c := pick(d.plain)
-	var listed []shardline.SpaceInfo
 	c.insist("list spaces", nil, func(ctx context.Context) (_ any, err error) {
 		listed, err = c.Spaces(ctx)
 		return len(listed), err
 	})
+	return listed
+}
+
+func (d *drops) stillListed(spaces []shardline.SpaceInfo) []shardline.SpaceInfo {
+	listed := d.list()
 	return slices.DeleteFunc(spaces, func(s shardline.SpaceInfo) bool {
 		return !slices.ContainsFunc(listed, func(other shardline.SpaceInfo) bool { return other.ID == s.ID })
 	})

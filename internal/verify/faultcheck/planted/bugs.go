@@ -21,6 +21,7 @@ var Bugs = slices.Concat(
 	httpapiBugs,
 	leaderBugs,
 	machineBugs,
+	memberBugs,
 	startBugs,
 	storeBugs,
 	versionBugs,

@@ -64,6 +64,16 @@ var gatewayBugs = []Bug{
 		faults: "", flags: []string{"--workloads=contests"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
+		Name:   "drop-loses-to-an-empty",
+		edits:  []edit{{"internal/core/gateway/drops.go", "case emptied && t.Name == admin.DropSpace:", "case emptied && false:"}},
+		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.Linearizable},
+	},
+	{
+		Name:   "cached-space-id-believed",
+		edits:  []edit{{"internal/core/gateway/spaces.go", "	probe := &command", "	t.reply(&wire.Reply{Space: space.ID})\n	probe := &command"}},
+		faults: "isolate", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.Linearizable},
+	},
+	{
 		Name:   "abandoned-drop-stays",
 		edits:  []edit{{"internal/core/gateway/drops.go", "g.ticks%resumeDropsEvery != 0 ||", "true ||"}},
 		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.NoLeftovers},

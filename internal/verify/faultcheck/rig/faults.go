@@ -51,6 +51,8 @@ var faults = map[string]fault{
 	"moved-folder":    movedFolder,
 	"running-copy":    runningCopy,
 	"add-and-drain":   addAndDrain,
+	"hasty-operators": hastyOperators,
+	"usurp":           usurp,
 	"replace":         replace,
 	"stay-dead":       stayDead,
 	"readdress":       readdress,

@@ -27,6 +27,7 @@ const (
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"
+	CopiesKept   Promise = "no-copy-spent"
 	NoFailure    Promise = "no-failed-request"
 	NoCrash      Promise = "no-crash"
 	WholeBackup  Promise = "whole-backup"

@@ -1,0 +1,27 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+var copySpent = []verdict.Promise{verdict.CopiesKept}
+
+var memberBugs = []Bug{
+	{
+		Name:   "drain-believes-the-plan",
+		edits:  []edit{{"internal/core/cluster/status.go", "range c.state.Groups[i].Holders() {", "range c.state.Groups[i].Voters {"}},
+		faults: "hasty-operators", breaks: copySpent,
+	},
+	{
+		Name: "half-drained-node-removed",
+		edits: []edit{
+			{"internal/tools/operator/operator.go", " || member.Replicas > 0):", "):"},
+			{"internal/tools/operator/operator.go", "member.State != admin.Active && member.Replicas == 0 {", "command == admin.RemoveNode {"},
+		},
+		faults: "hasty-operators", breaks: copySpent,
+	},
+	{
+		// With a node to spare, the replicas would be rebuilt there.
+		Name:   "moved-voter-dropped-before-the-copy",
+		edits:  []edit{{"internal/core/cluster/steer.go", "return m.voters+m.readyLearners > len(m.want.Voters)", "return true"}},
+		faults: "usurp", flags: []string{"--nodes=3"}, breaks: copySpent,
+	},
+}
