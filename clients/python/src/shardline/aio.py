@@ -205,7 +205,7 @@ class Space:
 
     async def drop_space(self, name: str, *, timeout: float | None = None) -> None:
         found = await self._run(_operations.lookup(name), timeout)
-        await self._run(_operations.admin("space.drop", {"id": found}), timeout)
+        await self._run(_operations.admin("space.drop", {"id": found, "name": name}), timeout)
 
     async def empty_space(self, name: str, *, timeout: float | None = None) -> None:
         found = await self._run(_operations.lookup(name), timeout)

@@ -1,0 +1,39 @@
+# When a node may go
+
+The problem: three scripts against the first release each lost a shard to one failure. `node drain` exited with 0 in the middle of a copy,
+`node remove` accepted a node that still held 16 replicas, and two moved nodes were dropped before the empty ones at their old addresses had
+anything. Each had judged from a plan or a label: the catalog's wanted voters, the state "draining", the state "replaced".
+
+## What counts as costing a copy
+
+Read literally, every move costs one, since four voters become three. The options, weighed on paper:
+
+| A voter may go when | Verdict |
+|---|---|
+| There are more voters than wanted | The release's rule. A successor that died just after its promotion still counted. |
+| A full set of the others is caught up | A drain could never end while an unrelated replica is down and there is no spare, though the move loses nothing. |
+| Its own successor has caught up and still answers | Chosen. A successor is a wanted replica added since the last move ended. |
+
+A replaced voter used to go at once, as worthless. But a silent node may only be moving, so it now waits for its successor's copy like a removed
+one. That rule had a flaw of its own: one ready learner let every given-up voter go. It now counts one for one.
+
+## What a command may believe
+
+The catalog's `Settle` is a leader's word that a committed membership equals the plan, so "no group holds this node" is the right test, and it
+covers the catalog's own group, which the old drain left out. Reading the code showed four ways in which that could be false or become so.
+None was reproduced first.
+
+- The leader alone had applied the removal. If it then died and the old node was wiped, two of what they took for four voters remained.
+  A leader now waits until a majority has applied it.
+- A plan made before the drain could be applied after it. The catalog's leader drops such plans. Doing it in `Apply` would have made released
+  replicas disagree with new ones.
+- A new leader steered after any news of the catalog, which could be a late message. It now makes a linearizable read, and only if there is something to do.
+- A deposed leader could settle with old members. Its report is ignored once a later leader is known.
+
+`remove` now waits for dead nodes too. A node that does not answer may be paused, and an operator who sees 0 wipes it.
+
+## What the simulation found
+
+It counts, in each committed membership, the replicas that have ever had a copy. Counting only those that have one now would blame a leader for a disk
+that was wiped a millisecond before. Seed 261 of the first 400 broke my first version: a silent voter made way for a learner, the plan changed, and the
+learner was dismissed as having no vote. A learner now stays while the group is short of voters.
