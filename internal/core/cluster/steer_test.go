@@ -105,3 +105,28 @@ func TestAMovedNodeKeepsItsVoteUntilTheOneAtItsOldAddressHasACopy(t *testing.T) 
 	r.leader.Kill()
 	assert.EqualValues(t, 2, r.count(0))
 }
+
+// The successor is the only voter left, and must not wake up believing that it is one of two.
+func TestADrainEndsOnlyOnceTheNewMembershipIsOnDisk(t *testing.T) {
+	r := shardRoles{rig: found(t, 3, cluster.Config{Shards: 1, Replicas: 1})}
+	r.Run(5 * time.Second)
+	r.count(0)
+	r.leaving = r.rig.leader(0)
+	for _, n := range r.nodes {
+		if _, keepsCatalog := n.Replica(1); keepsCatalog {
+			r.leader = n
+		} else if n != r.leaving {
+			r.spare = n
+		}
+	}
+	r.drain()
+	require.True(t, r.RunUntil(10*time.Second, func() bool {
+		status, _ := r.spare.Replica(0)
+		return status.Leading && len(status.Members) == 1
+	}))
+	r.spare.Disk.Stuck++
+	r.Run(3 * time.Second)
+	assert.Positive(t, r.holding(r.leaving))
+	r.spare.Disk.Stuck--
+	r.within(5*time.Second, "it is drained", func() bool { return r.holding(r.leaving) == 0 })
+}

@@ -43,7 +43,7 @@ type follower struct {
 	silent int
 	// owed is set until the last heartbeat is answered.
 	owed bool
-	// doubtful is set while a restart would have it vouched for. It must not become a voter
+	// doubtful is set while a restart would have it vouched for, or forget its members. It must not become a voter
 	// then: with a dead voter beside it, too few sound ones would be left to do that.
 	doubtful bool
 	// stateless is set while it needs a snapshot although it has the log; see repair.go.
