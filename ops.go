@@ -2,6 +2,7 @@ package shardline
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -128,7 +129,7 @@ func (c *Client) Wait(ctx context.Context, p Pattern) error {
 }
 
 // Requeue puts the parked jobs that match back in the bag with a clean record, and
-// returns how many it moved, also after an error.
+// returns how many it moved. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
 	// Counting first ends the loop even if workers park the jobs again at once.
 	counts, err := c.Count(ctx, p)
@@ -140,6 +141,10 @@ func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
 			break
 		}
 		moved += int(reply.Count)
+	}
+	if err != nil && moved > 0 {
+		// The error's own code could promise that nothing changed.
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after putting back %d jobs: %v", moved, err), ctx.Err())
 	}
 	return moved, err
 }

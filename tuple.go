@@ -47,6 +47,14 @@ const (
 	Bool   = tuple.Bool
 )
 
+func parsePattern(p Pattern) (*tuple.Pattern, error) {
+	encoded, err := tuple.Append(nil, p...)
+	if err != nil {
+		return nil, err
+	}
+	return tuple.ParsePattern(encoded)
+}
+
 // encoder lays the encoded parts of one request end to end in reused memory. After
 // an error it encodes nothing more.
 type encoder struct {

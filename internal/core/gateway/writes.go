@@ -17,7 +17,8 @@ func (t *task) out() {
 	answered := func(a *command.Answer) {
 		if a.Outcome.Status == command.Done {
 			stored = true
-		} else if refusal == nil {
+		} else if refusal == nil || a.Outcome.Code == string(errcode.OutcomeUnknown) {
+			// One shard's refusal must not speak for another that may have stored its tuples.
 			refusal = new(a.Outcome)
 		}
 		switch pending--; {

@@ -55,11 +55,16 @@ func serves(bag admin.Bag, wanted *tuple.Pattern) bool {
 
 func size(bag admin.Bag) uint64 { return bag.Waiting + bag.Claimed + bag.Done + bag.Parked }
 
+// Served reports whether the list shows a bag that has a job of this pattern, or has had one finished.
+func Served(all admin.Bags, space uint64, wanted *tuple.Pattern) bool {
+	return slices.ContainsFunc(all.Bags, func(bag admin.Bag) bool { return bag.Space == space && serves(bag, wanted) })
+}
+
 // NeverServed points out the space's largest bag, if the list is whole and shows that no
 // bag has a job of this pattern or has had one finished. Otherwise it is empty.
 func NeverServed(all admin.Bags, space admin.Space, wanted *tuple.Pattern) (advice string) {
 	bags := slices.DeleteFunc(slices.Clone(all.Bags), func(bag admin.Bag) bool { return bag.Space != space.ID || size(bag) == 0 })
-	if all.Cut || len(all.Missing) > 0 || len(bags) == 0 || slices.ContainsFunc(bags, func(bag admin.Bag) bool { return serves(bag, wanted) }) {
+	if all.Cut || len(all.Missing) > 0 || len(bags) == 0 || Served(all, space.ID, wanted) {
 		return ""
 	}
 	largest := slices.MaxFunc(bags, func(a, b admin.Bag) int { return cmp.Compare(size(a), size(b)) })

@@ -19,7 +19,7 @@ func (f *clientFlags) connect(ctx context.Context) (*shardline.Client, error) {
 	ctx, cancel := f.waiting(ctx)
 	defer cancel()
 	return shardline.Connect(ctx, f.addrs,
-		shardline.WithSpace(f.space), shardline.WithToken(f.token), shardline.WithCredentials(f.credentials))
+		shardline.WithSpace(cmp.Or(f.space, admin.DefaultSpace)), shardline.WithToken(f.token), shardline.WithCredentials(f.credentials))
 }
 
 // deadline is clientFlags.bounded or clientFlags.waiting.

@@ -19,8 +19,8 @@ const explainAfter = 5 * time.Second
 
 // explain names the two mistakes that leave a pattern waiting for ever: an interrupted
 // load, and tuples of other types. For a worker that has ended, tuples of other names count
-// too. It reports whether it found such tuples. It is only a hint, so it keeps its own errors.
-func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended bool) (mismatched bool) {
+// too. It is only a hint, so it keeps its own errors.
+func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended bool) {
 	_ = f.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 		ctx, cancel := context.WithTimeout(ctx, bagsWait)
 		defer cancel()
@@ -39,11 +39,9 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended 
 		}
 		if advice != "" {
 			cmd.PrintErrln("shardline:", advice)
-			mismatched = true
 		}
 		return err
 	})
-	return mismatched
 }
 
 // explainLater explains once, unless it is stopped first.

@@ -162,8 +162,8 @@ func status(s *shell) {
 	s.untilPrints(`Nothing matches ("typed", ?int) in `+s.space+`, because the tuples there are ("typed", ?float)`, "status")
 	waiter.kill()
 	worker := s.start("work", `("typed", ?int)`, "--until-done", "--", "true")
-	worker.exits(1)
-	require.Contains(s, worker.stderr.String(), `the tuples there are ("typed", ?float)`)
+	worker.exits(4)
+	require.Contains(s, worker.stderr.String(), `such as ("typed", 1.5)`)
 	require.Contains(s, s.ok("status", "--space", "absent"), "3 of 3 nodes are up")
 
 	watcher := s.command("sh", "-c", "exec shardline status --watch --interval 100ms > watch.txt").start()

@@ -62,3 +62,12 @@ func newRequeueCommand() *cobra.Command {
 		})
 	})
 }
+
+// countParked tells of the parked jobs of a campaign that has ended, since their results are missing.
+func countParked(ctx context.Context, cmd *cobra.Command, client *shardline.Client, pattern *tuple.Pattern) (int64, error) {
+	counts, err := client.Count(ctx, valuesOf(pattern.Encoded))
+	if counts.Parked > 0 {
+		cmd.PrintErrf("shardline: the campaign is over, with %s parked; 'shardline parked list' shows why\n", plural(int(counts.Parked), "job"))
+	}
+	return counts.Parked, err
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +63,15 @@ func newWaitCommand() *cobra.Command {
 			if err := client.Wait(ctx, valuesOf(pattern.Encoded)); err != nil {
 				return err
 			}
-			return flags.report(cmd, struct{}{}, "")
+			parked, err := countParked(ctx, cmd, client, pattern)
+			if err != nil {
+				return err
+			}
+			// Other workers may be busy with such tuples, so they are no error here.
+			if err := client.CheckNoneLeft(ctx, valuesOf(pattern.Encoded)); errors.Is(err, shardline.ErrJobsLeft) {
+				cmd.PrintErrln("shardline:", err)
+			}
+			return flags.report(cmd, map[string]int64{"parked": parked}, "")
 		})
 	})
 }

@@ -57,6 +57,9 @@ flood) yes;;
 retry) [ "$SHARDLINE_FAILURES" = 1 ];;
 esac`)
 	s.prints(`{"finished":1,"failed":9,"parked":4,"released":0,"lost":0}`, "work", jobs, "--until-done", "--tries", "2", "--json", "--", program)
+	waiter := s.start("wait", jobs, "--json")
+	require.JSONEq(s, `{"parked":4}`, waiter.exits(0))
+	require.Contains(s, waiter.stderr.String(), "4 jobs parked")
 	s.prints(`("result", 5)`, "scan", `("result", ?int)`)
 	for id, cause := range map[int]string{1: `(?s)exit status 7.*4999\s+5000$`, 2: "line 2 of its output", 3: "printed more than", 4: "holds a NUL"} {
 		require.Regexp(s, cause, s.ok("parked", "list", fmt.Sprintf(`("job", %d, ?string)`, id)))
@@ -101,15 +104,23 @@ func badProgram(s *shell) {
 }
 
 func wrongPattern(s *shell) {
-	s.ok("work", jobs, "--until-done", "--", "true")
-	s.ok("out", `("job", 1.5, "a")`)
-	s.fails(1, `the tuples there are ("job", ?float, ?string)`, "work", jobs, "--until-done", "--", "true")
-	s.fails(1, `Its largest bag is ("job", ?float, ?string)`, "work", `("jobs", ?float, ?string)`, "--until-done", "--", "true")
-	s.fails(1, "No job has matched", "work", `(?, ?int)`, "--until-done", "--", "true")
+	s.ok("out", `("job", "1", "a")`, `("late", 1)`)
+	// Each of these waits half a minute for a first job.
+	waiting := map[string]*process{}
+	for pattern, advice := range map[string]string{
+		jobs:                        `the tuples there are ("job", ?string, ?string)`,
+		`("jobs", ?float, ?string)`: "Its largest bag is",
+		`(?, ?float)`:               "No job has matched",
+	} {
+		waiting[advice] = s.start("work", pattern, "--until-done", "--", "true")
+	}
 	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
-	s.ok("out", `("job", 1, "a")`)
-	s.ok("work", jobs, "--until-done", "--", "true")
-	s.ok("work", jobs, "--until-done", "--", "true")
+	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
+	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
+	for advice, worker := range waiting {
+		require.Empty(s, worker.exits(1))
+		require.Contains(s, worker.stderr.String(), advice)
+	}
 }
 
 func examplePath(t testing.TB, name string) string {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 const (
@@ -24,10 +27,12 @@ const (
 	// signalSkew is how much later than its programs a worker may get a signal that a
 	// scheduler sends to all of them.
 	signalSkew = 250 * time.Millisecond
+	// drainWait is how long the last error output may take to arrive while a daemon keeps the pipe open.
+	drainWait  = 250 * time.Millisecond
 	causeBytes = 512
 )
 
-// jobFailure is an error of one job, not of the worker. It counts as a try.
+// jobFailure is why a program failed, with the end of its error output.
 type jobFailure struct {
 	cause  string
 	stderr []byte
@@ -40,50 +45,57 @@ func (f *jobFailure) Error() string {
 	return strings.TrimSpace(strings.ToValidUTF8(cause+"\n"+string(tail), ""))
 }
 
-// run runs the program on one job, in a process group that does not outlive it.
-func (w *worker) run(working context.Context, claim *shardline.Claim, slot int) (effects shardline.Effects, err error) {
+// run runs the program on one job, in a process group that does not outlive it, and returns its results.
+func (w *worker) run(working context.Context, job shardline.Tuple) (results []shardline.Tuple, err error) {
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
 	if w.TimeLimit > 0 {
 		timer := time.AfterFunc(w.TimeLimit, func() { cancel(fmt.Errorf("it ran past the time limit of %v", w.TimeLimit)) })
 		defer timer.Stop()
 	}
-	arguments, err := arguments(claim.Tuple)
+	fields := fieldsOf(job)
+	arguments, err := arguments(fields)
 	if err != nil {
-		return effects, err
+		return nil, err
 	}
-	stdout, stderr := &cappedOutput{stop: cancel}, &outputTail{echo: w.Log}
+	stderr, err := newErrorOutput(w.Log)
+	if err != nil {
+		return nil, shardline.Abort(err)
+	}
+	stdout := &cappedOutput{stop: cancel}
 	cmd := exec.CommandContext(ctx, w.Command[0], slices.Concat(w.Command[1:], arguments)...)
-	cmd.Env = append(slices.Clip(w.Env), fmt.Sprint("SHARDLINE_SLOT=", slot), fmt.Sprint("SHARDLINE_FAILURES=", claim.Failures))
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr, cmd.WaitDelay = stdout, stderr, processAttributes(), killGrace
+	cmd.Env = append(slices.Clip(w.Env),
+		fmt.Sprint("SHARDLINE_SLOT=", shardline.SlotOf(ctx)), fmt.Sprint("SHARDLINE_FAILURES=", shardline.ClaimOf(ctx).Failures))
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr, cmd.WaitDelay = stdout, stderr.pipe, processAttributes(), killGrace
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
-	switch err := cmd.Start(); {
+	err = cmd.Start()
+	_ = stderr.pipe.Close() // the program has its own copy
+	switch {
 	case errors.Is(err, syscall.E2BIG):
-		return effects, &jobFailure{cause: "its fields are too long to be a program's arguments"}
+		return nil, errors.New("its fields are too long to be a program's arguments")
 	case errors.Is(err, syscall.ENOEXEC):
-		return effects, fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err)
+		return nil, shardline.Abort(fmt.Errorf("%w; a script starts with a line such as #!/bin/sh", err))
 	case err != nil:
-		return effects, err
+		return nil, shardline.Abort(err)
 	}
 	err = cmd.Wait()
+	stopped := ctx.Err() != nil
 	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // the group is usually empty by now
+	tail := stderr.tail()
 	switch {
-	case err != nil && ctx.Err() != nil, stdout.overflowed:
+	case err != nil && stopped, stdout.overflowed:
 		err = context.Cause(ctx)
 	case errors.Is(err, exec.ErrWaitDelay):
-		err = errors.New("it ended while a process that it started still had its output open")
+		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
 	case err == nil:
-		effects, err = w.parse(stdout.text)
+		results, err = readOutput(&w.Config, fields, stdout.text)
 	case stoppedBySignal(cmd):
-		select {
-		case <-working.Done():
-		case <-time.After(signalSkew):
-		}
+		pace.Sleep(working, signalSkew)
 	}
 	if err != nil {
-		return effects, &jobFailure{err.Error(), stderr.text}
+		return nil, &jobFailure{err.Error(), tail}
 	}
-	return effects, nil
+	return results, nil
 }
 
 func stoppedBySignal(cmd *exec.Cmd) bool {
@@ -91,33 +103,15 @@ func stoppedBySignal(cmd *exec.Cmd) bool {
 	return code == -1 || code == 128+int(syscall.SIGTERM) || code == 128+int(syscall.SIGINT)
 }
 
-func arguments(job shardline.Tuple) (arguments []string, err error) {
-	encoded, err := tuple.Append(nil, job...)
-	if err != nil {
-		return nil, err
-	}
-	for i, field := range tuple.Fields(encoded, nil) {
+func arguments(job []tuple.Field) (arguments []string, err error) {
+	for i, field := range job {
 		text := notation.AppendPlain(nil, &field)
 		if bytes.IndexByte(text, 0) >= 0 {
-			return nil, &jobFailure{cause: fmt.Sprintf("field %d holds a NUL, which an argument cannot", i)}
+			return nil, fmt.Errorf("field %d holds a NUL, which an argument cannot", i)
 		}
 		arguments = append(arguments, string(text))
 	}
 	return arguments, nil
-}
-
-// parse reads one tuple from each line that is not blank.
-func (w *worker) parse(output []byte) (effects shardline.Effects, err error) {
-	number := 0
-	for line := range bytes.Lines(output) {
-		if number++; len(bytes.TrimSpace(line)) == 0 {
-			continue
-		}
-		if err := w.Rules.Apply(&effects, bytes.TrimSpace(line)); err != nil {
-			return effects, fmt.Errorf("line %d of its output: %w (messages belong on standard error)", number, err)
-		}
-	}
-	return effects, nil
 }
 
 // cappedOutput stops a program that prints more than a finish could carry.
@@ -136,15 +130,47 @@ func (o *cappedOutput) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// outputTail passes output on and keeps its end.
-type outputTail struct {
+// errorOutput passes a program's error output on and keeps its end. It has its own pipe,
+// because exec would wait for every process that inherits one, such as a daemon.
+type errorOutput struct {
+	pipe   *os.File // the end for the program
+	log    io.Writer
+	closed chan struct{}
+
+	mu   sync.Mutex
 	text []byte
-	echo io.Writer
 }
 
-func (o *outputTail) Write(b []byte) (int, error) {
-	_, _ = o.echo.Write(b) // a full log must not fail the job
+func newErrorOutput(log io.Writer) (*errorOutput, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	o := &errorOutput{pipe: writer, log: log, closed: make(chan struct{})}
+	go func() {
+		defer close(o.closed)
+		defer reader.Close()
+		_, _ = io.Copy(o, reader) // error output is only for people to read
+	}()
+	return o, nil
+}
+
+func (o *errorOutput) Write(b []byte) (int, error) {
+	o.mu.Lock()
 	o.text = append(o.text, b...)
 	o.text = slices.Delete(o.text, 0, max(0, len(o.text)-limits.ErrorBytes))
+	o.mu.Unlock()
+	_, _ = o.log.Write(b) // a full log must not fail the job
 	return len(b), nil
+}
+
+// tail returns the end of the output of a program that has exited.
+func (o *errorOutput) tail() []byte {
+	select {
+	case <-o.closed:
+	case <-time.After(drainWait):
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clone(o.text)
 }

@@ -1,43 +1,45 @@
-// Package worker runs a program once for each job that it claims.
+// Package worker runs a program once for each job, as the handler of the Go library's loop.
 package worker
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// lastCallWait is how long a worker that was told to stop tries to end its claims.
-const lastCallWait = 10 * time.Second
-
-// retryPause follows a refusal that will pass.
-const retryPause = time.Second
+const (
+	// lastCallWait is how long a worker that was told to stop goes on merging its results.
+	lastCallWait = 10 * time.Second
+	// hintWait bounds the requests that only serve a warning.
+	hintWait = 2 * time.Second
+)
 
 // Config says which jobs to claim and what to run.
 type Config struct {
+	// Space is the name of the client's space.
+	Space   string
 	Pattern shardline.Pattern
-	Claim   []shardline.Option
+	// Options are passed to [shardline.Client.Work].
+	Options []shardline.Option
 	// Command is the program and the arguments that come before the job's fields.
 	Command []string
 	Env     []string
 	Rules   Rules
-	Slots   int
-	// TimeLimit bounds one job, and IdleLimit a time with no job at all. 0 is no limit.
-	TimeLimit, IdleLimit time.Duration
-	// UntilDone ends the worker once no job is waiting, claimed or being loaded.
-	UntilDone bool
+	// Results are the shapes that the program may print. With none, it may print any.
+	Results []*tuple.Pattern
+	// TimeLimit bounds one job. 0 is no limit.
+	TimeLimit time.Duration
 	// Log gets the programs' error output and a line for each job that did not finish.
 	Log io.Writer
 }
@@ -53,166 +55,109 @@ type Totals struct {
 
 type worker struct {
 	Config
-	client *shardline.Client
-	idle   *time.Timer // runs while no job does
+	merger *Merger
+	shapes shapes
 
-	mu      sync.Mutex
-	totals  Totals
-	running int
+	mu     sync.Mutex
+	totals Totals
 }
 
-var errDone = errors.New("the campaign is over")
-
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
-// until a limit of its Config or an error ends it.
+// until the loop ends by itself.
 func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error) {
 	if _, err := exec.LookPath(c.Command[0]); err != nil {
 		return Totals{}, err
 	}
-	w := &worker{Config: c, client: client}
-	group, working := errgroup.WithContext(ctx)
-	// When claiming ends, jobs that are running go on.
-	claiming, stopClaiming := context.WithCancelCause(working)
-	defer stopClaiming(nil)
-	errIdle := errcode.New(errcode.Timeout, "no job came for %v", c.IdleLimit)
-	if c.IdleLimit > 0 {
-		w.idle = time.AfterFunc(c.IdleLimit, func() { stopClaiming(errIdle) })
-		defer w.idle.Stop()
-	}
-	if c.UntilDone {
-		group.Go(func() error {
-			err := client.Wait(claiming, c.Pattern)
-			if claiming.Err() != nil {
-				return nil
-			}
-			stopClaiming(errDone)
-			return err
-		})
-	}
-	for slot := range c.Slots {
-		group.Go(func() error { return w.serve(claiming, working, slot) })
-	}
-	if err := group.Wait(); err != nil || !errors.Is(context.Cause(claiming), errIdle) {
-		return w.totals, err
-	}
-	return w.totals, errIdle
-}
-
-// serve runs one job after another.
-func (w *worker) serve(claiming, working context.Context, slot int) error {
-	ending, cancel := pace.Outlive(working, killGrace+lastCallWait)
+	w := &worker{Config: c, merger: NewMerger(client, c.Rules)}
+	ending, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
-	for claiming.Err() == nil {
-		claim, err := w.client.Claim(claiming, w.Pattern, w.Claim...)
-		switch {
-		case err == nil:
-			w.count(&w.running, 1)
-			for claim != nil {
-				claim, err = w.do(working, ending, claim, slot)
-			}
-			w.count(&w.running, -1)
-		case claiming.Err() != nil:
-			return nil
-		case passing(err):
-			err = nil
-			pace.Sleep(claiming, retryPause)
+	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
+		return w.handle(ctx, ending, job)
+	}
+	observer := shardline.WithObserver(func(report shardline.JobReport) {
+		if w.record(report); report.Outcome == shardline.JobFinished {
+			w.merger.Follow(ending)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
+	err := client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
+	w.compareShapes(ending, client)
+	return w.totals, cmp.Or(err, w.merger.Settle(ending))
 }
 
-// passing reports whether an error says nothing about the request, so that it is worth repeating.
-func passing(err error) bool {
-	return errors.Is(err, shardline.ErrOverloaded) || errors.Is(err, shardline.ErrDiskFull)
-}
-
-// do runs a job until working ends, and ends its claim by the time that ending does.
-// It returns the next job, if the finish claimed one.
-func (w *worker) do(working, ending context.Context, claim *shardline.Claim, slot int) (next *shardline.Claim, err error) {
-	effects, err := w.run(working, claim, slot)
-	if err == nil {
-		next, err = w.finish(working, ending, claim, effects)
+// compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.
+func (w *worker) compareShapes(ctx context.Context, client *shardline.Client) {
+	if len(w.shapes.first) == 0 {
+		return
 	}
-	if err == nil {
-		w.count(&w.totals.Finished, 1)
-		return next, nil
+	ctx, cancel := context.WithTimeout(ctx, hintWait)
+	defer cancel()
+	spaces, _ := client.Spaces(ctx)
+	own := slices.IndexFunc(spaces, func(space shardline.SpaceInfo) bool { return space.Name == w.Space })
+	if own < 0 {
+		return
 	}
-	if err = w.giveUp(working, ending, claim, err); errors.Is(err, shardline.ErrClaimLost) {
-		w.count(&w.totals.Lost, 1)
-		w.logf(claim, "its lease ran out, so it was given to another worker")
-		return nil, nil
-	}
-	return nil, err
-}
-
-// giveUp ends the claim of a job that cause kept from finishing.
-func (w *worker) giveUp(working, ending context.Context, claim *shardline.Claim, cause error) error {
-	switch failure, failed := errors.AsType[*jobFailure](cause); {
-	case errors.Is(cause, shardline.ErrClaimLost), errors.Is(cause, shardline.ErrOutcomeUnknown):
-		return cause
-	case failed && working.Err() == nil:
-		return w.fail(ending, claim, failure)
-	}
-	if err := claim.Release(ending); err != nil {
-		return err
-	}
-	if w.count(&w.totals.Released, 1); working.Err() != nil {
-		return nil
-	}
-	return cause
-}
-
-// finish keeps a job's results while the cluster has no room for them.
-func (w *worker) finish(working, ending context.Context, claim *shardline.Claim, effects shardline.Effects) (next *shardline.Claim, err error) {
-	for tries := 0; ; tries++ {
-		if working.Err() == nil {
-			next, err = claim.FinishAndTryClaim(ending, effects)
-		} else {
-			err = claim.Finish(ending, effects)
-		}
-		switch {
-		case errors.Is(err, shardline.ErrInvalid), errors.Is(err, shardline.ErrTooLarge), errors.Is(err, shardline.ErrOverflow):
-			return nil, &jobFailure{cause: "its results were refused: " + err.Error()}
-		case !passing(err) || working.Err() != nil:
-			return next, err
-		case tries == 0:
-			w.logf(claim, "waiting to write its results: %v", err)
-		}
-		pace.Sleep(working, retryPause)
+	bags, _ := client.Bags(ctx)
+	for _, warning := range w.shapes.compare(bags, spaces[own].ID, tuple.MustParsePattern(encode(w.Pattern))) {
+		_, _ = fmt.Fprintln(w.Log, "shardline:", warning)
 	}
 }
 
-func (w *worker) fail(ctx context.Context, claim *shardline.Claim, failure *jobFailure) error {
-	parked, err := claim.Fail(ctx, failure.Error())
+// handle runs the program until working ends, and turns its output into effects.
+func (w *worker) handle(working, ending context.Context, job shardline.Tuple) (shardline.Effects, error) {
+	results, err := w.run(working, job)
 	if err != nil {
-		return err
+		return shardline.Effects{}, err
 	}
-	if w.count(&w.totals.Failed, 1); parked {
-		w.count(&w.totals.Parked, 1)
-		w.logf(claim, "try %d failed, and the job is parked: %s", claim.Failures+1, failure.cause)
-	} else {
-		w.logf(claim, "try %d failed: %s", claim.Failures+1, failure.cause)
+	if len(w.Results) == 0 {
+		for _, warning := range w.shapes.note(results) {
+			w.logf(job, "%s", warning)
+		}
 	}
-	return nil
+	w.merger.Widen(ending, results)
+	return w.Rules.Effects(results), nil
 }
 
-func (w *worker) count(counter *int, change int) {
+// record counts and logs what became of a job.
+func (w *worker) record(r shardline.JobReport) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*counter += change
-	switch {
-	case w.idle == nil:
-	case w.running == 0:
-		w.idle.Reset(w.IdleLimit)
-	default:
-		w.idle.Stop()
+	// The lines after the first are the program's error output, which the log has had.
+	cause, _, _ := strings.Cut(fmt.Sprint(r.Err), "\n")
+	switch r.Outcome {
+	case shardline.JobFinished:
+		w.totals.Finished++
+	case shardline.JobFailed:
+		w.totals.Failed++
+		w.logf(r.Job, "try %d failed: %s", r.Failures+1, cause)
+	case shardline.JobParked:
+		w.totals.Failed++
+		w.totals.Parked++
+		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
+	case shardline.JobReleased:
+		if w.totals.Released++; r.Err != nil {
+			w.logf(r.Job, "handed back without counting a try, since the fault may be this worker's: %s", cause)
+		}
+	case shardline.JobLost:
+		w.totals.Lost++
+		w.logf(r.Job, "its lease ran out, so it was given to another worker")
+	case shardline.JobHeldUp:
+		w.logf(r.Job, "waiting to write its results: %s", cause)
 	}
 }
 
-func (w *worker) logf(claim *shardline.Claim, format string, args ...any) {
-	encoded, _ := tuple.Append(nil, claim.Tuple...) // it came from the cluster
-	_, _ = fmt.Fprintf(w.Log, "shardline: %.200s: %s\n", notation.Text(encoded), fmt.Sprintf(format, args...))
+func (w *worker) logf(job shardline.Tuple, format string, args ...any) {
+	_, _ = fmt.Fprintf(w.Log, "shardline: %.200s: %s\n", notation.Text(encode(job)), fmt.Sprintf(format, args...))
 }
+
+// encode encodes a tuple that came from a cluster or a parser, and so is valid.
+func encode(values []any) []byte {
+	encoded, _ := tuple.Append(nil, values...)
+	return encoded
+}
+
+func decode(encoded []byte) shardline.Tuple {
+	values, _, _ := tuple.Decode(encoded) // the caller has checked it
+	return values
+}
+
+func fieldsOf(t shardline.Tuple) []tuple.Field { return tuple.Fields(encode(t), nil) }

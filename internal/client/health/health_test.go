@@ -1,0 +1,147 @@
+package health
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const tries = 5
+
+type job struct {
+	id       uint64
+	bad      bool
+	failures int
+}
+
+type worker struct {
+	*Record
+	// breaksAfter is how many jobs it finishes before it fails all. It is negative for a healthy worker.
+	breaksAfter int
+	holding     *job
+	freeAt      time.Duration
+	stopped     bool
+}
+
+// campaign plays workers against one bag on a simulated clock.
+type campaign struct {
+	bag                       []*job
+	workers                   []*worker
+	jobLength, failLength     time.Duration
+	claimed, parked, finished int64
+	healthyCharged            int
+}
+
+func (c *campaign) add(count int, bad bool) *campaign {
+	for range count {
+		c.bag = append(c.bag, &job{id: uint64(len(c.bag)), bad: bad})
+	}
+	return c
+}
+
+func (c *campaign) hire(count, breaksAfter int) *campaign {
+	for range count {
+		c.workers = append(c.workers, &worker{Record: NewRecord(1), breaksAfter: breaksAfter})
+	}
+	return c
+}
+
+func (w *worker) fails(j *job) bool { return j.bad || w.breaksAfter == 0 }
+
+// play returns how many workers ended with an error.
+func (c *campaign) play(t *testing.T) (stopped int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for steps := 0; len(c.bag) > 0 || c.claimed > 0; steps++ {
+		require.Less(t, steps, 1_000_000, "the campaign never ends")
+		var w *worker
+		for _, other := range c.workers {
+			if !other.stopped && (w == nil || other.freeAt < w.freeAt) {
+				w = other
+			}
+		}
+		if w == nil {
+			break
+		}
+		if w.holding != nil {
+			c.end(w)
+		} else if len(c.bag) == 0 {
+			w.freeAt += c.failLength
+		} else {
+			w.holding, c.bag = c.bag[0], c.bag[1:]
+			c.claimed++
+			length := c.length(w)
+			w.freeAt += length/2 + time.Duration(random.Int64N(int64(length/2)))
+		}
+	}
+	for _, w := range c.workers {
+		if w.stopped || w.Disproved(int64(len(c.bag))+c.parked) {
+			stopped++
+		}
+	}
+	return stopped
+}
+
+func (c *campaign) length(w *worker) time.Duration {
+	if w.fails(w.holding) {
+		return c.failLength
+	}
+	return c.jobLength
+}
+
+func (c *campaign) end(w *worker) {
+	j, took := w.holding, c.length(w)
+	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
+	if !w.fails(j) {
+		w.Finished(took)
+		w.breaksAfter--
+		c.finished++
+		return
+	}
+	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Took: took}, func() *Census {
+		return &Census{Waiting: int64(len(c.bag)), Claimed: c.claimed, Parked: c.parked, Own: 1, At: time.Unix(0, 0).Add(w.freeAt)}
+	})
+	w.stopped, w.freeAt = verdict.Broken, w.freeAt+verdict.Pause
+	if verdict.CostsTry {
+		if j.failures++; !j.bad {
+			c.healthyCharged++
+		}
+	}
+	if j.failures == tries {
+		c.parked++
+	} else {
+		c.bag = append(c.bag, j)
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	const good, bad, healthy = false, true, -1
+	quick := func() *campaign { return &campaign{jobLength: time.Second, failLength: 10 * time.Millisecond} }
+	hanging := func() *campaign { return &campaign{jobLength: time.Second, failLength: 10 * time.Minute} }
+	for name, test := range map[string]struct {
+		*campaign
+		finished, parked int64
+		stopped          int
+	}{
+		"a broken worker among healthy ones":   {quick().add(2000, good).hire(8, healthy).hire(1, 0), 2000, 0, 1},
+		"eight broken workers and a small bag": {quick().add(100, good).hire(1, healthy).hire(8, 0), 100, 0, 8},
+		"a worker that breaks midway":          {quick().add(100, good).hire(2, healthy).hire(1, 5), 100, 0, 1},
+		"a broken worker and three jobs":       {quick().add(3, good).hire(1, healthy).hire(1, 0), 3, 0, 0},
+		"a lone broken worker":                 {quick().add(20, good).hire(1, 0), 0, 0, 1},
+		"a lone broken worker and a deep bag":  {quick().add(5000, good).hire(1, 0), 0, 0, 1},
+		"a lone worker that breaks midway":     {quick().add(500, good).hire(1, 5), 5, 0, 1},
+		"a few jobs that are all bad":          {quick().add(5, bad).hire(2, healthy), 0, 5, 0},
+		"bad jobs first":                       {quick().add(500, bad).add(10, good).hire(1, healthy), 10, 500, 0},
+		"bad jobs last":                        {quick().add(10, good).add(100, bad).hire(1, healthy), 10, 100, 0},
+		"a long run for many workers":          {quick().add(100, good).add(2000, bad).add(100, good).hire(10, healthy), 200, 2000, 0},
+		"jobs that hang until their limit":     {hanging().add(100, good).add(60, bad).hire(10, healthy), 100, 60, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stopped := test.play(t)
+			require.Equal(t, []int64{test.finished, test.parked}, []int64{test.campaign.finished, test.campaign.parked})
+			require.Equal(t, test.stopped, stopped)
+			require.LessOrEqual(t, test.healthyCharged, trustedFailures*max(1, stopped))
+		})
+	}
+}

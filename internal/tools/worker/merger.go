@@ -1,0 +1,224 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+const (
+	// mostVariedFields bounds the fields in which both types are looked for. Each doubles the counts.
+	mostVariedFields = 6
+	// moveWait is how long a claim waits for a tuple that another worker may have moved first.
+	moveWait = 250 * time.Millisecond
+	// settleWait bounds [Merger.Settle].
+	settleWait = time.Minute
+)
+
+// Merger keeps the best tuple or the sums of a rule in one bag, although scripts print -11
+// for -11.0 and the two belong to different bags. A field stays an int until some worker
+// prints a float in it, and from then on it is a float for all.
+//
+// Fields only ever change from int to float, so workers need no agreement. Each one looks
+// at the other bags after it has written, so of two that write at once, at least one sees
+// the other's tuple. It moves the narrower tuple with a claim and a finish, which count it
+// exactly once. A Merger is safe for concurrent use.
+type Merger struct {
+	client *shardline.Client
+	rules  Rules
+
+	mu       sync.Mutex
+	families map[string]*family // by shape
+}
+
+// family is the bags of one rule whose signatures differ only by int against float.
+type family struct {
+	bag   shardline.Pattern // one of them
+	field int               // the rule's
+	// floats has a bit for each field that is known to be a float in some bag. It names the widest bag.
+	floats atomic.Uint64
+}
+
+// NewMerger returns a merger that has seen no results.
+func NewMerger(client *shardline.Client, rules Rules) *Merger {
+	return &Merger{client: client, rules: rules, families: map[string]*family{}}
+}
+
+// Note makes the families of results known to [Merger.Settle].
+func (m *Merger) Note(results []shardline.Tuple) { m.note(results) }
+
+// note returns the family of each result, or nil, and the families that are new or have become wider.
+func (m *Merger) note(results []shardline.Tuple) (families []*family, changed map[*family]bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	families, changed = make([]*family, len(results)), map[*family]bool{}
+	for i, result := range results {
+		field := m.rules.field(result)
+		if field == 0 {
+			continue
+		}
+		shape := shapeOf(fieldsOf(result))
+		f, known := m.families[shape]
+		if !known {
+			f = &family{bag: bagOf(result), field: field}
+			m.families[shape] = f
+		}
+		widened := f.widen(floatsOf(result))
+		families[i], changed[f] = f, changed[f] || !known || widened
+	}
+	return families, changed
+}
+
+// Widen changes ints to floats in results that are about to be written, where others have floats.
+func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) {
+	families, changed := m.note(results)
+	for f, thorough := range changed {
+		if thorough || f.floats.Load()&(1<<f.field) == 0 {
+			_ = m.merge(ctx, f, thorough) // Settle tries again, and reports
+		}
+	}
+	for i, f := range families {
+		if f != nil {
+			toFloats(results[i], f.floats.Load())
+		}
+	}
+}
+
+// Follow comes after each finish. It looks at the rules' own fields only, to stay cheap.
+func (m *Merger) Follow(ctx context.Context) {
+	for _, f := range m.known() {
+		_ = m.merge(ctx, f, false) // Settle tries again, and reports
+	}
+}
+
+// Settle comes after the last finish, and leaves each family in one bag.
+func (m *Merger) Settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, settleWait)
+	defer cancel()
+	for _, f := range m.known() {
+		if err := m.merge(ctx, f, true); err != nil {
+			return fmt.Errorf("the results are written, but %q tuples may be split between ints and floats: %w", f.bag[0], err)
+		}
+	}
+	return nil
+}
+
+func (m *Merger) known() []*family {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Collect(maps.Values(m.families))
+}
+
+// merge empties the other bags of a family into the widest.
+func (m *Merger) merge(ctx context.Context, f *family, thorough bool) error {
+	widest := f.floats.Load()
+	for _, floats := range f.variants(widest, thorough) {
+		bag := f.pattern(floats)
+		for {
+			counts, err := m.client.Count(ctx, bag)
+			if err != nil {
+				return err
+			}
+			if counts.Waiting+counts.Claimed == 0 {
+				break
+			}
+			if f.widen(floats); f.floats.Load() != widest {
+				return m.merge(ctx, f, true)
+			}
+			if counts.Waiting == 0 { // another worker is moving it, or died while it did
+				pace.Sleep(ctx, moveWait/10)
+			} else if err := m.move(ctx, bag, widest); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// move applies the rule anew to the tuples of a bag, with these fields as floats.
+func (m *Merger) move(ctx context.Context, bag shardline.Pattern, floats uint64) error {
+	brief, cancel := context.WithTimeout(ctx, moveWait)
+	defer cancel()
+	claim, err := m.client.Claim(brief, bag)
+	if err != nil && brief.Err() != nil {
+		return nil // the caller counts again
+	}
+	for claim != nil {
+		held := claim
+		toFloats(held.Tuple, floats)
+		claim, err = held.FinishAndTryClaim(ctx, m.rules.Effects([]shardline.Tuple{held.Tuple}))
+		if err != nil {
+			_ = held.Release(ctx) // err says more
+		}
+	}
+	if errors.Is(err, shardline.ErrClaimLost) {
+		return nil
+	}
+	return err
+}
+
+// widen adds float fields, and reports whether any was new.
+func (f *family) widen(floats uint64) bool { return floats&^f.floats.Or(floats) != 0 }
+
+// variants returns the float fields of the family's other bags. Unless thorough, that is
+// only the bag that differs in the rule's field.
+func (f *family) variants(widest uint64, thorough bool) []uint64 {
+	varied := []int{f.field}
+	if thorough {
+		// A field that has been a float is likelier to be split than one that has not.
+		for _, isFloat := range []uint64{1, 0} {
+			for i, kind := range f.bag {
+				if i != f.field && (kind == tuple.Int || kind == tuple.Float) && widest>>i&1 == isFloat {
+					varied = append(varied, i)
+				}
+			}
+		}
+	}
+	variants := []uint64{widest}
+	for _, field := range varied[:min(len(varied), mostVariedFields)] {
+		for _, floats := range variants {
+			variants = append(variants, floats^1<<field)
+		}
+	}
+	return variants[1:]
+}
+
+// pattern returns the family's bag that has these float fields.
+func (f *family) pattern(floats uint64) shardline.Pattern {
+	pattern := slices.Clone(f.bag)
+	for i, kind := range pattern {
+		if floats>>i&1 == 1 {
+			pattern[i] = tuple.Float
+		} else if kind == tuple.Float {
+			pattern[i] = tuple.Int
+		}
+	}
+	return pattern
+}
+
+func floatsOf(t shardline.Tuple) (floats uint64) {
+	for i, value := range t {
+		if _, ok := value.(float64); ok {
+			floats |= 1 << i
+		}
+	}
+	return floats
+}
+
+// toFloats changes the ints in these fields to floats.
+func toFloats(t shardline.Tuple, floats uint64) {
+	for i, value := range t {
+		if whole, ok := value.(int64); ok && floats>>i&1 == 1 {
+			t[i] = float64(whole)
+		}
+	}
+}

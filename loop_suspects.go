@@ -1,0 +1,115 @@
+package shardline
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A job that kills its process takes the jobs beside it along. So a process with several
+// slots marks its claims as shared, and losing one costs no try. A job that was lost in
+// that way too often is a suspect. It runs alone, where losing it does cost a try.
+
+const (
+	// suspectLosses is how many losses make a job a suspect.
+	suspectLosses = 2
+	// turnWait is how long a claimed job waits for its turn before it is left to other workers.
+	turnWait = time.Minute
+	// wholeCrew is the room that a job takes to run alone. Any other job takes 1.
+	wholeCrew = math.MaxInt32
+)
+
+var errNoTurn = errors.New("the job's turn did not come")
+
+// crew is the loops of this process that work on one pattern. A suspect runs apart from
+// their jobs only, because its handler may be waiting for a loop of another pattern.
+type crew struct {
+	key   crewKey
+	room  *semaphore.Weighted
+	loops int // guarded by crews.mu
+}
+
+type crewKey struct{ space, pattern string }
+
+// crews belongs to the process and not to a client, since the process is what a job kills.
+var crews struct {
+	mu    sync.Mutex
+	byKey map[crewKey]*crew
+	slots atomic.Int64
+}
+
+func joinCrew(space string, pattern []byte, slots int) *crew {
+	crews.mu.Lock()
+	defer crews.mu.Unlock()
+	if crews.byKey == nil {
+		crews.byKey = map[crewKey]*crew{}
+	}
+	key := crewKey{space, string(pattern)}
+	c := crews.byKey[key]
+	if c == nil {
+		c = &crew{key: key, room: semaphore.NewWeighted(wholeCrew)}
+		crews.byKey[key] = c
+	}
+	c.loops++
+	crews.slots.Add(int64(slots))
+	return c
+}
+
+func (c *crew) leave(slots int) {
+	crews.mu.Lock()
+	defer crews.mu.Unlock()
+	crews.slots.Add(-int64(slots))
+	if c.loops--; c.loops == 0 {
+		delete(crews.byKey, c.key)
+	}
+}
+
+// processIsShared reports whether this process may hold several jobs at once.
+func processIsShared() bool { return crews.slots.Load() > 1 }
+
+// awaitOpen waits until no job runs alone or waits to. It reports false if ctx has ended.
+func (c *crew) awaitOpen(ctx context.Context) bool {
+	if c.room.Acquire(ctx, 1) != nil {
+		return false
+	}
+	c.room.Release(1)
+	return true
+}
+
+// enter takes room in the order of arrival. It gives up after turnWait, or when ctx ends.
+func (c *crew) enter(ctx context.Context, room int64) (leave func(), ok bool) {
+	leave = func() { c.room.Release(room) }
+	if ctx.Err() == nil && c.room.TryAcquire(room) {
+		return leave, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, turnWait)
+	defer cancel()
+	err := c.room.Acquire(ctx, room)
+	return leave, err == nil
+}
+
+// admit waits until a job may start. Unless it returns an error, call leave when the claim has ended.
+func (l *loop) admit(claim *Claim) (leave func(), err error) {
+	room := int64(1)
+	if claim.losses >= suspectLosses {
+		room = wholeCrew
+	}
+	leave, ok := l.crew.enter(l.working, room)
+	if !ok {
+		return nil, errNoTurn
+	}
+	if room == wholeCrew {
+		if _, err := claim.call(l.working, &wire.Request{Op: wire.OpRenew, Alone: true}, nil); err != nil {
+			leave()
+			return nil, err
+		}
+	}
+	return leave, nil
+}

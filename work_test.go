@@ -1,0 +1,128 @@
+package shardline_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sl "github.com/shardline/shardline"
+)
+
+var (
+	intJobs   = sl.Pattern{"job", sl.Int}
+	errPoison = errors.New("poison")
+)
+
+func succeed(_ context.Context, job sl.Tuple) (sl.Effects, error) { return effectsOf(job), nil }
+
+func TestABrokenWorkerStopsAndSparesTheJobs(t *testing.T) {
+	t.Parallel()
+	for name, tries := range map[string]int{"one try": 1, "five tries": 5} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, nil)
+			require.NoError(t, s.OutMany(s.ctx, manyJobs(12)))
+			for range 3 { // as when a supervisor starts it again
+				err := s.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
+					return sl.Effects{}, errPoison
+				}, sl.WithTries(tries), sl.UntilDone())
+				require.ErrorIs(t, err, sl.ErrWorkerBroken)
+				require.ErrorContains(t, err, "poison")
+				s.requireCounts(intJobs, sl.Counts{Waiting: 12})
+			}
+			require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+			s.requireDoneOnce(12)
+		})
+	}
+}
+
+func TestALoneWorkerParksARunOfBadJobsThatComesFirst(t *testing.T) {
+	s := newSpace(t, nil)
+	for id := range 40 {
+		s.out("job", -1-id)
+	}
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(5)))
+	require.NoError(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+		if job.Int(1) < 0 {
+			return sl.Effects{}, errPoison
+		}
+		return effectsOf(job), nil
+	}, sl.UntilDone()))
+	s.requireDoneOnce(5)
+	s.requireCounts(intJobs, sl.Counts{Parked: 40})
+}
+
+func TestASuspectRunsAloneAndItsNeighboursKeepTheirTries(t *testing.T) {
+	const slots = 4
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(slots)))
+	options := []sl.Option{sl.WithSlots(slots), sl.WithLease(time.Second), sl.WithTries(1), sl.UntilDone()}
+	for range 2 {
+		doomed := s.another()
+		var started sync.WaitGroup
+		started.Add(slots)
+		err := doomed.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
+			started.Done()
+			started.Wait()
+			_ = doomed.Close()
+			return sl.Effects{}, errPoison
+		}, options...)
+		require.ErrorIs(t, err, sl.ErrUnavailable)
+	}
+	var running, overlaps atomic.Int64
+	require.NoError(t, s.Work(s.ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		overlaps.Add(running.Add(1) - 1)
+		defer running.Add(-1)
+		return effectsOf(job), sl.ClaimOf(ctx).Renew(ctx) // a round trip, for others to start in
+	}, options...))
+	require.Zero(t, overlaps.Load())
+	s.requireDoneOnce(slots)
+}
+
+func TestWorkUntilDoneWaitsForAFirstJob(t *testing.T) {
+	s := newSpace(t, nil)
+	err := s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.WithIdleLimit(500*time.Millisecond))
+	require.ErrorIs(t, err, sl.ErrTimeout, "an empty space is no finished campaign")
+	ended := make(chan error)
+	go func() { ended <- s.Work(s.ctx, intJobs, succeed, sl.UntilDone()) }()
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(3)))
+	require.NoError(t, <-ended)
+	s.requireDoneOnce(3)
+}
+
+func TestWorkIsNotDoneWhileJobsOfTheOtherNumberTypeWait(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("job", 0)
+	s.out("job", "text")
+	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
+	s.out("job", 2.0)
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()), sl.ErrJobsLeft)
+	require.ErrorIs(t, s.CheckNoneLeft(s.ctx, sl.Pattern{"job", 2}), sl.ErrJobsLeft)
+	require.NoError(t, s.CheckNoneLeft(s.ctx, sl.Pattern{"job", 3}))
+	require.NoError(t, s.CheckNoneLeft(s.ctx, sl.Pattern{"job", sl.Float}))
+}
+
+func TestAHandlerCannotEndItsClaimButCanAbortTheLoop(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("job", 0)
+	err := s.Work(s.ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		require.ErrorIs(t, sl.ClaimOf(ctx).Release(ctx), sl.ErrInvalid)
+		return sl.Effects{}, sl.Abort(errPoison)
+	})
+	require.ErrorIs(t, err, errPoison)
+	require.Zero(t, s.claim(intJobs).Failures)
+}
+
+func TestConnectUsesTheEnvironmentsSpace(t *testing.T) {
+	s := newSpaceAt(t, sharedAddrs(t), nil)
+	t.Setenv("SHARDLINE_SPACE", s.name)
+	client, err := sl.Connect(s.ctx, s.addrs)
+	require.NoError(t, err)
+	defer client.Close()
+	require.NoError(t, client.Out(s.ctx, job(0)))
+	s.requireCounts(intJobs, sl.Counts{Waiting: 1})
+}
