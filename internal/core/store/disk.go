@@ -113,7 +113,10 @@ func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				switch {
+				case d.err() != nil:
+					time.Sleep(time.Millisecond) // The store is about to be closed, and that waits for this.
+				case !errors.Is(err, pebble.ErrCancelledCompaction):
 					d.log.Warn("the store's background work failed and will be retried", "error", err)
 					time.Sleep(backgroundPause)
 				}
@@ -139,8 +142,8 @@ func (d *disk) Infof(format string, args ...any) { d.log.Debug(fmt.Sprintf(forma
 // Errorf is part of pebble.Logger.
 func (d *disk) Errorf(format string, args ...any) { d.log.Warn(fmt.Sprintf(format, args...)) }
 
-// Fatalf is part of pebble.Logger. Pebble calls it when its manifest cannot be written, and
-// when a table is missing. It stops the engine and not the process; see guardedFS.
+// Fatalf is part of pebble.Logger. Pebble calls it when a table is missing or an invariant
+// is broken. It stops the engine and not the process; see guardedFS.
 func (d *disk) Fatalf(format string, args ...any) {
 	if err := errorOf(format, args...); errors.Is(err, os.ErrNotExist) || pebble.IsCorruptionError(err) {
 		d.fail(err)

@@ -1,17 +1,19 @@
 package store
 
 import (
-	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// guardedFS refuses every change to the store's files once the store has failed.
+// guardedFS lets no file of the store change once the store has failed, so that the files
+// stay just as a crash would have left them.
 //
-// Pebble expects the process to end when its manifest cannot be written. If it goes on, it
-// deletes the tables of the failed step, although the manifest may list them, and appends
-// later steps as if that one had not happened. Behind this guard, the files stay just as
-// a crash would have left them.
+// Pebble recovers from a table that cannot be written, and expects the process to end if any
+// other file cannot. If it hears of that and goes on, it deletes tables that the manifest may
+// list, never returns from Open, or panics in a compaction that a failed Open left running. So
+// such a failure stops the store, and Pebble is told that all went well. No write that was under
+// way counts as done, because each checks the store's failure when it ends.
 type guardedFS struct {
 	vfs.FS
 	disk *disk
@@ -24,27 +26,20 @@ func (g guardedFS) change(do func() error) error {
 	return do()
 }
 
-func (g guardedFS) openToWrite(open func() (vfs.File, error)) (vfs.File, error) {
-	if err := g.disk.err(); err != nil {
-		return nil, err
+// Create is the only way in which Pebble opens a file to write, since its own log stays empty.
+func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	err = g.change(func() (err error) {
+		file, err = g.FS.Create(name, category)
+		return err
+	})
+	if strings.HasSuffix(name, ".sst") {
+		return file, err
 	}
-	file, err := open()
 	if err != nil {
-		return nil, err
+		g.disk.stop(err)
+		return vfs.NewMem().Create("discarded", category)
 	}
-	return guardedFile{file, g.disk}, nil
-}
-
-func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openToWrite(func() (vfs.File, error) { return g.FS.Create(name, category) })
-}
-
-func (g guardedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return g.openToWrite(func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
-}
-
-func (g guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.openToWrite(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+	return vitalFile{file, g.disk}, nil
 }
 
 func (g guardedFS) Link(oldName, newName string) error {
@@ -52,7 +47,16 @@ func (g guardedFS) Link(oldName, newName string) error {
 }
 
 func (g guardedFS) Rename(oldName, newName string) error {
-	return g.change(func() error { return g.FS.Rename(oldName, newName) })
+	g.disk.stopUnless(func() error { return g.FS.Rename(oldName, newName) })
+	return nil
+}
+
+func (g guardedFS) List(dir string) ([]string, error) {
+	names, err := g.FS.List(dir)
+	if err != nil {
+		g.disk.stop(err)
+	}
+	return names, nil
 }
 
 func (g guardedFS) Remove(name string) error {
@@ -68,38 +72,47 @@ func (g guardedFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return guardedDir{dir, g.disk}, nil
+	return vitalFile{dir, g.disk}, nil
 }
 
-type guardedFile struct {
+// vitalFile is the store's folder, or a file that is no table. It reports failures to the store only.
+type vitalFile struct {
 	vfs.File
 	disk *disk
 }
 
-func (f guardedFile) Write(p []byte) (int, error) {
-	if err := f.disk.err(); err != nil {
-		return 0, err
+// stopUnless makes a change if the store has not failed, and stops the store if it cannot.
+func (d *disk) stopUnless(change func() error) {
+	if d.err() != nil {
+		return
 	}
-	return f.File.Write(p)
-}
-
-func (f guardedFile) WriteAt(p []byte, offset int64) (int, error) {
-	if err := f.disk.err(); err != nil {
-		return 0, err
+	if err := change(); err != nil {
+		d.stop(err)
 	}
-	return f.File.WriteAt(p, offset)
 }
 
-type guardedDir struct {
-	vfs.File
-	disk *disk
+func (f vitalFile) Write(p []byte) (int, error) {
+	f.disk.stopUnless(func() error {
+		_, err := f.File.Write(p)
+		return err
+	})
+	return len(p), nil
 }
 
-// Sync reports a failure to the store and not to Pebble, which would panic. Nothing can
-// be written afterwards, and no write that was under way counts as done.
-func (d guardedDir) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.disk.stop(fmt.Errorf("sync its folder: %w", err))
+func (f vitalFile) Sync() error {
+	f.disk.stopUnless(f.File.Sync)
+	return nil
+}
+
+func (f vitalFile) SyncData() error { return f.Sync() }
+
+// SyncTo and Preallocate only save time, which these small files do not need.
+func (vitalFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+func (vitalFile) Preallocate(_, _ int64) error            { return nil }
+
+func (f vitalFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		f.disk.stop(err)
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ type Condition struct {
 	SyncDelay time.Duration
 	// NearlyFull only reports little free space. Full also fails writes.
 	NearlyFull, Full bool
+	Failures         Failures
 }
 
 // FS is the real file system with an undo folder. Paths are absolute.

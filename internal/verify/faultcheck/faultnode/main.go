@@ -45,7 +45,7 @@ func main() {
 		}
 	}()
 	cli.ServeHook = func(c *server.Config) {
-		c.Disk = files
+		c.Disk = files.WithFailures()
 		c.Wall = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 	}
 	os.Exit(cli.Main())

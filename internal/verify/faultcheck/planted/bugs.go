@@ -23,6 +23,7 @@ var Bugs = slices.Concat(
 	machineBugs,
 	memberBugs,
 	startBugs,
+	repairBugs,
 	storeBugs,
 	versionBugs,
 	walBugs,

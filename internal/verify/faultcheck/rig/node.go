@@ -84,11 +84,18 @@ func (n *Node) Running() bool {
 // Start starts n's process, unless it runs.
 func (n *Node) Start(flags ...string) {
 	if !n.Running() {
-		n.rig.check(n.start(flags))
+		n.rig.check(n.start(flags, false))
 	}
 }
 
-func (n *Node) start(flags []string) error {
+// startUnsound is Start for a node whose disk may make it stop at any moment.
+func (n *Node) startUnsound() {
+	if n.mayExit.Store(true); !n.Running() {
+		n.rig.check(n.start(nil, true))
+	}
+}
+
+func (n *Node) start(flags []string, mayExit bool) error {
 	r := n.rig
 	var join []string
 	for _, other := range r.Others(n) {
@@ -114,7 +121,7 @@ func (n *Node) start(flags []string) error {
 	}
 	exited := make(chan struct{})
 	n.process, n.exited = process, exited
-	n.mayExit.Store(false)
+	n.mayExit.Store(mayExit)
 	go func() {
 		defer close(exited)
 		if err := process.Wait(); !n.mayExit.Load() {

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 const (
@@ -31,6 +33,7 @@ type Disk struct {
 	// fuse counts down the changes until onTrip.
 	fuse   int
 	onTrip func()
+	fails  atomic.Pointer[func(errorfs.Op) bool]
 }
 
 type write struct {

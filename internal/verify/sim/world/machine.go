@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardline/shardline/internal/core/env"
 )
@@ -222,7 +223,9 @@ func (l *Life) Wall() time.Time { return epoch.Add(l.machine.world.now + l.machi
 func (l *Life) Random() uint64 { return l.machine.world.Rand.Uint64() }
 
 // Disk is part of env.Env.
-func (l *Life) Disk() vfs.FS { return l.disk }
+func (l *Life) Disk() vfs.FS {
+	return errorfs.Wrap(l.disk, errorfs.InjectorFunc(l.machine.Disk.injectFailure))
+}
 
 // Memory is part of env.Env.
 func (l *Life) Memory() vfs.FS { return l.memory }
