@@ -21,10 +21,9 @@ one. That rule had a flaw of its own: one ready learner let every given-up voter
 
 The catalog's `Settle` is a leader's word that a committed membership equals the plan, so "no group holds this node" is the right test, and it
 covers the catalog's own group, which the old drain left out. Reading the code showed four ways in which that could be false or become so.
-None was reproduced first.
 
 - The leader alone had applied the removal. If it then died and the old node was wiped, two of what they took for four voters remained.
-  A leader now waits until a majority has applied it.
+  A leader now waits until a majority has it on disk. I first waited only until they had applied it, which a test with a stuck disk showed to be too soon.
 - A plan made before the drain could be applied after it. The catalog's leader drops such plans. Doing it in `Apply` would have made released
   replicas disagree with new ones.
 - A new leader steered after any news of the catalog, which could be a late message. It now makes a linearizable read, and only if there is something to do.

@@ -21,6 +21,12 @@ counted as done. That was wrong when the lookup came from a cut-off node's cache
 
 The setting keeps the first ID and the latest 31. A drop that carries the name is found however far behind it is, and one from a released library within 31 empties.
 
+## Late copies
+
+A node repeats its request to the catalog every 200 ms, also through a neighbour. With its direct link slowed by 4 s, the first copies arrived after
+the command had ended: a dropped space was made again, and a revoked token became valid. Remembering answered requests would not outlast a change of leader.
+Each copy already carries its sender's version of the catalog, so the leader drops those older than the last change to that name, or than its own term.
+
 ## The other caches
 
 | Answer | Finding |

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,4 +117,23 @@ func TestANodeCutOffFromTheCatalogsLeaderAsksThroughAnother(t *testing.T) {
 		heal()
 		r.Run(time.Second)
 	}
+}
+
+// The asker's direct messages crawl, so its command gets through by way of another node first.
+func TestALateCopyOfACommandUndoesNoLaterOne(t *testing.T) {
+	r := found(t, 5, cluster.Config{Shards: 10})
+	r.Run(5 * time.Second)
+	leaderID, _ := r.nodes[0].Leader(10)
+	leader := r.nodes[slices.IndexFunc(r.nodes, func(n *testNode) bool { return n.Self() == leaderID })]
+	asker := r.nodes[slices.IndexFunc(r.nodes, func(n *testNode) bool { _, keeps := n.Replica(10); return !keeps })]
+	mend := r.Net.Slow(asker.Machine, leader.Machine, 4*time.Second)
+	var space admin.Space
+	require.NoError(t, r.admin(asker, admin.CreateSpace, admin.Space{Name: "x"}, &space))
+	require.NoError(t, r.admin(asker, admin.PutSetting, admin.Setting{Key: "token", Value: "valid"}, nil))
+	require.NoError(t, r.admin(leader, admin.DropSpace, space, nil))
+	require.NoError(t, r.admin(leader, admin.PutSetting, admin.Setting{Key: "token", Value: "revoked"}, nil))
+	mend()
+	r.Run(10 * time.Second)
+	assert.Len(t, leader.View().Spaces(), 1)
+	assert.Equal(t, []admin.Setting{{Key: "token", Value: "revoked"}}, leader.View().Settings())
 }

@@ -30,6 +30,7 @@ type office struct {
 
 	// queued wait for proposed, the one entry in flight.
 	queued, proposed []petition
+	overtaking       overtaking
 	joining          map[uint64]bool
 	reads            []read
 	ticket           uint64
@@ -88,7 +89,8 @@ type groupReport struct {
 func newOffice(k *keeper, term uint64) *office {
 	return &office{
 		c: k.c, keeper: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
-		members: map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
+		overtaking: overtaking{changedAt: map[changedName]uint64{}, floor: k.c.state.Version},
+		members:    map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
 	}
 }
 
@@ -251,21 +253,28 @@ func (o *office) flush() {
 // propose offers the next entry. No other is in flight, so the entry is applied to the node's own copy.
 func (o *office) propose() {
 	state := o.c.state
-	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) })
+	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) || o.overtaking.overtook(&p) })
 	if len(o.queued) == 0 {
 		return
 	}
-	changes, count := []catalog.Change{o.queued[0].change}, 1
-	changes = append(changes, state.LineageChanges(&changes[0])...)
-	for size := changes[0].Msgsize(); count < len(o.queued) && size < entryBytes && !o.queued[count].change.EndsSpace(); count++ {
-		change := o.queued[count].change
-		changes, size = append(changes, change), size+change.Msgsize()
+	count := o.nextBatch()
+	var changes []catalog.Change
+	for _, p := range o.queued[:count] {
+		changes = append(changes, p.change)
 	}
-	if o.keeper.propose(changes) {
-		unasked := make([]petition, len(changes)-count)
-		o.proposed, o.queued = slices.Concat(o.queued[:1], unasked, o.queued[1:count]), o.queued[count:]
+	if changes = append(changes, state.LineageChanges(&changes[0])...); o.keeper.propose(changes) {
+		o.overtaking.note(state, changes)
+		o.proposed, o.queued = o.queued[:count:count], o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}
+}
+
+// nextBatch counts the queued changes that may share an entry.
+func (o *office) nextBatch() (count int) {
+	for size := 0; count < len(o.queued) && size < entryBytes && !o.queued[count].change.EndsSpace(); count++ {
+		size += o.queued[count].change.Msgsize()
+	}
+	return max(count, 1)
 }
 
 // applied answers for the entry in flight. A leader applies no other.

@@ -101,6 +101,7 @@ func (s *simulation) play(t *world.Task) {
 	s.startCampaign()
 	s.startHotTuples(t, operator)
 	s.actor(s.newClient(), s.churnSpaces)
+	s.actor(s.newClient(), s.raceSpaces)
 
 	for range 1 + s.Rand.IntN(3) {
 		s.paused = false

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"encoding/json"
-	"slices"
 	"testing"
 	"time"
 
@@ -22,15 +21,6 @@ func onCluster(t *testing.T, nodes, gateways int, script func(*simulation, *worl
 		script(s, task)
 	})
 	require.NoError(t, err)
-}
-
-func (c *client) findSpace(t *world.Task, name string) (space admin.Space, exists bool) {
-	var spaces []admin.Space
-	_ = json.Unmarshal(c.admin(t, admin.ListSpaces, nil), &spaces) // a bad reply lists none
-	if i := slices.IndexFunc(spaces, func(space admin.Space) bool { return space.Name == name }); i >= 0 {
-		return spaces[i], true
-	}
-	return space, false
 }
 
 func TestADropFindsASpaceThatWasEmptiedAfterItsLookup(t *testing.T) {

@@ -36,7 +36,7 @@ func (s *State) lineage(id uint64) (earlier []uint64) {
 	return earlier
 }
 
-// EndsSpace reports whether c retires a space's ID. Such a change must come first in its entry.
+// EndsSpace reports whether c retires a space's ID. Such a change has an entry to itself.
 func (c *Change) EndsSpace() bool { return c.Kind == DropSpace || c.Kind == EmptySpace }
 
 // LineageChanges returns the changes that must follow c in its entry, if c is the next one to be applied.
@@ -44,8 +44,7 @@ func (s *State) LineageChanges(c *Change) []Change {
 	if !c.EndsSpace() {
 		return nil
 	}
-	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == c.Space.ID })
-	if i < 0 || s.Spaces[i].Name == admin.DefaultSpace { // to drop the default space is to empty it
+	if space := s.Space(c.Space.ID); space == nil || space.Name == admin.DefaultSpace { // to drop the default space is to empty it
 		return nil
 	}
 	changes := []Change{{Kind: DeleteSetting, Setting: &Setting{Key: lineageKey(c.Space.ID)}}}

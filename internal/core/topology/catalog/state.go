@@ -162,6 +162,14 @@ func (s *State) MemberAt(addr string) *Member {
 	return nil
 }
 
+// Space returns the space with this ID, or nil.
+func (s *State) Space(id uint64) *Space {
+	if i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == id }); i >= 0 {
+		return &s.Spaces[i]
+	}
+	return nil
+}
+
 // Setting returns a cluster-wide value.
 func (s *State) Setting(key string) (string, bool) {
 	if i, ok := s.settingIndex(key); ok {
