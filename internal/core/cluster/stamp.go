@@ -82,14 +82,14 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 		}
 		return false
 	}
-	// A node that shares no group with the sender may not have heard from the running process
-	// lately, so it leaves the choice to the others. Meanwhile it only helps the sender to find them.
-	switch undecided := s.from > latest && !s.vouched && !p.watched && addr != p.listed && e.kind != kindRaft; {
-	case !undecided:
-		c.host.LearnStart(e.from, s.from)
-	case e.kind == kindApp:
+	if s.from > latest && !s.vouched && addr != p.listed && e.kind != kindRaft && !c.wouldMiss(p) {
+		// Nodes that can tell whether the original runs decide. News helps the sender to find them.
+		if e.kind == kindPull {
+			c.sendAt(addr, e.from, env.Fast, wire.Append(c.seal(kindNews, e.from, 0), c.newsSince(0)))
+		}
 		return false
 	}
+	c.host.LearnStart(e.from, s.from)
 	p.addr, p.start, p.vouched = addr, s.from, s.vouched
 	p.heard, p.closed = max(c.awake, 1), false
 	return true
@@ -100,4 +100,10 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 // yields to a later start, or two copies could each hold on to some peers for ever.
 func (c *Cluster) keepsPlace(p *peer, addr string, s stamp) bool {
 	return p.addr != addr && c.lately(p) && p.start == c.host.StartOf(p.id) && (p.vouched || s.from == p.start)
+}
+
+// wouldMiss reports whether this node hears from p regularly while p runs, so that silence means something.
+func (c *Cluster) wouldMiss(p *peer) bool {
+	office := c.office()
+	return p.watched || office != nil && !office.isUp(p.id)
 }

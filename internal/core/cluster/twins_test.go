@@ -146,7 +146,9 @@ func TestRunningCopyCannotDeposeTheOriginalThroughAnotherNode(t *testing.T) {
 		twin := r.startCopy(original)
 		for range 5 {
 			r.Run(3 * time.Second)
-			r.status(gateway)
+			r.status(original)
+			listed := r.status(gateway).Nodes
+			require.False(t, slices.ContainsFunc(listed, func(n admin.NodeStatus) bool { return n.Addr == twin.Addr() }))
 		}
 		require.Same(t, life, original.Life(), "the original has restarted")
 		twin.Kill()

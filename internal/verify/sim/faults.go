@@ -108,7 +108,7 @@ var lastingFaults = []mishap{
 // wreak is one round of faults. Each round draws from its own few kinds, so that
 // some rounds repeat one fault many times.
 func (s *simulation) wreak(t *world.Task) {
-	all := slices.Concat(passingFaults, lastingFaults)
+	all := slices.Concat(passingFaults, lastingFaults, twinFaults)
 	var kinds []mishap
 	for range 1 + s.Rand.IntN(8) {
 		kinds = append(kinds, world.Pick(s.World, all...))
