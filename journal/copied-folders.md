@@ -35,7 +35,8 @@ membership entries, which has a test. A peer whose own disk is rolled back learn
 
 | Search | States |
 |---|---:|
-| `twins` | 1,055,340 |
+| `twins -DSTARTS=3` | 4,435,459 |
+| `twins -DT=3 -DSTARTS=1` | 1,852,135 |
 | `twins -DN=5 -DRUNNERS=34 -DSTARTS=1 -DEMPTY` | 5,913,239 |
 
 `twins -DT=3 -DSTARTS=3` did not end in 100 s.
