@@ -34,7 +34,7 @@ func (g *groupCopies) count(m consensus.Membership) (copies int) {
 
 func (s *simulation) checkCopies() {
 	changed := false
-	for _, v := range s.servers {
+	for _, v := range slices.Concat(s.servers, s.twins) {
 		if v.node == nil {
 			continue
 		}
@@ -57,7 +57,7 @@ func (s *simulation) checkGroupCopies(group uint32) {
 		s.copies.groups[group] = g
 	}
 	before := g.committed
-	for _, v := range s.servers {
+	for _, v := range slices.Concat(s.servers, s.twins) {
 		if v.node == nil {
 			continue
 		}

@@ -20,7 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-const dataDir = "/node"
+const dataDir, memoryDir = "/node", "/memory"
 
 // shape is the cluster that a run starts with.
 type shape struct {
@@ -101,7 +101,7 @@ func (s *simulation) addServer(gatewayOnly bool) *server {
 func (v *server) open(e env.Env) (world.Process, error) {
 	s := v.s
 	config := node.Config{
-		Dir: dataDir, MemoryDir: "/memory", Addr: v.Addr(), GatewayOnly: v.gatewayOnly,
+		Dir: dataDir, MemoryDir: memoryDir, Addr: v.Addr(), GatewayOnly: v.gatewayOnly,
 		Join:  []string{world.Anyone}, // the others may all have moved by the time they are needed
 		Found: v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
 		MemoryBytes: 16 << 20, LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),

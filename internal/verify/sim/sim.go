@@ -43,6 +43,8 @@ type simulation struct {
 	*world.World
 	shape   shape
 	servers []*server
+	// twins run copies of servers' folders.
+	twins   []*server
 	clients []*client
 	counts  map[string]int
 	// supports gives the cluster version of the program that a server runs next. Nil is the latest.

@@ -7,8 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-const memoryDir = "/memory"
-
 // twinFaults run a copy of a node's folder on another machine. The original is the
 // member again in the end, so its disk counts as one that went back in time.
 var twinFaults = []mishap{
@@ -103,7 +101,7 @@ func (s *simulation) takeOver(t *world.Task, v *server) *server {
 // fault but those of the network strikes it.
 func (s *simulation) startCopy(v *server) *server {
 	twin := s.addServer(v.gatewayOnly)
-	s.servers = s.servers[:len(s.servers)-1]
+	s.servers, s.twins = s.servers[:len(s.servers)-1], append(s.twins, twin)
 	twin.Disk.Restore(v.Disk.Backup())
 	if s.Chance(0.5) {
 		twin.CopyMemory(v.Machine, memoryDir)
