@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -19,13 +20,14 @@ import (
 const (
 	// heatsInFlight makes heats grow with the load.
 	heatsInFlight = 2
-	// A finish that has other letters needs a second commit anyway, so the read only delays
-	// it. That pays from crowdedEntries finishes a tick, when the shards' time counts more.
-	crowdedEntries = 200
 	// contestPatience is how long finishes wait for the read before they go on whole. It
 	// outlasts a busy cluster's reads, since whole finishes would only make them slower.
 	contestPatience = 400 * time.Millisecond
 )
+
+// A finish that has other letters needs a second commit anyway, so the read only delays
+// it. That pays from crowdedEntries finishes a tick, when the shards' time counts more.
+var crowdedEntries = threshold.Of(200, 0)
 
 type contestKey struct {
 	space   uint64

@@ -1,10 +1,14 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/threshold"
+)
 
 // fanWidth is how many shards a request asks at once. If every gateway asked a thousand,
 // the messages would overflow the network's queues and delay the heartbeats.
-const fanWidth = 64
+var fanWidth = threshold.Of(64, 4)
 
 // fanPatience is how often a fan widens unbidden, so that shards that are down hold up no other.
 const fanPatience = 100 * time.Millisecond

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -23,8 +24,9 @@ const (
 	askPatience = 100 * time.Millisecond
 	// huntLinger keeps what a hunt knows of the shards between one taker and the next.
 	huntLinger = time.Second
-	maxWindow  = 256
 )
+
+var maxWindow = threshold.Of(256, 2)
 
 // queryKey names what hunts and probes are shared by.
 type queryKey struct {

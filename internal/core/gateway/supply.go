@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -17,22 +18,25 @@ import (
 // All of this is a guess. A wrong one costs a logged miss.
 
 const (
-	// plenty is the fewest matches for which a shard is tried without a reservation.
-	plenty = 32
 	// stockLife is how long a shard's word lasts. It is short because an attempt on a
 	// shard that has gone down must wait for it.
 	stockLife = wire.HintMillis * time.Millisecond
-	// One claim in scoutEvery is left to a hunt, which goes round all the shards, so that
-	// no job is passed over for ever.
-	scoutEvery = 256
-	// After one job in rethinkEvery, a worker moves if another shard clearly appeals more.
-	rethinkEvery = 8
 	// A supply with busyUses in surveyEvery also asks shards that its claims do not reach.
 	surveyEvery = 40 * time.Millisecond
 	busyUses    = 4
 	// supplyLinger is how long an unused supply is kept.
 	supplyLinger = 5 * time.Second
 )
+
+// After one job in rethinkEvery, a worker moves if another shard clearly appeals more.
+var rethinkEvery = threshold.Of(8, 2)
+
+// One claim in scoutEvery is left to a hunt, which goes round all the shards, so that
+// no job is passed over for ever.
+var scoutEvery = threshold.Of(256, 8)
+
+// plenty is the fewest matches for which a shard is tried without a reservation.
+var plenty = threshold.Of[uint64](32, 2)
 
 // supply is where one open pattern's matches were lately plentiful.
 type supply struct {

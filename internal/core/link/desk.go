@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -65,7 +66,7 @@ type greeting struct {
 }
 
 // maxEarly bounds the greetings that wait for one desk.
-const maxEarly = 256
+var maxEarly = threshold.Of(256, 2)
 
 // OpenDesk passes a shard's calls to server until the desk is closed.
 func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
@@ -207,8 +208,11 @@ func (t Ticket) Caller() topology.NodeID { return t.session.caller.node }
 // isSharable picks out the answers that are sent once for a run of calls. Otherwise one
 // large tuple that wakes thousands of readers would hold up the node for seconds.
 func isSharable(outcome *command.Outcome) bool {
-	return outcome.Count == 1 && len(outcome.Tuples) >= 4<<10
+	return outcome.Count == 1 && len(outcome.Tuples) >= sharableBytes
 }
+
+// sharableBytes is not a threshold that tests may change, because both ends of a stream must agree on it.
+const sharableBytes = 4 << 10
 
 // Answer sends a notice or the answer, and may change a. Its tuples must never change.
 // It does nothing on the zero Ticket.

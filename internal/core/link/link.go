@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
@@ -101,7 +102,7 @@ func (l *Links) Flush() (again bool) {
 }
 
 // batchBytes is the size at which a batch is sent without waiting for Flush.
-const batchBytes = 1 << 20
+var batchBytes = threshold.Of(1<<20, 256)
 
 type flags uint8
 

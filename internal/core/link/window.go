@@ -1,5 +1,7 @@
 package link
 
+import "github.com/shardline/shardline/internal/core/threshold"
+
 // Backlog is the bytes of tuples on their way to shards that answer. It is safe
 // from any goroutine.
 func (l *Links) Backlog() int64 { return l.backlog.Load() }
@@ -30,7 +32,7 @@ func (l *Links) setStuck(s *stream, stuck bool) {
 // windowBytes bounds the tuples on their way to one leader. Without it, sending a
 // backlog again could take so long that the node lost its leaderships, and had to
 // send it again.
-const windowBytes = 8 << 20
+var windowBytes = threshold.Of(8<<20, 16<<10)
 
 // offer sends a call, unless it carries tuples and the window is full.
 func (l *Links) offer(s *stream, call *Call) {

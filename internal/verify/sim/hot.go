@@ -30,6 +30,7 @@ func (s *simulation) startHotTuples(t *world.Task, c *client) {
 	}
 	c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: relay(0)})
 	s.actor(s.newClient(), s.runRelay)
+	s.startOldestMatches(t, c)
 	for range s.Rand.IntN(4) {
 		c := s.newClient()
 		s.actor(c, s.add)

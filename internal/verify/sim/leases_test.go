@@ -220,3 +220,29 @@ func TestAJobClaimedByAStalledFinishReturnsWhenItsWorkerIsLost(t *testing.T) {
 		})
 	}
 }
+
+// The worker is never without a gateway for long, so no order of these mishaps may end its claim.
+func TestAWorkerThatKeepsMovingKeepsItsJob(t *testing.T) {
+	t.Parallel()
+	playLeaseScript(t, 3, func(l *leaseScript) {
+		claim := l.claim(wire.Lease{Millis: uint64(testLease.Milliseconds()), Tries: 1})
+		for range 40 {
+			l.task.Sleep(600*time.Millisecond, 2*testLease)
+			switch at := l.worker.only; l.Rand.IntN(4) {
+			case 0: // the gateway dies, and the worker is too busy to notice
+				at.Kill()
+				l.worker.offlineUntil = l.Now() + 4*testLease
+				l.pass(4 * testLease)
+				at.start()
+				l.mend(l.task)
+			case 1: // the gateway sees the end of its connection late
+				l.worker.conn.up = l.Now() + l.Between(0, 3*testLease)
+			case 2:
+				l.replaceLeader(claim.Shard)
+				l.mend(l.task)
+			}
+			l.worker.moveTo(world.Pick(l.World, l.first, l.other))
+		}
+		l.worker.must(l.task, wire.Request{Op: wire.OpFinish, Claim: &claim})
+	})
+}

@@ -5,12 +5,12 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-const (
-	deliveryBytes      = 512 << 10
-	deliveriesInFlight = 4
-)
+const deliveriesInFlight = 4
+
+var deliveryBytes = threshold.Of(512<<10, 128)
 
 // courier delivers the outbox for one other shard.
 type courier struct {

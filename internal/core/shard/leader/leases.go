@@ -7,10 +7,11 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
-const expiriesAtOnce = 4096
+var expiriesAtOnce = threshold.Of(4096, 2)
 
 func (l *leader) extendLeases(by time.Duration) {
 	for claim := range l.machine.Claims() {

@@ -7,15 +7,13 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
-	// entryBytes is the size past which the next command starts a new entry. Small entries
-	// let replicas sync one while the leader applies another.
-	entryBytes = 64 << 10
 	// An entry that is not full waits while openEntries are in flight, which makes
 	// batches grow with the load. A full one waits for fullEntries.
 	openEntries = 8
@@ -24,8 +22,14 @@ const (
 	justCommitted = 2 * time.Millisecond
 )
 
+// entryBytes is the size past which the next command starts a new entry. Small entries
+// let replicas sync one while the leader applies another.
+var entryBytes = threshold.Of(usualEntryBytes, 256)
+
+const usualEntryBytes = 64 << 10
+
 // commandBytes is the room in an entry for its last command, after the others and a cold mark.
-const commandBytes = consensus.MaxEntryBytes - 64<<10 - 1
+const commandBytes = consensus.MaxEntryBytes - usualEntryBytes - 1
 
 // The largest legal command is a finish. It has its effects, the framing of a run for each tuple
 // and of a letter for each shard, and the next job's pattern and signature. This fails to compile
@@ -83,7 +87,7 @@ func (l *leader) refuseOversize(c *call, size int) {
 }
 
 // A pick of this many bytes outruns reading ahead, and one this far from its bag's end may be on disk.
-const bulkBytes, farTuples = 16 << 10, 1 << 15
+var bulkBytes, farTuples = threshold.Of[uint32](16<<10, 64), threshold.Of[uint64](1<<15, 2)
 
 // mayNeedDisk guesses whether applying c reads what is not in the replicas' memory.
 func (l *leader) mayNeedDisk(c *call) bool {

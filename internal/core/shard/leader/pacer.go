@@ -5,14 +5,13 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 )
 
 // A drain or an export would use all the processor that it can get. While tuples are being
 // written to a node's shards, its large answers are therefore spaced out. Their callers have
 // only a few outstanding.
 const (
-	// pacedTuples is the size from which an answer is large.
-	pacedTuples = 2048
 	// pacedRate is the tuples a second that are always allowed. So is twice the rate of
 	// writing, so that collectors catch up.
 	pacedRate = 2_400_000
@@ -20,9 +19,13 @@ const (
 	busyInserts, pacePeriod = 200, 200 * time.Millisecond
 	// longestPause bounds an answer's wait, however many there are.
 	longestPause = time.Second
-	// mostHeld bounds the answers that wait, and so their memory. Past it, the oldest goes.
-	mostHeld = 64
 )
+
+// mostHeld bounds the answers that wait, and so their memory. Past it, the oldest goes.
+var mostHeld = threshold.Of(64, 2)
+
+// pacedTuples is the size from which an answer is large.
+var pacedTuples = threshold.Of[uint64](2048, 2)
 
 type pacer struct {
 	// rate is tuples a second, or zero for no limit. It was set at `since`, from the inserts before.

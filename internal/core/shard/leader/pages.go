@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -13,13 +14,13 @@ import (
 // Counts and scans go a page at a time, so that neither holds up the shard.
 
 // pageBudget is about how many tuples one page may examine.
-const pageBudget = 32768
+var pageBudget = threshold.Of(32768, 32)
 
 // tallyCost is the budget that counting one run of bags uses up.
-const tallyCost = 8192
+var tallyCost = threshold.Of(8192, 8)
 
 // A split scan is given at most mostParts cursors at a time, of partsBytes together.
-const mostParts, partsBytes = 64, 64 << 10
+var mostParts, partsBytes = threshold.Of(64, 3), 64 << 10
 
 // pager walks the bags of a query from a cursor.
 type pager struct {

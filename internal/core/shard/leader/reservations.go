@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -20,9 +21,10 @@ const (
 	offerTime, slowOfferTime = 500 * time.Millisecond, 2 * time.Second
 	// slowTakerMemory is how long a late commit has that effect.
 	slowTakerMemory = 10 * time.Second
-	// maxLapsed bounds the offers that are remembered after they have run out.
-	maxLapsed = 4096
 )
+
+// maxLapsed bounds the offers that are remembered after they have run out.
+var maxLapsed = threshold.Of(4096, 2)
 
 // reservation is tuples of one bag that the leader has set aside for one taker.
 type reservation struct {

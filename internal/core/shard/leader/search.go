@@ -3,18 +3,19 @@ package leader
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // searchBudget is about how many tuples one search may examine in a turn.
-const searchBudget = 8192
+var searchBudget = threshold.Of(8192, 16)
 
 // bagCost is the budget that finding the next bag uses up, since that may read the disk.
-const bagCost = 256
+var bagCost = threshold.Of(256, 2)
 
 // maxLeads bounds a search's list. Past it, the search starts again.
-const maxLeads = 64
+var maxLeads = threshold.Of(64, 2)
 
 // query is a pattern in one area of one space.
 type query struct {

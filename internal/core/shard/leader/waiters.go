@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -128,7 +129,7 @@ func (l *leader) leave(g *group) {
 }
 
 // keptGroups is how many unused groups may wait a second for their pattern to come again.
-const keptGroups = 4096
+var keptGroups = threshold.Of(4096, 2)
 
 func (l *leader) dropIdleGroups() {
 	w := &l.waiters
@@ -188,7 +189,7 @@ func (w *waiters) eachSelective(class *class, batch []byte, visit func(*group, [
 }
 
 // trackedBags bounds the bags whose writes are counted for display.
-const trackedBags = 1024
+var trackedBags = threshold.Of(1024, 2)
 
 // inserted sees every tuple that the machine stores.
 func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byte) {

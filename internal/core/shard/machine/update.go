@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -22,7 +23,7 @@ const (
 )
 
 // searchedAtApply is the size of bag up to which an update finds its own match.
-const searchedAtApply = 1 << 15
+var searchedAtApply = threshold.Of[uint64](1<<15, 2)
 
 // NeedsPick reports whether the leader should search for an update's match, because
 // searching at apply could hold up every replica.
@@ -147,10 +148,9 @@ type target struct {
 }
 
 // A hot tuple's pattern is decoded once, not once per update.
-const (
-	cachedTargets     = 1024
-	cachedTargetBytes = 256
-)
+const cachedTargetBytes = 256
+
+var cachedTargets = threshold.Of(1024, 2)
 
 func (m *Machine) target(space uint64, encoded []byte) *target {
 	if known := m.targets[string(encoded)]; known != nil && known.space == space {

@@ -61,6 +61,7 @@ var workloads = map[string]workload{
 	"drops":      startDrops,
 	"exports":    startExports,
 	"scans":      startScans,
+	"oldest":     startOldest,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/verify/faultcheck/disk"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
@@ -113,6 +114,9 @@ func (n *Node) start(flags []string, mayExit bool) error {
 	defer func() { _ = log.Close() }()
 	process.Stdout, process.Stderr = log, log
 	process.Env = append(os.Environ(), DirVariable+"="+n.path(""))
+	if r.SmallThresholds {
+		process.Env = append(process.Env, threshold.Variable+"=1")
+	}
 	if _, err := process.StdinPipe(); err != nil { // so that the node ends with this process
 		return err
 	}

@@ -27,6 +27,8 @@ type Config struct {
 	Nodes, Shards, Replicas int
 	// Args are further flags for every node.
 	Args []string
+	// SmallThresholds sends little data down the paths that are meant for much; see package threshold.
+	SmallThresholds bool
 	// Seed decides the faults, but not how they interleave with the load.
 	Seed uint64
 	// Hold is how long a fault usually lasts.

@@ -1,0 +1,22 @@
+// Package threshold holds the switch that makes the core's size thresholds small.
+//
+// A threshold picks between two ways to the same answer, such as searching a bag at once or a
+// little in each turn. Tests seldom have enough data to pass the real ones, so they also run
+// with small ones. Nodes of one cluster may differ in this, since no outcome depends on it.
+package threshold
+
+import "os"
+
+// Variable is the environment variable that makes the thresholds small, if it is not empty.
+const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
+
+// Small reports whether this process uses the small thresholds.
+var Small = os.Getenv(Variable) != ""
+
+// Of returns the value of a threshold in this process.
+func Of[T any](usual, small T) T {
+	if Small {
+		return small
+	}
+	return usual
+}
