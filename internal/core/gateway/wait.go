@@ -19,8 +19,8 @@ func (t *task) wait() {
 		tag = first.Value()
 	}
 	marker, err := tuple.Append(nil, "loading", tag, tuple.String)
-	if err != nil {
-		t.fail(err)
+	if err != nil { // the first field is too long for any load to have a marker with it
+		t.whenNone(t.query(), t.shards, func() { t.reply(&wire.Reply{}) })
 		return
 	}
 	loads := queryKey{space: t.Space, area: wire.Loading, pattern: string(marker)}

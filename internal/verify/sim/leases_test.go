@@ -117,6 +117,23 @@ func TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway(t *testing.T) {
 			l.other.Kill()
 			l.expectSixLeases()
 		},
+		"the old gateway sees that end under a leader that never heard from the new one": func(l *leaseScript, claim wire.ClaimID) {
+			l.worker.conn.up = l.Now() + 4*testLease
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.other.Kill()
+			l.replaceLeader(claim.Shard)
+			l.pass(4 * testLease)
+			l.expectEndBetween(4*testLease, 2*limits.LostGatewayLeases*testLease)
+		},
+		"the worker dies before the old gateway sees that end": func(l *leaseScript, _ wire.ClaimID) {
+			l.worker.conn.up = l.Now() + 2*testLease
+			l.worker.moveTo(l.other)
+			l.pass(testLease)
+			l.worker.die()
+			l.pass(testLease)
+			l.expectOneLease()
+		},
 		"the worker dies at its new gateway": func(l *leaseScript, _ wire.ClaimID) {
 			l.worker.moveTo(l.other)
 			l.pass(testLease)

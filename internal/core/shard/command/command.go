@@ -135,6 +135,8 @@ type Command struct {
 	Orphans    []uint64    `msg:"O,omitempty"`
 	Cursor     []byte      `msg:"u,omitempty,zerocopy"`
 	Split      bool        `msg:"split,omitempty"`
+	// Moved says that a Hold's Orphans left for another gateway, and so may be alive.
+	Moved bool `msg:"moved,omitempty"`
 
 	// Set by the leader before it logs the command.
 	Pick      *Pick      `msg:"K,omitempty"`
@@ -243,6 +245,6 @@ type Answer struct {
 	Later      [][]byte `msg:"later,omitempty"`
 	Claims     []uint64 `msg:"l,omitempty"`
 	Body       []byte   `msg:"b,omitempty,zerocopy"`
-	// Moved are the Orphans of a Hold whose workers another gateway has taken over.
+	// Moved are the Claims and Orphans of a Hold whose workers another gateway has taken over.
 	Moved []uint64 `msg:"moved,omitempty"`
 }

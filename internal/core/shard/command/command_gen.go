@@ -278,8 +278,8 @@ func (z *Answer) Msgsize() (s int) {
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Patience == 0 {
 		zb0001Len--
@@ -389,17 +389,21 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Pick == nil {
+	if z.Moved == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.DiskFull == false {
+	if z.Pick == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Sightings == nil {
+	if z.DiskFull == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Sightings == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -580,6 +584,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Split)
 		}
 		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+			// string "moved"
+			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Moved)
+		}
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "K"
 			o = append(o, 0xa1, 0x4b)
 			if z.Pick == nil {
@@ -592,12 +601,12 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "F"
 			o = append(o, 0xa1, 0x46)
 			o = msgp.AppendBool(o, z.DiskFull)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
@@ -900,6 +909,12 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Split")
 				return
 			}
+		case "moved":
+			z.Moved, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved")
+				return
+			}
 		case "K":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -970,7 +985,7 @@ func (z *Command) Msgsize() (s int) {
 	} else {
 		s += z.Lease.Msgsize()
 	}
-	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.BoolSize + 2
+	s += 2 + msgp.Uint32Size + 2 + msgp.Uint32Size + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.StringPrefixSize + len(z.Error) + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Orphans) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 2
 	if z.Pick == nil {
 		s += msgp.NilSize
 	} else {

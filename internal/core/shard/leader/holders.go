@@ -14,11 +14,28 @@ import (
 // A worker that reconnects is known to several gateways for a while, and each can speak only
 // of its own connection. So a gateway's word that the worker is connected stands until that
 // gateway takes it back, and a claim is an orphan only when no such word stands.
+//
+// A later leader knows nothing of a gateway that has died. So the leader also tells a gateway
+// when another has taken its worker over, and that gateway then never calls the worker dead.
 
-// holder is a gateway that has said, from first to last, that a claim's worker is connected to it.
+// takeoverSlack is how much later than its successor a new leader may first hear from a gateway.
+const takeoverSlack = 300 * time.Millisecond
+
+// whereabouts is what gateways have said of one claim's worker.
+type whereabouts struct {
+	holders []holder
+	// calledDead is set if a gateway has called the worker dead since another last began to hold it.
+	calledDead bool
+}
+
+// holder is a gateway that has said, from first to last, that the worker is connected to it.
 type holder struct {
 	gateway     topology.NodeID
 	first, last time.Duration
+}
+
+func (w *whereabouts) find(gateway topology.NodeID) int {
+	return slices.IndexFunc(w.holders, func(h holder) bool { return h.gateway == gateway })
 }
 
 // hold takes in a gateway's report on its workers.
@@ -29,13 +46,15 @@ func (l *leader) hold(c *call) {
 		if claim == nil {
 			continue
 		}
-		l.noteGone(claim, gateway)
+		l.noteGone(claim, gateway, !c.Moved)
 		if !claim.Timer.Orphaned {
 			c.moved = append(c.moved, secret)
 		}
 	}
 	for _, secret := range c.Claims {
-		l.noteConnected(secret, gateway)
+		if takenOver := l.noteConnected(secret, gateway); takenOver {
+			c.moved = append(c.moved, secret)
+		}
 	}
 }
 
@@ -47,45 +66,50 @@ func (l *leader) attachedClaim(secret uint64) *machine.Claim {
 	return nil
 }
 
-func holderIndex(holders []holder, gateway topology.NodeID) int {
-	return slices.IndexFunc(holders, func(h holder) bool { return h.gateway == gateway })
-}
-
-func (l *leader) noteConnected(secret uint64, gateway topology.NodeID) {
+// noteConnected reports whether another gateway may have a newer connection of the worker.
+func (l *leader) noteConnected(secret uint64, gateway topology.NodeID) (takenOver bool) {
 	claim := l.attachedClaim(secret)
 	if claim == nil {
-		return
+		return false
 	}
-	holders := l.upkeep.holders[secret]
-	if i := holderIndex(holders, gateway); i >= 0 {
-		holders[i].last = l.now()
-	} else {
-		l.upkeep.holders[secret] = append(holders, holder{gateway: gateway, first: l.now(), last: l.now()})
+	w := l.upkeep.workers[secret]
+	i := w.find(gateway)
+	if i < 0 {
+		i, w = len(w.holders), whereabouts{holders: append(w.holders, holder{gateway: gateway, first: l.now()})}
+		l.upkeep.workers[secret] = w
 	}
+	w.holders[i].last = l.now()
 	claim.Timer.Orphaned = false
 	l.restartTimer(claim)
+	since := w.holders[i].first
+	return slices.ContainsFunc(w.holders, func(h holder) bool {
+		return h.gateway != gateway && h.first > since-takeoverSlack && h.last >= since
+	})
 }
 
-func (l *leader) noteGone(claim *machine.Claim, gateway topology.NodeID) {
-	timer, holders := &claim.Timer, l.upkeep.holders[claim.Secret]
-	if i := holderIndex(holders, gateway); i >= 0 {
+func (l *leader) noteGone(claim *machine.Claim, gateway topology.NodeID, dead bool) {
+	timer, w := &claim.Timer, l.upkeep.workers[claim.Secret]
+	w.calledDead = w.calledDead || dead
+	if i := w.find(gateway); i >= 0 {
 		// A gateway that has been silent since before this one had the worker is one that the worker left.
-		gone := holders[i]
-		holders = slices.DeleteFunc(holders, func(h holder) bool { return h == gone || h.last < gone.first })
-		l.upkeep.holders[claim.Secret] = holders
-		timer.Deadline = l.now() + leaseOf(claim)
-		for _, other := range holders {
+		gone := w.holders[i]
+		w.holders = slices.DeleteFunc(w.holders, func(h holder) bool { return h == gone || h.last < gone.first })
+		if w.calledDead {
+			timer.Deadline = l.now() + leaseOf(claim)
+		}
+		for _, other := range w.holders {
 			timer.Deadline = max(timer.Deadline, other.last+limits.LostGatewayLeases*leaseOf(claim))
 		}
 	}
-	if len(holders) == 0 && !timer.Orphaned {
+	l.upkeep.workers[claim.Secret] = w
+	if len(w.holders) == 0 && w.calledDead && !timer.Orphaned {
 		timer.Orphaned = true
 		l.restartTimer(claim)
 	}
 }
 
-func (l *leader) dropHoldersOfEndedClaims() {
-	maps.DeleteFunc(l.upkeep.holders, func(secret uint64, _ []holder) bool { return l.machine.Claim(secret) == nil })
+func (l *leader) forgetWorkersOfEndedClaims() {
+	maps.DeleteFunc(l.upkeep.workers, func(secret uint64, _ whereabouts) bool { return l.machine.Claim(secret) == nil })
 }
 
 // answerHold tells a gateway which claims it can stop reporting.

@@ -20,8 +20,8 @@ type upkeep struct {
 	lastForget uint64
 	// delayedFinishes have had to wait for a search. Some may have been logged since.
 	delayedFinishes []*call
-	// holders are listed by the claim's secret.
-	holders map[uint64][]holder
+	// workers are listed by the secrets of their claims.
+	workers map[uint64]whereabouts
 }
 
 // startUpkeep restarts every lease in full.
@@ -31,7 +31,7 @@ func (l *leader) startUpkeep() {
 	}
 	l.upkeep = upkeep{
 		leasesAt: l.now(), forgetAt: l.now() + limits.CrowdedRecordAge, lastForget: l.host.links.Clock.Now(),
-		holders: map[uint64][]holder{},
+		workers: map[uint64]whereabouts{},
 	}
 }
 
@@ -45,7 +45,7 @@ func (l *leader) tickUpkeep() {
 		l.upkeep.leasesAt = now + leaseCheckEvery
 		l.expireClaims()
 		l.pauseLeasesOfFinishes()
-		l.dropHoldersOfEndedClaims()
+		l.forgetWorkersOfEndedClaims()
 		l.desk.DropSilent()
 	}
 	if now >= l.upkeep.forgetAt {
