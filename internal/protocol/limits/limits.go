@@ -8,7 +8,7 @@ import "time"
 const (
 	Fields        = 64      // fields in a tuple or pattern
 	TupleBytes    = 1 << 20 // one encoded tuple or pattern
-	RequestBytes  = 4 << 20 // the tuples and updates of one out or finish
+	RequestBytes  = 4 << 20 // the tuples and updates of one out, update or finish
 	RequestTuples = 1 << 18 // the tuples of one out or finish
 	FrameBytes    = RequestBytes + 2<<20
 	NameBytes     = 256  // a named request ID

@@ -37,6 +37,7 @@ func TestShortForm(t *testing.T) {
 	for i, name := range rig.Faults() {
 		clusters[i%2].faults = append(clusters[i%2].faults, name)
 	}
+	const smallCluster = 1 // the one that runs with small thresholds
 	for i, c := range clusters {
 		t.Run("", func(t *testing.T) {
 			const coresPerCluster = 2
@@ -48,7 +49,7 @@ func TestShortForm(t *testing.T) {
 			v, err := Run(t.Context(), Options{
 				Dir: dir, Faults: c.faults, MaxStall: verdict.Bound,
 				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers},
-				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second},
+				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second, SmallThresholds: i == smallCluster},
 			}, t.Output())
 			require.NoError(t, err)
 			require.Empty(t, v.Broken(), "the evidence is in %s", dir)

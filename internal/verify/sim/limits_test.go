@@ -80,7 +80,7 @@ func TestTheLargestFinishFitsTheLog(t *testing.T) {
 // each size drawn from around its limit. All must end, none within the limits may be refused
 // for its size, and no node may panic.
 func FuzzRequestsNearTheLimits(f *testing.F) {
-	for seed := range uint64(2) {
+	for _, seed := range []uint64{2, 185} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {

@@ -94,7 +94,7 @@ func (l *leader) noteGone(claim *machine.Claim, gateway topology.NodeID, dead bo
 		// A gateway that has been silent since before this one had the worker is one that the worker left.
 		gone := w.holders[i]
 		w.holders = slices.DeleteFunc(w.holders, func(h holder) bool { return h == gone || h.last < gone.first })
-		if w.calledDead {
+		if w.calledDead || len(w.holders) > 0 {
 			timer.Deadline = l.now() + leaseOf(claim)
 		}
 		for _, other := range w.holders {

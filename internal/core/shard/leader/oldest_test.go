@@ -68,6 +68,10 @@ func TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive(t *testing.
 	r := newDeepRig(t)
 	const key = deepTuples - 1
 	read := r.send(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: query{"a", key}.pattern()})
+	for r.host.Stats.Reads == 0 {
+		r.turn()
+	}
+	require.Equal(t, command.Undecided, read.Outcome.Status, "the search has only begun")
 	r.send(r.request(outOf(item{"a", key, 100})))
 	r.settle()
 	require.Equal(t, []item{{"a", key, 0}}, itemsOf(read))

@@ -122,23 +122,27 @@ func (r *rig) checkpoint() {
 
 // settle runs turns until nothing is left to do.
 func (r *rig) settle() {
-	for busy := true; busy; {
-		busy = r.links.Flush()
-		busy = r.host.Flush() || busy
-		for ; r.applied < len(r.log); r.applied++ {
-			if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied:r.applied+1], func() {}) {
-				r.runWork()
-			}
-			r.replica.Apply(0, r.log[r.applied])
-		}
-		if ticket := r.ticket; ticket != 0 && !r.outvoted {
-			r.ticket = 0
-			r.replica.Confirmed(ticket)
-		}
-		r.runWork()
-		busy = r.links.Flush() || busy || r.host.Busy()
+	for r.turn() {
 	}
 	require.NoError(r.t, r.engine.Err())
+}
+
+// turn reports whether there may be more to do.
+func (r *rig) turn() (busy bool) {
+	busy = r.links.Flush()
+	busy = r.host.Flush() || busy
+	for ; r.applied < len(r.log); r.applied++ {
+		if r.replica.(consensus.Fetcher).Fetch(r.log[r.applied:r.applied+1], func() {}) {
+			r.runWork()
+		}
+		r.replica.Apply(0, r.log[r.applied])
+	}
+	if ticket := r.ticket; ticket != 0 && !r.outvoted {
+		r.ticket = 0
+		r.replica.Confirmed(ticket)
+	}
+	r.runWork()
+	return r.links.Flush() || busy || r.host.Busy()
 }
 
 func (r *rig) runWork() {

@@ -1,0 +1,43 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+// shortcutBugs sit where a shortcut for large bags or for speed meets a promise.
+var shortcutBugs = []Bug{
+	{
+		Name: "second-update-changes-the-newest",
+		edits: []edit{{"internal/core/shard/leader/takes.go", "c.Pick = g.firstTwo.pick()",
+			"c.Pick = g.firstTwo.pick()\nc.Pick.From = l.store.Bag(g.bag).Tail"}},
+		faults: "", flags: []string{"--workloads=oldest", "--small-thresholds"}, breaks: []verdict.Promise{verdict.Linearizable},
+	},
+	{
+		Name:  "keep-best-checked-against-the-newest",
+		edits: []edit{{"internal/core/shard/leader/waiters.go", "return &c.group.peekers", "return &c.group.readers"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive", "Not equal"},
+	},
+	{
+		Name:  "finish-skips-the-search-for-its-next-job",
+		edits: []edit{{"internal/core/shard/leader/takes.go", "\tif g.free.exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAFinishWaitsForTheSearchForItsNextJob", "Not equal"},
+	},
+	{
+		Name:  "unseen-job-runs-out",
+		edits: []edit{{"internal/core/shard/leader/leases.go", "l.holdNextJob(finish)", "_ = finish"}},
+		test:  goTest{"./internal/verify/sim", "TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt", "the claim has run out"},
+	},
+	{
+		Name:  "former-gateway-believed",
+		edits: []edit{{"internal/core/shard/leader/holders.go", "if len(w.holders) == 0 && w.calledDead && ", "if "}},
+		test:  goTest{"./internal/verify/sim", "TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway", "the claim lasted"},
+	},
+	{
+		Name:  "gateway-forgets-the-takeover",
+		edits: []edit{{"internal/core/gateway/holds.go", "holder.moved = true", ""}},
+		test:  goTest{"./internal/verify/sim", "TestAWorkerThatHasMovedKeepsTheLeasesOfItsNewGateway", "the claim lasted"},
+	},
+	{
+		Name:  "command-outgrows-its-entry",
+		edits: []edit{{"internal/core/shard/leader/log.go", "const commandBytes = ", "const commandBytes = 1<<30 + "}},
+		test:  goTest{"./internal/verify/sim", "TestTheLargestFinishFitsTheLog", "larger than MaxEntryBytes"},
+	},
+}
