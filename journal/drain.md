@@ -116,3 +116,12 @@ The price is that up to 4 MiB, not 1, may be ahead of other requests on a full l
 The fault check saw a retry get its take's five tuples again, 10 µs after their acknowledgement had been confirmed, where the protocol promises `outcome_unknown`. Nobody else got them, and a drain never
 makes such a retry. A leader answered retries from its own records with no barrier, because a recorded outcome never changed, and acknowledgements had made that untrue. A retry that would return a named
 take's tuples now passes a read barrier first.
+
+## Resuming, and ints beside floats
+
+A resumed drain could end on replayed "none"s alone, with matches left. Excusing more of them only moves the fault, since
+any number may be old. A resumed drain now finishes the old round and then starts a new one, whose takes are all fresh.
+
+A score of -11 beside -7.5 is in another bag. Putting `?` in the pattern would also drain text, trying every mix of int
+and float takes 2^n requests, and the list of bags may be cut short. `FindBags` probes one field at a time, and each bag
+that it finds gets a round.

@@ -30,6 +30,21 @@ A plan's marker can be removed by whichever run completes it. But a load has no 
 pipes have the same name, so a run cannot know whether another's early marker is dead. A running loader therefore replaces
 its marker every second, and a finishing one removes only those that stood still for three.
 
+## Several files
+
+Files were first loaded one after another, each with its own marker. An interrupted `load a b --again` then saw `a` as
+finished and wrote it once more, and nothing made the files' columns agree.
+
+| Option | Fault |
+|---|---|
+| A first pass over all files to settle types, then as before | A third reading of each file |
+| A marker named by the list of paths | Not found again from another folder, or with the files in another order |
+| Keep each plan's marker until the end | They cannot be removed at one instant |
+| Survey all, record all plans under one run, and remove the run's one marker last | Chosen |
+
+A plan also holds its columns and its first number, which later loads follow. Plans are recorded under a request ID made
+from the number that they start at, so of two concurrent loads one gets `id_mismatch` and plans again.
+
 ## Measured
 
 Three nodes on one 32-core machine that was busy with other work (load average 50 to 100).

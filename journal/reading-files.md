@@ -16,6 +16,23 @@ must never silently drop or change a row.
 - **A stray word makes a column `string`,** with a note that gives the line. That loses nothing, where refusing would
   stop every file with ids such as `12`, `A7`.
 
+## Real libraries
+
+Files from RDKit's distribution showed that the rules above guessed too much and refused too little: `egfr.sdf` became
+39,271 jobs where it has 365 molecules, and `CC(=O)O,>10` was taken for a header.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Header or data | Let the signs vote, as before; always ask | Signs of both kinds make a question. A molecule over molecules, or an export's name over itself, settles it. Always asking would break every documented command. |
+| Notes among the rows | A skipping rule for each form; a refusal | One test and one flag: the row has no number or molecule where the others do, and reads as a label. A broken molecule alone is no note, since it should be loaded and parked. |
+| What is no table | Refuse whatever has one column; a list of signatures | The list, because it can name the cause, and lists of paths have one column. One line of prose in a `.csv` still loads. |
+| Text that looks like a number in an export | An apostrophe on all of it; a row of types; read the quotes | Quotes, when a whole column has them and other cells do not. The others would change what pandas reads. |
+| `nan` in exports | `nan`, `NaN`, `null` | `NaN` in CSV and `null` in JSON objects. pyarrow and Polars were both checked to read those as floats. |
+
+All the tables in that distribution were then loaded by the old and the new program. That caught a wrong guess, that a
+`.smi` file starts with its molecule: `cdk2.smi` has the name first. Cutting compressed files at every length showed that the
+xz library takes a file that ends between blocks for a whole one, so the footer is checked here.
+
 ## Speed
 
 Both passes over 100,000 rows, on one core (`BenchmarkSurveyAndEncode`):

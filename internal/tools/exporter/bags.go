@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -26,21 +27,25 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 	}
 	found := [][]tuple.Field{open}
 	for _, i := range numbers {
-		var narrowed [][]tuple.Field
+		var probes, narrowed [][]tuple.Field
+		var replies []session.Awaited
 		for _, fields := range found {
 			for _, kind := range []tuple.Kind{tuple.Float, tuple.Int, tuple.String} {
 				probe := slices.Clone(fields)
 				probe[i].Kind = kind
-				reply, err := e.Space.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: tuple.AppendFields(nil, probe)})
-				switch {
-				case err != nil:
-					return nil, err
-				case len(reply.Tuples) == 0:
-				case kind == tuple.String:
-					strays = append(strays, reply.Tuples)
-				default:
-					narrowed = append(narrowed, probe)
-				}
+				probes = append(probes, probe)
+				replies = append(replies, e.Space.Start(ctx, wire.Request{Op: wire.OpRdp, Pattern: tuple.AppendFields(nil, probe)}))
+			}
+		}
+		for n, probe := range probes {
+			switch reply, err := replies[n](); {
+			case err != nil:
+				return nil, err
+			case len(reply.Tuples) == 0:
+			case probe[i].Kind == tuple.String:
+				strays = append(strays, reply.Tuples)
+			default:
+				narrowed = append(narrowed, probe)
 			}
 		}
 		found = narrowed

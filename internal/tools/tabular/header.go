@@ -26,6 +26,7 @@ var headerWords = strings.Fields(`id ids name names smiles smi inchi inchikey mo
 type evidence struct {
 	certain    int // a molecule over molecules, or the one text of its column
 	values     int // numbers, bools and dates
+	misplaced  int // values over molecules, as in the header 0,1 that pandas writes
 	alike      int // text that recurs below, or is built as the text below is
 	overValues int // words over numbers
 	overCodes  int // words over molecules or ids
@@ -40,7 +41,9 @@ func weigh(row sampled, body []sampled) (seen evidence) {
 		switch {
 		case isMissing([]byte(text)):
 		case isValue(text), isCensored(text):
-			seen.values++
+			if seen.values++; holdsMolecules(body, i) {
+				seen.misplaced++
+			}
 		case isMolecule(text) && holdsMolecules(body, i), repeats == 1:
 			seen.certain++
 		case repeats > 0.1:
@@ -74,7 +77,7 @@ func judgeHeader(row sampled, body []sampled) verdict {
 		return isData
 	case seen.known > 0 && (seen.values == 0 && seen.alike <= seen.known || seen.overValues > 0), seen.overValues > 0 && !asData:
 		return isHeader
-	case seen.known+seen.overValues > 0:
+	case seen.known+seen.overValues+seen.misplaced > 0:
 		return unsure
 	case asData || seen.irregular > 0 || len(body) == 0:
 		return isData
@@ -128,6 +131,7 @@ func holdsValues(rows []sampled, column int) bool { return share(rows, column, i
 
 // isValue reports whether text is a number, a bool or a date, or digits such as 007.
 func isValue(text string) bool {
+	text = strings.TrimSpace(text)
 	return hasDigit(text) && strings.Trim(text, "0123456789-+.,:/ ") == "" ||
 		classify([]byte(text), '.') != tuple.String || classify([]byte(text), ',') != tuple.String
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
 )
 
 // NoteRows says what becomes of rows that look like notes, units or sums. By default the file is refused.
@@ -28,6 +30,8 @@ type noteFilter struct {
 	table  *Table
 	body   []sampled // the rows of the file's head that have a number or a molecule
 	traits []columnTraits
+	// headings are the names that start a header which stands among the rows.
+	headings []string
 	// leading holds until the first row of data.
 	leading bool
 	skipped int
@@ -47,7 +51,7 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 	if len(body) == 0 || t.options.Notes == LoadNotes {
 		return rows
 	}
-	f := &noteFilter{rowReader: rows, table: t, body: body, leading: true}
+	f := &noteFilter{rowReader: rows, table: t, body: body, headings: append([]string{"smiles"}, rows.names()...), leading: true}
 	width, _ := commonWidth(body)
 	for i := range width {
 		traits := columnTraits{spaced: share(body, i, func(text string) bool { return strings.Contains(text, " ") && !isMolecule(text) }) > 0}
@@ -107,25 +111,32 @@ func (f *noteFilter) isNote(cells []cell) bool {
 		case isMissing([]byte(text)):
 		case traits.holds != nil && (traits.holds(text) || isCensored(text)):
 			return false
-		case traits.holds != nil && (count == 1 && len(f.traits) > 1 || indexOfName(f.names(), text) >= 0):
+		case traits.holds != nil && (count == 1 && len(f.traits) > 1 || indexOfName(f.headings, text) >= 0):
 			label = true
 		case !traits.spaced && (strings.Count(text, " ") > 1 || strings.Contains(text, ": ") || traits.holds != nil && strings.Contains(text, " ")):
 			label = true
 		}
 	}
-	if seen := weigh(row, f.body); f.leading && len(f.traits) > 1 && seen.overValues > 0 && seen.alike+seen.values == 0 {
-		return true
+	if label || !f.leading || len(f.traits) == 1 {
+		return label
 	}
-	return label
+	seen := weigh(row, f.body) // units and types stand right below the header
+	return seen.overValues > 0 && seen.alike+seen.values == 0
 }
 
 // mayBeNote is a quick test that nearly every row of data fails.
 func (f *noteFilter) mayBeNote(cells []cell) bool {
-	first, second := cells[0].text, cellAt(cells, 1).text
-	return len(first) == 0 || len(second) == 0 && len(f.traits) > 1 ||
-		!f.traits[0].spaced && bytes.IndexByte(first, ' ') >= 0 && first[len(first)-1] != '|' ||
-		len(f.traits) > 1 && !f.traits[1].spaced && bytes.IndexByte(second, ' ') >= 0 ||
-		slices.ContainsFunc(f.names(), func(name string) bool { return len(name) == len(first) && strings.EqualFold(name, string(first)) })
+	first := cells[0].text
+	if len(first) > 0 && notation.CountDigits(first) == len(first) && f.traits[0].holds != nil {
+		return false
+	}
+	for _, name := range f.headings {
+		if len(name) == len(first) && strings.EqualFold(name, string(first)) {
+			return true
+		}
+	}
+	return len(first) == 0 || !f.traits[0].spaced && first[len(first)-1] != '|' && bytes.IndexByte(first, ' ') >= 0 ||
+		len(f.traits) > 1 && (filledWidth(cells) == 1 || !f.traits[1].spaced && bytes.IndexByte(cells[1].text, ' ') >= 0)
 }
 
 func isSummary(text []byte) bool {

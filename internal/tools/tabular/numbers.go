@@ -52,9 +52,8 @@ func isNonFinite(text []byte) bool {
 }
 
 // respell rewrites a number, as spreadsheets write them, the way JSON would, and
-// returns Int or Float. Other text it only trims, and returns String.
+// returns Int or Float. Other text it returns as String. The text has been trimmed.
 func respell(text []byte, decimal byte) ([]byte, tuple.Kind) {
-	text = bytes.TrimSpace(text)
 	if kind, ok := notation.NumberKind(text); ok && (decimal == '.' || bytes.IndexByte(text, '.') < 0) {
 		return text, kind
 	}

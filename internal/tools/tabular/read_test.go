@@ -214,6 +214,8 @@ func TestBrokenFilesAreRefusedWithCauseAndLine(t *testing.T) {
 		{file: molfile + molfile, cause: "no $$$$ line between"},
 		{file: molfile, cause: `no molecule has the data item "mw"`, Options: Options{Columns: []string{"mw"}}},
 		{file: "Z1,failed\nZ2,1.5\nZ3,2.5\n", cause: "line 1: cannot tell whether"},
+		{file: "0,1\nCCO,Z1\nCCN,Z2\n", cause: "line 1: cannot tell whether"},
+		{file: "CCO Z1\nsmiles zinc_id\nCCN Z2\n", cause: "line 2: \"smiles, zinc_id\" looks like a note"},
 		{file: "smiles,0,1\nCCO,0.5,0.25\n", cause: "line 1: cannot tell whether"},
 		{file: "id,smiles,weight\nRESULT_TYPE,,FLOAT\nRESULT_UNIT,,DALTON\n1,CCO,46\n", cause: "line 2: \"RESULT_TYPE, , FLOAT\" looks like a note"},
 		{file: "smiles,weight\n-,g/mol\nCCO,46\n", cause: "line 2: \"-, g/mol\" looks like a note"},
