@@ -189,6 +189,17 @@ func killedPipe(s *shell) {
 	s.prints("3", "cancel", jobs)
 	s.ok("wait", jobs)
 
+	// This loader is killed while it checks its file, and the file is then moved.
+	s.write("big.csv", rows(0, manyRows))
+	checking := s.start("load", "big.csv", "--as", "job")
+	s.until(func() bool { return strings.Contains(s.ok("status"), "big.csv") || s.ok("count", jobs) != "0" })
+	_ = checking.Process.Kill() // it may have got further
+	_ = checking.Wait()
+	require.NoError(s, os.Rename(filepath.Join(s.dir, "big.csv"), filepath.Join(s.dir, "moved.csv")))
+	s.ok("load", "moved.csv", "--as", "job")
+	s.prints(fmt.Sprint(manyRows), "cancel", jobs)
+	s.ok("wait", jobs)
+
 	require.NoError(s, syscall.Mkfifo(filepath.Join(s.dir, "fifo"), 0o600))
 	unopened := s.start("load", "fifo", "--as", "job")
 	s.untilPrints(`fifo" as "job" is unfinished`, "status")
