@@ -86,11 +86,16 @@ func TestCancelledAndDroppedJobsAreShownAsSuch(t *testing.T) {
 	require.NoError(t, command(t, cluster, "parked", "drop", `("job", ?int)`, "--space", "screen").Run())
 	p.showsText(".campaign", "ended with cancelled and dropped jobs Complete 15%")
 
+	writeJobs(t, screen, "job", 10)
+	p.showsText(".campaign", "This batch 0%")
+	finishJobs(t, screen, 3)
+	p.showsText(".campaign", "This batch 30%")
+
 	cluster.Kill(0)
 	require.NoError(t, cluster.Restart(t.Context(), 0))
-	writeJobs(t, screen, "job", 10)
-	p.showsText(".campaign .counts", "Done 3 Cancelled 16 Dropped 1 Parked 0 Claimed 0 Waiting 10")
-	p.showsText(".campaign", "Complete 10%")
+	p.do(chromedp.Navigate("http://" + cluster.Addrs()[0]))
+	p.showsText(".campaign .counts", "Done 6 Cancelled 16 Dropped 1 Parked 0 Claimed 0 Waiting 7")
+	p.showsText(".campaign", "Complete 20%")
 }
 
 func TestManyBagsKeepTheirCountsOrSaySo(t *testing.T) {

@@ -35,6 +35,7 @@ func connect(t *testing.T, cluster *localcluster.Cluster, options ...shardline.C
 }
 
 func start(t *testing.T, nodes, shards int) (*page, *shardline.Client, *localcluster.Cluster) {
+	t.Parallel()
 	chromium := needChromium(t)
 	cluster := clustertest.Start(t, localcluster.Options{Nodes: nodes, Shards: shards})
 	return openPage(t, chromium, "http://"+cluster.Addrs()[0]), connect(t, cluster), cluster

@@ -54,13 +54,20 @@ function state(bag) {
   return bag.claimed > 0 || pace(bag) > 0 ? badge("good", "running") : badge("warn", "nothing is claimed");
 }
 
+function share(bag) {
+  const { earlier } = bag;
+  const requeued = earlier && Math.max(0, earlier.parked + earlier.dropped - bag.parked - bag.dropped);
+  const [done, total] = earlier ? [bag.done - earlier.done, size(bag) - size(earlier) + requeued] : [bag.done, size(bag)];
+  return bag.whole && !bag.loading && total > 0 ? percent(done, total) : NONE;
+}
+
 function campaign(bag) {
   const figure = (kind, label, value) => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
   return html("section", { class: "card campaign" },
     html("div", {},
       html("h2", {}, patternLink(bag), state(bag)),
       html("dl", { class: "headline" },
-        figure("share", "Complete", bag.whole && !bag.loading ? percent(bag.done, size(bag)) : NONE),
+        figure("share", bag.earlier ? "This batch" : "Complete", share(bag)),
         figure("pace", "Done per second", rate(pace(bag))),
         figure("left", "Time left", duration(secondsLeft(bag)))),
       progressBar(states(bag)),

@@ -16,6 +16,7 @@ export class History {
   #missing;
 
   // Returns the bags, each with its steps: what happened between two refreshes.
+  // A bag that was seen to end and fill again has `earlier`, its counts before this batch.
   record(bags, missingShards, time) {
     // Sums over different shards say nothing about progress.
     const comparable = String(missingShards) === this.#missing;
@@ -25,11 +26,18 @@ export class History {
       const steps = before?.steps ?? [];
       if (before && comparable) addStep(steps, before, bag, this.#time, time);
       while (steps[0]?.end < time - KEPT_SECONDS) steps.shift();
-      tracks.set(keyOf(bag), { ...bag, steps });
+      tracks.set(keyOf(bag), { ...bag, steps, earlier: earlierBatches(before, bag, comparable && !missingShards) });
     }
     [this.#tracks, this.#time, this.#missing] = [tracks, time, String(missingShards)];
     return [...tracks.values()];
   }
+}
+
+function earlierBatches(before, now, whole) {
+  if (!before || (whole && now.done < before.done)) return undefined;
+  const ended = whole && isJobs(before) && unfinished(before) === 0;
+  const filled = unfinished(now) > 0 || now.done > before.done;
+  return ended && filled ? { ...before, steps: [], earlier: undefined } : before.earlier;
 }
 
 function addStep(steps, before, now, start, end) {
