@@ -35,3 +35,14 @@ Three nodes, about 128 workers on a keyed space and the browser shared four core
 With 17 px squares, the default 64 shards on three nodes left one square alone on a second line, so they are 16 px. Waiting and
 parked matches in one column pushed the errors off the screen, so they stand side by side. The first warning colour was a muddy
 beige. On a phone, the state badge cut the campaign's pattern short, so it wraps below.
+
+## Broken campaigns looked finished
+
+A trial in a browser showed a green "finished, 100%" after a killed load, a `cancel`, and a second load with other types.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Unfinished loads | Scan each space's markers on every refresh, or let leaders report them with their bags | The second. The first is a request for each space, and waits for shards that are down. |
+| Cancelled jobs | Count takes only in bags that have had a claim, or in all | In all, since a keyed campaign has shards that no claim has reached. The count is replicated from cluster version 2. When its table is full, bags with no finished job lose theirs. |
+| 3,000 keyed jobs shown as 747 | Report more rows of every kind, or only more keyed ones | Only keyed bags are split over shards, so only they get wrong sums. Tuples with distinct first fields would fill any larger limit on every shard. |
+| A second batch starts at 80% | Keep batches on the shards, or in the page | In the page. No shard knows when a keyed bag was empty everywhere. A reload shows the share of all batches. |

@@ -119,3 +119,24 @@ releases the job if it is not collected within 100 ms. Closing the generator rel
   it. The move is now put off instead.
 - **A wrong guess:** jobs had a `last_error`. Shards keep an error only for parked jobs, so it was
   always empty, and was removed.
+
+## The loop's rules are steps that both APIs run
+
+The rules of worker loops need counts, scans and pauses in the middle of a decision, and the blocking and asyncio APIs each had their own `jobs`.
+
+| Option | Verdict |
+|---|---|
+| Write the rules in both files | Not built: each later loop would be another copy. |
+| Run them on the connection's thread | Not built: a pause or a user's interrupt belongs to the caller. |
+| Generators that yield a call or a pause, and a driver of a dozen lines in each API | Chosen. The ending of `with job:` moved there too. |
+
+It costs processor time. A loop of 4,000 empty jobs took 410 to 480 µs a job before and 530 to 610 µs after, in three alternating runs on an overloaded machine.
+
+I first marked a claim as shared only if the process already had another loop or job. With four threads, one job that killed the process
+and one try each, that parked all four jobs: after each restart the first thread claimed before the second existed. A loop's first claim is now
+always shared. So a worker that runs one job at a time may die up to twice more before its killer is parked.
+
+A program without `keep_going` usually exits at its first failure, so it never has a streak, and the rules would have handed its bad job back for
+ever. That first failure always costs a try. If the program catches the exception and goes on, the rules apply from the second.
+
+With one broken worker and four healthy ones, all started before the load of 2,000 jobs of which 20 were bad, exactly those 20 were parked and only the broken worker exited with an error.

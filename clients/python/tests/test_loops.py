@@ -1,13 +1,17 @@
 """The rules of worker loops: broken machines, bad jobs, suspects and the end of a campaign."""
 
+import json
 import multiprocessing
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from urllib.request import urlopen
 
 import pytest
 
 import shardline
-from shardline import ANY, _ending, _health, _loop
+from shardline import ANY, _health, _loop, _survey
+from support import eventually
 
 
 @pytest.fixture(autouse=True)
@@ -76,6 +80,20 @@ def test_a_worker_whose_failed_jobs_others_finish_ends_with_an_error(either_api,
     assert space.count("result", int).waiting == 20
 
 
+def test_a_job_is_left_for_a_worker_that_is_waiting(space, shardline_cluster):
+    def is_waiting():
+        with urlopen(f"http://{shardline_cluster.nodes[0]}/v1/bags") as reply:
+            return any(row["space"] == space.name for row in json.load(reply)["blocked"])
+
+    space.out("job", 1)
+    job = next(space.jobs("job", int, tries=1))
+    with ThreadPoolExecutor() as threads:
+        healthy = threads.submit(space.claim, "job", int, timeout=30)
+        eventually(is_waiting)
+        assert not job.fail("no licence")
+        assert healthy.result().failures == 0
+
+
 @pytest.mark.parametrize("bad", [range(20), range(20, 40), range(0, 40, 2)])
 @pytest.mark.parametrize("tries", [1, 3])
 def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(either_api, bad, tries, caplog):
@@ -123,7 +141,7 @@ def test_other_tuples_do_not_hold_up_the_end(space):
 
 @pytest.mark.parametrize("loaded_at_look", [1, 3])
 def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch, loaded_at_look):
-    looks, has_had_job = [], _ending.has_had_job
+    looks, has_had_job = [], _survey.has_had_job
 
     def load_before_a_look(*arguments):
         looks.append(arguments)
@@ -131,7 +149,7 @@ def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch
             space.out_many(("job", i) for i in range(5))
         return has_had_job(*arguments)
 
-    monkeypatch.setattr(_ending, "has_had_job", load_before_a_look)
+    monkeypatch.setattr(_survey, "has_had_job", load_before_a_look)
     run(either_api)
     assert space.count("result", int).waiting == 5
 

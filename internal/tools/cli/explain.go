@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +49,5 @@ func (f *clientFlags) explainLater(cmd *cobra.Command, pattern *tuple.Pattern) (
 }
 
 func pendingAdvice(load loader.Pending) string {
-	return fmt.Sprintf("The load of %q as %q is unfinished. If it was interrupted, run it again, or give it up with load --abandon.",
-		load.File, load.As)
+	return admin.Load{As: load.As, File: load.File}.Advice()
 }

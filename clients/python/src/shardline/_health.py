@@ -59,7 +59,8 @@ class Health:
     def note_finish(self, seconds: float) -> None:
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
-        self._end_streak()
+        if self.streak:
+            self._end_streak()
 
     def note_failure(self, failure: Failure) -> bool:
         """Return whether rule 1 or 2 charges the job. Otherwise `judge` decides."""
@@ -73,7 +74,7 @@ class Health:
         self._new_jobs += failure.is_new and (charged or not self._repeated)
         return charged
 
-    def judge(self, counts: Counts | None, held: int, now: float) -> Verdict:
+    def judge(self, counts: Counts | None, held: int, others_wait: bool, now: float) -> Verdict:
         """Apply rules 3 to 7 to the last failure.
 
         counts were taken while this worker held `held` jobs, and are None if that failed.
@@ -82,7 +83,9 @@ class Health:
             if self.is_disproved(sum(counts) + held - 1):  # its other jobs may have just finished
                 return Verdict.STOP
             self._note_progress(sum(counts), now)
-            stalled = counts.claimed <= held or now - self._fell_at >= self._stall_seconds
+            # Waiting workers are served in order, so they have had their turn at a repeated job.
+            alone = counts.claimed <= held and (self._repeated or not others_wait)
+            stalled = alone or now - self._fell_at >= self._stall_seconds
             left = counts.waiting + counts.claimed
             if stalled and left <= self._allowance:
                 return Verdict.CHARGE

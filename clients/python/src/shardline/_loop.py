@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar
 
-from . import _claims, _ending, _operations, _wire
+from . import _claims, _operations, _survey, _wire
 from ._call import Call, Steps, seconds
 from ._claims import BaseJob, Claimed
 from ._fields import encode_pattern
@@ -183,14 +183,14 @@ class JobLoop:
 
     def _await_first_job(self) -> Steps[bool]:
         """Return whether the campaign has begun, or must be taken to have. If not, pause."""
-        has_had_job = yield from _ending.has_had_job(self.options.space, self.options.pattern)
+        has_had_job = yield from _survey.has_had_job(self.options.space, self.options.pattern)
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
         if has_had_job or (expired and has_had_job is None):
             return True
         yield from self._refuse_twins()
         if expired:
             raise NoJobs(
-                f"no job matched {_ending.describe(self.options.pattern)} in the space "
+                f"no job matched {_survey.describe(self.options.pattern)} in the space "
                 f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and none ever has; "
                 "compare its types with the bags that `shardline status` lists"
             )
@@ -205,15 +205,15 @@ class JobLoop:
         if self._health.is_disproved(sum(counts)):
             raise self._failing()
         if counts.parked:
-            pattern = _ending.describe(self.options.pattern)
+            pattern = _survey.describe(self.options.pattern)
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
 
     def _refuse_twins(self) -> Steps[None]:
-        twin = yield from _ending.find_twin(self.options.space, self.options.pattern)
+        twin = yield from _survey.find_twin(self.options.space, self.options.pattern)
         if twin is not None:
             raise JobsLeft(
                 f"jobs such as {twin!r:.200} are still waiting, and differ from "
-                f"{_ending.describe(self.options.pattern)} only by int against float; "
+                f"{_survey.describe(self.options.pattern)} only by int against float; "
                 "write them with one type, or put shardline.ANY in that field"
             )
 
@@ -230,9 +230,10 @@ class JobLoop:
     # How jobs end.
 
     def note_end(self, job: BaseJob) -> None:
-        neighbours.leave(job)
-        self._held.discard(job)
-        self._job_ended_at = time.monotonic()
+        if job in self._held:
+            neighbours.leave(job)
+            self._held.discard(job)
+            self._job_ended_at = time.monotonic()
 
     def note_finish(self, job: BaseJob) -> None:
         self._health.note_finish(time.monotonic() - job._started_at)
@@ -254,7 +255,11 @@ class JobLoop:
             return Verdict.CHARGE
         counts = yield from self._count()
         held = max(1, len(self._held))
-        verdict = self._health.judge(counts, held, time.monotonic())
+        others_wait = False
+        if counts is not None and counts.waiting == 0 and counts.claimed <= held:
+            space, pattern = self.options.space, self.options.pattern
+            others_wait = yield from _survey.has_waiters(space, pattern, _COUNT_SECONDS)
+        verdict = self._health.judge(counts, held, others_wait, time.monotonic())
         self._must_stop |= verdict is Verdict.STOP
         if verdict is Verdict.PASS_OVER:
             self._pause = self._health.pause_seconds(held)

@@ -51,7 +51,8 @@ class Neighbours:
     def leave(self, job: Neighbour) -> None:
         with self._lock:
             self._running.discard(job)
-            self._suspects.pop(job, None)
+            if job._is_suspect:
+                self._suspects.pop(job, None)
 
     def _must_wait(self, job: Neighbour) -> bool:
         ahead = list(self._suspects)

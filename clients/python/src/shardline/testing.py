@@ -52,7 +52,7 @@ class Cluster:
                 [self._program, "serve", "--data", data], stdout=log, stderr=log
             )
         self._restarted[address], self._pids[address] = process, process.pid
-        connect(address, timeout=_START_SECONDS).close()
+        connect(address, space="default", timeout=_START_SECONDS).close()
 
     def _stop_restarted(self) -> None:
         for address in list(self._restarted):

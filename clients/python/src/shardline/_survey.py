@@ -1,9 +1,10 @@
-"""What a loop asks before it ends as done, since a wrong pattern looks like a finished campaign."""
+"""What a loop asks about its campaign, before it ends as done or blames a job."""
 
 from __future__ import annotations
 
 import base64
 import itertools
+from typing import Any
 
 import msgpack
 
@@ -11,6 +12,7 @@ from . import _operations, _wire
 from ._call import Steps
 from ._fields import ANY, WILDCARD_TYPES, Tuple, encode_pattern
 from ._operations import Fields
+from .errors import ShardlineError
 
 _NUMBERS = (int, float)
 _JOB_STATES = ("waiting", "claimed", "done", "parked", "removed", "dropped")
@@ -39,8 +41,7 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
 
 def has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
     """Look in the cluster's list of bags. Return None if it shows none but is incomplete."""
-    space_id = yield _operations.lookup(space)
-    listing = yield _operations.admin("bags")
+    space_id, listing = yield from _list_bags(space)
     wanted = _decode(pattern)
     found = any(
         bag["space"] == space_id
@@ -49,6 +50,24 @@ def has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
         for bag in listing["bags"]
     )
     return None if not found and (listing.get("cut") or listing.get("missing")) else found
+
+
+def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
+    """Return whether some request is known to be blocked on this very pattern."""
+    try:
+        space_id, listing = yield from _list_bags(space, timeout)
+    except ShardlineError:
+        return False
+    return any(
+        row["space"] == space_id and base64.b64decode(row["pattern"]) == pattern
+        for row in listing["blocked"]
+    )
+
+
+def _list_bags(space: str, timeout: float | None = None) -> Steps[tuple[int, dict[str, Any]]]:
+    lookup, bags = _operations.lookup(space), _operations.admin("bags")
+    lookup.timeout = bags.timeout = timeout
+    return (yield lookup), (yield bags)
 
 
 def describe(pattern: bytes) -> str:
