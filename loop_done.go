@@ -54,12 +54,16 @@ func (l *loop) hasBegun(ctx context.Context) (begun, sure bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, censusWait)
 	defer cancel()
-	space, err := l.client.session.SpaceID(ctx, l.client.space)
-	if err != nil {
-		return false, false
-	}
-	bags, err := l.client.Bags(ctx)
+	bags, space, err := l.listBags(ctx)
 	return mismatch.Served(bags, space, l.jobs), err == nil && !bags.Cut && len(bags.Missing) == 0
+}
+
+// listBags returns the bags of all spaces, and the ID of the loop's space.
+func (l *loop) listBags(ctx context.Context) (bags Bags, space uint64, err error) {
+	if space, err = l.client.session.SpaceID(ctx, l.client.space); err == nil {
+		bags, err = l.client.Bags(ctx)
+	}
+	return bags, space, err
 }
 
 // CheckNoneLeft returns [ErrJobsLeft] if a tuple is waiting that differs from p only by int

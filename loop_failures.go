@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -39,7 +40,22 @@ func (l *loop) census() *health.Census {
 	if err != nil {
 		return nil
 	}
-	return &health.Census{Waiting: counts.Waiting, Claimed: counts.Claimed, Parked: counts.Parked, Own: max(own, l.hold(0)), At: time.Now()}
+	c := &health.Census{Waiting: counts.Waiting, Claimed: counts.Claimed, Parked: counts.Parked, Own: max(own, l.hold(0)), At: time.Now()}
+	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
+	return c
+}
+
+// othersWait reports whether more claims are blocked on the loop's pattern than its own.
+func (l *loop) othersWait(ctx context.Context) bool {
+	own := l.blocked.Load()
+	bags, space, _ := l.listBags(ctx) // without an answer, nobody is known to wait
+	var waiters uint64
+	for _, blocked := range bags.Blocked {
+		if blocked.Space == space && bytes.Equal(blocked.Pattern, l.jobs.Encoded) {
+			waiters += blocked.Waiters
+		}
+	}
+	return waiters > uint64(max(own, l.blocked.Load()))
 }
 
 // obey slows a slot down, or returns the error that stops the loop. The slot holds no claim.

@@ -3,14 +3,17 @@ package shardline_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 var (
@@ -38,6 +41,35 @@ func TestABrokenWorkerStopsAndSparesTheJobs(t *testing.T) {
 			s.requireDoneOnce(12)
 		})
 	}
+}
+
+func TestABrokenWorkerLeavesALoneJobToAWorkerThatWaits(t *testing.T) {
+	const slots = 8
+	s := newSpace(t, nil)
+	ctx, stop := context.WithCancel(s.ctx)
+	defer stop()
+	var workers errgroup.Group
+	workers.Go(func() error {
+		return s.Work(ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) { return sl.Effects{}, errPoison }, sl.WithSlots(slots))
+	})
+	s.awaitWaiters(slots)
+	workers.Go(func() error { return s.Work(ctx, intJobs, succeed) })
+	s.awaitWaiters(slots + 1)
+	s.out("job", 0)
+	require.NoError(t, s.Wait(s.ctx, intJobs))
+	stop()
+	require.NoError(t, workers.Wait())
+	s.requireDoneOnce(1)
+}
+
+// awaitWaiters waits until this many requests are blocked on one pattern of the space.
+func (s *space) awaitWaiters(count uint64) {
+	info, err := s.CreateSpace(s.ctx, s.name, nil) // it exists
+	require.NoError(s.t, err)
+	require.Eventually(s.t, func() bool {
+		bags, _ := s.Bags(s.ctx)
+		return slices.ContainsFunc(bags.Blocked, func(b admin.Blocked) bool { return b.Space == info.ID && b.Waiters == count })
+	}, patience, 10*time.Millisecond)
 }
 
 func TestALoneWorkerParksARunOfBadJobsThatComesFirst(t *testing.T) {

@@ -1,4 +1,4 @@
-// Worker loads jobs, does them with four workers, and sums the results. A job
+// Worker loads jobs, does four at a time, and sums the results. A job
 // would survive the crash of its worker, and count once.
 package main
 
@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
 )
@@ -40,14 +38,7 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 
-	working, stop := context.WithCancel(ctx)
-	workers, working := errgroup.WithContext(working)
-	for range 4 {
-		workers.Go(func() error { return space.Work(working, jobs, square) })
-	}
-	err = space.Wait(working, jobs)
-	stop()
-	if err := errors.Join(workers.Wait(), err); err != nil {
+	if err := space.Work(ctx, jobs, square, shardline.WithSlots(4), shardline.UntilDone()); err != nil {
 		return err
 	}
 

@@ -41,7 +41,9 @@ type Census struct {
 	Waiting, Claimed, Parked int64
 	// Own is the most jobs that this worker held at any time during the count.
 	Own int64
-	At  time.Time
+	// OthersWait is set if another worker is waiting for a job.
+	OthersWait bool
+	At         time.Time
 }
 
 // Verdict says what to do with a failed job. Unless it costs a try, the job is released.
@@ -66,7 +68,7 @@ type Record struct {
 
 // streak is what has happened since the worker last finished a job.
 type streak struct {
-	jobs    map[uint64]bool
+	jobs    map[uint64]int // how often each has failed
 	newJobs int
 	broken  bool
 	// unfinished is the last census's total, and progressAt is when that last fell.
@@ -88,40 +90,40 @@ func (r *Record) Finished(took time.Duration) {
 // Failed notes a failure and judges it. It calls count only if it doubts the worker, and
 // count returns nil if the cluster did not answer.
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
-	believed, repeated := r.note(f)
+	believed, times := r.note(f)
 	if believed {
 		return Verdict{CostsTry: true}
 	}
-	return r.judge(repeated, count())
+	return r.judge(times, count())
 }
 
-// note adds a failure to the streak, and applies rules 1 and 2.
-func (r *Record) note(f Failure) (believed, repeated bool) {
+// note adds a failure to the streak, and applies rules 1 and 2. Times is how often the job has failed in the streak.
+func (r *Record) note(f Failure) (believed bool, times int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.streak
 	believed = s.newJobs < trustedFailures && (r.provenRuns > 0 || f.New && !f.LastTry)
-	repeated = s.jobs[f.Job]
 	if s.jobs == nil {
-		s.jobs = map[uint64]bool{}
+		s.jobs = map[uint64]int{}
 	}
-	s.jobs[f.Job] = true
+	s.jobs[f.Job]++
+	times = s.jobs[f.Job]
 	// Equal tuples are different jobs if each was new and cost a try.
-	if f.New && (believed || !repeated) {
+	if f.New && (believed || times == 1) {
 		s.newJobs++
 	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)
-	return believed, repeated
+	return believed, times
 }
 
 // judge applies rules 3 to 7.
-func (r *Record) judge(repeated bool, c *Census) Verdict {
+func (r *Record) judge(times int, c *Census) Verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s, broken := &r.streak, false
+	s, repeated, broken := &r.streak, times > 1, false
 	if c != nil {
-		left, stalled := c.Waiting+c.Claimed, r.observe(c)
+		left, stalled := c.Waiting+c.Claimed, r.observe(c, times)
 		switch {
 		case s.disproved(left + c.Parked + c.Own - 1): // the worker's other jobs may have just finished
 			broken = true
@@ -143,7 +145,7 @@ func (r *Record) judge(repeated bool, c *Census) Verdict {
 }
 
 // observe notes the campaign's progress, and reports whether it is stalled.
-func (r *Record) observe(c *Census) (stalled bool) {
+func (r *Record) observe(c *Census, times int) (stalled bool) {
 	s, unfinished := &r.streak, c.Waiting+c.Claimed+c.Parked
 	if s.progressAt.IsZero() || unfinished < s.unfinished {
 		s.progressAt = c.At
@@ -153,7 +155,9 @@ func (r *Record) observe(c *Census) (stalled bool) {
 	if r.provenRuns == 0 {
 		patience = unprovenPatience
 	}
-	return c.Claimed <= c.Own || c.At.Sub(s.progressAt) >= max(patience, 2*r.longestRun)
+	// Waiting workers are served in order, so another gets the job once each of this one's slots has had it.
+	alone := c.Claimed <= c.Own && (!c.OthersWait || times > r.slots)
+	return alone || c.At.Sub(s.progressAt) >= max(patience, 2*r.longestRun)
 }
 
 func (r *Record) allowance() int64 {
