@@ -229,3 +229,32 @@ func TestWorkLeavesNoClaimBehind(t *testing.T) {
 	s.requireCounts(jobs, sl.Counts{})
 	s.requireDoneOnce(1)
 }
+
+// endsWhen is a context that has ended once a condition holds.
+type endsWhen struct {
+	context.Context
+	holds func() bool
+}
+
+func (c endsWhen) Err() error {
+	if c.holds() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestARequeueThatStopsPartwayDoesNotSayThatNothingChanged(t *testing.T) {
+	s := newSpace(t, nil)
+	all := sl.Pattern{sl.String, sl.Int}
+	for _, name := range []string{"a", "b"} { // one request moves jobs of one bag
+		s.out(name, 1)
+		_, err := s.claim(all, sl.WithTries(1)).Fail(s.ctx, "poison")
+		require.NoError(t, err)
+	}
+	other := s.another()
+	moved, err := s.Requeue(endsWhen{s.ctx, func() bool { return len(other.scan(all)) > 0 }}, all)
+	require.Equal(t, 1, moved)
+	require.ErrorIs(t, err, sl.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.Canceled)
+	require.NotErrorIs(t, err, sl.ErrTimeout)
+}

@@ -53,7 +53,10 @@ func serves(bag admin.Bag, wanted *tuple.Pattern) bool {
 	return size(bag) > 0 && wanted.Admits(tuple.AppendSignature(nil, tuple.Fields(bag.Pattern, nil)))
 }
 
-func size(bag admin.Bag) uint64 { return bag.Waiting + bag.Claimed + bag.Done + bag.Parked }
+// size is how many tuples a bag is known to have had.
+func size(bag admin.Bag) uint64 {
+	return bag.Waiting + bag.Claimed + bag.Done + bag.Parked + bag.Removed + bag.Dropped
+}
 
 // Served reports whether the list shows a bag that has a job of this pattern, or has had one finished.
 func Served(all admin.Bags, space uint64, wanted *tuple.Pattern) bool {
