@@ -147,6 +147,7 @@ func (l *leadership) replicate(m message) {
 	m.token = r.allHave
 	switch {
 	case m.kind == pb.MsgHeartbeat:
+		m.flag = true
 		if m.index, m.logTerm = f.match, r.log.term(f.match); m.logTerm == 0 {
 			m.commit = 0 // The follower could not check it.
 		}

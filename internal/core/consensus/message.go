@@ -55,7 +55,8 @@ const (
 
 // message is a Raft message or one of the above. Raft's heartbeats carry more than usual:
 //
-//	heartbeat: index and logTerm are the follower's last acknowledged entry
+//	heartbeat: index and logTerm are the follower's last acknowledged entry, and flag
+//	           says that the leader knows lacksState
 //	response:  index is the follower's applied index, flag says that its disk is stuck,
 //	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless
 //

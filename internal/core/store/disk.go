@@ -117,7 +117,7 @@ func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
 				case d.err() != nil:
 					time.Sleep(time.Millisecond) // The store is about to be closed, and that waits for this.
 				case !errors.Is(err, pebble.ErrCancelledCompaction):
-					d.log.Warn("the store's background work failed and will be retried", "error", err)
+					d.log.Warn("the store's background work failed and will be retried", "error", err.Error())
 					time.Sleep(backgroundPause)
 				}
 			},

@@ -1,9 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"log/slog"
+	"math"
 
 	"github.com/shardline/shardline/internal/core/env"
 )
@@ -12,7 +11,8 @@ const salvageChunkBytes = 1 << 20
 
 // Salvage copies every group that can be read whole from the damaged store in from to a
 // new store in o.Dir, and returns those groups. It blocks, and changes nothing in from.
-// Only damage makes it leave a group out: after any other failure it may be tried again.
+// It leaves a group out only for damage, or for a disk that could never hold both stores.
+// After any other failure it may be tried again.
 //
 // The store cannot be mended in place, because groups share tables, and Pebble can neither
 // compact a table that it cannot read nor cut the bad part out of it.
@@ -26,12 +26,16 @@ func Salvage(e env.Env, from string, o Options) (saved []uint32, err error) {
 	}
 	defer func() { err = errors.Join(err, target.Err(), target.Close()) }()
 
-	source := newDisk(e.Disk(), from, target.tuning.pebbleCacheBytes, cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
+	source := newDisk(e.Disk(), from, target.tuning.pebbleCacheBytes, target.disk.log)
 	source.options.ReadOnly, source.options.DisableConsistencyCheck, source.options.DisableTableStats = true, true, true
 	if err := source.openPebble(from); err != nil {
 		return nil, unlessDamage(err)
 	}
 	defer func() { _ = source.close() }() // Nothing was written to it.
+	if size, room := source.db.Metrics().DiskSpaceUsage(), freeBytes(e, o.Dir); size+size/4 > room {
+		source.log.Warn("the disk has no room for a second store, so none of it is copied", "store_bytes", size, "free_bytes", room)
+		return nil, nil
+	}
 	groups, err := source.newView().groups()
 	if err = unlessDamage(err); err != nil {
 		return nil, err
@@ -45,6 +49,15 @@ func Salvage(e env.Env, from string, o Options) (saved []uint32, err error) {
 		}
 	}
 	return saved, nil
+}
+
+// freeBytes has no bound if the disk does not say.
+func freeBytes(e env.Env, dir string) uint64 {
+	usage, err := e.Disk().GetDiskUsage(dir)
+	if err != nil {
+		return math.MaxUint64
+	}
+	return usage.AvailBytes
 }
 
 func unlessDamage(err error) error {

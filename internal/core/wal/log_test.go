@@ -29,6 +29,9 @@ type rig struct {
 	// before sees each disk operation, and may fail it.
 	before func(errorfs.Op) error
 
+	salvage bool
+	gaps    int
+
 	log       *Log
 	entries   []Entry
 	positions []Position
@@ -61,10 +64,12 @@ func (r *rig) Entry(_ uint32, e Entry, at Position) {
 
 func (r *rig) Reset(uint32) { r.entries, r.positions = nil, nil }
 
+func (r *rig) Gap() { r.gaps++ }
+
 func (r *rig) open(owner uint64, create bool) (err error) {
 	r.queue, r.entries, r.positions = nil, nil, nil
 	r.log, err = Open(r, Options{
-		Dir: "log", MirrorDir: "mirror", Owner: owner, Create: create, SegmentBytes: 16 << 10,
+		Dir: "log", MirrorDir: "mirror", Owner: owner, Create: create, Salvage: r.salvage, SegmentBytes: 16 << 10,
 		Log: slog.New(slog.DiscardHandler),
 	}, r)
 	if err != nil {
@@ -405,5 +410,3 @@ func TestOpenDeletesNothingBeforeAGap(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, log.Close())
 }
-
-func (r *rig) Gap() {}

@@ -4,18 +4,25 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 var stopped = []verdict.Promise{verdict.Repairs, verdict.Live, verdict.Durable}
 
+var (
+	unguardedStore = []edit{
+		{"internal/core/store/guard.go", "	if err := g.disk.err(); err != nil {\n		return err\n	}\n	return do()", "	return do()"},
+		// Pebble hears of the failed syncs once it has opened the store.
+		{"internal/core/store/guard.go", "	f.disk.stopUnless(f.File.Sync)\n	return nil", "	if f.disk.tables.Load() == 0 {\n		return nil\n	}\n	return f.File.Sync()"},
+	}
+	noRepair = []edit{{"internal/core/cluster/repair.go", "return me.Joined && me.Replicas > 1", "return false"}}
+)
+
+const diskSimulation = "TestFailingAndDamagedDisksLoseNothing"
+
 var repairBugs = []Bug{
+	{Name: "failed-store-deletes-its-tables", edits: unguardedStore, faults: "failed-manifests", flags: []string{"--nodes=3"}, breaks: stopped},
+	{Name: "failed-store-deletes-its-tables-simulated", edits: unguardedStore, test: goTest{"./internal/verify/sim", diskSimulation, "did not mend"}},
+	{Name: "damage-discards-the-node", edits: noRepair, faults: "damaged-stores", breaks: stopped},
+	{Name: "damage-discards-the-node-simulated", edits: noRepair, test: goTest{"./internal/verify/sim", diskSimulation, "gave up its data"}},
 	{
-		Name: "failed-store-deletes-its-tables",
-		edits: []edit{
-			{"internal/core/store/guard.go", "	if err := g.disk.err(); err != nil {\n		return err\n	}\n	return do()", "	return do()"},
-			{"internal/core/store/guard.go", "	f.disk.stopUnless(f.File.Sync)\n	return nil", "	return f.File.Sync()"},
-		},
-		faults: "failed-manifests", flags: []string{"--nodes=3"}, breaks: stopped,
-	},
-	{
-		Name:   "damage-discards-the-node",
-		edits:  []edit{{"internal/core/cluster/repair.go", "return me.Joined && me.Replicas > 1", "return false"}},
-		faults: "damaged-stores", breaks: stopped,
+		Name:  "repair-drops-the-log",
+		edits: []edit{{"internal/core/consensus/open.go", "h.recoverStateless(group, copies[group], found[group])", "h.recoverStateless(group, copies[group+1<<20], found[group])"}},
+		test:  goTest{"./internal/verify/sim", diskSimulation, "did not mend"},
 	},
 }
