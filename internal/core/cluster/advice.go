@@ -47,6 +47,9 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
 				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each waiting node.")
 	}
+	each(func(m surveyed) bool { return m.condition != nil && m.Damaged > 0 },
+		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk. "+
+			"If this lasts, start the missing nodes; a shard that has no sound copy left needs a backup.")
 	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
 		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")
 	each(func(m surveyed) bool { return m.condition != nil && m.Stuck }, "Disk stalling or failing: %s. Check it, or drain the node.")

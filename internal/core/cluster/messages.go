@@ -198,7 +198,9 @@ type condition struct {
 	PID             int
 	DiskFull, Stuck bool
 	Unvouched       int
-	LedGroups       []ledGroup
+	// Damaged counts the replicas that wait for a copy in place of their damaged data.
+	Damaged   int
+	LedGroups []ledGroup
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
 	// Supports is as in hello.

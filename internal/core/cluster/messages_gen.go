@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "ID"
-	o = append(o, 0x88, 0xa2, 0x49, 0x44)
+	o = append(o, 0x89, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -235,6 +235,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Unvouched"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x76, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 	o = msgp.AppendInt(o, z.Unvouched)
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Damaged)
 	// string "LedGroups"
 	o = append(o, 0xa9, 0x4c, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.LedGroups)))
@@ -302,6 +305,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unvouched")
 				return
 			}
+		case "Damaged":
+			z.Damaged, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
 		case "LedGroups":
 			var zb0002 uint32
 			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -347,7 +356,7 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *condition) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 8 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}

@@ -233,6 +233,7 @@ func TestADamagedStoreIsKeptWhileNoOtherCopyIsThere(t *testing.T) {
 	r.readMarkers(2)
 	r.Run(10 * time.Second)
 	assert.EqualValues(t, 2, r.count(1), "the other shard goes on")
+	assert.Contains(t, strings.Join(r.status(r.nodes[0]).Advice, " "), "Found damaged data")
 	assert.True(t, r.nodes[0].hasSetAside() && r.nodes[1].hasSetAside())
 	r.nodes[2].Start()
 	r.whole(10 * time.Second)

@@ -69,6 +69,7 @@ func (c *Cluster) surveyRound() {
 func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
+		Damaged:   len(c.host.Damaged()),
 		LedGroups: c.ledGroups(true), Supports: c.supports(),
 	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {
@@ -226,7 +227,7 @@ func (m surveyed) describe(copying bool) admin.NodeStatus {
 		node.State = "unvouched"
 	case m.State != catalog.Active:
 		node.State = "draining"
-	case node.Up && copying:
+	case node.Up && (copying || m.Damaged > 0):
 		node.State = "copying"
 	case m.GatewayOnly:
 		node.State = "gateway"

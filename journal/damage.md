@@ -1,0 +1,40 @@
+# Failing and damaged disks
+
+**Problem.** Two outside checks lost a whole cluster. One failed sync of Pebble's manifest on each of three nodes destroyed all three
+stores. And two flipped bits, in different shards on two nodes, stopped every shard, because any damage cost a node its identity and all its replicas.
+
+## Failed calls
+
+Pebble calls `Fatalf` when its manifest fails, and ours returned. The ingest then deleted its tables, which the manifest already listed.
+
+| Option | Outcome |
+|---|---|
+| Exit in `Fatalf` | Safe, but the simulation and the tests run many nodes in one process. Not tried. |
+| Refuse every change to the files once the store has failed | Passed the outside check. Failing each call in turn then showed that `pebble.Open` never returns: it waits for a flush that is retried for ever. |
+| Also hide failures of the manifest from Pebble | `Open` could still fail later, on its `OPTIONS` file. It leaves a compaction running on a closed cache, which panicked in the simulation. |
+| Hide failures of every file but tables | Chosen (`store/guard.go`). The store stops, Pebble goes on against files that no longer change, and it closes in good order. |
+
+The wrong guess was that one guard would do. Both later faults were found only by failing every call of a start, so that test stays exhaustive.
+
+## Damage
+
+| Option | Outcome |
+|---|---|
+| Delete the damaged group's keys | Groups share tables. A range deletion leaves the bad block, and a compaction that meets it fails for ever. `Excise` reads the table's edges. Rejected from reading Pebble's source. |
+| Copy what is readable to a new store | Chosen. It needs no guess at which group a block belongs to, and covers bad blocks, missing tables and a bad manifest alike. It costs one copy of the store, while the node is down. |
+| Treat the replica as never having been there | Raft's safety already allows that, but two such replicas of three elect nobody. The headers of all groups share one block, so one bit can take every group of a node. |
+| Keep its log and its vote | Chosen for a damaged store. The log is sound, so the replica has broken no promise. One sound store then repairs any number of others. It needs the checkpoint's header from outside the store, hence `data/headers`. |
+
+The log's records each have a salted checksum, so the sound ones can be found behind a bad one. Whose record was lost cannot be known, so every
+replica of the node is vouched for, as after a rollback. Treating the damage as only a rollback was rejected: with the same entry damaged in the two
+logs that hold it, the third replica would have been elected without it, in silence. A replica that knows it lacks entries therefore has no vote.
+
+A leader of version 1 sends a snapshot only to a node that says it has no replica, so a stateless replica says that to such a leader. With two
+released nodes and one new one whose store was deleted under load, 7 groups were repaired in 12 s.
+
+## Still weak
+
+- A salvage copies the whole store for one bad block, and drops its indexes. It was not timed on a large store.
+- Damage is found only when it is read. Nothing reads idle data to look for it.
+- Damage to the log's very last batch looks like a torn write, and counts as a rollback.
+- A sector that fails every read with `EIO` stops its node and is not taken for damage, since a passing fault on all nodes would then discard sound data.
