@@ -93,7 +93,7 @@ func (r *Reply) Err() error {
 // Writes reports whether op can change a space.
 func (op Op) Writes() bool {
 	switch op {
-	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge:
+	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge, OpSettle:
 		return true
 	default:
 		return false

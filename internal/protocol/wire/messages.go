@@ -67,6 +67,7 @@ const (
 	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
 	OpAcknowledge               // a named OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
+	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
@@ -113,6 +114,11 @@ type Request struct {
 	Error   string   `msg:"error,omitempty"`
 	Cursor  []byte   `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
+	// Reads are templates of the reads that each claimed job brings. See reads.go.
+	Reads [][]byte `msg:"reads,omitempty,limit=1024"`
+	// Shard holds all the claims of an OpSettle, and Groups say how they end.
+	Shard  uint32  `msg:"shard,omitempty"`
+	Groups []Group `msg:"groups,omitempty,limit=1024"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
@@ -126,6 +132,40 @@ type Request struct {
 	// is the request's result if that won the race, and the code "timeout" if the
 	// request is now sure to change nothing. Once it is set, offers are ignored.
 	Cancel bool `msg:"cancel,omitempty"`
+}
+
+// Ending is what a Group does with its claims.
+type Ending uint8
+
+// The endings. The values are stored.
+const (
+	// EndFinish applies the group's effects.
+	EndFinish Ending = iota + 1
+	// EndRelease puts the jobs at the back of their bag, and costs no try.
+	EndRelease
+	// EndReturn puts jobs that were never started ahead of their bag, and costs no try.
+	EndReturn
+	// EndFail counts a failed try.
+	EndFail
+)
+
+// Group is claims that end together, or are refused together.
+type Group struct {
+	Ending Ending `msg:"end"`
+	// Claims are the secrets of the claims.
+	Claims []uint64 `msg:"claims,limit=1024"`
+	// TupleBytes of the request's Tuples, and this many of its Updates, are the group's
+	// effects. They follow those of the groups before it.
+	TupleBytes uint32 `msg:"bytes,omitempty"`
+	Updates    uint32 `msg:"updates,omitempty"`
+	Error      string `msg:"error,omitempty"`
+}
+
+// Refusal says why the Index'th group of an OpSettle changed nothing.
+type Refusal struct {
+	Index   uint32 `msg:"index,omitempty"`
+	Code    string `msg:"code"`
+	Message string `msg:"message,omitempty"`
 }
 
 // Attempt is one try of an open take, on one shard.
@@ -150,6 +190,9 @@ type Lease struct {
 	// Shared says that the worker may hold other jobs too. If it dies or is cut off, the
 	// job is then charged a loss in place of a try. Version 1 ignores it.
 	Shared bool `msg:"shared,omitempty"`
+	// Ahead, in an OpSettle, asks for jobs that the worker cannot start yet. They are granted
+	// only while no taker waits and free jobs outnumber claimed ones.
+	Ahead bool `msg:"ahead,omitempty"`
 	// MaxAgeMillis ends the claim even if its worker is connected. 0 is never.
 	MaxAgeMillis uint64 `msg:"max_age_ms,omitempty"`
 	// Tries is how many failed tries park the job.
@@ -213,6 +256,12 @@ type Reply struct {
 	Parked  uint64    `msg:"parked,omitempty"`
 	Cursor  []byte    `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte    `msg:"body,omitempty,zerocopy"`
+	// Reads answers Request.Reads. If it is empty, none of them was made. See reads.go.
+	Reads []byte `msg:"reads,omitempty,zerocopy"`
+	// Refusals are the groups of an OpSettle that changed nothing, and ParkedGroups the
+	// indexes of those whose failure parked a job.
+	Refusals     []Refusal `msg:"refusals,omitempty"`
+	ParkedGroups []uint32  `msg:"parked_groups,omitempty"`
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`

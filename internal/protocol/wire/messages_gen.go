@@ -125,6 +125,173 @@ func (z ClaimID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Ending) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ending) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Ending(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Ending) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.TupleBytes == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Updates == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Error == "" {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "end"
+		o = append(o, 0xa3, 0x65, 0x6e, 0x64)
+		o = msgp.AppendUint8(o, uint8(z.Ending))
+		// string "claims"
+		o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+		for za0001 := range z.Claims {
+			o = msgp.AppendUint64(o, z.Claims[za0001])
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "bytes"
+			o = append(o, 0xa5, 0x62, 0x79, 0x74, 0x65, 0x73)
+			o = msgp.AppendUint32(o, z.TupleBytes)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "updates"
+			o = append(o, 0xa7, 0x75, 0x70, 0x64, 0x61, 0x74, 0x65, 0x73)
+			o = msgp.AppendUint32(o, z.Updates)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "error"
+			o = append(o, 0xa5, 0x65, 0x72, 0x72, 0x6f, 0x72)
+			o = msgp.AppendString(o, z.Error)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "end":
+			{
+				var zb0002 uint8
+				zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ending")
+					return
+				}
+				z.Ending = Ending(zb0002)
+			}
+		case "claims":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims")
+				return
+			}
+			if zb0003 > 1024 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Claims) >= int(zb0003) {
+				z.Claims = (z.Claims)[:zb0003]
+			} else {
+				z.Claims = make([]uint64, zb0003)
+			}
+			for za0001 := range z.Claims {
+				z.Claims[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0001)
+					return
+				}
+			}
+		case "bytes":
+			z.TupleBytes, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TupleBytes")
+				return
+			}
+		case "updates":
+			z.Updates, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Updates")
+				return
+			}
+		case "error":
+			z.Error, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Error")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Group) Msgsize() (s int) {
+	s = 1 + 4 + msgp.Uint8Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 6 + msgp.Uint32Size + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -277,8 +444,8 @@ func (z *Hello) Msgsize() (s int) {
 func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Millis == 0 {
 		zb0001Len--
@@ -292,13 +459,17 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.MaxAgeMillis == 0 {
+	if z.Ahead == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Tries == 0 {
+	if z.MaxAgeMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Tries == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -321,11 +492,16 @@ func (z *Lease) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Shared)
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "ahead"
+			o = append(o, 0xa5, 0x61, 0x68, 0x65, 0x61, 0x64)
+			o = msgp.AppendBool(o, z.Ahead)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "max_age_ms"
 			o = append(o, 0xaa, 0x6d, 0x61, 0x78, 0x5f, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.MaxAgeMillis)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "tries"
 			o = append(o, 0xa5, 0x74, 0x72, 0x69, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Tries)
@@ -370,6 +546,12 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Shared")
 				return
 			}
+		case "ahead":
+			z.Ahead, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ahead")
+				return
+			}
 		case "max_age_ms":
 			z.MaxAgeMillis, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -396,7 +578,7 @@ func (z *Lease) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lease) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size
+	s = 1 + 3 + msgp.Uint64Size + 9 + msgp.BoolSize + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 11 + msgp.Uint64Size + 6 + msgp.Uint32Size
 	return
 }
 
@@ -535,11 +717,102 @@ func (z Op) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Refusal) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Index == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Message == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "index"
+			o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
+			o = msgp.AppendUint32(o, z.Index)
+		}
+		// string "code"
+		o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, z.Code)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "message"
+			o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+			o = msgp.AppendString(o, z.Message)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "index":
+			z.Index, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index")
+				return
+			}
+		case "code":
+			z.Code, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Code")
+				return
+			}
+		case "message":
+			z.Message, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Message")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Refusal) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(23)
+	var zb0001Mask uint32 /* 23 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -609,9 +882,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Later == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Refusals == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
+	}
+	if z.ParkedGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.Later == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -739,11 +1024,62 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Body)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "reads"
+			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
+			o = msgp.AppendBytes(o, z.Reads)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "refusals"
+			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
+			for za0003 := range z.Refusals {
+				// check for omitted fields
+				zb0002Len := uint32(3)
+				var zb0002Mask uint8 /* 3 bits */
+				_ = zb0002Mask
+				if z.Refusals[za0003].Index == 0 {
+					zb0002Len--
+					zb0002Mask |= 0x1
+				}
+				if z.Refusals[za0003].Message == "" {
+					zb0002Len--
+					zb0002Mask |= 0x4
+				}
+				// variable map header, size zb0002Len
+				o = append(o, 0x80|uint8(zb0002Len))
+
+				// skip if no fields are to be emitted
+				if zb0002Len != 0 {
+					if (zb0002Mask & 0x1) == 0 { // if not omitted
+						// string "index"
+						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
+						o = msgp.AppendUint32(o, z.Refusals[za0003].Index)
+					}
+					// string "code"
+					o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
+					o = msgp.AppendString(o, z.Refusals[za0003].Code)
+					if (zb0002Mask & 0x4) == 0 { // if not omitted
+						// string "message"
+						o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+						o = msgp.AppendString(o, z.Refusals[za0003].Message)
+					}
+				}
+			}
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "parked_groups"
+			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
+			for za0004 := range z.ParkedGroups {
+				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
+			}
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
-			for za0003 := range z.Later {
-				o = msgp.AppendBytes(o, z.Later[za0003])
+			for za0005 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0005])
 			}
 		}
 	}
@@ -985,22 +1321,101 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
-		case "later":
+		case "reads":
+			z.Reads, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads")
+				return
+			}
+		case "refusals":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Refusals")
+				return
+			}
+			if cap(z.Refusals) >= int(zb0007) {
+				z.Refusals = (z.Refusals)[:zb0007]
+			} else {
+				z.Refusals = make([]Refusal, zb0007)
+			}
+			for za0003 := range z.Refusals {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Refusals", za0003)
+					return
+				}
+				for zb0008 > 0 {
+					zb0008--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Refusals", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "index":
+						z.Refusals[za0003].Index, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Refusals", za0003, "Index")
+							return
+						}
+					case "code":
+						z.Refusals[za0003].Code, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Refusals", za0003, "Code")
+							return
+						}
+					case "message":
+						z.Refusals[za0003].Message, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Refusals", za0003, "Message")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Refusals", za0003)
+							return
+						}
+					}
+				}
+			}
+		case "parked_groups":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ParkedGroups")
+				return
+			}
+			if cap(z.ParkedGroups) >= int(zb0009) {
+				z.ParkedGroups = (z.ParkedGroups)[:zb0009]
+			} else {
+				z.ParkedGroups = make([]uint32, zb0009)
+			}
+			for za0004 := range z.ParkedGroups {
+				z.ParkedGroups[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ParkedGroups", za0004)
+					return
+				}
+			}
+		case "later":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0007) {
-				z.Later = (z.Later)[:zb0007]
+			if cap(z.Later) >= int(zb0010) {
+				z.Later = (z.Later)[:zb0010]
 			} else {
-				z.Later = make([][]byte, zb0007)
+				z.Later = make([][]byte, zb0010)
 			}
-			for za0003 := range z.Later {
-				z.Later[za0003], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0003])
+			for za0005 := range z.Later {
+				z.Later[za0005], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0005])
 				if err != nil {
-					err = msgp.WrapError(err, "Later", za0003)
+					err = msgp.WrapError(err, "Later", za0005)
 					return
 				}
 			}
@@ -1034,9 +1449,13 @@ func (z *Reply) Msgsize() (s int) {
 	for za0002 := range z.Notes {
 		s += z.Notes[za0002].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize
-	for za0003 := range z.Later {
-		s += msgp.BytesPrefixSize + len(z.Later[za0003])
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Refusals {
+		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0003].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0003].Message)
+	}
+	s += 14 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize
+	for za0005 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0005])
 	}
 	return
 }
@@ -1045,8 +1464,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(24)
+	var zb0001Mask uint32 /* 24 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1100,25 +1519,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Split == false {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Alone == false {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Attempt == nil {
+	if z.Groups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Fresh == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Cancel == false {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Attempt == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
+	}
+	if z.Fresh == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x800000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1222,16 +1653,41 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Body)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "reads"
+			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
+			for za0002 := range z.Reads {
+				o = msgp.AppendBytes(o, z.Reads[za0002])
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "shard"
+			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x64)
+			o = msgp.AppendUint32(o, z.Shard)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "groups"
+			o = append(o, 0xa6, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
+			for za0003 := range z.Groups {
+				o, err = z.Groups[za0003].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0003)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1244,12 +1700,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -1434,6 +1890,74 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "reads":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads")
+				return
+			}
+			if zb0006 > 1024 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Reads) >= int(zb0006) {
+				z.Reads = (z.Reads)[:zb0006]
+			} else {
+				z.Reads = make([][]byte, zb0006)
+			}
+			for za0002 := range z.Reads {
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reads", za0002)
+					return
+				}
+				if zb0007 > 1024 {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.Reads[za0002] == nil || uint32(cap(z.Reads[za0002])) < zb0007 {
+					z.Reads[za0002] = make([]byte, zb0007)
+				} else {
+					z.Reads[za0002] = z.Reads[za0002][:zb0007]
+				}
+				if uint32(len(bts)) < zb0007 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.Reads[za0002], bts[:zb0007])
+				bts = bts[zb0007:]
+			}
+		case "shard":
+			z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "groups":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups")
+				return
+			}
+			if zb0008 > 1024 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Groups) >= int(zb0008) {
+				z.Groups = (z.Groups)[:zb0008]
+			} else {
+				z.Groups = make([]Group, zb0008)
+			}
+			for za0003 := range z.Groups {
+				bts, err = z.Groups[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0003)
+					return
+				}
+			}
 		case "split":
 			z.Split, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1457,14 +1981,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Attempt == nil {
 					z.Attempt = new(Attempt)
 				}
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Attempt")
 					return
 				}
-				if zb0006 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+				if zb0009 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
 					return
 				}
 				z.Attempt.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1525,7 +2049,15 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize
+	for za0002 := range z.Reads {
+		s += msgp.BytesPrefixSize + len(z.Reads[za0002])
+	}
+	s += 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Groups {
+		s += z.Groups[za0003].Msgsize()
+	}
+	s += 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
