@@ -50,8 +50,9 @@ membership entries, which has a test. A peer whose own disk is rolled back learn
   a process that leads nothing. Now it leaves the choice to the nodes that expect to hear from the original.
 
 **Checks.** Both cases keep 50 of 50. With starts not remembered, 6 of the 8 scripted simulations fail, and with a copied mirror trusted, 4.
-Forgetting starts at a restart is caught by the cluster's tests and the fault check, but by none of those 8. No test yet fails if messages without
-a stamp are accepted at version 2: the peer's next heartbeat supersedes the old copy before it can win an election.
+Forgetting starts at a restart is caught by the cluster's tests and the fault check, but by none of those 8. The fault check caught its three planted
+bugs within 40 s each. 300 seeds with these faults in every round started 729 copies, and all passed. The simulation's count of copies
+first failed 10 of 600 seeds, because it did not look at replicas that only a twin held.
 
 **Limits.** Starts count from cluster version 2. A mirror that release 0.1 wrote has no place and is trusted, or an upgrade with one node down
 would stop its shards. A clone of a whole running machine, memory included, is the same process twice. A sole voter has no peer to remember anything.

@@ -79,8 +79,13 @@ func TestCopyFromBeforeAnUpgradeWaitsToBeVouchedFor(t *testing.T) {
 	moved.Kill()
 	witness.Kill()
 	old.config.Supports = wire.LatestVersion
+	heal := r.Net.Cut([]*world.Machine{behind.Machine}, []*world.Machine{old.Machine})
 	old.Start()
 	behind.Start()
+	r.Run(time.Second)
+	heard := slices.ContainsFunc(r.status(behind).Nodes, func(n admin.NodeStatus) bool { return n.Addr == old.Addr() })
+	require.False(t, heard, "a message that names no start was accepted")
+	heal()
 	r.leaderless(old, behind)
 	witness.Start()
 	r.whole(10 * time.Second)
