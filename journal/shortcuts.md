@@ -15,6 +15,8 @@ any size, and an update passed over a match that was on offer to a taker.
 | Let `Update` carry sightings, as `Finish` does | A released replica ignores them there and would diverge |
 | Keep the pick, and put the second match in `From` | Chosen. A pattern's group keeps that search, so a hot tuple costs a step |
 
+A take had the same fallback. If an update replaced its pick, it took the result ahead of older matches. It now searches on from its pick.
+
 A gateway dropped a keep-best that lost to a read, and a new tuple could answer that read before the search reached an older one.
 The review proposed a new kind of read. Instead, only a search answers any read that does not block, which also mends released gateways.
 

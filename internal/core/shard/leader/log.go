@@ -97,7 +97,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag).Tail {
 			return true
 		}
-	case p.Spans[0].First+farTuples < p.From && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
+	case p.Spans[0].First+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
 		return true
 	}
 	return c.Name != "" || len(c.Sightings) > 0 || c.Kind == command.Out && l.store.HasColdBags(c.Space)

@@ -62,6 +62,20 @@ func TestConcurrentUpdatesEachChangeTheOldestMatch(t *testing.T) {
 	}
 }
 
+func TestATakeWhoseMatchWasJustUpdatedGetsTheNextOldest(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(item{"a", 1, 0}, item{"a", 1, 1}, item{"a", 1, 2})))
+	r.send(r.request(keepMax(1, 9)))
+	var takes []*command.Answer
+	for range 3 {
+		takes = append(takes, r.send(r.request(command.Command{Kind: command.Take, Pattern: query{"a", 1}.pattern()})))
+	}
+	r.settle()
+	for i, score := range []int64{1, 2, 9} {
+		require.Equal(t, []item{{"a", 1, score}}, itemsOf(takes[i]))
+	}
+}
+
 // A gateway drops a finish's keep-best if it loses to the answer of this read.
 func TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive(t *testing.T) {
 	t.Parallel()
