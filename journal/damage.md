@@ -32,8 +32,16 @@ logs that hold it, the third replica would have been elected without it, in sile
 A leader of version 1 sends a snapshot only to a node that says it has no replica, so a stateless replica says that to such a leader. With two
 released nodes and one new one whose store was deleted under load, 7 groups were repaired in 12 s.
 
+## Random bits on real nodes
+
+Three nodes took writes, and in each round two were killed and had one bit flipped in a table, manifest, options file, log segment or small file.
+One run passed 49 rounds with all 784,000 tuples. The other stopped one shard in round 12: a bit from an earlier round had lain unread in the third
+node's table, so all three of that shard's stores were damaged. It gave no wrong answer, and `status` named the cause.
+
 ## Still weak
 
+- Pebble takes a bad record in its manifest for a torn write. If the tables from before it are still there, it opens that older state and
+  deletes the later tables. The replicas are repaired all the same, but that store is not set aside.
 - A salvage copies the whole store for one bad block, and drops its indexes. It was not timed on a large store.
 - Damage is found only when it is read. Nothing reads idle data to look for it.
 - Damage to the log's very last batch looks like a torn write, and counts as a rollback.
