@@ -14,8 +14,8 @@ Read literally, every move costs one, since four voters become three. The option
 | A full set of the others is caught up | A drain could never end while an unrelated replica is down and there is no spare, though the move loses nothing. |
 | Its own successor has caught up and still answers | Chosen. A successor is a wanted replica added since the last move ended. |
 
-A replaced voter used to go at once, as worthless. But a silent node may only be moving, so it now waits for its successor's copy like a removed
-one. That rule had a flaw of its own: one ready learner let every given-up voter go. It now counts one for one.
+A replaced voter used to go at once, as worthless. But a silent node may only be moving, so it now waits for its successor.
+The rule for removed voters had a flaw of its own: one ready learner let every given-up voter go. It now counts one for one.
 
 ## What a command may believe
 
@@ -36,3 +36,16 @@ covers the catalog's own group, which the old drain left out. Reading the code s
 It counts, in each committed membership, the replicas that have ever had a copy. Counting only those that have one now would blame a leader for a disk
 that was wiped a millisecond before. Seed 261 of the first 400 broke my first version: a silent voter made way for a learner, the plan changed, and the
 learner was dismissed as having no vote. A learner now stays while the group is short of voters.
+
+## Vote first, or remove first
+
+I first let a silent, replaced voter go between its successor's copy and vote, as a removed one does. No copy is lost by that, and yet 2 of 900 seeds
+stopped for good: the group was two voters and a learner when one of the two lost its disk, and the moved node came back to find itself removed.
+
+| Order | One fault in between | Stages of 40 that need help, 15 ms apart |
+|---|---|---|
+| Remove, then vote | Another disk is lost | 4, and nothing can help |
+| Vote, then remove | The successor vanishes, and the old folder returns after a reboot | 5 at the last count, and `node vouch` helps |
+
+The vote now comes first. Only a node that the operator has removed, and that has been silent for 10 s, still goes first. Joint consensus would close
+both gaps, but released replicas cannot follow it. The change also showed that `status` hid a replaced voter, and so called a shard of four voters whole.

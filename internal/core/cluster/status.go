@@ -48,9 +48,7 @@ func (c *Cluster) status(done func(*admin.Status)) {
 	s.lastID++
 	s.conditions, s.silent, s.round = map[NodeID]*condition{}, nil, 0
 	for _, member := range c.state.Members {
-		if !c.superseded(&member) {
-			s.silent = append(s.silent, NodeID(member.ID))
-		}
+		s.silent = append(s.silent, NodeID(member.ID))
 	}
 	c.surveyRound()
 }
@@ -124,7 +122,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 	led := make([]ledGroup, len(groups))
 	for _, member := range c.state.Members {
 		m := surveyed{member, conditions[NodeID(member.ID)]}
-		if c.superseded(&member) {
+		if m.condition == nil && c.superseded(&member) {
 			continue
 		}
 		m.Addr = c.addrOf(NodeID(member.ID))
@@ -145,6 +143,12 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 			arrived := slices.Contains(led[i].Voters, id) && !slices.Contains(led[i].Copying, id)
 			if !arrived && (led[i].Term != 0 || group.Moving()) {
 				copying[id] = true
+			}
+		}
+		// A superseded member is not listed, so its successor is not done while it may still have a vote.
+		for _, id := range group.Leaving {
+			if old := c.state.Member(id); old.State == catalog.Replaced && c.state.MemberAt(old.Addr) != nil {
+				copying[c.state.MemberAt(old.Addr).ID] = true
 			}
 		}
 	}
@@ -178,7 +182,7 @@ func holdersOf(group *catalog.Group, led *ledGroup) (voters, others []uint64) {
 }
 
 // superseded reports whether a member was replaced and has not turned up at another address.
-// A status leaves it out, since its address stands for its successor.
+// Unless it answers, a status leaves it out, since its address stands for its successor.
 func (c *Cluster) superseded(member *catalog.Member) bool {
 	id := NodeID(member.ID)
 	return member.State == catalog.Replaced && (c.state.MemberAt(c.addrOf(id)) != nil || c.isDown(id))
