@@ -125,8 +125,7 @@ func (r *Rig) vouchIfAdvised(n *Node) {
 	began := r.Now()
 	r.await("the cluster to be whole", func() error {
 		status, _ := n.Status() // whole reports a failure
-		successorGone := slices.ContainsFunc(status.Nodes, func(s admin.NodeStatus) bool { return s.Addr == n.Addr() && !s.Up })
-		if successorGone && strings.Contains(strings.Join(status.Advice, " "), "node vouch") {
+		if strings.Contains(strings.Join(status.Advice, " "), "node vouch") {
 			if r.stalls.Disturb(); r.Now()-began > patience {
 				r.Add("returned folders vouched for", 1)
 				return errors.Join(errors.New("it waited to be vouched for"), n.Admin(admin.VouchNode, nil))
