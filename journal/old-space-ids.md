@@ -27,6 +27,9 @@ A node repeats its request to the catalog every 200 ms, also through a neighbour
 the command had ended: a dropped space was made again, and a revoked token became valid. Remembering answered requests would not outlast a change of leader.
 Each copy already carries its sender's version of the catalog, so the leader drops those older than the last change to that name, or than its own term.
 
+One step earlier, a client that loses its node sends its create to another, and the first node may still run it. The simulation showed that making a new
+space after a drop. It needs request IDs in the catalog, and is not fixed.
+
 ## The other caches
 
 | Answer | Finding |
