@@ -166,16 +166,3 @@ func (s stopwatch) report(b *testing.B, name string, count int) {
 	b.ReportMetric(float64(time.Since(s.start)-offLoop)/float64(count), name+"-loop-ns")
 	b.ReportMetric(float64(offLoop)/float64(count), name+"-background-ns")
 }
-
-func BenchmarkSplitBlock(b *testing.B) {
-	data := appendResults(nil, 1, 700)
-	for name, size := range map[string]func([]byte) int{"by sizes": tupleSize, "by layout": new(layout).tupleSize} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				for rest := data; len(rest) > 0; {
-					rest = rest[size(rest):]
-				}
-			}
-		})
-	}
-}

@@ -18,7 +18,7 @@ type digest struct {
 const fieldHashBytes = 4
 
 func (p *packed) meritsDigest(t *tuning) bool {
-	arity, _ := tupleHeader(p.data)
+	arity, _ := tuple.Header(p.data)
 	return arity > 1 && len(p.data) >= t.digestRatio*fieldHashBytes*(arity-1)*p.slots()
 }
 
@@ -31,7 +31,7 @@ func (b *bag) scanCost() uint64 {
 }
 
 func (h *hasher) appendDigest(dst []byte, p *packed) []byte {
-	arity, _ := tupleHeader(p.data)
+	arity, _ := tuple.Header(p.data)
 	dst = appendVarints(dst, p.end-p.first, uint64(arity-1))
 	for i := range p.slots() {
 		h.fields = tuple.Fields(p.tuples(i, i+1), h.fields)

@@ -11,122 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// fieldSizes gives the size of a MessagePack value from its first byte: all of
-// it if positive, or minus the size of the length that follows.
-var fieldSizes = func() (sizes [256]int8) {
-	for b := range sizes {
-		switch {
-		case b < 0x80 || b >= 0xe0:
-			sizes[b] = 1
-		case b >= 0xa0 && b < 0xc0:
-			sizes[b] = int8(1 + b - 0xa0)
-		}
-	}
-	copy(sizes[0xc2:], []int8{1, 1, -1, -2, -4})
-	copy(sizes[0xca:], []int8{5, 9, 2, 3, 5, 9, 2, 3, 5, 9})
-	copy(sizes[0xd9:], []int8{-1, -2, -4})
-	return sizes
-}()
-
-// tupleSize returns the size of the first tuple of b, or -1 if it is malformed.
-// It runs for every tuple stored or loaded, and knows only what a tuple can
-// hold, which makes it faster than tuple.Cut.
-func tupleSize(b []byte) int {
-	arity, at := tupleHeader(b)
-	if arity == 0 {
-		return -1
-	}
-	return skipFields(b, at, arity)
-}
-
-// tupleHeader returns a zero arity if b does not start with a tuple.
-func tupleHeader(b []byte) (arity, size int) {
-	switch {
-	case len(b) > 0 && b[0]&0xf0 == 0x90:
-		return int(b[0] & 0x0f), 1
-	case len(b) > 2 && b[0] == 0xdc:
-		return int(b[2]), 3
-	case len(b) > 4 && b[0] == 0xdd:
-		return int(b[4]), 5
-	}
-	return 0, 0
-}
-
-// skipFields returns where count fields that start at b[at] end, or -1.
-func skipFields(b []byte, at, count int) int {
-	for ; count > 0; count-- {
-		if uint(at) >= uint(len(b)) {
-			return -1
-		}
-		size := int(fieldSizes[b[at]])
-		if size <= 0 {
-			header := 1 - size
-			if size == 0 || at+header > len(b) {
-				return -1
-			}
-			size = 0
-			for _, digit := range b[at+1 : at+header] {
-				size = size<<8 | int(digit)
-			}
-			size += header
-		}
-		at += size
-	}
-	if at > len(b) {
-		return -1
-	}
-	return at
-}
-
-// layout is where the fields of the last tuple began. Its neighbours mostly have the same,
-// and checking that takes a processor far less time than following one size to the next.
-type layout struct {
-	header byte // zero if the layout is unknown
-	fields int
-	size   int
-	starts [8]uint8
-	sizes  [8]int8
-	// misses is how many layouts in a row were of no use.
-	misses int
-}
-
-// tupleSize is the function of that name, for the tuples of one block.
-func (l *layout) tupleSize(b []byte) int {
-	const patience = 8
-	if l.header != 0 && len(b) >= l.size && b[0] == l.header {
-		var differs int8
-		for i := range l.fields {
-			differs |= fieldSizes[b[l.starts[i%8]]] ^ l.sizes[i%8]
-		}
-		if differs == 0 {
-			l.misses = 0
-			return l.size
-		}
-	}
-	size := tupleSize(b)
-	if l.misses++; l.misses <= patience {
-		l.learn(b, size)
-	} else {
-		l.header = 0
-	}
-	return size
-}
-
-// learn takes the layout of a small tuple whose fields' first bytes give their sizes.
-func (l *layout) learn(b []byte, size int) {
-	arity, at := tupleHeader(b)
-	if l.header = 0; size < 0 || size > math.MaxUint8 || at != 1 || arity > len(l.starts) {
-		return
-	}
-	for i := range arity {
-		if l.starts[i], l.sizes[i] = uint8(at), fieldSizes[b[at]]; l.sizes[i] <= 0 {
-			return
-		}
-		at += int(l.sizes[i])
-	}
-	l.header, l.fields, l.size = b[0], arity, size
-}
-
 // hasher hashes the bound fields of tuples, so that fields that match hash alike.
 type hasher struct {
 	fields []tuple.Field
@@ -158,10 +42,10 @@ func (h *hasher) ofFields(fields []tuple.Field, bound uint64) (hash uint32) {
 // ofTuple decodes only the bound fields of t, and those only if they are new.
 func (h *hasher) ofTuple(t []byte, bound uint64) uint32 {
 	h.next = msgp.AppendArrayHeader(h.next[:0], uint32(bits.OnesCount64(bound)))
-	for _, at := tupleHeader(t); bound != 0; {
+	for _, at := tuple.Header(t); bound != 0; {
 		unbound := bits.TrailingZeros64(bound)
-		start := skipFields(t, at, unbound)
-		at = skipFields(t, start, 1)
+		start := tuple.SkipFields(t, at, unbound)
+		at = tuple.SkipFields(t, start, 1)
 		h.next = append(h.next, t[start:at]...)
 		bound >>= unbound + 1
 	}
@@ -195,6 +79,6 @@ func newSieve(p *tuple.Pattern) sieve {
 
 // rejects takes a tuple whose signature the pattern admits.
 func (s sieve) rejects(t []byte) bool {
-	_, at := tupleHeader(t)
-	return s.fields > 0 && t[skipFields(t, at, s.fields)-1] != s.last
+	_, at := tuple.Header(t)
+	return s.fields > 0 && t[tuple.SkipFields(t, at, s.fields)-1] != s.last
 }

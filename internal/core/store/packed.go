@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // packed is a stretch of a bag's tuples, laid end to end in numbered slots.
@@ -51,9 +53,9 @@ func (p *packed) tuples(from, end int) []byte {
 // fill adds tuples from the front of batch while they fit, and returns the rest.
 func (p *packed) fill(batch []byte, t *tuning) (rest []byte) {
 	room := min(t.blockTuples-p.slots(), math.MaxUint16-int(p.end-p.first))
-	used := 0
+	used, like := 0, tuple.Layout{}
 	for ; room > 0 && used < len(batch); room-- {
-		size := tupleSize(batch[used:])
+		size := like.Size(batch[used:])
 		if size < 0 {
 			panic("store: unchecked batch")
 		}
@@ -101,9 +103,9 @@ func decodePacked(end uint64, value []byte, spare []uint16) (packed, error) {
 		}
 	}
 	p.data = d.rest
-	start, like := 0, layout{}
+	start, like := 0, tuple.Layout{}
 	for i := range p.starts {
-		size := like.tupleSize(p.data[start:])
+		size := like.Size(p.data[start:])
 		if size < 0 || start > math.MaxUint16 {
 			return packed{}, damaged("a block's tuples")
 		}

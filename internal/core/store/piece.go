@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"math/bits"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // piece is one core's share of building an index: the blocks that end in (from, limit].
@@ -65,8 +67,8 @@ func (s *piece) add(p *packed) bool {
 	var known []byte
 	for i := range p.slots() {
 		if t := p.tuples(i, i+1); known == nil || !bytes.HasPrefix(t, known) {
-			_, at := tupleHeader(t)
-			known = t[:skipFields(t, at, bits.Len64(s.bound))]
+			_, at := tuple.Header(t)
+			known = t[:tuple.SkipFields(t, at, bits.Len64(s.bound))]
 			s.addOnce(newPosting(s.hasher.ofTuple(t, s.bound), p.seq(i)-s.base))
 		}
 	}

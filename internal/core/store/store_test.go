@@ -23,28 +23,14 @@ func (r *rig) storedKeys(k kind) (count int) {
 	return count
 }
 
-func TestTupleSizeKnowsEveryEncoding(t *testing.T) {
-	fields := [][]byte{
-		msgp.AppendFloat32(nil, 1), msgp.AppendFloat64(nil, 1), msgp.AppendBool(nil, true), msgp.AppendBool(nil, false),
-		{0xdb, 0, 0, 0, 1, 'x'}, {0xd3, 0, 0, 0, 0, 0, 0, 0, 1},
-	}
-	for shift := range 63 {
-		fields = append(fields, msgp.AppendInt64(nil, -1<<shift), msgp.AppendInt64(nil, 1<<shift), msgp.AppendUint64(nil, 1<<shift))
-	}
-	for _, size := range []int{0, 31, 32, 255, 256, 65535, 65536} {
-		fields = append(fields, msgp.AppendString(nil, strings.Repeat("s", size)), msgp.AppendBytes(nil, make([]byte, size)))
-	}
-	var like layout
-	for _, field := range fields {
+func TestHashesAndSievesKnowEveryEncoding(t *testing.T) {
+	for _, field := range [][]byte{
+		{7}, {0xcc, 7}, {0xd1, 0, 7}, {0xcf, 0, 0, 0, 0, 0, 0, 0, 7}, {0xd3, 0xff, 0, 0, 0, 0, 0, 0, 7},
+		{0xa0}, {0xa1, 'x'}, {0xdb, 0, 0, 0, 1, 'x'}, msgp.AppendString(nil, strings.Repeat("s", 256)),
+		msgp.AppendBytes(nil, nil), msgp.AppendFloat32(nil, 1), msgp.AppendFloat64(nil, 1), msgp.AppendBool(nil, true),
+	} {
 		for _, header := range [][]byte{{0x92}, {0xdc, 0, 2}, {0xdd, 0, 0, 0, 2}} {
 			encoded := slices.Concat(header, field, field)
-			require.Equal(t, len(encoded), tupleSize(append(encoded, 0x91, 1)))
-			require.Equal(t, -1, tupleSize(encoded[:len(encoded)-1]))
-			for range 2 {
-				like.misses = 0
-				require.Equal(t, len(encoded), like.tupleSize(append(encoded, make([]byte, 300)...)))
-			}
-			require.Equal(t, -1, like.tupleSize(encoded[:len(encoded)-1]))
 			require.False(t, newSieve(tuple.MustParsePattern(encoded)).rejects(encoded))
 			var h hasher
 			require.Equal(t, h.ofFields(tuple.Fields(encoded, nil), 2), h.ofTuple(encoded, 2))

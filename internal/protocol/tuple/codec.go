@@ -111,14 +111,6 @@ func Fields(batch []byte, scratch []Field) []Field {
 	return fields
 }
 
-// Cut splits the first tuple off a batch that has already been checked.
-func Cut(batch []byte) (first, rest []byte) {
-	rest, err := msgp.Skip(batch)
-	mustBeChecked(err)
-	size := len(batch) - len(rest)
-	return batch[:size:size], rest
-}
-
 // CheckValues refuses fields that a stored tuple cannot hold.
 func CheckValues(fields []Field) error {
 	for i := range fields {

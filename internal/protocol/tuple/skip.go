@@ -1,0 +1,155 @@
+package tuple
+
+import "math"
+
+// This file steps over encoded fields without decoding them. It runs for every tuple that is
+// checked, stored or loaded, and is faster than a MessagePack library because it knows only
+// the forms that a field can have.
+
+// form is what the first byte of a field says about it. The zero value is no field.
+type form struct {
+	kind Kind
+	// size counts the first byte too. If lengthBytes is not zero, that many bytes after the
+	// first hold the length of a string or of bytes, which adds to the size.
+	size, lengthBytes uint8
+}
+
+// uint64Lead starts the one form that can hold a number too large for an int.
+const uint64Lead = 0xcf
+
+var forms = func() (forms [256]form) {
+	for lead := range forms {
+		switch {
+		case lead < 0x80 || lead >= 0xe0:
+			forms[lead] = form{Int, 1, 0}
+		case lead >= 0xa0 && lead < 0xc0:
+			forms[lead] = form{String, 1 + uint8(lead-0xa0), 0}
+		}
+	}
+	forms[wildcardHeader] = form{Any, 2, 0}
+	copy(forms[0xc2:], []form{{Bool, 1, 0}, {Bool, 1, 0}, {Bytes, 2, 1}, {Bytes, 3, 2}, {Bytes, 5, 4}})
+	copy(forms[0xca:], []form{{Float, 5, 0}, {Float, 9, 0}})
+	integers := []form{{Int, 2, 0}, {Int, 3, 0}, {Int, 5, 0}, {Int, 9, 0}}
+	copy(forms[0xcc:], integers)
+	copy(forms[0xd0:], integers)
+	copy(forms[0xd9:], []form{{String, 2, 1}, {String, 3, 2}, {String, 5, 4}})
+	return forms
+}()
+
+// length returns what the field at b[at], which has this form, adds to f.size. If b is too
+// short to say, the field will be found to end beyond b.
+func (f form) length(b []byte, at int) (length int) {
+	for i := 1; i <= int(f.lengthBytes) && at+i < len(b); i++ {
+		length = length<<8 | int(b[at+i])
+	}
+	return length
+}
+
+// Header returns the arity of the tuple or pattern at the start of b, and where its first
+// field begins. The arity is zero if b starts with neither.
+func Header(b []byte) (arity, at int) {
+	switch {
+	case len(b) > 0 && b[0]&0xf0 == 0x90:
+		return int(b[0] & 0x0f), 1
+	case len(b) > 2 && b[0] == 0xdc:
+		return int(b[2]), 3
+	case len(b) > 4 && b[0] == 0xdd:
+		return int(b[4]), 5
+	}
+	return 0, 0
+}
+
+// SkipFields returns where the count fields that begin at b[at] end, or -1 if they are malformed.
+func SkipFields(b []byte, at, count int) int {
+	for ; count > 0; count-- {
+		if uint(at) >= uint(len(b)) {
+			return -1
+		}
+		f := forms[b[at]]
+		if f.size == 0 {
+			return -1
+		}
+		at += int(f.size) + f.length(b, at)
+	}
+	if at > len(b) {
+		return -1
+	}
+	return at
+}
+
+// Size returns the size of the tuple or pattern at the start of b, or -1 if it is malformed.
+func Size(b []byte) int {
+	arity, at := Header(b)
+	if arity == 0 {
+		return -1
+	}
+	return SkipFields(b, at, arity)
+}
+
+// Cut splits the first tuple or pattern off a batch that has already been checked.
+func Cut(batch []byte) (first, rest []byte) {
+	size := Size(batch)
+	if size < 0 {
+		panic("tuple: unchecked data")
+	}
+	return batch[:size:size], batch[size:]
+}
+
+// Layout remembers where the fields of the last tuple began. Its neighbours in a batch mostly
+// have the same layout, and checking that takes a processor far less time than following one
+// size to the next. The zero value is ready for use.
+type Layout struct {
+	header byte // zero if the layout is unknown
+	fields int
+	size   int
+	starts [8]uint8
+	sizes  [8]uint8
+	// misses is how many layouts in a row were of no use.
+	misses int
+}
+
+// fixedSizes gives, by its first byte, the size of each field that has no length, and zero for the rest.
+var fixedSizes = func() (sizes [256]uint8) {
+	for lead, f := range forms {
+		if f.lengthBytes == 0 {
+			sizes[lead] = f.size
+		}
+	}
+	return sizes
+}()
+
+// Size is the function of that name, for the tuples of one batch.
+func (l *Layout) Size(b []byte) int {
+	const tolerableMisses = 8
+	if l.header != 0 && len(b) >= l.size && b[0] == l.header {
+		var differs uint8
+		for i := range l.fields {
+			differs |= fixedSizes[b[l.starts[i%8]]] ^ l.sizes[i%8]
+		}
+		if differs == 0 {
+			l.misses = 0
+			return l.size
+		}
+	}
+	size := Size(b)
+	l.header = 0
+	if l.misses++; l.misses <= tolerableMisses && size > 0 && size < len(b) {
+		l.learn(b[:size])
+	}
+	return size
+}
+
+// learn takes the layout of t if it is small, and its fields' first bytes give their sizes.
+func (l *Layout) learn(t []byte) {
+	arity, at := Header(t)
+	if len(t) > math.MaxUint8 || at != 1 || arity > len(l.starts) {
+		return
+	}
+	for i := range arity {
+		if l.starts[i], l.sizes[i] = uint8(at), fixedSizes[t[at]]; l.sizes[i] == 0 {
+			return
+		}
+		at += int(l.sizes[i])
+	}
+	l.header, l.fields, l.size = t[0], arity, len(t)
+}
