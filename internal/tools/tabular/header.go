@@ -22,6 +22,9 @@ var headerWords = strings.Fields(`id ids name names smiles smi inchi inchikey mo
 	title label key value param params parameter score path file filename url text description type category
 	sequence input job task code note notes comment date`)
 
+// failureWords stand in a cell whose number could not be had.
+var failureWords = strings.Fields("failed fail failure timeout pending unknown missing inactive insoluble skipped nd n.d. tbd")
+
 // evidence counts the cells of a row by how they compare with the cells below them.
 type evidence struct {
 	certain    int // a molecule over molecules, or the one text of its column
@@ -54,6 +57,9 @@ func weigh(row sampled, body []sampled) (seen evidence) {
 			}
 		case holdsValues(body, i):
 			seen.overValues++
+			if slices.Contains(failureWords, strings.ToLower(text)) {
+				seen.alike++
+			}
 		case hasDigit(text) && share(body, i, hasDigit) > 0.5, isMolecule(text) && len(text) > 2,
 			strings.ContainsAny(text, "./") && share(body, i, func(cell string) bool { return path.Ext(cell) == path.Ext(text) }) > 0.5:
 			seen.alike++

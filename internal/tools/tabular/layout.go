@@ -16,6 +16,7 @@ const (
 type sampled struct {
 	cells      []string
 	line, last int // its first and last lines
+	quoted     int // how many of its cells are in quotes
 }
 
 func (s sampled) cell(i int) string {
@@ -29,6 +30,9 @@ func sampledRow(cells []cell, line int) sampled {
 	row := sampled{line: line, last: line}
 	for _, c := range cells {
 		row.cells = append(row.cells, string(c.text))
+		if c.quoted {
+			row.quoted++
+		}
 	}
 	return row
 }
@@ -82,18 +86,23 @@ func commonWidth(rows []sampled) (width, count int) {
 	return width, count
 }
 
-// findDelimiter picks the one that splits most rows alike. Commas lose a tie,
-// because they may be decimal.
+// findDelimiter picks the one that splits most rows alike. A tie goes to the one that leaves more
+// quotes around whole cells. After that commas lose, because they may be decimal.
 func findDelimiter(s sample, format Format) byte {
-	best, most := byte(','), 0
+	best, most, mostQuoted := byte(','), 0, 0
 	if format == TSV {
 		best = '\t'
 	}
 	for _, delimiter := range []byte("\t;,") {
 		rows := sampleRecords(s, delimiter)
 		_, count := commonWidth(rows)
-		if count > most && (delimiter == best || count*3 > len(rows) && (format != TSV || count == len(rows))) {
-			best, most = delimiter, count
+		quoted := 0
+		for _, row := range rows {
+			quoted += row.quoted
+		}
+		better := count > most || count == most && count > 0 && quoted > mostQuoted
+		if better && (delimiter == best || count*3 > len(rows) && (format != TSV || count == len(rows))) {
+			best, most, mostQuoted = delimiter, count, quoted
 		}
 	}
 	if most == 0 && len(sampleRecords(s, best)) == 0 { // the rows are too long to sample

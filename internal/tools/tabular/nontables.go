@@ -17,6 +17,9 @@ var nonTables = []struct {
 	{regexp.MustCompile(`(?i)\A\s*<(!doctype|!--|\?xml|html|head|body|title|h1|error)`), "an HTML or XML page, such as a failed download leaves"},
 	{regexp.MustCompile(`\A\s*<[A-Za-z][^>]*>\s*<`), "an HTML or XML page, such as a failed download leaves"},
 	{regexp.MustCompile(`\A(HTTP/[\d.]+ \d{3}|Status: \d{3}\s|[45]\d\d:? [A-Z][A-Za-z ]+\s*\z)`), "a web server's answer, such as a failed download leaves"},
+	{regexp.MustCompile(`(?i)\A\s*((file |page )?not found|forbidden|unauthorized|access denied|bad (request|gateway)|too many requests|` +
+		`internal server error|service unavailable|gateway time-?out)\.?\s*\z`), "a web server's answer, such as a failed download leaves"},
+	{regexp.MustCompile(`\A\{\\rtf`), "an RTF document; save it as plain text"},
 	{regexp.MustCompile(`\Aversion https://git-lfs`), "a Git LFS pointer; fetch the file with git lfs pull"},
 	{regexp.MustCompile(`(?m)^@<TRIPOS>`), "a MOL2 file; convert it to an SD file"},
 	{regexp.MustCompile(`(?m)^(ATOM  |HETATM)[ \d]{4}\d |\A(HEADER|REMARK|MODEL |COMPND) .*\n[A-Z]{4}`), "a PDB or PDBQT structure; list such files' paths in a table"},
@@ -28,10 +31,22 @@ var nonTables = []struct {
 // signatureBytes is how much of a file's head is searched for the signs of another kind.
 const signatureBytes = 4 << 10
 
+var multilineCell = regexp.MustCompile(`(?m)(^|[,;\t])"([^"\n]|"")*\n`)
+
+// signatureOf returns the part of a file's head that tells its kind. That ends at a quoted
+// cell of several lines, which may hold a whole molecule or pose.
+func signatureOf(head []byte) []byte {
+	head = head[:min(len(head), signatureBytes)]
+	if cell := multilineCell.FindIndex(head); cell != nil {
+		return head[:cell[0]]
+	}
+	return head
+}
+
 // checkIsTable names the kind of a file that is known to be no table.
-func checkIsTable(head []byte) error {
+func checkIsTable(signature []byte) error {
 	for _, kind := range nonTables {
-		if kind.head.Match(head[:min(len(head), signatureBytes)]) {
+		if kind.head.Match(signature) {
 			return fmt.Errorf("this is no table, but %s", kind.what)
 		}
 	}

@@ -21,7 +21,9 @@ const (
 const reportedNotes = 10
 
 // summaries label the rows that a spreadsheet's user adds below a table.
-var summaries = strings.Fields("total totals sum mean average median min max count stdev")
+var summaries = append(strings.Fields("total totals subtotal sum mean average median min max count stdev"), longestSummary)
+
+const longestSummary = "grand total"
 
 // noteFilter passes on the rows of a table that are not notes. It knows a note by two things:
 // the row has neither a number nor a molecule in the columns that hold them, and it reads as a label.
@@ -30,6 +32,8 @@ type noteFilter struct {
 	table  *Table
 	body   []sampled // the rows of the file's head that have a number or a molecule
 	traits []columnTraits
+	// molecules is the last column of molecules, or 0.
+	molecules int
 	// headings are the names that start a header which stands among the rows.
 	headings []string
 	// leading holds until the first row of data.
@@ -58,7 +62,7 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 		if holdsValues(body, i) {
 			traits.holds = isValue
 		} else if holdsMolecules(body, i) {
-			traits.holds = isMolecule
+			traits.holds, f.molecules = isMolecule, i
 		}
 		f.traits = append(f.traits, traits)
 	}
@@ -96,13 +100,16 @@ func (f *noteFilter) skip() {
 
 func (f *noteFilter) isNote(cells []cell) bool {
 	first := cells[0].text
-	if len(cells) > 1 && len(first) <= len("average:") && len(first) > 2 && first[0] > '9' && isSummary(first) {
+	if len(cells) > 1 && len(first) <= len(longestSummary+":") && len(first) > 2 && first[0] > '9' && isSummary(first) {
 		return f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 })
 	}
 	if !f.leading && !f.mayBeNote(cells) {
 		return false
 	}
 	row := sampledRow(cells, 0)
+	if f.isBareSum(row) {
+		return true
+	}
 	count, _ := row.filled()
 	label := false
 	for i, traits := range f.traits {
@@ -122,6 +129,12 @@ func (f *noteFilter) isNote(cells []cell) bool {
 	}
 	seen := weigh(row, f.body) // units and types stand right below the header
 	return seen.overValues > 0 && seen.alike+seen.values == 0
+}
+
+// isBareSum reports whether a row of a table that starts with numbers, and has molecules, lacks both.
+func (f *noteFilter) isBareSum(row sampled) bool {
+	return f.molecules > 0 && f.traits[0].holds != nil && row.cell(0) == "" &&
+		!slices.ContainsFunc(row.cells, func(text string) bool { return text != "" && !isValue(text) })
 }
 
 // mayBeNote is a quick test that nearly every row of data fails.

@@ -135,9 +135,9 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 		return nil, readError(err)
 	}
 	sample, lines := sample{head, whole, o.Skip}, newLines(text, o.Skip)
-	if molfileStart.Match(head[:min(len(head), signatureBytes)]) {
+	if signature := signatureOf(head); molfileStart.Match(signature) {
 		o.Format = SD
-	} else if err := checkIsTable(head); err != nil && o.Delimiter == 0 && o.Skip == 0 {
+	} else if err := checkIsTable(signature); err != nil && o.Delimiter == 0 && o.Skip == 0 {
 		return nil, err
 	}
 	guess := guessFormat(sample)

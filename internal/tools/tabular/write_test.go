@@ -55,7 +55,10 @@ func TestWrittenFilesLoadAgain(t *testing.T) {
 }
 
 func TestTextThatLooksLikeSomethingElseLoadsAgain(t *testing.T) {
-	for _, text := range []string{"123", "1.5", "-O3", "'-O3", "'a", "=1", "nan", "NA", "True", "Infinity", "", "0x00", "−5", "a\u00a0", "# a b c", "total", "name"} {
+	for _, text := range []string{
+		"123", "1.5", "-O3", "'-O3", "'a", "=1", "nan", "NA", "True", "Infinity", "", "0x00", "−5", "a\u00a0", "# a b c", "total", "name",
+		"a;b", "a\tb", "a,b", molfile, "MODEL 1\nATOM      1  C   UNL\n", "pose\n@<TRIPOS>MOLECULE\n",
+	} {
 		first, second := fmt.Sprintf(`("r", %q, 0xff, nan)`, text), fmt.Sprintf(`("r", %q, 0x, nan)`, text)
 		for _, l := range []Layout{{Format: CSV}, {Format: TSV}, {Format: Parquet}, {Format: JSONLines, Names: []string{"a", "b", "c", "d"}}} {
 			rows, _, err := read(t, write(t, l, `("r", ?string, ?bytes, ?float)`, first, second), Options{})
