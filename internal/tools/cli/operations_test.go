@@ -164,6 +164,7 @@ func status(s *shell) {
 	worker := s.start("work", `("typed", ?int)`, "--until-done", "--", "true")
 	worker.exits(4)
 	require.Contains(s, worker.stderr.String(), `such as ("typed", 1.5)`)
+	s.fails(4, `such as ("typed", 1.5)`, "wait", `("typed", ?int)`)
 	require.Contains(s, s.ok("status", "--space", "absent"), "3 of 3 nodes are up")
 
 	watcher := s.command("sh", "-c", "exec shardline status --watch --interval 100ms > watch.txt").start()

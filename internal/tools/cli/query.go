@@ -67,9 +67,11 @@ func newWaitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			// Other workers may be busy with such tuples, so they are no error here.
-			if err := client.CheckNoneLeft(ctx, valuesOf(pattern.Encoded)); errors.Is(err, shardline.ErrJobsLeft) {
-				cmd.PrintErrln("shardline:", err)
+			switch err := client.CheckNoneLeft(ctx, valuesOf(pattern.Encoded)); {
+			case errors.Is(err, shardline.ErrJobsLeft):
+				return exitError{exitFailed, err}
+			case err != nil:
+				return err
 			}
 			return flags.report(cmd, map[string]int64{"parked": parked}, "")
 		})

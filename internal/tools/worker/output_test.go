@@ -39,6 +39,13 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 	}
 }
 
+func TestARulesFieldIsANumberEvenIfTheJobHasItAsText(t *testing.T) {
+	config := Config{Rules: Rules{KeepMax: map[string]int{"best": 1}}}
+	results, err := readOutput(&config, fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
+	require.NoError(t, err)
+	require.Equal(t, []shardline.Tuple{{"best", int64(12), "12"}}, results)
+}
+
 func TestReadOutput(t *testing.T) {
 	job := fieldsOf(shardline.Tuple{"job", 3, `C/C=C\n1`, "3", `C=C\c1`})
 	const scores = `("result", ?int, ?float)`
