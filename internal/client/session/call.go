@@ -94,8 +94,11 @@ func checkSize(r *wire.Request) error {
 		u := &r.Updates[i]
 		size += len(u.Pattern) + len(u.Operand) + len(u.Expected) + len(u.Initial)
 	}
+	for _, template := range r.Reads {
+		size += len(template)
+	}
 	switch {
-	case len(r.Updates) > limits.Updates:
+	case len(r.Updates) > limits.Updates && r.Op != wire.OpSettle:
 		return errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", len(r.Updates), limits.Updates)
 	case len(r.Pattern) > limits.TupleBytes:
 		return errcode.New(errcode.TooLarge, "a pattern of %d bytes is over the limit of %d", len(r.Pattern), limits.TupleBytes)

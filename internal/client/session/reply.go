@@ -111,11 +111,28 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 		s.start(&out, true).putsBack = true
 	}
 	for _, claim := range reply.Claims {
-		if _, held := s.claims[claim]; !held && (!named || !detached) && (len(s.free) > 0 || len(s.slots) < limits.Slots) {
-			s.start(&wire.Request{Op: wire.OpRelease, Space: request.Space, Claim: &claim}, true)
+		if _, held := s.claims[claim]; !held && (!named || !detached) {
+			s.releaseLater(request.Space, claim)
 		}
 	}
 	s.signalIfSettled()
+}
+
+// Abandon releases claims that their caller will never get. It does not wait.
+func (s *Session) Abandon(space uint64, claims []wire.ClaimID) {
+	s.mu.Lock()
+	defer s.unlockAndFlushLater()
+	for _, claim := range claims {
+		if s.err == nil {
+			s.releaseLater(space, claim)
+		}
+	}
+}
+
+func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
+	if len(s.free) > 0 || len(s.slots) < limits.Slots {
+		s.start(&wire.Request{Op: wire.OpRelease, Space: space, Claim: &claim}, true)
+	}
 }
 
 // sendAnew repeats a refused call as a new request, after a pause.

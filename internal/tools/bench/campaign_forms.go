@@ -19,6 +19,8 @@ type Form string
 const (
 	// Calls makes two requests a job: a read, and a finish that claims the next job.
 	Calls Form = "calls"
+	// Reads makes one request a job, because the claim brings the parameter.
+	Reads Form = "reads"
 	// Work leaves the claims and finishes to the library's loop.
 	Work Form = "work"
 )
@@ -73,25 +75,43 @@ func (w *campaignWorker) compute(job, param shardline.Tuple) shardline.Effects {
 	return effects
 }
 
+// param returns the parameter of a job.
+func (w *campaignWorker) param(ctx context.Context, claim *shardline.Claim) (shardline.Tuple, error) {
+	if w.run.claimsBringReads() {
+		if claim.Reads[0] == nil {
+			return nil, fmt.Errorf("job %v came without its parameter", claim.Tuple)
+		}
+		return claim.Reads[0], nil
+	}
+	w.since = time.Since(w.phase.start)
+	param, err := screen.ReadParam(ctx, w.Client, claim.Tuple)
+	w.lap(&w.run.read)
+	w.requests++
+	return param, err
+}
+
 // claimAndFinish holds one job at a time.
 func (w *campaignWorker) claimAndFinish(ctx context.Context) (err error) {
 	r := w.run
+	var options []shardline.Option
+	if r.claimsBringReads() {
+		options = append(options, screen.WithParam)
+	}
 	var claim *shardline.Claim
 	for claim != nil || w.next(ctx) {
 		if claim == nil {
-			if claim, err = w.Claim(ctx, screen.JobPattern); err != nil {
+			if claim, err = w.Claim(ctx, screen.JobPattern, options...); err != nil {
 				return fmt.Errorf("claim: %w", err)
 			}
 			w.lap(&r.take)
 			w.requests++
 		}
 		job := claim.Tuple
-		param, err := screen.ReadParam(ctx, w.Client, job)
+		param, err := w.param(ctx, claim)
 		if err != nil {
 			return err
 		}
-		w.lap(&r.read)
-		w.requests += 2
+		w.requests++
 
 		effects := w.compute(job, param)
 		if r.Separate || w.since >= w.phase.duration {
@@ -121,22 +141,24 @@ func (w *campaignWorker) claimAndFinish(ctx context.Context) (err error) {
 func (w *campaignWorker) useLibraryLoop(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
+	var options []shardline.Option
+	if w.run.claimsBringReads() {
+		options = append(options, screen.WithParam)
+	}
 	var problem error
-	err := w.Work(running, screen.JobPattern, func(_ context.Context, job shardline.Tuple) (shardline.Effects, error) {
-		w.since = time.Since(w.phase.start)
-		param, err := screen.ReadParam(ctx, w.Client, job)
+	err := w.Work(running, screen.JobPattern, func(handling context.Context, job shardline.Tuple) (shardline.Effects, error) {
+		param, err := w.param(ctx, shardline.ClaimOf(handling))
 		if err != nil {
 			problem = err
 			stop()
 			return shardline.Effects{}, err
 		}
-		w.lap(&w.run.read)
 		effects := w.compute(job, param)
 		if w.since >= w.phase.duration {
 			stop()
 		}
 		w.jobs++
 		return effects, nil
-	})
+	}, options...)
 	return errors.Join(problem, err)
 }

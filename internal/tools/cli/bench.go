@@ -84,7 +84,8 @@ func (f *benchFlags) add(parent *cobra.Command, name, short string, workers int,
 func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	var campaign bench.Campaign
 	set := f.add(parent, "campaign", "Claim a job, read a parameter, finish with 22 results; collect them", 512, &campaign).Flags()
-	set.StringVar((*string)(&campaign.Form), "form", string(bench.Calls), "calls for two requests a job, or work for the library's loop")
+	set.StringVar((*string)(&campaign.Form), "form", string(bench.Calls), "calls for two requests a job, reads for one, or work for the library's loop")
+	set.BoolVar(&campaign.OwnRead, "own-read", false, "with --form work, the handler reads its parameter itself")
 	set.DurationVar(&campaign.JobLength, "job-length", 0, "mean length of a job; lengths are log-normal with a sigma of 0.6")
 	set.Int64Var(&campaign.Jobs, "jobs", bench.DefaultJobs, "jobs to load before the start, for each part; more follow as needed")
 	set.IntVar(&campaign.Collectors, "collectors", 8, "clients that take results during the run; with 0 they are checked afterwards")
