@@ -60,7 +60,7 @@ func (t *task) listBags() {
 		body, _ := json.Marshal(sumBags(reports, shards)) // plain data
 		t.reply(&wire.Reply{Body: body})
 	}
-	inspect := &command.Command{Kind: command.Inspect}
+	inspect := &command.Inspect{}
 	for shard := range shards {
 		t.call(shard, inspect, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {

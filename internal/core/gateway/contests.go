@@ -36,7 +36,7 @@ type contestKey struct {
 
 // contest is the finishes that would replace the match of one pattern.
 type contest struct {
-	read  command.Command
+	read  command.Read
 	shard uint32
 	// waiting need a read that is sent after they came.
 	waiting []*task
@@ -75,7 +75,7 @@ func (t *task) enterContest() {
 	c := g.contests.byPattern[contestKey{t.Space, string(pattern)}]
 	if c == nil {
 		c = &contest{shard: t.challenge.Shard}
-		c.read = command.Command{Kind: command.Read, Patience: command.Probe, Space: t.Space, Pattern: slices.Clone(pattern)}
+		c.read = command.Read{Query: command.Query{Space: t.Space, Pattern: slices.Clone(pattern)}, Patience: command.Probe}
 		g.contests.byPattern[contestKey{t.Space, string(pattern)}] = c
 	}
 	if g.env.Now() < c.restsUntil {

@@ -61,8 +61,8 @@ func (t *task) endSpace(target admin.Space) {
 	})
 }
 
-func (g *Gateway) dropOnShards(space uint64, call func(uint32, *command.Command, link.Handler), done func()) {
-	pending, drop := g.cluster.View().Shards, &command.Command{Kind: command.Drop, Space: space}
+func (g *Gateway) dropOnShards(space uint64, call func(uint32, command.Command, link.Handler), done func()) {
+	pending, drop := g.cluster.View().Shards, &command.Drop{Space: space}
 	for shard := range pending {
 		call(shard, drop, func(*command.Answer) {
 			if pending--; pending == 0 {
@@ -86,7 +86,7 @@ func (g *Gateway) resumeDrops() {
 			continue
 		}
 		g.resumingDrop = true
-		call := func(shard uint32, c *command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
+		call := func(shard uint32, c command.Command, handler link.Handler) { g.links.Call(shard, c, handler) }
 		g.dropOnShards(id, call, func() {
 			body, _ := json.Marshal(admin.Space{ID: id}) // plain data
 			g.cluster.Admin(note.Value, body, func([]byte, error) { g.resumingDrop = false })

@@ -39,7 +39,7 @@ type queryKey struct {
 type hunt struct {
 	gateway *Gateway
 	key     queryKey
-	reserve *command.Command
+	reserve *command.Reserve
 
 	takers list.List
 	// probers are the takers that end if there is no match, and may need a probe.
@@ -78,7 +78,7 @@ func (g *Gateway) huntFor(t *task) *hunt {
 	if h != nil {
 		return h
 	}
-	h = &hunt{gateway: g, key: key, reserve: &command.Command{Kind: command.Reserve, Space: t.Space, Area: t.Area, Pattern: t.Pattern}}
+	h = &hunt{gateway: g, key: key, reserve: &command.Reserve{Query: t.commandQuery()}}
 	g.hunts[key] = h
 	shards := t.shards
 	h.firstAsks = g.fanOut(len(shards), func(i int) { h.ask(&source{shard: shards[i], window: 1}) })

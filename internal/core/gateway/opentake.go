@@ -25,7 +25,7 @@ func (t *task) startOpenTake() {
 	}
 	switch t.supply = t.gateway.supplyFor(t); {
 	case t.Name != "":
-		t.callHome(t.namedCommand(command.Home), nil)
+		t.callHome(&command.Home{Request: t.name()}, nil)
 	case t.supply != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
 	case t.Attempt != nil:
@@ -86,8 +86,8 @@ func (t *task) accept(shard uint32, reservation uint64) {
 		t.client.send(t.Request, &wire.Reply{Offer: next})
 		return
 	}
-	advance := t.namedCommand(command.Advance)
-	advance.Attempt, advance.Shard = t.attempt, shard
+	advance := &command.Advance{Request: t.name(), Shard: shard}
+	advance.Attempt = t.attempt
 	t.callHome(advance, next)
 }
 
@@ -98,8 +98,8 @@ func (t *task) foundNone() {
 		t.reply(&wire.Reply{})
 		return
 	}
-	advance := t.namedCommand(command.Advance)
-	advance.Attempt, advance.Ending = t.attempt, command.None
+	advance := &command.Advance{Request: t.name(), Ending: command.None}
+	advance.Attempt = t.attempt
 	t.callHome(advance, nil)
 }
 
@@ -138,15 +138,16 @@ func (t *task) hint(shard uint32, stock uint64) *wire.Attempt {
 	return &wire.Attempt{Number: 1, Shard: shard}
 }
 
-func (t *task) namedCommand(kind command.Kind) *command.Command {
-	return &command.Command{Kind: kind, Space: t.Space, Name: t.Name, Digest: t.digest}
+// name identifies the request without its library ID.
+func (t *task) name() command.Request {
+	return command.Request{Space: t.Space, Name: t.Name, Digest: t.digest}
 }
 
 func (t *task) homeShard() uint32 { return t.placement.Home([]byte(t.Name)) }
 
 // callHome reads or advances the name's record, and follows it wherever it then
 // points. wanted is the attempt that an Advance asks for.
-func (t *task) callHome(c *command.Command, wanted *wire.Attempt) {
+func (t *task) callHome(c command.Command, wanted *wire.Attempt) {
 	t.withdrawCalls()
 	t.onCancel = nil
 	t.call(t.homeShard(), c, func(a *command.Answer) {
@@ -179,7 +180,7 @@ func (t *task) pollHome(attempt uint32) {
 		if t.hunt == nil || t.attempt != attempt {
 			return
 		}
-		t.call(t.homeShard(), t.namedCommand(command.Home), func(a *command.Answer) {
+		t.call(t.homeShard(), &command.Home{Request: t.name()}, func(a *command.Answer) {
 			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt {
 				t.pollHome(attempt)
 				return
@@ -191,5 +192,5 @@ func (t *task) pollHome(attempt uint32) {
 }
 
 func (g *Gateway) decline(offer wire.Attempt) {
-	g.links.Call(offer.Shard, &command.Command{Kind: command.Decline, Token: offer.Reservation}, nil)
+	g.links.Call(offer.Shard, &command.Decline{Token: offer.Reservation}, nil)
 }

@@ -11,10 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func (t *task) pageCommand(kind command.Kind, cursor []byte) *command.Command {
-	return &command.Command{
-		Kind: kind, Space: t.Space, Area: t.Area, Pattern: t.Pattern, Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)),
-	}
+func (t *task) commandQuery() command.Query {
+	return command.Query{Space: t.Space, Area: t.Area, Pattern: t.Pattern}
 }
 
 // count pages through many candidate shards at once.
@@ -24,7 +22,7 @@ func (t *task) count() {
 	var shards *fan
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
-		t.call(shard, t.pageCommand(command.Count, cursor), func(a *command.Answer) {
+		t.call(shard, &command.Count{Query: t.commandQuery(), Cursor: cursor}, func(a *command.Answer) {
 			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed, total.Parked+a.Parked
 			switch {
 			case a.Outcome.Status != command.Done:
@@ -66,8 +64,7 @@ func (t *task) scan() {
 
 func (t *task) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
-	scan := t.pageCommand(command.Scan, cursor)
-	scan.Split = t.Split
+	scan := &command.Scan{Query: t.commandQuery(), Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)), Split: t.Split}
 	t.call(t.shards[index], scan, func(a *command.Answer) {
 		switch {
 		case len(a.Cursor) > 0:

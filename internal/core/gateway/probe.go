@@ -108,12 +108,10 @@ func (p *probe) roundOne() {
 	unsettled := p.tokens != nil || p.gateway.links.RestartedWithin(unsettledTime)
 	p.withdraw()
 	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
-	watch := &command.Command{
-		Kind: command.Watch, Space: p.key.space, Area: p.key.area, Pattern: []byte(p.key.pattern),
+	watch := &command.Watch{
+		Query:      command.Query{Space: p.key.space, Area: p.key.area, Pattern: []byte(p.key.pattern)},
 		InProgress: p.key.mode == probeWork,
-	}
-	if p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled {
-		watch.Kind = command.Mark
+		Marked:     p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled,
 	}
 	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
@@ -142,7 +140,7 @@ func (p *probe) roundTwo() {
 	}
 	pending, tokens := len(p.shards), slices.Clone(p.tokens)
 	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
-		recheck := &command.Command{Kind: command.Recheck, Space: p.key.space, Token: tokens[i]}
+		recheck := &command.Recheck{Space: p.key.space, Token: tokens[i]}
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
 			if p.fan.advance(); a.Outcome.Status != command.None {
 				p.roundOne()

@@ -40,13 +40,13 @@ type scriptedShard struct {
 }
 
 func (s *scriptedShard) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]byte, error) {
-	var c command.Command
-	rest, err := c.UnmarshalMsg(encoded)
+	c, rest, err := command.Decode(encoded)
+	recheck, _ := c.(*command.Recheck)
 	answer := func(status command.Status) { ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}}) }
 	switch {
-	case c.Kind == command.Recheck && c.Token == s.token:
+	case recheck != nil && recheck.Token == s.token:
 		s.recheck = func() { answer(command.None) }
-	case c.Kind == command.Recheck:
+	case recheck != nil:
 		s.recheck = func() { answer(command.Missed) }
 	case s.hasMatch:
 		answer(command.Done)

@@ -40,7 +40,7 @@ func (t *task) confirmCachedSpace(asked uint32) {
 	if !ok || asked == view.Shards {
 		return
 	}
-	probe := &command.Command{Kind: command.Read, Patience: command.Probe, Space: space.ID, Pattern: unlikelyPattern}
+	probe := &command.Read{Query: command.Query{Space: space.ID, Pattern: unlikelyPattern}, Patience: command.Probe}
 	for end := min(4*asked+4, view.Shards); asked < end; asked++ {
 		t.call((uint32(t.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
 			if status := a.Outcome.Status; status == command.Done || status == command.None {

@@ -48,7 +48,7 @@ type supply struct {
 	near, far rota
 
 	// count is nil unless the pattern is a whole keyed bag, which a shard counts at once.
-	count    *command.Command
+	count    *command.Count
 	surveyed int
 
 	claims, finishes, stays int
@@ -82,7 +82,7 @@ func (g *Gateway) supplyFor(t *task) *supply {
 	if s == nil {
 		s = &supply{gateway: g, key: t.query(), shards: t.shards, stocks: map[uint32]*stock{}}
 		if t.placement.KeyField(t.pattern.Fields) > 0 && !t.pattern.Selective() {
-			s.count = t.pageCommand(command.Count, nil)
+			s.count = &command.Count{Query: t.commandQuery()}
 		}
 		g.supplies[s.key] = s
 		g.after(surveyEvery, s.tick)

@@ -56,9 +56,7 @@ func (t *task) start() {
 			t.settleClaim()
 		}
 	case wire.OpUpdate:
-		update := t.identify(command.Update)
-		update.Parcels = t.parcels
-		t.callCancellable(t.parcels[0].Shard, update)
+		t.callCancellable(t.parcels[0].Shard, &command.Update{Request: t.identity(), Update: t.Updates[0]})
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpRequeue:
 		if t.directed {
 			t.callCancellable(t.shards[0], t.takeCommand())
@@ -103,17 +101,13 @@ func (t *task) repeat(r *Request) {
 	}
 }
 
-// identify starts a command that carries the request's IDs.
-func (t *task) identify(kind command.Kind) *command.Command {
-	return &command.Command{
-		Kind: kind, Space: t.Space, Area: t.Area,
-		Client: t.client.id, Slot: t.Slot, Seq: t.Seq, Stamp: t.Stamp, Name: t.Name, Digest: t.digest,
-	}
+// identity returns the request's IDs.
+func (t *task) identity() command.Request {
+	return command.Request{Space: t.Space, Client: t.client.id, Slot: t.Slot, Seq: t.Seq, Stamp: t.Stamp, Name: t.Name, Digest: t.digest}
 }
 
-func (t *task) takeCommand() *command.Command {
-	take := t.identify(command.Take)
-	take.Pattern, take.Max = t.Pattern, t.batch(t.Max)
+func (t *task) takeCommand() *command.Take {
+	take := &command.Take{Request: t.identity(), Area: t.Area, Pattern: t.Pattern, Max: t.batch(t.Max)}
 	if t.probes() {
 		take.Patience = command.Probe
 	}
@@ -147,22 +141,21 @@ func (t *task) lease() *wire.Lease {
 	return t.Lease
 }
 
-func (t *task) call(shard uint32, c *command.Command, handler link.Handler) {
+func (t *task) call(shard uint32, c command.Command, handler link.Handler) {
 	if len(t.calls) > 0 && !t.calls[0].Waiting() {
 		t.calls = slices.DeleteFunc(t.calls, func(call *link.Call) bool { return !call.Waiting() })
 	}
-	c.FitTo(t.gateway.cluster.View().ClusterVersion)
+	command.FitTo(c, t.gateway.cluster.View().ClusterVersion)
 	t.calls = append(t.calls, t.gateway.links.Call(shard, c, handler))
 }
 
 // callCancellable runs a command that may block. A cancel is logged, even if the
 // command was never sent from here: a copy may be on its way from another gateway.
-func (t *task) callCancellable(shard uint32, c *command.Command) {
+func (t *task) callCancellable(shard uint32, c command.Command) {
 	conclude := func(a *command.Answer) { t.conclude(shard, &a.Outcome) }
 	t.onCancel = func(*task) {
 		t.withdrawCalls()
-		cancel := t.identify(command.Close)
-		cancel.Ending = command.Cancelled
+		cancel := &command.Close{Request: t.identity(), Ending: command.Cancelled}
 		t.call(shard, cancel, conclude)
 	}
 	if t.Cancel {

@@ -32,8 +32,7 @@ func (t *task) out() {
 		}
 	}
 	for i := range t.parcels {
-		out := t.identify(command.Out)
-		out.Parcels = t.parcels[i : i+1]
+		out := &command.Out{Request: t.identity(), Area: t.Area, Parcel: t.parcels[i]}
 		t.call(t.parcels[i].Shard, out, answered)
 	}
 	if len(t.parcels) == 0 {
@@ -56,29 +55,28 @@ func (t *task) refuseIfStuck() bool {
 	return silent
 }
 
-var claimCommands = map[wire.Op]command.Kind{
-	wire.OpFinish: command.Finish, wire.OpRelease: command.Release, wire.OpFail: command.Fail, wire.OpRenew: command.Renew,
-}
+var endings = map[wire.Op]wire.Ending{wire.OpFinish: wire.EndFinish, wire.OpRelease: wire.EndRelease, wire.OpFail: wire.EndFail}
 
 func (t *task) settleClaim() {
 	if len(t.parcels)+len(t.letters) > 0 && t.refuseIfStuck() {
 		return
 	}
 	claim := *t.Claim
-	c := t.identify(claimCommands[t.Op])
-	c.Claim, c.Error, c.Parcels, c.Letters = claim.Secret, t.Error, t.parcels, t.letters
-	c.Alone = t.Alone && t.Op == wire.OpRenew
+	if t.Op == wire.OpRenew {
+		renew := &command.Renew{Request: t.identity(), Claim: claim.Secret, Alone: t.Alone}
+		t.call(claim.Shard, renew, func(a *command.Answer) { t.conclude(claim.Shard, &a.Outcome) })
+		return
+	}
+	c := command.SettleOne(t.identity(), endings[t.Op], claim.Secret, t.Error)
+	c.Parcels, c.Letters = t.parcels, t.letters
 	if t.supply = t.gateway.supplyFor(t); t.claimsNext() {
-		c.Pattern, c.Lease = t.Pattern, t.lease()
-		if t.supply != nil {
-			c.Patience = command.Once // asks for the stock
-		}
+		c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, t.Pattern, *t.lease(), t.supply != nil
 	}
 	t.call(claim.Shard, c, func(a *command.Answer) {
-		if c.Patience == command.Once {
+		if c.WantStock {
 			t.supply.hear(claim.Shard, a.Stock)
 		}
-		if t.Op != wire.OpRenew && a.Outcome.Status == command.Done {
+		if a.Outcome.Status == command.Done {
 			t.gateway.holds.remove(claim)
 		}
 		reply := t.replyFor(claim.Shard, &a.Outcome, &wire.Reply{})

@@ -13,7 +13,7 @@ type Handler func(*command.Answer)
 
 // Call is a command that has not been answered yet.
 type Call struct {
-	command *command.Command
+	command command.Command
 	handler Handler
 	stream  *stream
 	// id is a serial number above the index in callers.open. It is 0 once answered.
@@ -34,12 +34,9 @@ func (c *Call) Waiting() bool { return c.id != 0 }
 
 // Call sends c to a shard's leader, and again to each new one, until it is
 // answered. c must not change meanwhile. A nil handler ignores the answer.
-func (l *Links) Call(shard uint32, c *command.Command, handler Handler) *Call {
+func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
 	s := l.stream(shard)
-	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls)}
-	if c.Kind == command.Out || c.Kind == command.Finish {
-		call.bytes = c.ParcelBytes()
-	}
+	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
 	l.account(s, call.bytes)
 	l.number(call)
 	s.calls = append(s.calls, call)

@@ -169,7 +169,7 @@ func (l *Links) write(s *stream, call *Call) {
 	if call.withdrawn {
 		s.out = msgp.AppendNil(s.out)
 	} else {
-		s.out = wire.Append(s.out, call.command)
+		s.out = command.Append(s.out, call.command, l.clusterVersion())
 	}
 	if first := l.firstPing(); s.pingEvery != first || len(s.calls) == 1 {
 		s.pingEvery, s.pingAt = first, l.env.Now()+first
@@ -179,6 +179,14 @@ func (l *Links) write(s *stream, call *Call) {
 	} else {
 		l.markDirty(s)
 	}
+}
+
+// clusterVersion is the one in which calls are encoded.
+func (l *Links) clusterVersion() uint32 {
+	if view := l.router.View(); view != nil {
+		return view.ClusterVersion
+	}
+	return wire.Version1
 }
 
 func (l *Links) markDirty(s *stream) {

@@ -25,10 +25,11 @@ type courier struct {
 	paused, isDue, isActive bool
 }
 
+// pendingFinish is a Settle whose answer waits for the letters that receipts name.
 type pendingFinish struct {
-	call    *call
-	outcome command.Outcome
-	stock   uint64
+	call     *call
+	answer   command.Answer
+	receipts []command.Receipt
 }
 
 type couriers struct {
@@ -74,22 +75,38 @@ func (l *leader) markDue(c *courier) {
 	}
 }
 
-// awaitDelivery answers a finish, or its retry, once all its effects are stored.
-func (l *leader) awaitDelivery(c *call, outcome command.Outcome, stock uint64) {
-	for _, receipt := range outcome.Receipts {
+// awaitDelivery answers a Settle, or its retry, once all its effects are stored.
+func (l *leader) awaitDelivery(c *call, outcome *command.Outcome, others []command.Outcome, stock uint64) {
+	finish := &pendingFinish{call: c, answer: command.Answer{Outcome: *outcome, Others: slices.Clone(others), Stock: stock}}
+	if len(others) == 0 {
+		finish.answer.Others = nil
+	}
+	var last []command.Receipt
+	for i := range 1 + len(others) {
+		// The requests that ran together have the same receipts.
+		outcome := finish.answer.OutcomeOf(i)
+		switch {
+		case len(finish.receipts) == 0:
+			finish.receipts, last = slices.Clip(outcome.Receipts), outcome.Receipts
+		case !slices.Equal(outcome.Receipts, last):
+			finish.receipts, last = append(finish.receipts, outcome.Receipts...), outcome.Receipts
+		}
+		outcome.Receipts = nil
+	}
+	for _, receipt := range finish.receipts {
 		l.markDue(l.courier(receipt.Shard))
 	}
-	l.followReceipts(&pendingFinish{c, outcome, stock})
+	l.followReceipts(finish)
 }
 
 func (l *leader) followReceipts(finish *pendingFinish) {
-	for outcome := &finish.outcome; len(outcome.Receipts) > 0; outcome.Receipts = outcome.Receipts[1:] {
-		if c := l.courier(outcome.Receipts[0].Shard); c.arrived < outcome.Receipts[0].Position {
+	for ; len(finish.receipts) > 0; finish.receipts = finish.receipts[1:] {
+		if c := l.courier(finish.receipts[0].Shard); c.arrived < finish.receipts[0].Position {
 			c.finishes = append(c.finishes, finish)
 			return
 		}
 	}
-	finish.call.ticket.Answer(&command.Answer{Outcome: finish.outcome, Stock: finish.stock})
+	finish.call.ticket.Answer(&finish.answer)
 }
 
 // dispatch sends the letters that have been posted since the last turn.
@@ -106,7 +123,7 @@ func (l *leader) dispatch() {
 
 func (l *leader) deliver(c *courier) {
 	letters := l.machine.Letters(c.shard, c.sent, deliveryBytes)
-	delivery := &command.Command{Kind: command.Deliver, Shard: l.shard, Position: c.sent + 1, Letters: letters}
+	delivery := &command.Deliver{From: l.shard, First: c.sent + 1, Letters: letters}
 	c.sent += uint64(len(letters))
 	last := c.sent
 	var call *link.Call
@@ -127,7 +144,7 @@ func (l *leader) noteArrival(c *courier, arrived uint64) {
 	c.arrived = max(c.arrived, min(arrived, posted))
 	c.sent = max(c.sent, c.arrived)
 	// A finish that is out of order waits for the one before it, whose letter is on its way here too.
-	for len(c.finishes) > 0 && c.finishes[0].outcome.Receipts[0].Position <= c.arrived {
+	for len(c.finishes) > 0 && c.finishes[0].receipts[0].Position <= c.arrived {
 		finish := c.finishes[0]
 		c.finishes[0], c.finishes = nil, c.finishes[1:]
 		l.followReceipts(finish)
@@ -139,7 +156,7 @@ func (l *leader) tickCouriers() {
 	l.couriers.active = slices.DeleteFunc(l.couriers.active, func(c *courier) bool {
 		if c.arrived > c.logged {
 			c.logged = c.arrived
-			l.proposeOwn(&command.Command{Kind: command.Delivered, Shard: c.shard, Position: c.arrived})
+			l.proposeOwn(&command.Delivered{To: c.shard, Through: c.arrived})
 		}
 		_, posted := l.machine.Outbox(c.shard)
 		c.isActive = c.arrived < posted || len(c.inFlight) > 0

@@ -23,14 +23,14 @@ func newDeepRig(t *testing.T) *rig {
 	for key := range deepTuples {
 		run.Tuples = append(run.Tuples, encode("a", key, 0)...)
 	}
-	r.do(r.request(command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{run}}}}))
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
 	r.checkpoint()
 	r.restart()
 	return r
 }
 
 func (r *rig) count(pattern []byte) (total uint64) {
-	c := command.Command{Kind: command.Count, Pattern: pattern}
+	c := &command.Count{Query: queryOf(pattern)}
 	for first := true; first || len(c.Cursor) > 0; first = false {
 		page := r.do(c)
 		total, c.Cursor = total+page.Outcome.Count, page.Cursor
@@ -39,17 +39,17 @@ func (r *rig) count(pattern []byte) (total uint64) {
 }
 
 func (r *rig) probe(key int64) []item {
-	return itemsOf(r.do(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: query{"a", key}.pattern()}))
+	return itemsOf(r.do(&command.Read{Query: queryOf(query{"a", key}.pattern()), Patience: command.Probe}))
 }
 
 func TestFewAnswersWaitForTheirPace(t *testing.T) {
 	r := newRig(t, 1)
 	run := command.Run{Count: 3000, Tuples: bytes.Repeat(encode("a", 1, 1), 3000)}
-	r.do(r.request(command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{run}}}}))
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
 	r.pass(200*time.Millisecond, 200*time.Millisecond)
 	var pages []*command.Answer
 	for range 1000 {
-		pages = append(pages, r.send(command.Command{Kind: command.Scan, Pattern: query{"a", -1}.pattern(), Max: 3000}))
+		pages = append(pages, r.send(&command.Scan{Query: queryOf(query{"a", -1}.pattern()), Max: 3000}))
 	}
 	r.settle()
 	waiting := slices.DeleteFunc(pages, func(a *command.Answer) bool { return a.Outcome.Count == 3000 })
@@ -60,18 +60,17 @@ func TestFewAnswersWaitForTheirPace(t *testing.T) {
 func TestTheLoopDoesNotWaitForTheDisk(t *testing.T) {
 	t.Parallel()
 	r := newDeepRig(t)
-	named := r.request(outOf(item{"b", 1, 1}))
-	named.Name = "first"
+	named := withName("first", r.request(outOf(item{"b", 1, 1})))
 	r.do(named)
 	var own command.Parcel
 	for i := range 3000 {
 		own.Runs = append(own.Runs, command.Run{Count: 1, Tuples: encode(i, true)})
 	}
-	r.do(r.request(command.Command{Kind: command.Out, Parcels: []command.Parcel{own}}))
+	r.do(r.request(&command.Out{Parcel: own}))
 	r.checkpoint()
 
 	take := func(key int64) []item {
-		return itemsOf(r.do(r.request(command.Command{Kind: command.Take, Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
+		return itemsOf(r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
 	}
 	for _, step := range []struct {
 		name string
@@ -105,12 +104,12 @@ func TestEffectsOnALargeBagAreNotSearchedForAtApply(t *testing.T) {
 	}
 	finish := func(key int64) command.Command {
 		r.do(r.request(outOf(item{"job", key, 0})))
-		claim := r.do(r.request(command.Command{Kind: command.Take, Pattern: query{"job", -1}.pattern(), Lease: &wire.Lease{}}))
-		return r.request(command.Command{Kind: command.Finish, Claim: claim.Outcome.Secret, Parcels: []command.Parcel{add(key)}})
+		claim := r.do(r.request(&command.Take{Pattern: query{"job", -1}.pattern(), Lease: &wire.Lease{}}))
+		return r.request(settleOne(wire.EndFinish, claim.Outcome.Secret, add(key)))
 	}
 	deliver := func(position uint64, parcel command.Parcel) command.Command {
 		letter := command.Letter{Space: space, Parcel: wire.Append(nil, &parcel)}
-		return command.Command{Kind: command.Deliver, Shard: 7, Position: position, Letters: []command.Letter{letter}}
+		return &command.Deliver{From: 7, First: position, Letters: []command.Letter{letter}}
 	}
 	const present, absent = deepTuples - 50_000, deepTuples + 1
 	for _, c := range []command.Command{finish(present), finish(present), finish(absent), finish(absent), deliver(1, add(present+1))} {
@@ -145,7 +144,7 @@ func TestADrainYieldsOnlyWhileTuplesAreWritten(t *testing.T) {
 	scan := func() (ticks int) {
 		var last *command.Answer
 		for range pages {
-			last = r.send(command.Command{Kind: command.Scan, Pattern: query{"a", -1}.pattern(), Max: 48_000})
+			last = r.send(&command.Scan{Query: queryOf(query{"a", -1}.pattern()), Max: 48_000})
 			r.settle()
 		}
 		for ; last.Outcome.Status == command.Undecided; ticks++ {

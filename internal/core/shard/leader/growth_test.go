@@ -15,18 +15,18 @@ import (
 )
 
 func outOfOne(values ...any) command.Command {
-	return command.Command{Kind: command.Out, Parcels: []command.Parcel{{Runs: []command.Run{{Count: 1, Tuples: encode(values...)}}}}}
+	return &command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode(values...)}}}}
 }
 
 // The ledger is one record, which every checkpoint rewrites and one message must carry.
 func TestJobsWithBagsOfTheirOwnKeepTheLedgerSmall(t *testing.T) {
 	const jobs = 4000
 	r := newRig(t, 1)
-	claim := command.Command{Kind: command.Take, Pattern: encode(tuple.String, tuple.Int), Lease: &wire.Lease{Tries: 1}}
+	claim := &command.Take{Pattern: encode(tuple.String, tuple.Int), Lease: &wire.Lease{Tries: 1}}
 	for i := range jobs {
 		r.do(r.request(outOfOne(strings.Repeat("C", 600+i), i)))
-		ending := []command.Kind{command.Finish, command.Fail}[i%2]
-		r.do(r.request(command.Command{Kind: ending, Claim: r.do(r.request(claim)).Outcome.Secret, Error: "failed"}))
+		ending := []wire.Ending{wire.EndFinish, wire.EndFail}[i%2]
+		r.do(r.request(settleOne(ending, r.do(r.request(claim)).Outcome.Secret)))
 	}
 	r.checkpoint()
 	ledger, _ := r.shard.Get(0, "L")
@@ -34,7 +34,7 @@ func TestJobsWithBagsOfTheirOwnKeepTheLedgerSmall(t *testing.T) {
 	require.Less(t, len(ledger), 16<<10)
 
 	r.restart()
-	parked := command.Command{Kind: command.Take, Area: wire.Parked, Pattern: claim.Pattern}
+	parked := &command.Take{Area: wire.Parked, Pattern: claim.Pattern}
 	for range jobs / 2 {
 		require.Equal(t, []wire.Note{{Failures: 1, Error: "failed"}}, r.do(r.request(parked)).Outcome.Notes)
 	}
@@ -46,7 +46,7 @@ func TestLargeAnswersAreNotRememberedForADay(t *testing.T) {
 	var take command.Command
 	for range limits.CrowdedRecordBytes/size + 1 {
 		r.do(r.request(outOfOne("blob", make([]byte, size))))
-		take = r.request(command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes)})
+		take = r.request(&command.Take{Pattern: encode("blob", tuple.Bytes)})
 		r.do(take)
 	}
 	r.pass(limits.CrowdedRecordAge/2, time.Second)
@@ -60,8 +60,8 @@ func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {
 	for range 2 {
 		r.do(r.request(outOfOne("blob", make([]byte, 100_000))))
 	}
-	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
-	acknowledge := command.Command{Kind: command.Acknowledge, Name: "n", Digest: 6}
+	take := &command.Take{Request: command.Request{Name: "n", Digest: 5}, Pattern: encode("blob", tuple.Bytes)}
+	acknowledge := &command.Acknowledge{Request: command.Request{Name: "n", Digest: 6}}
 	r.do(r.request(take))
 	require.EqualValues(t, errcode.IDMismatch, r.do(acknowledge).Outcome.Code)
 	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
@@ -80,7 +80,7 @@ func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {
 func TestALeaderThatMayHaveMissedAnAcknowledgementRepeatsNoTuples(t *testing.T) {
 	r := newRig(t, 1)
 	r.do(r.request(outOfOne("blob", []byte("x"))))
-	take := command.Command{Kind: command.Take, Pattern: encode("blob", tuple.Bytes), Name: "n", Digest: 5}
+	take := &command.Take{Request: command.Request{Name: "n", Digest: 5}, Pattern: encode("blob", tuple.Bytes)}
 	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
 
 	r.outvoted = true

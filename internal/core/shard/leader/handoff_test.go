@@ -27,7 +27,7 @@ func TestAnOfferGoesOutWhileItsTupleCommits(t *testing.T) {
 			if !commitsFirst {
 				r.settle()
 			}
-			take := r.request(takeJob)
+			take := r.request(takeJob()).(*command.Take)
 			take.Patience, take.Attempt, take.Token = command.Once, 1, first.Token
 			require.Equal(t, []item{jobNumber(1)}, itemsOf(r.do(take)))
 			require.Equal(t, command.Dry, second.Outcome.Status, "one out wakes one taker")
@@ -42,6 +42,6 @@ func TestAnEarlyOfferThatIsDeclinedLeavesItsTupleFree(t *testing.T) {
 	r.send(r.request(outOf(jobNumber(1))))
 	for r.links.Flush() {
 	}
-	r.do(command.Command{Kind: command.Decline, Token: first.Token})
+	r.do(&command.Decline{Token: first.Token})
 	require.Equal(t, command.Done, second.Outcome.Status)
 }

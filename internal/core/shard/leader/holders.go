@@ -39,19 +39,19 @@ func (w *whereabouts) find(gateway topology.NodeID) int {
 }
 
 // hold takes in a gateway's report on its workers.
-func (l *leader) hold(c *call) {
+func (l *leader) hold(c *call, report *command.Hold) {
 	gateway := c.ticket.Caller()
-	for _, secret := range c.Orphans {
+	for _, secret := range report.Orphans {
 		claim := l.attachedClaim(secret)
 		if claim == nil {
 			continue
 		}
-		l.noteGone(claim, gateway, !c.Moved)
+		l.noteGone(claim, gateway, !report.Moved)
 		if !claim.Timer.Orphaned {
 			c.moved = append(c.moved, secret)
 		}
 	}
-	for _, secret := range c.Claims {
+	for _, secret := range report.Claims {
 		if takenOver := l.noteConnected(secret, gateway); takenOver {
 			c.moved = append(c.moved, secret)
 		}
@@ -113,7 +113,7 @@ func (l *leader) forgetWorkersOfEndedClaims() {
 }
 
 // answerHold tells a gateway which claims it can stop reporting.
-func (l *leader) answerHold(c *call) {
-	ended := slices.DeleteFunc(append(c.Claims, c.Orphans...), func(secret uint64) bool { return l.attachedClaim(secret) != nil })
+func (l *leader) answerHold(c *call, report *command.Hold) {
+	ended := slices.DeleteFunc(append(report.Claims, report.Orphans...), func(secret uint64) bool { return l.attachedClaim(secret) != nil })
 	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended, Moved: c.moved})
 }

@@ -65,23 +65,25 @@ func (l *leader) expireClaims() {
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))
 	for secrets := range slices.Chunk(charged, expiriesAtOnce) {
-		l.proposeOwn(&command.Command{Kind: command.Expire, Claims: secrets})
+		l.proposeOwn(&command.Expire{Charged: secrets})
 	}
 	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
-		l.proposeOwn(&command.Command{Kind: command.Expire, Orphans: secrets})
+		l.proposeOwn(&command.Expire{Orphans: secrets})
 	}
 }
 
-// delayFinish keeps a finish's claim from running out while the leader searches for that finish.
-func (l *leader) delayFinish(c *call) {
-	l.pauseLease(c.Claim)
+// delaySettle keeps a Settle's claims from running out while the leader searches for that Settle.
+func (l *leader) delaySettle(c *call) {
+	l.pauseLeases(c.settle().Claims...)
 	l.upkeep.delayedFinishes = append(l.upkeep.delayedFinishes, c)
 }
 
-// pauseLease has a claim's lease and maximum age start again at the next check.
-func (l *leader) pauseLease(secret uint64) {
-	if claim := l.machine.Claim(secret); claim != nil {
-		claim.Timer.Running = false
+// pauseLeases has the claims' leases and maximum ages start again at the next check.
+func (l *leader) pauseLeases(secrets ...uint64) {
+	for _, secret := range secrets {
+		if claim := l.machine.Claim(secret); claim != nil {
+			claim.Timer.Running = false
+		}
 	}
 }
 
@@ -90,27 +92,35 @@ func (l *leader) pauseLease(secret uint64) {
 func (l *leader) pauseLeasesOfFinishes() {
 	l.upkeep.delayedFinishes = slices.DeleteFunc(l.upkeep.delayedFinishes, func(c *call) bool { return c.scouts == 0 && c.place == nil })
 	for _, c := range l.upkeep.delayedFinishes {
-		l.pauseLease(c.Claim)
+		l.pauseLeases(c.settle().Claims...)
 	}
 	for _, courier := range l.couriers.active {
 		for _, finish := range courier.finishes {
-			l.holdNextJob(finish)
+			l.holdNextJobs(finish)
 		}
 	}
 }
 
-// holdNextJob stands in for the gateway, which learns of the next job only with the finish's answer.
-func (l *leader) holdNextJob(finish *pendingFinish) {
-	c, next := finish.call, &finish.outcome
-	switch {
-	case next.Count == 0:
-	case c.withdrawn:
-		// Only the gateway knows whether its worker has gone, so it gets the claim now. The
-		// answer to a withdrawn call reaches no client.
-		c.answer(command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret})
-		c.ticket, next.Count = link.Ticket{}, 0
-	default:
-		l.noteConnected(next.Secret, c.ticket.Caller())
-		l.pauseLease(next.Secret)
+// holdNextJobs stands in for the gateway, which learns of the next jobs only with the finish's answer.
+func (l *leader) holdNextJobs(finish *pendingFinish) {
+	c, answer, claims := finish.call, &finish.answer, false
+	for i := range 1 + len(answer.Others) {
+		next := answer.OutcomeOf(i)
+		claims = claims || next.Count > 0
+		for n := uint64(0); n < next.Count && !c.withdrawn; n++ {
+			l.noteConnected(next.Secret+n, c.ticket.Caller())
+			l.pauseLeases(next.Secret + n)
+		}
 	}
+	if !c.withdrawn || !claims {
+		return
+	}
+	// Only the gateway knows whether its workers have gone, so it gets the claims now. The
+	// answer to a withdrawn call reaches no client.
+	for i := range 1 + len(answer.Others) {
+		next := answer.OutcomeOf(i)
+		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
+	}
+	c.ticket.Answer(answer)
+	c.ticket, *answer = link.Ticket{}, command.Answer{}
 }

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/consensus"
@@ -10,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -54,18 +52,18 @@ func (g *log) waiting() bool { return len(g.unsent) > 0 }
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
-	l.reachVersion(c.Needs())
-	g := &l.log
+	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))
+	g, version := &l.log, l.logVersion()
 	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
 	start := len(last.data)
-	last.data = wire.Append(last.data, &c.Command)
+	last.data = command.AppendLogged(last.data, &c.Logged, c.encoded, version)
 	// Sightings only shorten the replicas' searches, so a command can do without them.
 	for len(last.data)-start > commandBytes && len(c.Sightings) > 0 {
 		c.Sightings = c.Sightings[:len(c.Sightings)/2]
-		last.data = wire.Append(last.data[:start], &c.Command)
+		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.encoded, version)
 	}
 	if size := len(last.data) - start; size > commandBytes {
 		last.data = last.data[:start]
@@ -93,18 +91,18 @@ var bulkBytes, farTuples = threshold.Of[uint32](16<<10, 64), threshold.Of[uint64
 func (l *leader) mayNeedDisk(c *call) bool {
 	switch p := c.Pick; {
 	case p == nil || len(p.Spans) == 0:
-	case c.Kind == command.Update:
+	case c.Kind == command.KindUpdate:
 		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag).Tail {
 			return true
 		}
 	case p.Spans[0].First+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
 		return true
 	}
-	return c.Name != "" || len(c.Sightings) > 0 || c.Kind == command.Out && l.store.HasColdBags(c.Space)
+	return c.isNamed() || len(c.Sightings) > 0 || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.
-func (l *leader) proposeOwn(c *command.Command) { l.propose(&call{Command: *c, leader: l}) }
+func (l *leader) proposeOwn(c command.Command) { l.propose(l.newCall(c)) }
 
 func (l *leader) flushLog() (proposed bool) {
 	g := &l.log
@@ -149,12 +147,9 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
-	for batch := range slices.Chunk(calls, machine.PrefetchCommands) {
-		l.machine.Prefetch(len(batch), func(i int) *command.Command { return &batch[i].Command })
-		for _, c := range batch {
-			outcome := l.machine.Execute(&c.Command)
-			l.applied(c, &outcome)
-		}
+	for _, c := range calls {
+		outcome, others := l.machine.Execute(&c.Logged)
+		l.applied(c, &outcome, others)
 	}
 	l.waiters.applying = false
 	l.recheckProbes()

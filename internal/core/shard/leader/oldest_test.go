@@ -15,13 +15,13 @@ const absentKey = deepTuples + 1
 
 func keepMax(key, score int64) command.Command {
 	update := wire.Update{Kind: wire.KeepMax, Pattern: query{"a", key}.pattern(), Field: 2, Operand: encode("a", key, score)}
-	return command.Command{Kind: command.Update, Parcels: []command.Parcel{{Updates: []wire.Update{update}}}}
+	return &command.Update{Update: update}
 }
 
 // scores takes all the matches of a key, and returns their last fields, oldest first.
 func (r *rig) scores(key int64) (scores []int64) {
 	for {
-		taken := itemsOf(r.do(r.request(command.Command{Kind: command.Take, Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
+		taken := itemsOf(r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
 		if len(taken) == 0 {
 			return scores
 		}
@@ -43,9 +43,9 @@ func TestConcurrentUpdatesEachChangeTheOldestMatch(t *testing.T) {
 		"the updates wait":       func(r *rig) { sendUpdates(r); r.do(r.request(matches)) },
 		"the oldest is on offer": func(r *rig) {
 			r.do(r.request(matches))
-			offer := r.do(command.Command{Kind: command.Reserve, Pattern: query{"a", absentKey}.pattern()})
+			offer := r.do(&command.Reserve{Query: queryOf(query{"a", absentKey}.pattern())})
 			sendUpdates(r)
-			r.do(command.Command{Kind: command.Decline, Token: offer.Token})
+			r.do(&command.Decline{Token: offer.Token})
 		},
 	}
 	for name, script := range scripts {
@@ -68,7 +68,7 @@ func TestATakeWhoseMatchWasJustUpdatedGetsTheNextOldest(t *testing.T) {
 	r.send(r.request(keepMax(1, 9)))
 	var takes []*command.Answer
 	for range 3 {
-		takes = append(takes, r.send(r.request(command.Command{Kind: command.Take, Pattern: query{"a", 1}.pattern()})))
+		takes = append(takes, r.send(r.request(&command.Take{Pattern: query{"a", 1}.pattern()})))
 	}
 	r.settle()
 	for i, score := range []int64{1, 2, 9} {
@@ -81,7 +81,7 @@ func TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive(t *testing.
 	t.Parallel()
 	r := newDeepRig(t)
 	const key = deepTuples - 1
-	read := r.send(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: query{"a", key}.pattern()})
+	read := r.send(&command.Read{Query: queryOf(query{"a", key}.pattern()), Patience: command.Probe})
 	for r.host.Stats.Reads == 0 {
 		r.turn()
 	}
@@ -96,10 +96,8 @@ func TestAFinishWaitsForTheSearchForItsNextJob(t *testing.T) {
 	r := newDeepRig(t)
 	for key, want := range map[int64][]item{deepTuples - 1: {{"a", deepTuples - 1, 0}}, absentKey: nil} {
 		r.restart()
-		claim := r.do(r.request(command.Command{Kind: command.Take, Pattern: query{"a", -1}.pattern(), Lease: &wire.Lease{}}))
-		finish := r.do(r.request(command.Command{
-			Kind: command.Finish, Claim: claim.Outcome.Secret, Pattern: query{"a", key}.pattern(), Lease: &wire.Lease{},
-		}))
+		claim := r.do(r.request(&command.Take{Pattern: query{"a", -1}.pattern(), Lease: &wire.Lease{}}))
+		finish := r.do(r.request(finishAndClaim(claim.Outcome.Secret, query{"a", key}.pattern())))
 		require.Equal(t, command.Done, finish.Outcome.Status)
 		require.Equal(t, want, itemsOf(finish))
 	}

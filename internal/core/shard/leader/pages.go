@@ -35,13 +35,13 @@ type pager struct {
 	reader        store.Reader
 }
 
-func (l *leader) newPager(c *call) *pager {
+func (l *leader) newPager(c *call, from []byte) *pager {
 	p := &pager{shard: l.store, budget: pageBudget}
-	if len(c.Cursor) == 0 {
+	if len(from) == 0 {
 		p.start(newQuery(c.Space, c.Area, c.Pattern))
 		return p
 	}
-	cursor, _ := command.ReadCursor(c.Cursor)
+	cursor, _ := command.ReadCursor(from)
 	p.query = newQuery(c.Space, cursor.Area, c.Pattern)
 	p.at, p.until = lead{store.NewBagKey(c.Space, cursor.Area, cursor.Signature), cursor.From}, cursor.Until
 	return p
@@ -93,8 +93,8 @@ func (p *pager) cursorOf(from, until uint64) []byte {
 }
 
 // count counts the waiting matches and then the parked ones. The last page adds the claims.
-func (l *leader) count(c *call) {
-	p := l.newPager(c)
+func (l *leader) count(c *call, cursor []byte) {
+	p := l.newPager(c, cursor)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	l.fillPage(p, func() {
 		if p.area != wire.Parked {
@@ -151,14 +151,14 @@ func (p *pager) count() (count uint64) {
 	return count
 }
 
-func (l *leader) scan(c *call) {
-	p := l.newPager(c)
+func (l *leader) scan(c *call, scan *command.Scan) {
+	p := l.newPager(c, scan.Cursor)
 	page := command.Outcome{Status: command.Done}
 	var first lead
 	l.fillPage(p, func() {
-		for p.more() && page.Count < uint64(c.Max) && len(page.Tuples) < limits.BatchBytes {
+		for p.more() && page.Count < uint64(scan.Max) && len(page.Tuples) < limits.BatchBytes {
 			at := p.at
-			for _, span := range p.nextSpans(int(uint64(c.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
+			for _, span := range p.nextSpans(int(uint64(scan.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
 				if page.Count == 0 {
 					first = lead{at.bag, cmp.Or(at.from, span.First)}
 				}
@@ -167,7 +167,7 @@ func (l *leader) scan(c *call) {
 		}
 	}, func() {
 		answer := command.Answer{Outcome: page, Cursor: p.cursor()}
-		if c.Split && !p.ended && first.bag == p.at.bag {
+		if scan.Split && !p.ended && first.bag == p.at.bag {
 			parts := p.split(p.at.from-first.from, min(mostParts, partsBytes/len(answer.Cursor)))
 			answer.Cursor, answer.Later = parts[0], parts[1:]
 		}

@@ -11,18 +11,18 @@ import (
 
 func TestANewLeaderConfirmsAMarkOnlyIfNoMatchCame(t *testing.T) {
 	r := newRig(t, 1)
-	watch := func(kind command.Kind, key int64) uint64 {
-		a := r.do(command.Command{Kind: kind, Pattern: query{tag: "a", key: key}.pattern()})
+	watch := func(marked bool, key int64) uint64 {
+		a := r.do(&command.Watch{Query: queryOf(query{tag: "a", key: key}.pattern()), Marked: marked})
 		require.Equal(t, command.Dry, a.Outcome.Status)
 		return a.Token
 	}
 	recheck := func(token uint64) command.Status {
-		return r.do(command.Command{Kind: command.Recheck, Token: token}).Outcome.Status
+		return r.do(&command.Recheck{Token: token}).Outcome.Status
 	}
-	unlogged, dry, matched := watch(command.Watch, 1), watch(command.Mark, 1), watch(command.Mark, 2)
+	unlogged, dry, matched := watch(false, 1), watch(true, 1), watch(true, 2)
 	r.restart()
 	r.do(r.request(outOf(item{"a", 3, 1}, item{"a", 2, 2})))
-	require.Len(t, itemsOf(r.do(r.request(command.Command{Kind: command.Take, Pattern: query{tag: "a", key: 2}.pattern()}))), 1)
+	require.Len(t, itemsOf(r.do(r.request(&command.Take{Pattern: query{tag: "a", key: 2}.pattern()}))), 1)
 	require.Equal(t, command.None, recheck(dry))
 	require.Equal(t, command.Missed, recheck(matched))
 	require.Equal(t, command.Missed, recheck(unlogged))
@@ -41,9 +41,9 @@ func TestANewLeaderConfirmsAMarkOnlyIfNoMatchCame(t *testing.T) {
 func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {
 	r := newRig(t, 1)
 	pattern := query{tag: "a", key: 1}.pattern()
-	mark := func() uint64 { return r.do(command.Command{Kind: command.Mark, Pattern: pattern}).Token }
+	mark := func() uint64 { return r.do(&command.Watch{Query: queryOf(pattern), Marked: true}).Token }
 	recheck := func(token uint64) command.Status {
-		return r.do(command.Command{Kind: command.Recheck, Token: token}).Outcome.Status
+		return r.do(&command.Recheck{Token: token}).Outcome.Status
 	}
 	first := mark()
 	logged := r.host.Stats.Commands
@@ -52,7 +52,7 @@ func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {
 	require.Equal(t, command.None, recheck(first))
 
 	r.do(r.request(outOf(item{"a", 1, 1})))
-	require.Len(t, itemsOf(r.do(r.request(command.Command{Kind: command.Take, Pattern: pattern}))), 1)
+	require.Len(t, itemsOf(r.do(r.request(&command.Take{Pattern: pattern}))), 1)
 	later := mark()
 	require.Equal(t, command.Missed, recheck(first))
 	require.Equal(t, command.None, recheck(later))
@@ -61,10 +61,10 @@ func TestProbesOfOnePatternShareAMarkUntilAMatchComes(t *testing.T) {
 func TestAReplicaThatSawOnlyAMarksRenewalConfirmsIt(t *testing.T) {
 	r := newRig(t, 1)
 	mark := func() uint64 {
-		return r.do(command.Command{Kind: command.Mark, Pattern: query{tag: "a", key: 1}.pattern()}).Token
+		return r.do(&command.Watch{Query: queryOf(query{tag: "a", key: 1}.pattern()), Marked: true}).Token
 	}
 	recheck := func(token uint64) command.Status {
-		return r.do(command.Command{Kind: command.Recheck, Token: token}).Outcome.Status
+		return r.do(&command.Recheck{Token: token}).Outcome.Status
 	}
 	first := mark()
 	r.pass(6*time.Second, time.Second)
@@ -83,12 +83,12 @@ func TestTakersThatAreAllTooSlowStillGetTheTuple(t *testing.T) {
 	r := newRig(t, 1)
 	pattern := query{tag: "a", key: -1}.pattern()
 	r.do(r.request(outOf(item{"a", 1, 1})))
-	reserve := command.Command{Kind: command.Reserve, Pattern: pattern}
+	reserve := &command.Reserve{Query: queryOf(pattern)}
 	first, second := r.do(reserve), r.do(reserve)
 	r.pass(600*time.Millisecond, 20*time.Millisecond)
 	require.Equal(t, command.Done, second.Outcome.Status, "the first offer has run out")
 	commit := func(offer *command.Answer) *command.Answer {
-		return r.do(r.request(command.Command{Kind: command.Take, Patience: command.Once, Attempt: 1, Pattern: pattern, Token: offer.Token}))
+		return r.do(r.request(&command.Take{Request: command.Request{Attempt: 1}, Patience: command.Once, Pattern: pattern, Token: offer.Token}))
 	}
 	require.Len(t, itemsOf(commit(first)), 1)
 	require.Equal(t, command.Missed, commit(second).Outcome.Status)

@@ -52,9 +52,9 @@ func (p *property) items() (items []item) {
 // change runs a request under a library ID or a name, and keeps it to be retried.
 func (p *property) change(c command.Command, expect func(*command.Answer) []item) {
 	c = p.request(c)
-	id := fmt.Sprint(c.Client)
+	id := fmt.Sprint(requestsOf(c)[0].Client)
 	if p.random.IntN(2) == 0 {
-		c.Name = id
+		c = withName(id, c)
 	}
 	run := func() {
 		answer := p.do(c)
@@ -66,7 +66,7 @@ func (p *property) change(c command.Command, expect func(*command.Answer) []item
 
 func (p *property) step() {
 	m, q := p.model, p.query(true)
-	take := command.Command{Kind: command.Take, Patience: command.Probe, Pattern: q.pattern()}
+	take := &command.Take{Patience: command.Probe, Pattern: q.pattern()}
 	switch p.random.IntN(16) {
 	case 0, 1, 2:
 		items := p.items()
@@ -85,7 +85,7 @@ func (p *property) step() {
 	case 11:
 		q = p.query(false)
 		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(3), Initial: encode(q.tag, q.key, 0)}
-		p.change(command.Command{Kind: command.Update, Parcels: []command.Parcel{{Updates: []wire.Update{add}}}},
+		p.change(&command.Update{Update: add},
 			func(*command.Answer) []item { return m.add(q, 3) })
 	case 12:
 		if len(p.retries) > 0 {
@@ -114,9 +114,9 @@ func (p *property) endClaim() {
 	}
 	secret := p.secrets[len(p.secrets)-1-p.random.IntN(min(len(p.secrets), 6))]
 	failures := p.random.IntN(3) - 1
-	c := command.Command{Kind: []command.Kind{command.Finish, command.Release, command.Fail}[failures+1], Claim: secret}
+	c := settleOne([]wire.Ending{wire.EndFinish, wire.EndRelease, wire.EndFail}[failures+1], secret)
 	var results []item
-	if c.Kind == command.Finish {
+	if c.Groups[0].Ending == wire.EndFinish {
 		results = p.items()
 		c.Parcels = parcels(results...)
 	}
@@ -132,27 +132,27 @@ func (p *property) endClaim() {
 
 func (p *property) compareReads(q query) {
 	waiting := matching(p.model.waiting, q)
-	read := p.do(command.Command{Kind: command.Read, Patience: command.Probe, Pattern: q.pattern()})
+	read := p.do(&command.Read{Query: queryOf(q.pattern()), Patience: command.Probe})
 	if len(waiting) == 0 {
 		require.Equal(p.t, command.None, read.Outcome.Status)
 	} else {
 		require.Equal(p.t, waiting[:1], itemsOf(read))
 	}
 
-	count := p.do(command.Command{Kind: command.Count, Pattern: q.pattern()})
+	count := p.do(&command.Count{Query: queryOf(q.pattern())})
 	require.Equal(p.t,
 		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q))},
 		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked)})
 
-	scan := command.Command{Kind: command.Scan, Pattern: q.pattern(), Max: 7}
+	scan := command.Scan{Query: queryOf(q.pattern()), Max: 7}
 	require.Equal(p.t, waiting, p.scan(scan))
 	scan.Split, scan.Max = true, 3
 	require.Equal(p.t, waiting, p.scan(scan))
 }
 
 // scan returns all that follows the command's cursor.
-func (p *property) scan(scan command.Command) []item {
-	page := p.do(scan)
+func (p *property) scan(scan command.Scan) []item {
+	page := p.do(&scan)
 	scanned, rest := itemsOf(page), slices.Concat([][]byte{page.Cursor}, page.Later)
 	for _, scan.Cursor = range rest {
 		if len(scan.Cursor) > 0 {

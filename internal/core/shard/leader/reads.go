@@ -11,32 +11,58 @@ import (
 // serveConfirmed answers a call that has passed the read barrier.
 func (l *leader) serveConfirmed(c *call) {
 	switch {
-	case c.Kind == command.Take:
-		c.answer(l.machine.Decided(&c.Command))
-	case c.Kind == command.Reserve && c.withdrawn:
+	case c.Kind == command.KindTake:
+		c.answer(l.decided(c))
+	case c.Kind == command.KindReserve && c.withdrawn:
 		l.release(l.reservations.redeem(c.Token))
 		fallthrough
 	case c.withdrawn:
 		c.answer(command.Outcome{Status: command.Cancelled})
 	case l.machine.Dropped(c.Space):
 		c.answer(command.SpaceDropped())
-	case c.reads():
-		l.serveRead(c)
-	case c.Kind == command.Reserve:
-		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
-	case c.Kind == command.Recheck:
-		l.recheck(c)
-	case c.Kind == command.Home:
-		c.answer(l.machine.Home(&c.Command))
-	case c.Kind == command.Hold:
-		l.answerHold(c)
-	case c.Kind == command.Inspect:
-		l.inspect(c)
-	case c.Kind == command.Count:
-		l.count(c)
 	default:
-		l.scan(c)
+		l.serveUnlogged(c)
 	}
+}
+
+func (l *leader) serveUnlogged(c *call) {
+	switch asked := c.Command.(type) {
+	case *command.Read, *command.Watch:
+		l.serveRead(c)
+	case *command.BagVersions:
+		l.answerVersions(c, asked.Patterns)
+	case *command.Reserve:
+		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: c.Token})
+	case *command.Recheck:
+		l.recheck(c, asked.Token)
+	case *command.Home:
+		c.answer(l.machine.Home(&asked.Request))
+	case *command.Hold:
+		l.answerHold(c, asked)
+	case *command.Inspect:
+		l.inspect(c)
+	case *command.Count:
+		l.count(c, asked.Cursor)
+	case *command.Scan:
+		l.scan(c, asked)
+	}
+}
+
+func (l *leader) answerVersions(c *call, patterns [][]byte) {
+	versions := make([]command.BagVersion, len(patterns))
+	for i, pattern := range patterns {
+		versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
+	}
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Versions: versions})
+}
+
+// answerRead gives a Read or Watch of c.group the outcome that it has at this instant.
+func (c *call) answerRead(outcome command.Outcome) {
+	answer := command.Answer{Outcome: outcome}
+	if read, ok := c.Command.(*command.Read); ok && read.WantVersion {
+		answer.Versions = []command.BagVersion{c.leader.machine.BagVersion(c.group.bag)}
+	}
+	c.ticket.Answer(&answer)
 }
 
 // lastRead holds until the next entry, so that a crowd's reads of one tuple share one copy.
@@ -47,8 +73,9 @@ type lastRead struct {
 
 func (l *leader) serveRead(c *call) {
 	g := l.groupOf(c.Space, c.Area, c.Pattern)
+	c.group = g
 	if l.lastRead.group == g {
-		c.answer(found(l.lastRead.match))
+		c.answerRead(found(l.lastRead.match))
 		return
 	}
 	budget := searchBudget
@@ -56,10 +83,9 @@ func (l *leader) serveRead(c *call) {
 		if !l.waiters.applying {
 			l.lastRead = lastRead{g, match}
 		}
-		c.answer(found(match))
+		c.answerRead(found(match))
 		return
 	}
-	c.group = g
 	c.park(c.readQueue())
 	g.undecided = append(g.undecided, c)
 	l.wake(g)
@@ -73,7 +99,7 @@ func answerReads(queue *list.List, match []byte) {
 	for queue.Len() > 0 {
 		c := queue.Front().Value.(*call)
 		c.unpark()
-		c.answer(found(match))
+		c.answerRead(found(match))
 	}
 }
 
@@ -83,10 +109,10 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
 		switch {
 		case c.place == nil:
-		case c.Kind == command.Reserve:
+		case c.Kind == command.KindReserve:
 			c.blocked = true
 			c.answer(command.Outcome{Status: command.Dry})
-		case c.Kind == command.Finish:
+		case c.Kind == command.KindSettle:
 			c.unpark()
 			l.propose(c)
 		case c.Patience == command.Once:
@@ -141,35 +167,37 @@ func (l *leader) recheckProbes() {
 // noMatch acts on there being no match for c at this instant.
 func (l *leader) noMatch(c *call) {
 	switch {
-	case c.Kind == command.Take:
+	case c.Kind == command.KindTake:
 		l.closeWith(c, command.None)
-	case c.Kind == command.Update:
+	case c.Kind == command.KindUpdate:
 		c.unpark()
 		c.Pick = &command.Pick{From: l.store.Bag(c.group.bag).Tail}
 		l.propose(c)
 	case c.Patience == command.Probe:
 		c.unpark()
-		c.answer(command.Outcome{Status: command.None})
-	case c.InProgress && l.machine.InProgress(c.Space, c.group.pattern):
+		c.answerRead(command.Outcome{Status: command.None})
+	case c.inProgress && l.machine.InProgress(c.Space, c.group.pattern):
 		c.unpark()
 		c.answer(command.Outcome{Status: command.Done})
-	case c.Kind == command.Watch:
-		token, _ := l.markOf(c)
+	case c.Kind == command.KindWatch:
+		token, _ := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
 		c.watch = cmp.Or(token, l.host.env.Random()|1)
 		l.waiters.watches[c.watch]++
 		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 	}
 }
 
-func (l *leader) markOf(c *call) (token uint64, lasts bool) {
-	return l.machine.MarkOf(&c.Command, l.host.links.Clock.Now())
+// markLasts reports whether c's pattern has a mark that will stand for a while.
+func (l *leader) markLasts(c *call) bool {
+	_, lasts := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+	return lasts
 }
 
 // recheck is round two of an open probe. Any match would have answered the watch and
 // erased its mark, so if either is left, there has been none since it was told Dry.
-func (l *leader) recheck(c *call) {
+func (l *leader) recheck(c *call, token uint64) {
 	status := command.Missed
-	if l.waiters.watches[c.Token] > 0 || l.machine.Marked(c.Token) {
+	if l.waiters.watches[token] > 0 || l.machine.Marked(token) {
 		status = command.None
 	}
 	c.answer(command.Outcome{Status: status})

@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const space = 1
@@ -167,9 +168,12 @@ func (r *rig) pass(d time.Duration, step time.Duration) {
 
 // send starts a call. The answer's status is Undecided until there is one.
 func (r *rig) send(c command.Command) *command.Answer {
-	c.Space = space
+	c = copyOf(c)
+	for _, request := range requestsOf(c) {
+		request.Space = space
+	}
 	answer := new(command.Answer)
-	r.links.Call(0, &c, func(a *command.Answer) { *answer = *a })
+	r.links.Call(0, c, func(a *command.Answer) { *answer = *a })
 	return answer
 }
 
@@ -182,7 +186,49 @@ func (r *rig) do(c command.Command) *command.Answer {
 // request gives c a library ID of its own.
 func (r *rig) request(c command.Command) command.Command {
 	r.seq++
-	c.Client, c.Seq, c.Stamp = r.seq, 1, r.links.Clock.Now()
+	c = copyOf(c)
+	request := requestsOf(c)[0]
+	request.Client, request.Seq, request.Stamp = r.seq, 1, r.links.Clock.Now()
+	return c
+}
+
+func copyOf(c command.Command) command.Command {
+	copied, _, err := command.Decode(command.Append(nil, c, wire.Version2))
+	if err != nil {
+		panic(err)
+	}
+	return copied
+}
+
+func requestsOf(c command.Command) (requests []*command.Request) {
+	if settle, ok := c.(*command.Settle); ok {
+		for i := range settle.Requests {
+			requests = append(requests, &settle.Requests[i].Request)
+		}
+	} else if request := command.RequestOf(c); request != nil {
+		requests = append(requests, request)
+	}
+	return requests
+}
+
+// withName gives c a name.
+func withName(name string, c command.Command) command.Command {
+	c = copyOf(c)
+	requestsOf(c)[0].Name = name
+	return c
+}
+
+func queryOf(pattern []byte) command.Query { return command.Query{Space: space, Pattern: pattern} }
+
+func settleOne(ending wire.Ending, claim uint64, effects ...command.Parcel) *command.Settle {
+	c := command.SettleOne(command.Request{}, ending, claim, "failed")
+	c.Parcels = effects
+	return c
+}
+
+func finishAndClaim(claim uint64, next []byte) *command.Settle {
+	c := settleOne(wire.EndFinish, claim)
+	c.Requests[0].Max, c.Pattern = 1, next
 	return c
 }
 
@@ -210,7 +256,7 @@ func parcels(items ...item) []command.Parcel {
 }
 
 func outOf(items ...item) command.Command {
-	return command.Command{Kind: command.Out, Parcels: parcels(items...)}
+	return &command.Out{Parcel: parcels(items...)[0]}
 }
 
 func itemsOf(a *command.Answer) (items []item) {

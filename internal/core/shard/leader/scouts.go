@@ -24,23 +24,23 @@ type scouts struct {
 	deliveries []*call
 }
 
-// proposeEffects logs a Finish or Deliver, once it has the sightings that it needs.
+// proposeEffects logs a Settle or Deliver, once it has the sightings that it needs.
 func (l *leader) proposeEffects(c *call) {
-	l.machine.Unsighted(&c.Command, func(space uint64, pattern []byte) {
+	l.machine.Unsighted(c.Command, func(space uint64, pattern []byte) {
 		s := &scout{query: newQuery(space, wire.Waiting, pattern), call: c}
 		c.scouts++
 		l.wakeScout(s)
 	})
 	switch {
-	case c.Kind == command.Deliver && (c.scouts > 0 || len(l.scouts.deliveries) > 0):
+	case c.Kind == command.KindDeliver && (c.scouts > 0 || len(l.scouts.deliveries) > 0):
 		l.scouts.deliveries = append(l.scouts.deliveries, c)
 		l.proposeDeliveries()
-	case c.Kind == command.Deliver:
+	case c.Kind == command.KindDeliver:
 		l.propose(c)
 	case c.scouts > 0:
-		l.delayFinish(c)
+		l.delaySettle(c)
 	default:
-		l.proposeFinish(c)
+		l.proposeSettle(c)
 	}
 }
 
@@ -72,10 +72,10 @@ func (l *leader) scoutReturned(s *scout) {
 	c.Sightings = append(c.Sightings, command.Sighting{Space: s.space, Pattern: s.pattern.Encoded, First: s.first, Next: s.next})
 	switch c.scouts--; {
 	case c.scouts > 0:
-	case c.Kind == command.Deliver:
+	case c.Kind == command.KindDeliver:
 		l.proposeDeliveries()
 	default:
-		l.proposeFinish(c)
+		l.proposeSettle(c)
 	}
 }
 
@@ -83,8 +83,8 @@ func (l *leader) scoutReturned(s *scout) {
 func (l *leader) proposeDeliveries() {
 	var held []uint32
 	l.scouts.deliveries = slices.DeleteFunc(l.scouts.deliveries, func(c *call) bool {
-		if c.scouts > 0 || slices.Contains(held, c.Shard) {
-			held = append(held, c.Shard)
+		if from := c.Command.(*command.Deliver).From; c.scouts > 0 || slices.Contains(held, from) {
+			held = append(held, from)
 			return false
 		}
 		l.propose(c)

@@ -40,7 +40,7 @@ func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (st
 }
 
 func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
-	l.proposeOwn(&command.Command{Kind: command.Index, Space: bag.Space(), Area: bag.Area(), Pattern: bag.Signature(), Position: fields})
+	l.proposeOwn(&command.Index{Space: bag.Space(), Area: bag.Area(), Signature: bag.Signature(), Fields: fields})
 }
 
 // search is the places where a query may still find something. It can be put down

@@ -17,14 +17,15 @@ type requestID struct {
 }
 
 func (c *call) requestID() requestID {
-	if c.Name != "" {
-		return requestID{space: c.Space, name: c.Name}
+	r := c.request()
+	if r.Name != "" {
+		return requestID{space: r.Space, name: r.Name}
 	}
-	return requestID{client: c.Client, slot: c.Slot}
+	return requestID{client: r.Client, slot: r.Slot}
 }
 
-// mayHaveTwin leaves out a Finish, which never blocks, and whose answer must wait for its letters.
-func (c *call) mayHaveTwin() bool { return c.Kind == command.Take || c.Kind == command.Update }
+// mayHaveTwin leaves out a Settle, which never blocks, and whose answer must wait for its letters.
+func (c *call) mayHaveTwin() bool { return c.Kind == command.KindTake || c.Kind == command.KindUpdate }
 
 func (l *leader) rememberTwin(c *call) {
 	if c.mayHaveTwin() {
@@ -47,11 +48,11 @@ func (l *leader) forgetTwin(c *call) {
 
 // answerTwins answers the queued copies of a request that has just been decided.
 func (l *leader) answerTwins(decided *call) {
-	if len(l.waiters.twins) == 0 {
+	if len(l.waiters.twins) == 0 || decided.request() == nil {
 		return
 	}
 	for _, twin := range l.waiters.twins[decided.requestID()] {
-		if outcome := l.machine.Decided(&twin.Command); outcome.Status != command.Undecided {
+		if outcome := l.decided(twin); outcome.Status != command.Undecided {
 			twin.unpark()
 			l.answerRetry(twin, outcome)
 		}

@@ -66,13 +66,12 @@ func (l *leader) forgetRecords() {
 	}
 	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
 		for taker := place.Value.(*group).takers.Front(); taker != nil; taker = taker.Next() {
-			if c := taker.Value.(*call); c.Client != 0 && c.Name == "" && c.Stamp < before {
-				l.proposeOwn(&command.Command{
-					Kind: command.Keep, Space: c.Space,
-					Client: c.Client, Slot: c.Slot, Seq: c.Seq, Stamp: c.Stamp, Attempt: c.Attempt,
-				})
+			for r := range taker.Value.(*call).requests {
+				if r.Client != 0 && r.Name == "" && r.Stamp < before {
+					l.proposeOwn(&command.Keep{Request: *r})
+				}
 			}
 		}
 	}
-	l.proposeOwn(&command.Command{Kind: command.Forget, Stamp: before})
+	l.proposeOwn(&command.Forget{Before: before})
 }

@@ -11,8 +11,11 @@ func (l *leader) followClusterVersion() {
 
 // reachVersion logs Version, unless an earlier entry has this version or a later one.
 func (l *leader) reachVersion(version uint32) {
-	if version > l.log.version && version > l.machine.Version() {
+	if version > l.logVersion() {
+		l.proposeOwn(&command.Version{Number: version})
 		l.log.version = version
-		l.proposeOwn(&command.Command{Kind: command.Version, Position: uint64(version)})
 	}
 }
+
+// logVersion is the version in which the next command is logged.
+func (l *leader) logVersion() uint32 { return max(l.log.version, l.machine.Version()) }

@@ -14,17 +14,17 @@ import (
 func TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt(t *testing.T) {
 	r := newRig(t, 1)
 	claim := func(lease wire.Lease) {
-		r.send(r.request(command.Command{Kind: command.Take, Pattern: query{tag: "a", key: -1}.pattern(), Lease: &lease}))
+		r.send(r.request(&command.Take{Pattern: query{tag: "a", key: -1}.pattern(), Lease: &lease}))
 	}
 	logged := func() (kinds []command.Kind) {
 		r.settle()
 		for _, entry := range r.log {
 			for rest := new(machine.Machine).Enter(entry); len(rest) > 0; {
-				var c command.Command
+				var c command.Logged
 				var err error
-				rest, err = c.UnmarshalMsg(rest)
+				rest, err = new(command.Decoder).Next(&c, rest)
 				require.NoError(t, err)
-				kinds = append(kinds, c.Kind)
+				kinds = append(kinds, c.Command.Kind())
 			}
 		}
 		return kinds
@@ -33,10 +33,10 @@ func TestVersionIsLoggedOnceAndAheadOfTheFirstCommandThatNeedsIt(t *testing.T) {
 	claim(wire.Lease{})
 	claim(wire.Lease{Shared: true})
 	claim(wire.Lease{Shared: true})
-	require.Equal(t, []command.Kind{command.Out, command.Take, command.Version, command.Take, command.Take}, logged())
+	require.Equal(t, []command.Kind{command.KindOut, command.KindTake, command.KindVersion, command.KindTake, command.KindTake}, logged())
 
 	r.checkpoint()
 	r.restart()
 	claim(wire.Lease{Shared: true})
-	require.Equal(t, []command.Kind{command.Take}, logged())
+	require.Equal(t, []command.Kind{command.KindTake}, logged())
 }

@@ -280,7 +280,7 @@ func (c *call) park(queue *list.List) {
 	c.place = queue.InsertBefore(c, later)
 }
 
-func (c *call) reads() bool { return c.Kind == command.Read || c.Kind == command.Watch }
+func (c *call) reads() bool { return c.Kind == command.KindRead || c.Kind == command.KindWatch }
 
 // readQueue is where a read waits.
 func (c *call) readQueue() *list.List {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -57,7 +56,7 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 	}
 	for _, box := range m.outboxes {
 		for i := range box.letters {
-			if posted := &box.letters[i]; posted.Letter.Space == space && pattern.Matches(posted.Job) {
+			if posted := &box.letters[i]; posted.Letter.Space == space && posted.hasJob(pattern) {
 				return true
 			}
 		}
@@ -106,27 +105,25 @@ func (m *Machine) removeClaim(claim *Claim) {
 	}
 }
 
-// settleClaim runs a Finish, Release, Fail or Renew.
-func (m *Machine) settleClaim(c *command.Command) command.Outcome {
-	claim := m.claims.get(c.Claim)
-	if claim == nil || claim.Bag.Space() != c.Space {
-		return command.Refuse(errcode.New(errcode.ClaimLost,
-			"the claim has run out or was already ended; its job may have gone to another worker"))
+func (m *Machine) hasMostClaims() bool { return m.claims.count >= limits.ShardClaims }
+
+// claimIn returns a claim that is in force in a space, or nil.
+func (m *Machine) claimIn(space, secret uint64) *Claim {
+	if claim := m.claims.get(secret); claim != nil && claim.Bag.Space() == space {
+		return claim
 	}
-	outcome := command.Outcome{Status: command.Done}
-	switch c.Kind {
-	case command.Finish:
-		return m.finish(c, claim)
-	case command.Release:
-		m.handBack(claim, claim.Bag)
-	case command.Fail:
-		outcome.Changed = m.fail(claim, c.Error)
-	default: // a Renew
-		if c.Alone {
-			m.unshare(claim)
-		}
+	return nil
+}
+
+func (m *Machine) renew(c *command.Renew) command.Outcome {
+	claim := m.claimIn(c.Space, c.Claim)
+	if claim == nil {
+		return command.ClaimLost()
 	}
-	return outcome
+	if c.Alone {
+		m.unshare(claim)
+	}
+	return command.Outcome{Status: command.Done}
 }
 
 func (m *Machine) unshare(claim *Claim) {
@@ -136,26 +133,11 @@ func (m *Machine) unshare(claim *Claim) {
 	}
 }
 
-func (m *Machine) finish(c *command.Command, claim *Claim) command.Outcome {
+func (m *Machine) finish(claim *Claim) {
 	m.removeClaim(claim)
 	if finished := m.ledger.finished; len(finished) < talliedBags && len(claim.Bag) <= talliedKeyBytes || finished[claim.Bag] > 0 {
 		finished[claim.Bag]++
 	}
-	for i := range c.Parcels {
-		m.storeParcel(c.Space, wire.Waiting, &c.Parcels[i])
-	}
-	receipts := make([]command.Receipt, len(c.Letters))
-	for i, letter := range c.Letters {
-		receipts[i] = m.post(letter, claim.Tuple)
-	}
-	outcome := command.Outcome{Status: command.Done}
-	if c.Pick != nil {
-		if next := m.take(c); next.Status == command.Done {
-			outcome = next
-		}
-	}
-	outcome.Receipts = receipts
-	return outcome
 }
 
 func (m *Machine) expire(charged, orphans []uint64) {

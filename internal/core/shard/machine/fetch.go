@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // coldMark, a MessagePack true, comes before the stamp of an entry that may need the disk.
@@ -28,43 +29,54 @@ func (m *Machine) Fetch(entries [][]byte, ready func()) bool {
 		return false
 	}
 	needs := m.store.Needs()
-	var c command.Command
+	var c command.Logged
 	for _, entry := range entries {
 		for _, rest := splitEntry(entry); isCold(entry) && len(rest) > 0; {
-			rest = decodeOver(&c, rest)
+			rest = m.decodeOver(&c, rest)
 			m.addNeeds(&needs, &c)
 		}
 	}
 	return needs.Fetch(ready)
 }
 
-func (m *Machine) addNeeds(needs *store.Needs, c *command.Command) {
-	switch {
-	case c.Kind == command.Advance:
-		needs.Record(c.Space, homePrefix+c.Name)
-	case c.Name != "":
-		needs.Record(c.Space, namePrefix+c.Name)
-	}
-	if c.Kind == command.Out && m.store.HasColdBags(c.Space) {
-		for _, run := range c.Parcels[0].Runs {
-			needs.Bag(m.BagOf(c.Space, c.Area, run.Tuples))
+func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
+	needName := func(r *command.Request) {
+		if r != nil && r.Name != "" {
+			needs.Record(r.Space, namePrefix+r.Name)
 		}
 	}
-	for _, seen := range c.Sightings {
+	var picked store.BagKey
+	switch c := logged.Command.(type) {
+	case *command.Advance:
+		needs.Record(c.Space, homePrefix+c.Name)
+		return
+	case *command.Out:
+		if m.store.HasColdBags(c.Space) {
+			for _, run := range c.Parcel.Runs {
+				needs.Bag(m.BagOf(c.Space, c.Area, run.Tuples))
+			}
+		}
+	case *command.Take:
+		picked = m.bag(c.Space, c.Area, logged.Pick.Signature)
+	case *command.Update:
+		picked = m.target(c.Space, c.Update.Pattern).bag
+	case *command.Settle:
+		for i := range c.Requests {
+			needName(&c.Requests[i].Request)
+		}
+		if logged.Pick != nil {
+			picked = m.bag(c.Space(), wire.Waiting, logged.Pick.Signature)
+		}
+	}
+	needName(command.RequestOf(logged.Command))
+	for _, seen := range logged.Sightings {
 		if seen.First != 0 {
 			needs.Tuples(m.target(seen.Space, seen.Pattern).bag, seen.First, seen.First+1)
 		}
 	}
-	if c.Pick == nil {
-		return
-	}
-	var bag store.BagKey
-	if c.Kind == command.Update {
-		bag = m.target(c.Space, c.Parcels[0].Updates[0].Pattern).bag
-	} else {
-		bag = m.bag(c.Space, c.Area, c.Pick.Signature)
-	}
-	for _, span := range c.Pick.Spans {
-		needs.Tuples(bag, span.First, span.End)
+	if logged.Pick != nil {
+		for _, span := range logged.Pick.Spans {
+			needs.Tuples(picked, span.First, span.End)
+		}
 	}
 }

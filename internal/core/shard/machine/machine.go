@@ -6,7 +6,6 @@ package machine
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -36,11 +35,13 @@ type Machine struct {
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
-	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
+	// lastBag saves making the same key again, and prefetched keeps prefetch's reads alive.
 	lastBag    store.BagKey
 	prefetched uint64
 	unbeaten   unbeaten
 	sightings  sightings
+	settling   settling
+	decoder    command.Decoder
 	opener     command.Opener
 	encoded    []byte
 	targets    map[string]*target
@@ -70,32 +71,17 @@ func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst,
 
 // Apply runs the commands of one log entry in order.
 func (m *Machine) Apply(entry []byte) {
-	decoded := scratch.Get().(*decodedCommands)
-	defer scratch.Put(decoded)
+	var c command.Logged
 	for rest := m.Enter(entry); len(rest) > 0; {
-		count := 0
-		for ; count < len(decoded) && len(rest) > 0; count++ {
-			rest = decodeOver(&decoded[count], rest)
-		}
-		m.Prefetch(count, func(i int) *command.Command { return &decoded[i] })
-		for i := range count {
-			m.Execute(&decoded[i])
-		}
+		rest = m.decodeOver(&c, rest)
+		m.Execute(&c)
 	}
 }
 
-// decodedCommands is reused from entry to entry. The machine keeps nothing of a command
-// but the entry's bytes that it points to.
-type decodedCommands [PrefetchCommands]command.Command
-
-var scratch = sync.Pool{New: func() any { return new(decodedCommands) }}
-
-func decodeOver(c *command.Command, encoded []byte) (rest []byte) {
-	for i := range c.Parcels {
-		c.Parcels[i].Reset()
-	}
-	*c = command.Command{Parcels: c.Parcels[:0], Letters: c.Letters[:0]}
-	rest, err := c.UnmarshalMsg(encoded)
+// decodeOver decodes a command that is valid until the next call. The machine keeps nothing of
+// a command but the entry's bytes that it points to.
+func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
+	rest, err := m.decoder.Next(c, encoded)
 	mustDecode(err)
 	return rest
 }
@@ -116,63 +102,72 @@ func splitEntry(entry []byte) (stamp uint64, commands []byte) {
 	return stamp, commands
 }
 
-// Execute runs one command. What its outcome points to is never changed later.
-func (m *Machine) Execute(c *command.Command) command.Outcome {
-	if c.Needs() > m.ledger.version {
+// Execute runs one command. others are the outcomes of a Settle's requests after the first, in a
+// slice that is valid until the next call. What an outcome points to is never changed later.
+func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, others []command.Outcome) {
+	if command.Needs(logged.Command) > m.ledger.version {
 		panic("machine: the log holds a command ahead of its version")
 	}
-	done := command.Outcome{Status: command.Done}
-	m.sightings = indexSightings(c.Sightings)
-	switch c.Kind {
-	case command.Deliver:
-		done.Count = m.deliver(c)
-	case command.Delivered:
-		m.trimOutbox(c.Shard, c.Position)
-	case command.Expire:
-		m.expire(c.Claims, c.Orphans)
-	case command.Version:
-		m.ledger.version = max(m.ledger.version, uint32(c.Position))
-	case command.Forget:
-		m.forget(c.Stamp)
-	case command.Drop:
+	outcome.Status = command.Done
+	m.sightings = indexSightings(logged.Sightings)
+	switch c := logged.Command.(type) {
+	case *command.Settle:
+		m.prefetch(c)
+		outcomes := m.settle(c, &logged.Decision)
+		return outcomes[0], outcomes[1:]
+	case *command.Deliver:
+		outcome.Count = m.deliver(c)
+	case *command.Delivered:
+		m.trimOutbox(c.To, c.Through)
+	case *command.Expire:
+		m.expire(c.Charged, c.Orphans)
+	case *command.Version:
+		m.ledger.version = max(m.ledger.version, c.Number)
+	case *command.Forget:
+		m.forget(c.Before)
+	case *command.Drop:
 		m.drop(c.Space)
-	case command.Mark:
+	case *command.Mark:
 		m.addMark(c)
-	case command.Index:
-		m.store.WantIndex(m.bag(c.Space, c.Area, c.Pattern), c.Position)
-	case command.Acknowledge:
-		return m.acknowledge(c)
-	case command.Advance:
-		return m.advance(c)
+	case *command.Index:
+		m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields)
+	case *command.Acknowledge:
+		outcome = m.acknowledge(&c.Request)
+	case *command.Advance:
+		outcome = m.advance(c)
 	default:
-		return m.runOnce(c)
+		outcome = m.runOnce(logged)
 	}
-	return done
+	return outcome, nil
 }
 
 // run carries out a request that has no recorded outcome.
-func (m *Machine) run(c *command.Command) command.Outcome {
-	if c.DiskFull {
-		return command.Refuse(errcode.New(errcode.DiskFull,
-			"a disk of shard %d is nearly full; take tuples out, drop a space or free some room", m.shard))
+func (m *Machine) run(logged *command.Logged) command.Outcome {
+	if logged.DiskFull {
+		return m.diskFull()
 	}
-	switch c.Kind {
-	case command.Out:
-		m.storeParcel(c.Space, c.Area, &c.Parcels[0])
+	switch c := logged.Command.(type) {
+	case *command.Out:
+		m.storeParcel(c.Space, c.Area, &c.Parcel)
 		return command.Outcome{Status: command.Done}
-	case command.Take:
-		return m.take(c)
-	case command.Update:
-		return m.update(c.Space, &c.Parcels[0].Updates[0], c.Pick, refuseOverflow)
-	case command.Finish, command.Release, command.Fail, command.Renew:
-		return m.settleClaim(c)
-	case command.Close:
+	case *command.Take:
+		return m.take(c, logged.Pick)
+	case *command.Update:
+		return m.update(c.Space, &c.Update, logged.Pick, refuseOverflow)
+	case *command.Renew:
+		return m.renew(c)
+	case *command.Close:
 		return command.Outcome{Status: c.Ending}
-	case command.Keep:
+	case *command.Keep:
 		return command.Outcome{}
 	default:
-		panic("machine: the log holds a command of an unknown kind")
+		panic("machine: the log holds a command that is never logged")
 	}
+}
+
+func (m *Machine) diskFull() command.Outcome {
+	return command.Refuse(errcode.New(errcode.DiskFull,
+		"a disk of shard %d is nearly full; take tuples out, drop a space or free some room", m.shard))
 }
 
 // storeParcel cannot fail.
@@ -210,6 +205,21 @@ func (m *Machine) bag(space uint64, area wire.Area, signature tuple.Signature) s
 		m.lastBag = store.NewBagKey(space, area, signature)
 	}
 	return m.lastBag
+}
+
+// OnlyBag returns the one bag of the waiting area that a pattern can match, or "" if there may be several.
+func (m *Machine) OnlyBag(space uint64, pattern []byte) store.BagKey {
+	return m.target(space, pattern).bag
+}
+
+// BagVersion returns the version of a bag, or zero for "". An insert raises the bag's tail for
+// good, even if the bag was empty, and between inserts its tuples only become fewer.
+func (m *Machine) BagVersion(bag store.BagKey) command.BagVersion {
+	if bag == "" {
+		return command.BagVersion{}
+	}
+	info := m.store.Bag(bag)
+	return command.BagVersion{Tail: info.Tail, Live: info.Live}
 }
 
 // Dropped reports whether the space is gone.

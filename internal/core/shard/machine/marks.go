@@ -41,14 +41,14 @@ func (m *Machine) Marked(token uint64) bool {
 
 // MarkOf returns the token of the mark on c's pattern, or zero, and whether it will last a
 // while beyond the stamp now.
-func (m *Machine) MarkOf(c *command.Command, now uint64) (token uint64, lasts bool) {
+func (m *Machine) MarkOf(c *command.Query, now uint64) (token uint64, lasts bool) {
 	if i := m.findMark(c); i >= 0 {
 		return m.marks[i].token, now < m.marks[i].stamp+markMillis/2
 	}
 	return 0, false
 }
 
-func (m *Machine) findMark(c *command.Command) int {
+func (m *Machine) findMark(c *command.Query) int {
 	return slices.IndexFunc(m.marks, func(k mark) bool {
 		return k.space == c.Space && k.area == c.Area && bytes.Equal(k.pattern.Encoded, c.Pattern)
 	})
@@ -56,12 +56,12 @@ func (m *Machine) findMark(c *command.Command) int {
 
 // addMark renews a mark that stands, unless it is new. A renewal changes the token, because
 // a replica that has lost the mark knows only the renewal's.
-func (m *Machine) addMark(c *command.Command) {
+func (m *Machine) addMark(c *command.Mark) {
 	if len(c.Pattern) > markPatternBytes {
 		return
 	}
 	k := mark{token: c.Token, former: c.Token, space: c.Space, stamp: m.stamp, area: c.Area, budget: markBudget}
-	switch i := m.findMark(c); {
+	switch i := m.findMark(&c.Query); {
 	case i < 0:
 		k.pattern = tuple.MustParsePattern(slices.Clone(c.Pattern))
 	case m.stamp < m.marks[i].stamp+markMillis/4:

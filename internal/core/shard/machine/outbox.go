@@ -29,17 +29,22 @@ func (m *Machine) outbox(shard uint32) *outbox {
 	return box
 }
 
-func (m *Machine) post(letter command.Letter, job []byte) command.Receipt {
+func (m *Machine) post(letter command.Letter) command.Receipt {
 	box := m.outbox(letter.Shard)
-	box.letters = append(box.letters, postedLetter{letter, job})
+	box.letters = append(box.letters, postedLetter{Letter: letter})
 	return command.Receipt{Shard: letter.Shard, Position: box.delivered + uint64(len(box.letters))}
 }
 
+func (m *Machine) posted(receipt command.Receipt) *postedLetter {
+	box := m.outboxes[receipt.Shard]
+	return &box.letters[receipt.Position-box.delivered-1]
+}
+
 // deliver returns the number of the last letter stored from c's sender.
-func (m *Machine) deliver(c *command.Command) uint64 {
-	received := m.ledger.received[c.Shard]
+func (m *Machine) deliver(c *command.Deliver) uint64 {
+	received := m.ledger.received[c.From]
 	for i := range c.Letters {
-		if c.Position+uint64(i) != received+1 {
+		if c.First+uint64(i) != received+1 {
 			continue
 		}
 		received++
@@ -47,7 +52,7 @@ func (m *Machine) deliver(c *command.Command) uint64 {
 			m.storeParcel(letter.Space, wire.Waiting, m.open(letter))
 		}
 	}
-	m.ledger.received[c.Shard] = received
+	m.ledger.received[c.From] = received
 	return received
 }
 

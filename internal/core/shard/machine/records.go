@@ -38,10 +38,12 @@ type claimRecord struct {
 	Note   wire.Note  `msg:"n"`
 }
 
-// postedLetter is a letter in an outbox, with the job whose finish posted it.
+// postedLetter is a letter in an outbox, with the jobs whose finishes posted it: their tuples end
+// to end, or if those are too large, the keys of their bags.
 type postedLetter struct {
 	Letter command.Letter `msg:"l"`
-	Job    []byte         `msg:"j"`
+	Jobs   []byte         `msg:"j"`
+	Bags   []string       `msg:"b,omitempty"`
 }
 
 // ledgerRecord is a ledger, and where each outbox begins.

@@ -729,17 +729,38 @@ func (z noteCounter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
-	// string "l"
-	o = append(o, 0x82, 0xa1, 0x6c)
-	o, err = z.Letter.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Letter")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Bags == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
-	// string "j"
-	o = append(o, 0xa1, 0x6a)
-	o = msgp.AppendBytes(o, z.Job)
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o, err = z.Letter.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Letter")
+			return
+		}
+		// string "j"
+		o = append(o, 0xa1, 0x6a)
+		o = msgp.AppendBytes(o, z.Jobs)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+			for za0001 := range z.Bags {
+				o = msgp.AppendString(o, z.Bags[za0001])
+			}
+		}
+	}
 	return
 }
 
@@ -768,10 +789,29 @@ func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "j":
-			z.Job, bts, err = msgp.ReadBytesBytes(bts, z.Job)
+			z.Jobs, bts, err = msgp.ReadBytesBytes(bts, z.Jobs)
 			if err != nil {
-				err = msgp.WrapError(err, "Job")
+				err = msgp.WrapError(err, "Jobs")
 				return
+			}
+		case "b":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bags")
+				return
+			}
+			if cap(z.Bags) >= int(zb0002) {
+				z.Bags = (z.Bags)[:zb0002]
+			} else {
+				z.Bags = make([]string, zb0002)
+			}
+			for za0001 := range z.Bags {
+				z.Bags[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bags", za0001)
+					return
+				}
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -787,7 +827,10 @@ func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *postedLetter) Msgsize() (s int) {
-	s = 1 + 2 + z.Letter.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Job)
+	s = 1 + 2 + z.Letter.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Jobs) + 2 + msgp.ArrayHeaderSize
+	for za0001 := range z.Bags {
+		s += msgp.StringPrefixSize + len(z.Bags[za0001])
+	}
 	return
 }
 

@@ -24,19 +24,19 @@ type slotID struct {
 	slot   uint32
 }
 
-func slotOf(c *command.Command) slotID { return slotID{c.Client, c.Slot} }
+func slotOf(c *command.Request) slotID { return slotID{c.Client, c.Slot} }
 func (r *slotRecord) id() slotID       { return slotID{r.Client, r.Slot} }
 func (id slotID) hash() uint64         { return scramble(scramble(id.client) + uint64(id.slot)) }
 
 // Decided returns the outcome that c has without being run, which is Undecided if
 // there is none. Any other outcome is final, even on a replica that lags, except that an
 // Acknowledge may replace a named take's tuples.
-func (m *Machine) Decided(c *command.Command) command.Outcome {
+func (m *Machine) Decided(c *command.Request) command.Outcome {
 	outcome, _ := m.decided(c)
 	return outcome
 }
 
-func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
+func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped(), nil
 	}
@@ -69,21 +69,28 @@ func (m *Machine) decided(c *command.Command) (command.Outcome, *slotRecord) {
 }
 
 // runOnce runs a request unless it has an outcome, and records the new one.
-func (m *Machine) runOnce(c *command.Command) command.Outcome {
+func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
+	c := command.RequestOf(logged.Command)
 	outcome, record := m.decided(c)
 	if outcome.Status != command.Undecided {
 		return outcome
 	}
-	outcome = m.run(c)
-	switch {
-	case outcome.Status == command.Undecided && c.Kind != command.Keep:
-	case c.Name != "" && closesName(&outcome):
-		outcome.Attempt = c.Attempt
-		m.putNamed(namePrefix, c, &outcome)
-	case c.Client != 0:
-		m.recordSlot(c, record, &outcome)
+	outcome = m.run(logged)
+	if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
+		m.record(c, record, &outcome)
 	}
 	return outcome
+}
+
+// record keeps an outcome for retries. slot is the record that decided returned.
+func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.Outcome) {
+	switch {
+	case c.Name != "" && closesName(outcome):
+		outcome.Attempt = c.Attempt
+		m.putNamed(namePrefix, c, outcome)
+	case c.Client != 0:
+		m.recordSlot(c, slot, outcome)
+	}
 }
 
 func closesName(outcome *command.Outcome) bool {
@@ -92,7 +99,7 @@ func closesName(outcome *command.Outcome) bool {
 		code != errcode.DiskFull && code != errcode.Overloaded
 }
 
-func (m *Machine) recordSlot(c *command.Command, record *slotRecord, outcome *command.Outcome) {
+func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) {
 	if record == nil {
 		record = &slotRecord{Client: c.Client, Slot: c.Slot}
 		m.slots.put(slotOf(c), record)
@@ -141,7 +148,7 @@ func (m *Machine) forget(before uint64) {
 
 // Home returns the attempt in force for a named open take. Its status is None once
 // the take has ended without a tuple.
-func (m *Machine) Home(c *command.Command) command.Outcome {
+func (m *Machine) Home(c *command.Request) command.Outcome {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
@@ -152,8 +159,8 @@ func (m *Machine) Home(c *command.Command) command.Outcome {
 	return home
 }
 
-func (m *Machine) advance(c *command.Command) command.Outcome {
-	home := m.Home(c)
+func (m *Machine) advance(c *command.Advance) command.Outcome {
+	home := m.Home(&c.Request)
 	if home.Status != command.Done || home.Attempt != c.Attempt {
 		return home
 	}
@@ -162,12 +169,12 @@ func (m *Machine) advance(c *command.Command) command.Outcome {
 	} else {
 		home.Attempt, home.Shard = home.Attempt+1, c.Shard
 	}
-	m.putNamed(homePrefix, c, &home)
+	m.putNamed(homePrefix, &c.Request, &home)
 	return home
 }
 
 // acknowledge leaves the name closed, so that a late copy of its take removes nothing.
-func (m *Machine) acknowledge(c *command.Command) command.Outcome {
+func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
@@ -181,7 +188,7 @@ func (m *Machine) acknowledge(c *command.Command) command.Outcome {
 	return command.Outcome{Status: command.Done}
 }
 
-func (m *Machine) named(prefix string, c *command.Command) command.Outcome {
+func (m *Machine) named(prefix string, c *command.Request) command.Outcome {
 	value, ok := m.store.Get(c.Space, prefix+c.Name)
 	if !ok {
 		return command.Outcome{}
@@ -194,7 +201,7 @@ func (m *Machine) named(prefix string, c *command.Command) command.Outcome {
 	return record.Outcome
 }
 
-func (m *Machine) putNamed(prefix string, c *command.Command, outcome *command.Outcome) {
+func (m *Machine) putNamed(prefix string, c *command.Request, outcome *command.Outcome) {
 	m.store.Put(c.Space, prefix+c.Name, m.encode(&namedRecord{c.Digest, *outcome}))
 }
 

@@ -25,8 +25,8 @@ func indexSightings(list []command.Sighting) sightings {
 	return index
 }
 
-// Unsighted visits the updates among a Finish's or Deliver's effects here that NeedsPick.
-func (m *Machine) Unsighted(c *command.Command, visit func(space uint64, pattern []byte)) {
+// Unsighted visits the updates among a Settle's or Deliver's effects here that NeedsPick.
+func (m *Machine) Unsighted(effects command.Command, visit func(space uint64, pattern []byte)) {
 	check := func(space uint64, parcel *command.Parcel) {
 		for i := range parcel.Updates {
 			if u := &parcel.Updates[i]; m.NeedsPick(space, u) {
@@ -34,10 +34,12 @@ func (m *Machine) Unsighted(c *command.Command, visit func(space uint64, pattern
 			}
 		}
 	}
-	for i := range c.Parcels {
-		check(c.Space, &c.Parcels[i])
-	}
-	if c.Kind == command.Deliver {
+	switch c := effects.(type) {
+	case *command.Settle:
+		for i := range c.Parcels {
+			check(c.Space(), &c.Parcels[i])
+		}
+	case *command.Deliver:
 		for i := range c.Letters {
 			if letter := &c.Letters[i]; !letter.IsPacked() {
 				check(letter.Space, m.open(letter))

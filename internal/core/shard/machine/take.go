@@ -14,21 +14,14 @@ import (
 
 // take removes what the leader picked. With nothing left to remove, a take that
 // may wait stays undecided, and the leader tries again.
-func (m *Machine) take(c *command.Command) command.Outcome {
-	if c.Lease != nil && m.claims.count >= limits.ShardClaims {
+func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
+	if c.Lease != nil && m.hasMostClaims() {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	haul := command.Outcome{Status: command.Done, Tuples: slices.Grow([]byte(nil), int(c.Pick.Bytes))}
-	bag := m.bag(c.Space, c.Area, c.Pick.Signature)
-	for _, span := range c.Pick.Spans {
-		m.remove(bag, span, &haul)
-	}
-	if haul.Count == 0 {
-		if seq, ok := m.firstMatch(bag, m.target(c.Space, c.Pattern).pattern, c.Pick.From); ok {
-			m.remove(bag, command.Span{First: seq, End: seq + 1}, &haul)
-		}
-	}
+	haul, picked := command.Outcome{Status: command.Done}, m.openPick(c.Space, c.Area, c.Pattern, pick, false)
+	m.takePicked(&picked, 0, &haul)
+	bag := picked.bag
 	switch {
 	case haul.Count == 0 && c.Patience == command.Once:
 		return command.Outcome{Status: command.Missed}
@@ -38,12 +31,61 @@ func (m *Machine) take(c *command.Command) command.Outcome {
 		m.insert(inArea(bag, wire.Waiting), int(haul.Count), haul.Tuples)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
-		haul.Secret = c.Pick.Secret
+		haul.Secret = pick.Secret
 		m.addClaims(bag, c.Lease, &haul)
 	default:
 		m.tallyRemoval(bag, haul.Count)
 	}
 	return haul
+}
+
+// picked is what is left of a leader's pick.
+type picked struct {
+	*command.Pick
+	bag     store.BagKey
+	pattern []byte
+	// shared is set if several requests take from the pick in turn. They have had the spans before
+	// number `span`, and that one's tuples before `next`.
+	shared bool
+	span   int
+	next   uint64
+}
+
+func (m *Machine) openPick(space uint64, area wire.Area, pattern []byte, pick *command.Pick, shared bool) picked {
+	return picked{Pick: pick, bag: m.bag(space, area, pick.Signature), pattern: pattern, shared: shared}
+}
+
+// takePicked moves a pick's tuples to haul: all of them, or if the pick is shared, the next `most`.
+func (m *Machine) takePicked(p *picked, most int, haul *command.Outcome) {
+	if p.shared {
+		m.takeShare(p, most, haul)
+	} else {
+		haul.Tuples = slices.Grow(haul.Tuples, int(p.Bytes))
+		for _, span := range p.Spans {
+			m.remove(p.bag, span, haul)
+		}
+	}
+	if haul.Count > 0 {
+		return
+	}
+	if seq, ok := m.firstMatch(p.bag, m.target(p.bag.Space(), p.pattern).pattern, p.From); ok {
+		m.remove(p.bag, command.Span{First: seq, End: seq + 1}, haul)
+	}
+}
+
+func (m *Machine) takeShare(p *picked, most int, haul *command.Outcome) {
+	for p.span < len(p.Spans) && int(haul.Count) < most {
+		span := p.Spans[p.span]
+		first, end, count, _ := m.store.Span(p.bag, max(span.First, p.next), most-int(haul.Count), math.MaxInt32)
+		p.next = span.End
+		if count > 0 && first < span.End {
+			p.next = min(end, span.End)
+			m.remove(p.bag, command.Span{First: first, End: p.next}, haul)
+		}
+		if p.next == span.End {
+			p.span, p.next = p.span+1, 0
+		}
+	}
 }
 
 // firstMatch searches without a budget, so that all replicas find the same tuple.

@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var leaderBugs = []Bug{
 	{
 		Name:   "stale-leader-reads",
-		edits:  []edit{{"internal/core/shard/leader/log.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.Read {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
+		edits:  []edit{{"internal/core/shard/leader/log.go", "l.barrier.unsent = append(l.barrier.unsent, c)", "if c.Kind == command.KindRead {\nl.serveConfirmed(c)\nreturn\n}\nl.barrier.unsent = append(l.barrier.unsent, c)"}},
 		faults: "thaw-alone,isolate", breaks: falseNone,
 	},
 	{
@@ -20,24 +20,24 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
-		edits:  []edit{{"internal/core/shard/leader/couriers.go", "c.arrived < outcome.Receipts[0].Position {", "false {"}},
+		edits:  []edit{{"internal/core/shard/leader/couriers.go", "c.arrived < finish.receipts[0].Position {", "false {"}},
 		faults: "", breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
 	},
 	{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
-		edits: []edit{{"internal/core/shard/leader/takes.go", "func (l *leader) proposeFinish(c *call) {", `func (l *leader) proposeFinish(c *call) {
-			for ; len(c.Letters) > 0 && l.machine.Claim(c.Claim) != nil && !l.machine.Claim(c.Claim).Timer.Expiring; c.Letters = c.Letters[1:] {
-				out := &command.Command{Kind: command.Out, Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: c.Stamp, Parcels: make([]command.Parcel, 1)}
-				opened, _ := new(command.Opener).Open(&c.Letters[0])
-				out.Parcels[0] = *opened
-				l.host.links.Call(c.Letters[0].Shard, out, func(*command.Answer) {})
+		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
+			for s := c.settle(); len(s.Letters) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.machine.Claim(s.Claims[0]).Timer.Expiring; s.Letters = s.Letters[1:] {
+				opened, _ := new(command.Opener).Open(&s.Letters[0])
+				request := command.Request{Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
+				l.host.links.Call(s.Letters[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
+				c.encoded, s.Shares = nil, nil
 			}`}},
 		faults: "", breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{
 		Name:   "renewal-ignored",
-		edits:  []edit{{"internal/core/shard/leader/leader.go", "l.renew(c.Claim)", ""}},
+		edits:  []edit{{"internal/core/shard/leader/leader.go", "l.renew(asked.Claim)", ""}},
 		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
 	},
 	{

@@ -20,12 +20,12 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:   "late-finish-accepted",
-		edits:  []edit{{"internal/core/shard/machine/claims.go", "claim := m.claims.get(c.Claim)\n", "claim := m.claims.get(c.Claim)\nif claim == nil && c.Kind == command.Finish {\nclaim = &Claim{Bag: store.NewBagKey(c.Space, 0, nil), tally: new(uint64)}\n}\n"}},
+		edits:  []edit{{"internal/core/shard/machine/settle.go", "(accepted, parked bool) {\n", "(accepted, parked bool) {\nif group.Ending == wire.EndFinish && m.claims.get(secrets[0]) == nil {\nm.addClaim(&Claim{Secret: secrets[0], Bag: store.NewBagKey(s.Space(), 0, nil)})\n}\n"}},
 		faults: "", breaks: repeated,
 	},
 	{
 		Name:   "outbox-delivers-twice",
-		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.Position+uint64(i) != received+1 {", "if received = min(received, c.Position+uint64(i)-1); c.Position+uint64(i) != received+1 {"}},
+		edits:  []edit{{"internal/core/shard/machine/outbox.go", "if c.First+uint64(i) != received+1 {", "if received = min(received, c.First+uint64(i)-1); c.First+uint64(i) != received+1 {"}},
 		faults: "failovers", breaks: repeated,
 	},
 	{

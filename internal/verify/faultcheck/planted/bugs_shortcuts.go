@@ -17,12 +17,12 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "finish-skips-the-search-for-its-next-job",
-		edits: []edit{{"internal/core/shard/leader/takes.go", "\tif g.free.exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
+		edits: []edit{{"internal/core/shard/leader/settle.go", "\tif g.free.exhausted() {\n\t\tl.propose(c)", "\tif true {\n\t\tl.propose(c)"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAFinishWaitsForTheSearchForItsNextJob", "Not equal"},
 	},
 	{
 		Name:  "unseen-job-runs-out",
-		edits: []edit{{"internal/core/shard/leader/leases.go", "l.holdNextJob(finish)", "_ = finish"}},
+		edits: []edit{{"internal/core/shard/leader/leases.go", "l.holdNextJobs(finish)", "_ = finish"}},
 		test:  goTest{"./internal/verify/sim", "TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt", "the claim has run out"},
 	},
 	{

@@ -1,0 +1,107 @@
+package command
+
+import (
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//msgp:tuple Receipt BagVersion
+
+// Status is how a command ended. The values are stored.
+type Status uint8
+
+// The statuses.
+const (
+	// Undecided means that nothing happened and nothing was recorded.
+	Undecided Status = iota
+	Done
+	// Refused comes with a Code.
+	Refused
+	// None means that there was no match.
+	None
+	// Missed means that this attempt failed, and that another may follow.
+	Missed
+	Cancelled
+	// Dry is a notice that the call has started to wait. Its answer is still to come.
+	Dry
+)
+
+// Outcome is the part of an answer that a shard records for retries.
+type Outcome struct {
+	Status  Status      `msg:"s,omitempty"`
+	Changed bool        `msg:"c,omitempty"`
+	Count   uint64      `msg:"n,omitempty"`
+	Tuples  []byte      `msg:"t,omitempty,zerocopy"`
+	Secret  uint64      `msg:"k,omitempty"`
+	Notes   []wire.Note `msg:"o,omitempty"`
+	Code    string      `msg:"e,omitempty"`
+	Message string      `msg:"m,omitempty"`
+	// Receipts are the letters that must arrive before a Settle is answered.
+	Receipts []Receipt `msg:"r,omitempty"`
+	// Attempt and Shard are the attempt in force, for Advance and Home.
+	Attempt uint32 `msg:"a,omitempty"`
+	Shard   uint32 `msg:"h,omitempty"`
+	// LostGroups are the request's groups that changed nothing because a claim had ended, and
+	// ParkedGroups those whose failure parked a job. They count from the request's first group.
+	LostGroups   []uint32 `msg:"lost,omitempty"`
+	ParkedGroups []uint32 `msg:"parked,omitempty"`
+}
+
+// Receipt names a letter in an outbox.
+type Receipt struct {
+	Shard    uint32
+	Position uint64
+}
+
+// Answer is a leader's reply to a Command.
+type Answer struct {
+	Outcome Outcome `msg:"o"`
+	// Stock is about how many more matches are free here. It comes with a Take whose
+	// Patience is Once, and with a Settle that has WantStock.
+	Stock uint64 `msg:"s,omitempty"`
+	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
+	SameTuples bool     `msg:"r,omitempty"`
+	Token      uint64   `msg:"t,omitempty"`
+	Claimed    uint64   `msg:"c,omitempty"`
+	Parked     uint64   `msg:"p,omitempty"`
+	Cursor     []byte   `msg:"u,omitempty,zerocopy"`
+	Later      [][]byte `msg:"later,omitempty"`
+	Claims     []uint64 `msg:"l,omitempty"`
+	Body       []byte   `msg:"b,omitempty,zerocopy"`
+	// Moved are the Claims and Orphans of a Hold whose workers another gateway has taken over.
+	Moved []uint64 `msg:"moved,omitempty"`
+	// Others are the outcomes of a Settle's requests after the first.
+	Others []Outcome `msg:"others,omitempty"`
+	// Versions answer a BagVersions, or a Read that has WantVersion.
+	Versions []BagVersion `msg:"v,omitempty"`
+}
+
+// OutcomeOf returns the outcome of a Settle's i'th request. If that is Undecided, the request
+// has not run, and is to be sent again in a Settle of its own.
+func (a *Answer) OutcomeOf(i int) *Outcome {
+	if i == 0 || len(a.Others) == 0 {
+		return &a.Outcome
+	}
+	return &a.Others[i-1]
+}
+
+// BagVersion changes with every insert, removal and update in a bag, and never repeats in its
+// space. All replicas agree on it. That of an empty bag may also change when nothing has.
+//
+// The zero BagVersion is that of a pattern which several bags may match. It confirms nothing.
+type BagVersion struct{ Tail, Live uint64 }
+
+// ClaimLost is the outcome of a request whose claim has ended.
+func ClaimLost() Outcome {
+	return Refuse(errcode.New(errcode.ClaimLost, "the claim has run out or was already ended; its job may have gone to another worker"))
+}
+
+// Refuse returns the outcome of a command that changed nothing.
+func Refuse(err *errcode.Error) Outcome {
+	return Outcome{Status: Refused, Code: string(err.Code), Message: err.Message}
+}
+
+// SpaceDropped is the outcome of every command in a dropped space.
+func SpaceDropped() Outcome {
+	return Refuse(errcode.New(errcode.NoSpace, "the space was dropped or emptied"))
+}

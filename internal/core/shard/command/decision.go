@@ -1,0 +1,47 @@
+package command
+
+//msgp:tuple Decision Pick Sighting Span
+//msgp:ignore Logged
+
+// Logged is a command as a log entry holds it.
+type Logged struct {
+	Command Command
+	Decision
+}
+
+// Decision is what a leader has chosen for a command. Replicas only obey it.
+type Decision struct {
+	Pick *Pick
+	// DiskFull refuses the requests that would store something.
+	DiskFull  bool
+	Sightings []Sighting
+	// Deferred is how many of a Settle's last requests stay undecided, because the Pick has no
+	// job for them although one may be free.
+	Deferred uint32
+}
+
+func (d *Decision) isEmpty() bool { return d.Pick == nil && !d.DiskFull && len(d.Sightings) == 0 }
+
+// Pick names the tuples that the leader found for a Take, Settle or Update. If all of them are gone
+// when it is applied, the first match at or after From is taken instead.
+type Pick struct {
+	Signature []byte `msg:",zerocopy"`
+	Spans     []Span
+	From      uint64
+	// Bytes is the size of the tuples.
+	Bytes uint32
+	// Secret is that of the first claim. The others count up from it.
+	Secret uint64
+}
+
+// Sighting is what the leader saw of the matches of an update in a Settle or Deliver: before
+// number Next there is only First, or none if that is 0. Tuples never change, so this stays
+// true, and only shortens the search.
+type Sighting struct {
+	Space       uint64
+	Pattern     []byte `msg:",zerocopy"`
+	First, Next uint64
+}
+
+// Span is the sequence numbers from First up to, and not including, End.
+type Span struct{ First, End uint64 }

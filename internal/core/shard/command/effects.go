@@ -1,0 +1,51 @@
+package command
+
+import "github.com/shardline/shardline/internal/protocol/wire"
+
+//msgp:tuple Parcel Letter Run
+
+// Parcel is the tuples and updates of one request that belong on one shard.
+type Parcel struct {
+	Shard   uint32
+	Runs    []Run
+	Updates []wire.Update
+}
+
+// Letter is an encoded Parcel for another shard. Only that shard opens it.
+type Letter struct {
+	Shard  uint32
+	Space  uint64
+	Parcel []byte `msg:",zerocopy"`
+}
+
+// Run is checked tuples of one signature, laid end to end.
+type Run struct {
+	Count  uint32
+	Tuples []byte `msg:",zerocopy"`
+}
+
+// Reset readies p to be decoded into again. Decoding leaves absent fields as they were.
+func (p *Parcel) Reset() { clear(p.Updates) }
+
+func (p *Parcel) tupleBytes() (size int) {
+	for _, run := range p.Runs {
+		size += len(run.Tuples)
+	}
+	return size
+}
+
+// WriteBytes is about the size of the tuples that a client writes with c.
+func WriteBytes(c Command) (size int) {
+	switch c := c.(type) {
+	case *Out:
+		return c.Parcel.tupleBytes()
+	case *Settle:
+		for i := range c.Parcels {
+			size += c.Parcels[i].tupleBytes()
+		}
+		for i := range c.Letters {
+			size += c.Letters[i].Size()
+		}
+	}
+	return size
+}

@@ -1,0 +1,122 @@
+package command
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// In version 2 a command is its kind and an array of its fields. A log entry holds those
+// bytes as the caller sent them, and then the leader's Decision or a nil. A command of version 1
+// is a map, so the first byte tells the two apart.
+
+//msgp:ignore Decoder
+
+func isV1(encoded []byte) bool { return encoded[0] > 0x7f }
+
+// Append encodes a call in a cluster version, or in a later one if c needs that.
+func Append(dst []byte, c Command, version uint32) []byte {
+	if version < wire.Version2 && Needs(c) < wire.Version2 {
+		return appendV1(dst, c, &Decision{})
+	}
+	return wire.Append(append(dst, byte(c.Kind())), c)
+}
+
+// VersionOf returns the cluster version that an encoded call proves.
+func VersionOf(call []byte) uint32 {
+	if len(call) == 0 || isV1(call) {
+		return wire.Version1
+	}
+	return wire.Version2
+}
+
+// AppendLogged encodes c for a log that has reached this version. call is the bytes that
+// c.Command was decoded from, or nil.
+func AppendLogged(dst []byte, c *Logged, call []byte, version uint32) []byte {
+	switch {
+	case version < wire.Version2:
+		return appendV1(dst, c.Command, &c.Decision)
+	case VersionOf(call) == wire.Version2:
+		dst = append(dst, call...)
+	default:
+		dst = Append(dst, c.Command, version)
+	}
+	if c.isEmpty() {
+		return msgp.AppendNil(dst)
+	}
+	return wire.Append(dst, &c.Decision)
+}
+
+// Decode returns the call that encoded starts with, and what follows it.
+func Decode(encoded []byte) (c Command, rest []byte, err error) {
+	switch {
+	case len(encoded) == 0:
+		return nil, nil, msgp.ErrShortBytes
+	case isV1(encoded):
+		logged, rest, err := decodeV1(encoded)
+		return logged.Command, rest, err
+	case makers[encoded[0]] == nil:
+		return nil, nil, fmt.Errorf("unknown command %d", encoded[0])
+	}
+	c = makers[encoded[0]]()
+	rest, err = c.UnmarshalMsg(encoded[1:])
+	return c, rest, err
+}
+
+func decodeV1(encoded []byte) (logged Logged, rest []byte, err error) {
+	var v v1
+	if rest, err = v.UnmarshalMsg(encoded); err == nil {
+		logged, err = v.translate()
+	}
+	return logged, rest, err
+}
+
+// Decoder reads the commands of log entries into memory that it reuses.
+type Decoder struct{ commands [KindRead]Command }
+
+// Next decodes the first of an entry's commands over c, and returns the others. The command is
+// valid until the next call.
+func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
+	if isV1(encoded) {
+		*c, rest, err = decodeV1(encoded)
+		return rest, err
+	}
+	kind := Kind(encoded[0])
+	if kind >= KindRead || makers[kind] == nil {
+		return nil, fmt.Errorf("unknown command %d", kind)
+	}
+	if d.commands[kind] == nil {
+		d.commands[kind] = makers[kind]()
+	}
+	c.Command = d.commands[kind]
+	forgetOptions(c.Command)
+	if rest, err = c.Command.UnmarshalMsg(encoded[1:]); err != nil {
+		return nil, err
+	}
+	if msgp.IsNil(rest) {
+		c.Decision = Decision{}
+		return rest[1:], nil
+	}
+	return c.Decision.UnmarshalMsg(rest)
+}
+
+// forgetOptions clears the parts of c that are maps, since decoding leaves absent keys as they were.
+func forgetOptions(command Command) {
+	switch c := command.(type) {
+	case *Take:
+		if c.Lease != nil {
+			*c.Lease = wire.Lease{}
+		}
+	case *Update:
+		c.Update = wire.Update{}
+	case *Out:
+		c.Parcel.Reset()
+	case *Settle:
+		c.Lease = wire.Lease{}
+		for i := range c.Parcels {
+			c.Parcels[i].Reset()
+		}
+	}
+}

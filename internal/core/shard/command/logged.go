@@ -1,0 +1,103 @@
+package command
+
+import "github.com/shardline/shardline/internal/protocol/wire"
+
+// These commands are logged. Each is encoded as an array of its fields, in this order.
+
+//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version
+
+// Out stores tuples.
+type Out struct {
+	Request
+	Area   wire.Area
+	Parcel Parcel
+}
+
+// Take removes up to Max matches: for good, under a Lease, or with Requeue to put them
+// back in the waiting area.
+type Take struct {
+	Request
+	Area     wire.Area
+	Pattern  []byte `msg:",zerocopy"`
+	Max      uint32
+	Patience Patience
+	Lease    *wire.Lease
+	Requeue  bool
+	// Token is that of a reservation to take first, or 0.
+	Token uint64
+}
+
+// Update changes the oldest match of a pattern.
+type Update struct {
+	Request
+	Update wire.Update
+}
+
+// Renew proves that a claim is in force. With Alone, the claim is no longer shared.
+type Renew struct {
+	Request
+	Claim uint64
+	Alone bool
+}
+
+// Close decides that a request, or its attempt, ends with Ending and changes nothing,
+// unless it was decided before.
+type Close struct {
+	Request
+	Ending Status
+}
+
+// Advance is the compare-and-set on a named open take's home shard. If the attempt in force
+// is the request's, the next one goes to Shard, or with Ending set, there is no next one.
+type Advance struct {
+	Request
+	Shard  uint32
+	Ending Status
+}
+
+// Deliver stores letters from the outbox of shard From. They are numbered from First.
+type Deliver struct {
+	From    uint32
+	First   uint64
+	Letters []Letter
+}
+
+// Delivered drops the letters up to number Through from the outbox for shard To.
+type Delivered struct {
+	To      uint32
+	Through uint64
+}
+
+// Expire counts a failed try for each claim in Charged. The workers of Orphans are gone,
+// which counts as a loss if the claim is still shared, and as a failed try if not.
+type Expire struct{ Charged, Orphans []uint64 }
+
+// Keep gives a blocked request a record, so that Forget does not lock it out.
+type Keep struct{ Request }
+
+// Forget drops the records of requests that were last seen before a stamp.
+type Forget struct{ Before uint64 }
+
+// Drop removes a space.
+type Drop struct{ Space uint64 }
+
+// Mark notes the place in the log where a Watch began, so that later leaders can answer its Recheck.
+type Mark struct {
+	Query
+	Token uint64
+}
+
+// Acknowledge drops the tuples from the record of a named take, whose caller has them.
+type Acknowledge struct{ Request }
+
+// Index has the other replicas keep an index that the leader uses, so that the next leader has it.
+type Index struct {
+	Space     uint64
+	Area      wire.Area
+	Signature []byte `msg:",zerocopy"`
+	// Fields has a bit for each indexed field.
+	Fields uint64
+}
+
+// Version lets the commands after it be any that this cluster version allows.
+type Version struct{ Number uint32 }

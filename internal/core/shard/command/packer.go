@@ -1,0 +1,190 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//msgp:ignore Packer packing
+
+// Packer builds Settles. It joins the groups' effects into one parcel for each shard, so that
+// they are compressed, logged, delivered and stored together. The zero Packer is ready for use,
+// and it reuses its memory from one Settle to the next.
+type Packer struct {
+	settle  *Settle
+	shard   uint32
+	parcels []packing
+	// open finds the parcel that a shard's next effects join.
+	open      map[uint32]int
+	fields    []tuple.Field
+	signature tuple.Signature
+}
+
+// packing is a parcel that is being filled.
+type packing struct {
+	Parcel
+	// index is the parcel's place in the Settle's Parcels or Letters.
+	index uint32
+	// tuples holds the runs end to end, and last is the signature of the last run.
+	tuples []byte
+	last   tuple.Signature
+	// updated has the signatures that the updates change.
+	updated []string
+}
+
+// Begin starts a Settle for a shard, with room for about this many groups.
+func (p *Packer) Begin(shard uint32, groups int) {
+	p.settle = &Settle{Groups: make([]Group, 0, groups), Claims: make([]uint64, 0, groups), Shares: make([]Share, 0, groups)}
+	p.shard, p.parcels = shard, p.parcels[:0]
+	if p.open == nil {
+		p.open = map[uint32]int{}
+	}
+	clear(p.open)
+}
+
+// AddRequest starts a request that claims up to `next` jobs. For whole, see Settlement.
+func (p *Packer) AddRequest(r Request, next uint32, whole bool) {
+	p.settle.Requests = append(p.settle.Requests, Settlement{Request: r, Max: next, Whole: whole})
+}
+
+// AddGroup adds a group to the last request. Its effects are checked, and have at most one parcel for each shard.
+func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, effects []Parcel) {
+	c := p.settle
+	for i := range effects {
+		own := &effects[i]
+		joint := p.parcelFor(own)
+		share := Share{Group: uint32(len(c.Groups)), Parcel: joint.index, Local: own.Shard == p.shard, Updates: uint32(len(own.Updates))}
+		for _, run := range own.Runs {
+			joint.addRun(run, p.signatureOf(run.Tuples))
+			share.Tuples += run.Count
+		}
+		for u := range own.Updates {
+			joint.addUpdate(&own.Updates[u], p.signatureOf(own.Updates[u].Initial))
+		}
+		c.Shares = append(c.Shares, share)
+	}
+	c.Groups, c.Claims = append(c.Groups, Group{ending, uint32(len(claims)), reason}), append(c.Claims, claims...)
+	c.Requests[len(c.Requests)-1].Groups++
+}
+
+// Settle returns what was added since Begin. The caller may then set its Pattern, Lease and WantStock.
+func (p *Packer) Settle() *Settle {
+	c := p.settle
+	for i := range p.parcels {
+		joint := &p.parcels[i]
+		if joint.Shard == p.shard {
+			c.Parcels[joint.index] = Parcel{joint.Shard, layRuns(slices.Clone(joint.Runs), bytes.Clone(joint.tuples)), slices.Clone(joint.Updates)}
+		} else {
+			layRuns(joint.Runs, joint.tuples)
+			c.Letters[joint.index] = Seal(c.Space(), &joint.Parcel)
+		}
+		clear(joint.Runs)
+		clear(joint.Updates)
+	}
+	if len(c.Groups) == 1 {
+		c.Shares = nil
+	}
+	p.settle = nil
+	return c
+}
+
+// parcelFor returns the parcel that a group's effects on one shard join. A parcel's tuples are
+// stored before its updates are applied, so tuples that an earlier group's update might match start a new one.
+func (p *Packer) parcelFor(own *Parcel) *packing {
+	if i, ok := p.open[own.Shard]; ok && !p.changesAny(&p.parcels[i], own.Runs) {
+		return &p.parcels[i]
+	}
+	p.open[own.Shard] = len(p.parcels)
+	p.parcels = slices.Grow(p.parcels, 1)[:len(p.parcels)+1]
+	joint, c := &p.parcels[len(p.parcels)-1], p.settle
+	*joint = packing{Parcel: Parcel{own.Shard, joint.Runs[:0], joint.Updates[:0]}, tuples: joint.tuples[:0], last: joint.last[:0]}
+	if own.Shard == p.shard {
+		joint.index, c.Parcels = uint32(len(c.Parcels)), append(c.Parcels, Parcel{})
+	} else {
+		joint.index, c.Letters = uint32(len(c.Letters)), append(c.Letters, Letter{})
+	}
+	return joint
+}
+
+func (p *Packer) changesAny(joint *packing, runs []Run) bool {
+	return len(joint.updated) > 0 && slices.ContainsFunc(runs, func(run Run) bool { return joint.changes(p.signatureOf(run.Tuples)) })
+}
+
+// signatureOf returns that of a batch's first tuple. It is valid until the next call.
+func (p *Packer) signatureOf(batch []byte) tuple.Signature {
+	p.fields = tuple.Fields(batch, p.fields)
+	p.signature = tuple.AppendSignature(p.signature[:0], p.fields)
+	return p.signature
+}
+
+func (p *packing) changes(signature tuple.Signature) bool {
+	return slices.ContainsFunc(p.updated, func(updated string) bool { return updated == string(signature) })
+}
+
+// addRun leaves only the length of each run's Tuples right, since p.tuples may move.
+func (p *packing) addRun(run Run, signature tuple.Signature) {
+	p.tuples = append(p.tuples, run.Tuples...)
+	if !bytes.Equal(signature, p.last) {
+		p.Runs, p.last = append(p.Runs, run), append(p.last[:0], signature...)
+		return
+	}
+	last := &p.Runs[len(p.Runs)-1]
+	last.Count, last.Tuples = last.Count+run.Count, p.tuples[len(p.tuples)-len(run.Tuples)-len(last.Tuples):]
+}
+
+func (p *packing) addUpdate(u *wire.Update, signature tuple.Signature) {
+	p.Updates = append(p.Updates, *u)
+	if !p.changes(signature) {
+		p.updated = append(p.updated, string(signature))
+	}
+}
+
+// layRuns points runs at their places in tuples.
+func layRuns(runs []Run, tuples []byte) []Run {
+	for i := range runs {
+		size := len(runs[i].Tuples)
+		runs[i].Tuples, tuples = tuples[:size:size], tuples[size:]
+	}
+	return runs
+}
+
+// Without returns a parcel without the effects of the groups that were refused. shares are all
+// those of this parcel.
+func (p *Parcel) Without(shares []Share, refused []bool) Parcel {
+	kept := Parcel{Shard: p.Shard}
+	var run Run
+	runs, updates := p.Runs, p.Updates
+	for _, share := range shares {
+		for left := share.Tuples; left > 0; {
+			if run.Count == 0 {
+				run, runs = runs[0], runs[1:]
+			}
+			var head Run
+			head, run = run.cut(left)
+			left -= head.Count
+			if !refused[share.Group] {
+				kept.Runs = append(kept.Runs, head)
+			}
+		}
+		if !refused[share.Group] {
+			kept.Updates = append(kept.Updates, updates[:share.Updates]...)
+		}
+		updates = updates[share.Updates:]
+	}
+	return kept
+}
+
+// cut splits a run after at most count tuples.
+func (r Run) cut(count uint32) (head, tail Run) {
+	if count >= r.Count {
+		return r, Run{}
+	}
+	rest := r.Tuples
+	for range count {
+		_, rest = tuple.Cut(rest)
+	}
+	return Run{count, r.Tuples[:len(r.Tuples)-len(rest)]}, Run{r.Count - count, rest}
+}

@@ -1,0 +1,235 @@
+package machine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A Settle's groups share their parcels, so the effects are stored only when every group has been
+// decided. A group is left out if one of its claims has ended, or if its request is not run: that may
+// have an outcome already, or be refused or deferred. Nearly always no group is left out, and the
+// parcels go on unopened.
+
+// settling is the Settle that is being applied. Its memory is reused.
+type settling struct {
+	*command.Settle
+	decision *command.Decision
+	picked   picked
+	// group and claim are the first of the next request's.
+	group, claim uint32
+	// leftOut has a place for each group, and accepted counts the others.
+	leftOut  []bool
+	accepted int
+	// finished are the claims whose jobs have been finished, and receipts name their letters.
+	finished []*Claim
+	receipts []command.Receipt
+	outcomes []command.Outcome
+}
+
+// settle returns an outcome for each request. The slice is valid until the next call.
+func (m *Machine) settle(c *command.Settle, d *command.Decision) []command.Outcome {
+	s := &m.settling
+	clear(s.finished)
+	clear(s.outcomes)
+	*s = settling{Settle: c, decision: d, leftOut: s.leftOut[:0], finished: s.finished[:0], outcomes: s.outcomes[:0]}
+	if d.Pick != nil {
+		s.picked = m.openPick(c.Space(), wire.Waiting, c.Pattern, d.Pick, len(c.Requests) > 1)
+	}
+	for i := range c.Requests {
+		r := &c.Requests[i]
+		outcome, record := m.decided(&r.Request)
+		runs := outcome.Status == command.Undecided && i < len(c.Requests)-int(d.Deferred)
+		if runs {
+			outcome = m.endGroups(s, r)
+		}
+		s.passGroups(r)
+		if i == len(c.Requests)-1 {
+			m.storeEffects(s) // before the last claim, as version 1 has it for a lone finish
+		}
+		if runs {
+			m.claimNext(s, i, &outcome)
+			m.record(&r.Request, record, &outcome)
+		}
+		s.outcomes = append(s.outcomes, outcome)
+	}
+	return s.outcomes
+}
+
+// passGroups moves on to the next request, and leaves out the groups of r that were not reached.
+func (s *settling) passGroups(r *command.Settlement) {
+	for _, group := range s.Groups[s.group : s.group+r.Groups] {
+		s.claim += group.Claims
+	}
+	s.group += r.Groups
+	for len(s.leftOut) < int(s.group) {
+		s.leftOut = append(s.leftOut, true)
+	}
+}
+
+func (s *settling) hasEffects(r *command.Settlement) bool {
+	owns := func(share command.Share) bool { return s.group <= share.Group && share.Group < s.group+r.Groups }
+	return len(s.Groups) == 1 && s.HasEffects() || slices.ContainsFunc(s.Shares, owns)
+}
+
+func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome {
+	if s.decision.DiskFull && s.hasEffects(r) {
+		return m.diskFull()
+	}
+	outcome, secrets := command.Outcome{Status: command.Done}, s.Claims[s.claim:]
+	for i := range r.Groups {
+		group := &s.Groups[s.group+i]
+		accepted, parked := m.endGroup(s, group, secrets[:group.Claims])
+		secrets, s.leftOut = secrets[group.Claims:], append(s.leftOut, !accepted)
+		switch {
+		case !accepted && r.Whole:
+			return command.ClaimLost()
+		case !accepted:
+			outcome.LostGroups = append(outcome.LostGroups, i)
+		case parked && r.Whole:
+			outcome.Changed = true
+		case parked:
+			outcome.ParkedGroups = append(outcome.ParkedGroups, i)
+		case group.Ending == wire.EndFinish:
+			outcome.Receipts = m.postLetters(s)
+		}
+	}
+	return outcome
+}
+
+// endGroup ends all of a group's claims, or none.
+func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) (accepted, parked bool) {
+	if len(secrets) == 0 || slices.ContainsFunc(secrets, func(secret uint64) bool { return m.claimIn(s.Space(), secret) == nil }) {
+		return false, false
+	}
+	s.accepted++
+	for _, secret := range secrets {
+		switch claim := m.claims.get(secret); {
+		case claim == nil: // the group names it twice
+		case group.Ending == wire.EndFinish:
+			m.finish(claim)
+			s.finished = append(s.finished, claim)
+		case group.Ending == wire.EndFail:
+			parked = m.fail(claim, group.Error) || parked
+		default:
+			m.handBack(claim, claim.Bag)
+		}
+	}
+	return true, parked
+}
+
+// postLetters gives the letters their numbers, once. storeEffects completes them.
+func (m *Machine) postLetters(s *settling) []command.Receipt {
+	if s.receipts == nil && len(s.Letters) > 0 {
+		s.receipts = make([]command.Receipt, len(s.Letters))
+		for i, letter := range s.Letters {
+			s.receipts[i] = m.post(letter)
+		}
+	}
+	return s.receipts
+}
+
+func (m *Machine) storeEffects(s *settling) {
+	if len(s.finished) == 0 {
+		return
+	}
+	parcels := s.Parcels
+	if s.accepted < len(s.Groups) {
+		parcels = m.cutEffects(s)
+	}
+	for i := range parcels {
+		m.storeParcel(s.Space(), wire.Waiting, &parcels[i])
+	}
+	if len(s.receipts) > 0 {
+		jobs, bags := listJobs(s.finished)
+		for _, receipt := range s.receipts {
+			posted := m.posted(receipt)
+			posted.Jobs, posted.Bags = jobs, bags
+		}
+	}
+}
+
+// cutEffects takes the effects of the groups that were left out from the posted letters, and
+// returns the local parcels without them. Such a letter is not compressed again, so that its bytes
+// do not depend on a replica's build.
+func (m *Machine) cutEffects(s *settling) []command.Parcel {
+	local, remote := make([][]command.Share, len(s.Parcels)), make([][]command.Share, len(s.Letters))
+	for _, share := range s.Shares {
+		if share.Local {
+			local[share.Parcel] = append(local[share.Parcel], share)
+		} else {
+			remote[share.Parcel] = append(remote[share.Parcel], share)
+		}
+	}
+	for i, receipt := range s.receipts {
+		if slices.ContainsFunc(remote[i], func(share command.Share) bool { return s.leftOut[share.Group] }) {
+			kept := m.open(&s.Letters[i]).Without(remote[i], s.leftOut)
+			m.posted(receipt).Letter.Parcel = m.encode(&kept)
+		}
+	}
+	parcels := make([]command.Parcel, len(s.Parcels))
+	for i := range parcels {
+		parcels[i] = s.Parcels[i].Without(local[i], s.leftOut)
+	}
+	return parcels
+}
+
+// listedJobBytes bounds the jobs that each letter of a batch carries.
+const listedJobBytes = 64 << 10
+
+// listJobs returns the claims' tuples end to end, or their bags if the tuples are too large for that.
+func listJobs(claims []*Claim) (jobs []byte, bags []string) {
+	if len(claims) == 1 {
+		return claims[0].Tuple, nil
+	}
+	size := 0
+	for _, claim := range claims {
+		size += len(claim.Tuple)
+	}
+	if size > listedJobBytes {
+		for _, claim := range claims {
+			bags = append(bags, string(claim.Bag))
+		}
+		slices.Sort(bags)
+		return nil, slices.Compact(bags)
+	}
+	jobs = make([]byte, 0, size)
+	for _, claim := range claims {
+		jobs = append(jobs, claim.Tuple...)
+	}
+	return jobs, nil
+}
+
+// hasJob reports whether a match may be among the jobs whose effects the letter holds.
+func (p *postedLetter) hasJob(pattern *tuple.Pattern) bool {
+	for rest := p.Jobs; len(rest) > 0; _, rest = tuple.Cut(rest) {
+		if pattern.Matches(rest) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.Bags, func(bag string) bool { return pattern.Admits(store.BagKey(bag).Signature()) })
+}
+
+// claimNext adds the i'th request's next jobs to its outcome.
+func (m *Machine) claimNext(s *settling, i int, outcome *command.Outcome) {
+	most, pick := s.Requests[i].Max, s.decision.Pick
+	if pick == nil || most == 0 || outcome.Status != command.Done || m.hasMostClaims() {
+		return
+	}
+	m.takePicked(&s.picked, int(most), outcome)
+	if outcome.Count == 0 {
+		return
+	}
+	outcome.Secret = pick.Secret
+	if i > 0 { // a slip in one client's secret must not name another client's claim
+		var seed [8]byte
+		outcome.Secret = xxhash.Sum64(binary.BigEndian.AppendUint64(seed[:0], pick.Secret+uint64(i)))
+	}
+	m.addClaims(s.picked.bag, &s.Lease, outcome)
+}
