@@ -10,7 +10,7 @@ from urllib.request import urlopen
 import pytest
 
 import shardline
-from shardline import ANY, _health, _loop, _survey
+from shardline import ANY, _campaign, _health, _survey
 from support import eventually
 
 
@@ -18,7 +18,7 @@ from support import eventually
 def short_pauses(monkeypatch):
     monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_loop, "_LOOK_AGAIN_SECONDS", 0.01)
+    monkeypatch.setattr(_campaign, "_LOOK_AGAIN_SECONDS", 0.01)
 
 
 def run(space, pattern=("job", int), is_bad=lambda _: False, **options):
@@ -155,7 +155,7 @@ def test_a_loop_that_starts_before_its_load_waits(either_api, space, monkeypatch
 
 
 def test_a_loop_ends_with_an_error_only_if_its_bag_never_had_a_job(either_api, monkeypatch):
-    monkeypatch.setattr(_loop, "FIRST_JOB_SECONDS", 0.1)
+    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0.1)
     either_api.out_many([("job", "1"), ("other", 1), ("job", 1, 2)])
     with pytest.raises(shardline.NoJobs, match=r"\('job', int\)"):
         run(either_api)

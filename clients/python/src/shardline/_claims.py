@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import math
 import os
 import struct
 import time
@@ -10,12 +11,14 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
-from . import _operations, _wire
+from . import _operations, _reads, _wire
 from ._call import Call, Steps, T, ignore, seconds
-from ._fields import Tuple, encode_tuple
+from ._fields import Tuple, encode_pattern
 from ._health import Verdict
 from ._log import warn
-from ._operations import Batch, Fields, new_call
+from ._operations import Fields, new_call
+from ._reads import Answer, Reads
+from ._results import Results
 from ._wire import ClaimID, Message
 from .errors import (
     ClaimLost,
@@ -27,8 +30,8 @@ from .errors import (
     Overloaded,
     Refused,
     ShardlineError,
-    TooLarge,
     Unavailable,
+    from_code,
 )
 from .updates import Update
 
@@ -38,6 +41,8 @@ if TYPE_CHECKING:
 # A job that has been lost this often beside others may be what killed their workers.
 _SUSPECT_LOSSES = 2
 _HAND_BACK_SECONDS = 2.0
+# A claim that wins at its time-out has this much longer for its reads.
+_LATE_READ_SECONDS = 1.0
 _CLAIM_ID_LAYOUT = ">QIQ"
 
 
@@ -49,24 +54,125 @@ class Claimed(NamedTuple):
     fields: Tuple = ()
     failures: int = 0
     losses: int = 0
+    # Empty if the node made none.
+    reads: tuple[Answer, ...] = ()
+
+    @property
+    def is_suspect(self) -> bool:
+        return self.losses >= _SUSPECT_LOSSES
+
+
+def wanted(pattern: bytes, limit: int, terms: Message, reads: Reads | None) -> Message:
+    """Return the keys with which a claim, a finish or a settle asks for jobs."""
+    keys: Message = {"pattern": pattern, "lease": terms}
+    if limit != 1:
+        keys["max"] = _operations.positive("limit", limit, _wire.MAX_BATCH_CLAIMS)
+    if reads is not None and reads.encoded:
+        keys["reads"] = reads.encoded
+    return keys
 
 
 def claim(
-    space: str, pattern: bytes, limit: int, terms: Message, name: str | None
+    space: str,
+    pattern: bytes,
+    limit: int,
+    terms: Message,
+    name: str | None,
+    reads: Reads | None = None,
 ) -> Call[list[Claimed]]:
-    request: Message = {"op": _wire.CLAIM, "pattern": pattern, "lease": terms}
-    if limit != 1:
-        request["max"] = _operations.positive("limit", limit, _wire.MAX_BATCH_CLAIMS)
+    request = {"op": _wire.CLAIM, **wanted(pattern, limit, terms, reads)}
     return new_call(space, request, granted, name)
 
 
+def claim_with_reads(
+    space: str,
+    pattern: Fields,
+    limit: int,
+    terms: Message,
+    templates: Iterable[Fields],
+    name: str | None,
+    timeout: float | None,
+) -> Steps[list[Claimed]]:
+    """Claim jobs, and make any of their reads that the node left out."""
+    reads = Reads(templates, pattern)
+    call = claim(space, encode_pattern(pattern), limit, terms, name, reads)
+    call.timeout = None if timeout is None else seconds("timeout", timeout)
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout) + _LATE_READ_SECONDS
+    jobs: list[Claimed] = yield call
+    if not reads.encoded:
+        return jobs
+    try:
+        for index, job in enumerate(jobs):
+            found = yield from reads.complete(space, job.fields, job.reads, deadline)
+            jobs[index] = job._replace(reads=found)
+    except GeneratorExit:  # nobody is left to run a step
+        raise
+    except BaseException as error:
+        if name is None:
+            for job in jobs:
+                yield from BaseJob(job)._hand_back()
+        elif isinstance(error, ShardlineError):
+            raise OutcomeUnknown(f"the claim stands for a retry, but a read: {error}") from error
+        raise
+    return jobs
+
+
 def granted(reply: Message) -> list[Claimed]:
-    jobs = zip(reply.get("claims", ()), _operations.with_history(reply), strict=True)
-    losses = {note.get("index", 0): note.get("losses", 0) for note in reply.get("notes", ())}
-    return [
-        Claimed(reply["space"], claim_id, job.tuple, job.failures, losses.get(index, 0))
-        for index, (claim_id, job) in enumerate(jobs)
+    claims = reply.get("claims")
+    if not claims:
+        return []
+    space, count = reply["space"], len(claims)
+    reads = _reads.decode(reply["reads"], count) if "reads" in reply else [()] * count
+    jobs = [
+        Claimed(space, claim_id, fields, 0, 0, answers)
+        for claim_id, fields, answers in zip(claims, _operations.many(reply), reads, strict=True)
     ]
+    for note in reply.get("notes", ()):
+        index = note.get("index", 0)
+        jobs[index] = jobs[index]._replace(failures=note["failures"], losses=note.get("losses", 0))
+    return jobs
+
+
+def renew_alone(claimed: Claimed) -> Call[None]:
+    """Tell the cluster that a suspect now runs alone, so that losing it costs a try."""
+    request = {"op": _wire.RENEW, "space": claimed.space, "claim": claimed.claim, "alone": True}
+    return Call(request, ignore)
+
+
+def finish_many(
+    jobs: Iterable[BaseJob], tuples: Iterable[Fields], updates: Iterable[Update], name: str | None
+) -> Call[None]:
+    """Finish the jobs as one group, with their own results and then the ones given here."""
+    group, results = list(jobs), Results()
+    _operations.positive("the number of jobs", len(group), _wire.MAX_BATCH_CLAIMS)
+    space, (shard, _) = group[0]._claimed[:2]
+    if any(job._claimed.space != space or job._claimed.claim[0] != shard for job in group):
+        raise Invalid("jobs that are finished together must come from one claim_many")
+    for job in group:
+        results._add_all(job)
+    results.out_many(tuples)
+    for change in updates:
+        results.update(change)
+
+    def note_finish(reply: Message) -> None:
+        for refusal in reply.get("refusals", ()):
+            raise from_code(refusal["code"], refusal.get("message", ""))
+        for job in group:
+            job._note_finish(reply)
+
+    ending = {
+        "end": _wire.END_FINISH,
+        "claims": [job._claimed.claim[1] for job in group],
+        "bytes": len(results._tuples),
+        "updates": len(results._updates),
+    }
+    request = {"op": _wire.SETTLE, "space": space, "shard": shard, "groups": [ending]}
+    results._put_into(request)
+    return new_call(None, request, note_finish, name)
+
+
+def clip_error(reason: object) -> str:
+    return str(reason).encode(errors="replace")[: _wire.MAX_ERROR_BYTES].decode(errors="ignore")
 
 
 def format_claim_id(claimed: Claimed) -> str:
@@ -88,16 +194,20 @@ def _is_jobs_fault(error: BaseException | None) -> bool:
     return isinstance(error, Exception) and not isinstance(error, troubles)
 
 
-class BaseJob:
+class BaseJob(Results):
     """A claimed tuple, and the results that are written when it is finished."""
 
     tuple: Tuple
     """The job's fields. Empty for a job that came from `resume`."""
     failures: int
     """How many earlier tries failed."""
+    reads: Tuple
+    """A tuple for each pattern of `reads=`. Outside a loop, it is None if nothing matched."""
 
     def __init__(self, claimed: Claimed, loop: JobLoop | None = None, runner: int = 0) -> None:
+        super().__init__()
         self.tuple = claimed.fields
+        self.reads = claimed.reads
         self.failures = claimed.failures
         self._claimed = claimed
         self._loop = loop
@@ -107,8 +217,6 @@ class BaseJob:
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
         self._ended = False
-        self._outs = Batch()
-        self._updates: list[Message] = []
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__} {self.tuple!r}>"
@@ -120,32 +228,7 @@ class BaseJob:
 
     @property
     def _is_suspect(self) -> bool:
-        return self._claimed.losses >= _SUSPECT_LOSSES
-
-    def out(self, *fields: object) -> None:
-        """Add a tuple to write when the job is finished."""
-        self._add(encode_tuple(fields))
-
-    def out_many(self, tuples: Iterable[Fields]) -> None:
-        """Add several tuples to write when the job is finished. A refusal adds none."""
-        encoded = [encode_tuple(fields) for fields in tuples]
-        self._add(b"".join(encoded), len(encoded))
-
-    def update(self, change: Update) -> None:
-        """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""
-        self._check_open()
-        message = _operations.update_message(change)
-        if message["kind"] == _wire.SWAP or "initial" not in message:
-            raise Invalid("a job's update must not fail or wait: give it initial=, and use no swap")
-        if len(self._updates) == _wire.MAX_UPDATES:
-            raise TooLarge(f"one job may have {_wire.MAX_UPDATES} updates")
-        self._updates.append(message)
-
-    def _add(self, encoded: bytes, count: int = 1) -> None:
-        self._check_open()
-        if not self._outs.has_room(len(encoded), count):
-            raise TooLarge(f"one job's results may have {Batch.LIMITS}")
-        self._outs.add(encoded, count)
+        return self._claimed.is_suspect
 
     def _check_open(self) -> None:
         if self._ended:
@@ -175,10 +258,7 @@ class BaseJob:
 
     def _finish(self, name: str | None) -> Call[bool]:
         request = self._request(_wire.FINISH)
-        if self._outs.count:
-            request["tuples"] = bytes(self._outs.encoded)
-        if self._updates:
-            request["updates"] = list(self._updates)
+        self._put_into(request)
         call = new_call(None, request, self._note_finish, name)
         if self._loop is not None and name is None:  # a name must be repeated with the same request
             self._loop.claim_next_with(self._claimed, call)
@@ -189,8 +269,7 @@ class BaseJob:
 
     def _fail(self, reason: object, name: str | None) -> Call[bool]:
         request = self._request(_wire.FAIL)
-        text = str(reason).encode(errors="replace")[: _wire.MAX_ERROR_BYTES]
-        request["error"] = text.decode(errors="ignore")
+        request["error"] = clip_error(reason)
         return new_call(None, request, self._note_end, name)
 
     def _renew(self) -> Call[None]:
@@ -238,7 +317,7 @@ class BaseJob:
 
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
-        keep_going = self._loop is not None and self._loop.options.keep_going
+        keep_going = self._loop is not None and self._loop.keep_going
         # A forked child that leaves its parent's block must not end the job.
         ends_here = not self._ended and self._block_pid == os.getpid()
         try:

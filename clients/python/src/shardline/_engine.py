@@ -42,6 +42,8 @@ class Engine:
         self.stream: Stream | None = None
         self.holdings = Holdings(clock, self._start_own)
         self.closing = False
+        # The highest that any node has told this client.
+        self.cluster_version = 1
         self._close_by = math.inf
         self._trouble = "no node has answered yet"
         self._can_move = False
@@ -91,7 +93,7 @@ class Engine:
         for call in list(self._calls):
             op = call.request["op"]
             if op in _wire.CLAIM_ENDINGS:
-                ending.add(call.request["claim"])
+                ending.update(_wire.named_claims(call.request))
             elif op not in (_wire.OUT, _wire.SPACE) and not call.ended:
                 call.if_cancelled = errors.Closed("the client was closed")
                 self._cancel(call)
@@ -120,7 +122,7 @@ class Engine:
     def connected(self, welcome: Message, can_move: bool) -> None:
         self.stream = Stream(self.clock, self._patience)
         self._can_move = can_move
-        self._note_stamp(welcome)
+        self._note_cluster(welcome)
         for call in self._slots.values():
             call.resent = True
             self._send(call)
@@ -134,7 +136,7 @@ class Engine:
     def received(self, data: bytes) -> None:
         assert self.stream is not None
         for reply in self.stream.feed(data):
-            self._note_stamp(reply)
+            self._note_cluster(reply)
             call = self._slots.get(reply.get("slot", 0))
             if call is None or call.request["seq"] != reply.get("seq"):
                 continue
@@ -237,9 +239,11 @@ class Engine:
         if self.stream is not None:
             self.stream.send(call.request)
 
-    def _note_stamp(self, message: Message) -> None:
+    def _note_cluster(self, message: Message) -> None:
         if "stamp" in message:
             self._stamp_at_zero = message["stamp"] - self.clock.real * 1000
+        if "cluster_version" in message:
+            self.cluster_version = max(self.cluster_version, message["cluster_version"])
 
     def _stamp(self) -> int:
         self._last_stamp = max(self._last_stamp, int(self._stamp_at_zero + self.clock.real * 1000))
@@ -267,6 +271,9 @@ class Engine:
                 return
         if code is None:
             self._end(call, reply)
+        elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
+            message = "ending several claims at once needs every node to run a later release"
+            self._end(call, errors.VersionMismatch(message))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
@@ -286,11 +293,11 @@ class Engine:
             self.holdings.put_back(call, outcome)
             return
         else:
-            if call.spare is not None and "claims" in outcome:
-                if self.closing:
-                    self.holdings.release(outcome["claims"][0], outcome["space"])
-                else:
-                    self.holdings.keep_spare(call.spare, outcome)
+            if self.closing and call.request["op"] in _wire.CLAIM_ENDINGS:
+                for claim in outcome.get("claims", ()):
+                    self.holdings.release(claim, outcome["space"])
+            elif call.spare is not None and "claims" in outcome:
+                self.holdings.keep_spare(call.spare, outcome)
             self._tell(call, outcome)
         call.settle()
 

@@ -32,9 +32,10 @@ _MIN_INT, _MAX_INT = -(1 << 63), (1 << 63) - 1
 def encode_tuple(fields: Sequence[object]) -> bytes:
     if type(fields) is not tuple:
         fields = as_fields(fields)
+    value: Any
     for value in fields:
         kind = type(value)
-        if kind not in _ALWAYS_FITS and not (kind is int and _MIN_INT <= value <= _MAX_INT):
+        if not (_MIN_INT <= value <= _MAX_INT if kind is int else kind in _ALWAYS_FITS):
             return _pack([_value(position, field) for position, field in enumerate(fields)])
     return _pack(fields)
 

@@ -32,10 +32,24 @@ class Holdings:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
                 self.claims.pop(request["claim"], None)
+        elif "groups" in request:
+            self._note_settled(request, reply)
         if "claims" in reply:
             reply["space"] = request["space"]
             if not request["lease"].get("detached"):
                 self.claims.update(dict.fromkeys(reply["claims"], request["space"]))
+
+    def _note_settled(self, request: Message, reply: Message) -> None:
+        if reply.get("code") not in (None, "no_space"):
+            return
+        refusals = {each.get("index", 0): each["code"] for each in reply.get("refusals", ())}
+        shard = request["shard"]
+        for index, group in enumerate(request["groups"]):
+            # A group's refusal does not say which of its claims was lost, so the rest stay held.
+            secrets = group["claims"]
+            if index not in refusals or (refusals[index] == "claim_lost" and len(secrets) == 1):
+                for secret in secrets:
+                    self.claims.pop((shard, secret), None)
 
     def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
         self.claims.pop(claim, None)

@@ -63,6 +63,10 @@ class Link:
 
     # For any thread, and for signal handlers.
 
+    @property
+    def cluster_version(self) -> int:
+        return self._engine.cluster_version
+
     def submit(self, call: Call[Any]) -> None:
         self._post(partial(self._engine.submit, call))
 
@@ -190,6 +194,8 @@ class Link:
     def _redial(self) -> None:
         jitter = os.urandom(1)[0] / 255
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
+        if self.cluster_version > 1:
+            hello["cluster_version"] = self.cluster_version
         if self._engine.holdings.claims:
             hello["claims"] = list(self._engine.holdings.claims)
         dial = partial(self._dial, self._backoff * jitter, hello)

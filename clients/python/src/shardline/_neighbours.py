@@ -15,6 +15,9 @@ class Neighbour(Protocol):
     _runner: int
 
     @property
+    def _loop(self) -> object: ...
+
+    @property
     def _is_suspect(self) -> bool: ...
 
 
@@ -48,11 +51,19 @@ class Neighbours:
             self._running.add(job)
             return True
 
-    def leave(self, job: Neighbour) -> None:
+    def leave(self, job: Neighbour) -> bool:
+        """Return whether the job had been running."""
         with self._lock:
-            self._running.discard(job)
+            was_running = job in self._running
+            if was_running:
+                self._running.remove(job)
             if job._is_suspect:
                 self._suspects.pop(job, None)
+            return was_running
+
+    def running(self) -> list[Neighbour]:
+        with self._lock:
+            return list(self._running)
 
     def _must_wait(self, job: Neighbour) -> bool:
         ahead = list(self._suspects)

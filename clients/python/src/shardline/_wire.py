@@ -33,12 +33,17 @@ HEADER_BYTES = 4
     WAIT,
     REQUEUE,
     ADMIN,
-) = range(1, 19)
+    ACKNOWLEDGE,
+    SETTLE,
+) = range(1, 21)
 ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
 WAITING, PARKED = range(2)
+END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
+# The cluster version that has SETTLE.
+SETTLE_VERSION = 2
 
 TAKES = frozenset({IN, INP, CLAIM})
-CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL})
+CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
 READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, WAIT})
 
 MAX_FIELDS = 64
@@ -49,6 +54,9 @@ MAX_REPLY_BYTES = 96 << 20
 MAX_NAME_BYTES = 256
 MAX_ERROR_BYTES = 4096
 MAX_UPDATES = 64
+MAX_READS = 16
+MAX_SETTLE_GROUPS = 1024
+MAX_SETTLE_UPDATES = 1024
 MAX_BATCH_TUPLES = 65536
 MAX_BATCH_CLAIMS = 1024
 DEFAULT_TRIES = 5
@@ -64,6 +72,14 @@ class _PerThread(threading.local):
 
 
 packer = _PerThread()
+
+
+def named_claims(request: Message) -> list[ClaimID]:
+    """Return the claims that a request ends or renews."""
+    if "claim" in request:
+        return [request["claim"]]
+    groups = request.get("groups", ())
+    return [(request["shard"], secret) for group in groups for secret in group["claims"]]
 
 
 def frame(message: Message) -> bytes:

@@ -10,12 +10,13 @@ from typing import Any, TypeVar, cast
 
 from . import _claims, _operations, _wire
 from ._call import Call, Steps, ignore, seconds
+from ._campaign import check_options
 from ._claims import BaseJob, Claimed
 from ._client import Client
 from ._dial import Addresses, Path, find_space, find_target
 from ._engine import SETTLE_SECONDS
-from ._fields import Tuple, encode_pattern
-from ._loop import JobLoop, check_options
+from ._fields import Tuple
+from ._loop import JobLoop
 from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
 from ._progress import Progress
 from ._scan import Scan
@@ -110,6 +111,7 @@ class Space:
     async def claim(
         self,
         *pattern: object,
+        reads: Iterable[Fields] = (),
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
@@ -118,13 +120,14 @@ class Space:
         timeout: float | None = None,
     ) -> Job:
         terms = lease_terms(lease, max_age, tries, detached)
-        call = _claims.claim(self.name, encode_pattern(pattern), 1, terms, id)
-        return Job(self, (await self._run(call, timeout))[0])
+        steps = _claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
+        return Job(self, (await self._drive(steps))[0])
 
     async def claim_many(
         self,
         *pattern: object,
         limit: int,
+        reads: Iterable[Fields] = (),
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
@@ -133,8 +136,19 @@ class Space:
         timeout: float | None = None,
     ) -> list[Job]:
         terms = lease_terms(lease, max_age, tries, detached)
-        call = _claims.claim(self.name, encode_pattern(pattern), limit, terms, id)
-        return [Job(self, claimed) for claimed in await self._run(call, timeout)]
+        steps = _claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
+        return [Job(self, claimed) for claimed in await self._drive(steps)]
+
+    async def finish_many(
+        self,
+        jobs: Iterable[Job],
+        tuples: Iterable[Fields] = (),
+        updates: Iterable[Update] = (),
+        *,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        await self._run(_claims.finish_many(jobs, tuples, updates, id), timeout)
 
     def resume(self, claim_id: str) -> Job:
         return Job(self, _claims.parse_claim_id(claim_id))
@@ -146,14 +160,14 @@ class Space:
         idle_timeout: float | None = None,
         limit: int | None = None,
         keep_going: bool = False,
+        reads: Iterable[Fields] = (),
         lease: float | None = None,
         max_age: float | None = None,
         tries: int | None = None,
     ) -> AsyncGenerator[Job, None]:
         terms = lease_terms(lease, max_age, tries)
-        loop = JobLoop(
-            check_options(self.name, pattern, terms, limit, idle_timeout, until_done, keep_going)
-        )
+        options = check_options(self.name, pattern, terms, reads, limit, idle_timeout, until_done)
+        loop = JobLoop(options, keep_going)
         try:
             while job := await self._drive(loop.next_job(partial(Job, self))):
                 yield job

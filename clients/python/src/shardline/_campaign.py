@@ -1,0 +1,127 @@
+"""A loop's view of its bag: waiting for jobs, and knowing when the campaign is really done."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from . import _claims, _operations, _survey, _wire
+from ._call import Steps, seconds
+from ._claims import Claimed
+from ._fields import encode_pattern
+from ._log import warn
+from ._operations import Counts, Fields, new_call
+from ._reads import Reads
+from ._wire import Message
+from .errors import JobsLeft, NoJobs, ShardlineError, Timeout
+
+FIRST_JOB_SECONDS = 30.0
+COUNT_SECONDS = 5.0
+_LOOK_AGAIN_SECONDS = 1.0
+
+
+class Options(NamedTuple):
+    space: str
+    pattern: bytes
+    terms: Message
+    reads: Reads
+    limit: float
+    idle_timeout: float | None
+    until_done: bool
+
+
+def check_options(
+    space: str,
+    pattern: Fields,
+    terms: Message,
+    reads: Iterable[Fields],
+    limit: int | None,
+    idle_timeout: float | None,
+    until_done: bool,
+) -> Options:
+    return Options(
+        space,
+        encode_pattern(pattern),
+        terms,
+        Reads(reads, pattern),
+        math.inf if limit is None else _operations.positive("limit", limit, 1 << 63),
+        None if idle_timeout is None else seconds("idle_timeout", idle_timeout),
+        until_done,
+    )
+
+
+class Campaign:
+    """Follows "When a loop is done" in docs/concepts.md."""
+
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self._began = time.monotonic()
+        self._has_had_job = False
+
+    def claim(self, most: int, terms: Callable[[], Message]) -> Steps[list[Claimed]]:
+        """Wait for jobs. Return none if the loop is done or idle, which `check_end` confirms."""
+        options = self.options
+        idle_timeout = options.idle_timeout
+        idle_at = time.monotonic() + (math.inf if idle_timeout is None else idle_timeout)
+        while True:
+            call = _claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
+            call.until_done = options.until_done
+            if idle_timeout is not None:
+                call.timeout = max(0.0, idle_at - time.monotonic())
+            try:
+                granted: list[Claimed] = yield call
+            except Timeout:
+                return []
+            if granted:
+                self._has_had_job = True
+            if self._has_had_job or time.monotonic() >= idle_at:
+                return granted
+            # The first jobs may have come since that answer, so a loop that finds them asks again.
+            self._has_had_job = yield from self._await_first_job()
+
+    def check_end(self) -> Steps[Counts | None]:
+        """Raise if the campaign is not really done, and log how many jobs are parked."""
+        yield from self._refuse_twins()
+        counts = yield from self.count()
+        if counts is not None and counts.parked:
+            pattern = _survey.describe(self.options.pattern)
+            warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
+        return counts
+
+    def count(self) -> Steps[Counts | None]:
+        """Count the campaign's jobs, or return None if the cluster does not answer."""
+        request = {"op": _wire.COUNT, "pattern": self.options.pattern}
+        call = new_call(self.options.space, request, _operations.counts)
+        call.timeout = COUNT_SECONDS
+        try:
+            counts: Counts = yield call
+        except ShardlineError:
+            return None
+        return counts
+
+    def _await_first_job(self) -> Steps[bool]:
+        """Return whether the campaign has begun, or must be taken to have. If not, pause."""
+        has_had_job = yield from _survey.has_had_job(self.options.space, self.options.pattern)
+        expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
+        if has_had_job or (expired and has_had_job is None):
+            return True
+        yield from self._refuse_twins()
+        if expired:
+            raise NoJobs(
+                f"no job matched {_survey.describe(self.options.pattern)} in the space "
+                f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and none ever has; "
+                "compare its types with the bags that `shardline status` lists"
+            )
+        yield _LOOK_AGAIN_SECONDS
+        return False
+
+    def _refuse_twins(self) -> Steps[None]:
+        twin = yield from _survey.find_twin(self.options.space, self.options.pattern)
+        if twin is not None:
+            raise JobsLeft(
+                f"jobs such as {twin!r:.200} are still waiting, and differ from "
+                f"{_survey.describe(self.options.pattern)} only by int against float; "
+                "write them with one type, or put shardline.ANY in that field"
+            )

@@ -1,0 +1,119 @@
+"""The reads that a claim brings with it."""
+
+from __future__ import annotations
+
+import math
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Literal, cast
+
+import msgpack
+
+from . import _operations, _wire
+from ._call import Steps
+from ._fields import Tuple, as_fields, encode_pattern
+from ._operations import Fields
+from .errors import Invalid, TooLarge
+
+# A loop starts no job whose reads are older than this.
+FRESH_SECONDS = 2.0
+_JOB_FIELD = 6
+
+Answer = Tuple | None | Literal[False]
+"""The tuple that a read found, None if there was no match, or False if it was not made."""
+
+
+@dataclass(frozen=True)
+class Field:
+    """Stands for one of the claimed job's fields, in the pattern of a read."""
+
+    position: int
+
+
+def field(position: int) -> Field:
+    """In a pattern of `reads=`, stand for the job's field at this position, counted from 0."""
+    if type(position) is not int or not 0 <= position < _wire.MAX_FIELDS:
+        raise Invalid(f"a field's position is from 0 to {_wire.MAX_FIELDS - 1}, not {position!r}")
+    return Field(position)
+
+
+class Reads:
+    """The checked templates of `reads=`, for jobs that match one pattern."""
+
+    def __init__(self, templates: Iterable[Fields], job_pattern: Fields) -> None:
+        self._templates = [as_fields(template) for template in templates]
+        if len(self._templates) > _wire.MAX_READS:
+            raise TooLarge(f"a claim may bring {_wire.MAX_READS} reads")
+        self.encoded = [_encode(template, len(job_pattern)) for template in self._templates]
+
+    def all_matched(self, answers: Sequence[Answer]) -> bool:
+        return len(answers) == len(self.encoded) and all(answers)
+
+    def complete(
+        self, space: str, job: Tuple, answers: Sequence[Answer], deadline: float = math.inf
+    ) -> Steps[tuple[Tuple | None, ...]]:
+        """Make the reads that the node left out. One that finds no match gives None."""
+        found = []
+        for pattern, answer in self._with_patterns(job, answers):
+            if answer is False:
+                probe = _operations.probe(space, _wire.RDP, pattern)
+                if deadline < math.inf:
+                    probe.timeout = max(0.0, deadline - time.monotonic())
+                answer = yield probe
+            found.append(answer or None)
+        return tuple(found)
+
+    def await_matches(
+        self, space: str, job: Tuple, answers: Sequence[Answer], read_at: float
+    ) -> Steps[tuple[Tuple, ...]]:
+        """Return a fresh match for every read, waiting for one as `read` does."""
+        if self.all_matched(answers) and _is_fresh(read_at):
+            return cast("tuple[Tuple, ...]", answers)
+        if not _is_fresh(read_at):
+            answers, read_at = (), time.monotonic()
+        found: list[Tuple] = []
+        for pattern, answer in self._with_patterns(job, answers):
+            found.append(answer or (yield _operations.match(space, _wire.RD, pattern)))
+        if len(found) > 1 and not _is_fresh(read_at):  # the others aged while one waited
+            return (yield from self.await_matches(space, job, (), read_at))
+        return tuple(found)
+
+    def _with_patterns(self, job: Tuple, answers: Sequence[Answer]) -> list[tuple[Fields, Answer]]:
+        return [
+            (
+                [job[f.position] if isinstance(f, Field) else f for f in template],
+                answers[index] if answers else False,
+            )
+            for index, template in enumerate(self._templates)
+        ]
+
+
+def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:
+    """Return each job's answers from a reply's `reads`."""
+    unpacker = msgpack.Unpacker(use_list=False)
+    unpacker.feed(encoded)
+    answers: list[Answer] = []
+    for value in unpacker:
+        answers.append(answers[value] if type(value) is int else value)
+    each = len(answers) // jobs
+    return [tuple(answers[job * each : (job + 1) * each]) for job in range(jobs)]
+
+
+def _is_fresh(read_at: float) -> bool:
+    return time.monotonic() - read_at < FRESH_SECONDS
+
+
+def _encode(template: Tuple, job_fields: int) -> bytes:
+    checked = encode_pattern([... if isinstance(f, Field) else f for f in template])
+    fields = msgpack.unpackb(checked)
+    for index, wanted in enumerate(template):
+        if isinstance(wanted, Field):
+            if wanted.position >= job_fields:
+                raise Invalid(
+                    f"a read uses field {wanted.position}, "
+                    f"but the job's fields are 0 to {job_fields - 1}"
+                )
+            fields[index] = (_JOB_FIELD, wanted.position)
+    encoded: bytes = msgpack.packb(fields)
+    return encoded
