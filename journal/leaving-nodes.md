@@ -15,7 +15,6 @@ Read literally, every move costs one, since four voters become three. The option
 | Its own successor has caught up and still answers | Chosen. A successor is a wanted replica added since the last move ended. |
 
 A replaced voter used to go at once, as worthless. But a silent node may only be moving, so it now waits for its successor.
-The rule for removed voters had a flaw of its own: one ready learner let every given-up voter go. It now counts one for one.
 
 ## What a command may believe
 
@@ -35,7 +34,7 @@ covers the catalog's own group, which the old drain left out. Reading the code s
 
 It counts, in each committed membership, the replicas that have ever had a copy. Counting only those that have one now would blame a leader for a disk
 that was wiped a millisecond before. Seed 261 of the first 400 broke my first version: a silent voter made way for a learner, the plan changed, and the
-learner was dismissed as having no vote. A learner now stays while the group is short of voters.
+learner was dismissed as having no vote. The order below ends that case.
 
 ## Vote first, or remove first
 
@@ -45,7 +44,10 @@ stopped for good: the group was two voters and a learner when one of the two los
 | Order | One fault in between | Stages of 40 that need help, 15 ms apart |
 |---|---|---|
 | Remove, then vote | Another disk is lost | 4, and nothing can help |
-| Vote, then remove | The successor vanishes, and the old folder returns after a reboot | 5 at the last count, and `node vouch` helps |
+| Vote, then remove | The successor vanishes, and the old folder returns after a reboot | 5, and `node vouch` helps |
 
-The vote now comes first. Only a node that the operator has removed, and that has been silent for 10 s, still goes first. Joint consensus would close
-both gaps, but released replicas cannot follow it. The change also showed that `status` hid a replaced voter, and so called a shard of four voters whole.
+The vote now comes first, and the second gap is closed in vouching. Joint consensus would have done that too, but released replicas cannot follow it.
+The stuck replica had answers from two of four voters, which in general is too few: they miss what the three voters before had committed, if one of the two
+is the newcomer. Two of those three meet every majority of both memberships. So a membership now names its last promoted replica, and a majority of the others
+is enough. Spin finds no violation when the disk that goes back is an old voter's (7.7 million states) or the newcomer's (9.3 million), and still refutes `HALF`.
+That also ended the reason for letting a removed, silent voter go first, so there is one order for all. The change also showed that `status` hid a replaced voter, and so called a shard of four voters whole.

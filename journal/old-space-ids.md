@@ -24,11 +24,13 @@ The setting keeps the first ID and the latest 31. A drop that carries the name i
 ## Late copies
 
 A node repeats its request to the catalog every 200 ms, also through a neighbour. With its direct link slowed by 4 s, the first copies arrived after
-the command had ended: a dropped space was made again, and a revoked token became valid. Remembering answered requests would not outlast a change of leader.
-Each copy already carries its sender's version of the catalog, so the leader drops those older than the last change to that name, or than its own term.
+the command had ended: a dropped space was made again, and a revoked token became valid.
 
-One step earlier, a client that loses its node sends its create to another, and the first node may still run it. The simulation showed that making a new
-space after a drop. It needs request IDs in the catalog, and is not fixed.
+| Option | Verdict |
+|---|---|
+| Drop a copy whose sender's catalog is older than the last change to that name | Built first. The simulation then found a client that had sent its create to two nodes, of which the first caught up and ran it after the drop. |
+| Compare the request's stamp with the time of the drop | An answer would depend on a clock. |
+| Keep the IDs of the latest requests in the catalog | Chosen. It covers both cases, and outlasts a change of leader. It needs version 2. |
 
 ## The other caches
 

@@ -13,6 +13,7 @@
  * earlier term, and no replica that lacks one could be elected.
  *
  * Sizes:  terms up to T (2), and C (2) changes in each log. Those in the bit set RUNNERS (all) run.
+ *         LEARNER (3) may be 0, so that the disk that goes back is the promoted replica's.
  *         EMPTY restores only the first disk, and not a backup from any moment.
  *         SHRINK also removes a replica outside RUNNERS from three voters. A cluster
  *         does that only to a node that is gone for good, so it is one bad disk more than is
@@ -33,6 +34,9 @@
 #endif
 #ifndef RUNNERS
 #define RUNNERS 15
+#endif
+#ifndef LEARNER
+#define LEARNER 3
 #endif
 #define ENTRIES (T * (C + 1))
 
@@ -117,7 +121,7 @@ inline last_change(l) {
 
 /* What replica c does by itself. */
 #define OWN(c) REMOVE(1, c) REMOVE(2, c) \
-  :: d_step { SETTLED(c) && !(VOTERS(c) & BIT(3)) -> propose(c, BIT(3), 0) } \
+  :: d_step { SETTLED(c) && !(VOTERS(c) & BIT(LEARNER)) -> propose(c, BIT(LEARNER), 0) } \
   :: d_step { (RUNNERS & VOTES(c)) && TAKES_PART(c) && term[c] < T && log[c] >= FLOOR(c) -> run_for_leader(c) } \
   :: d_step { role[c] == CANDIDATE && MAJORITY(held[c], c) -> win(c) } \
   :: d_step { role[c] == LEADER && MAJORITY(held[c], c) -> commit(c) }
@@ -214,7 +218,7 @@ inline note_changes(i) {
 inline answer(i) {
   raise(i, fence);
   answered = answered | BIT(i); heardTerm = MAX(heardTerm, term[i]);
-  floor = (i == 3 && !VOTES(i) -> MAX(floor, LEARNERS_FLOOR) : MAX(floor, log[i]));
+  floor = (i == LEARNER && !VOTES(i) -> MAX(floor, LEARNERS_FLOOR) : MAX(floor, log[i]));
 #ifndef OLD_MEMBERS
   newest = MAX(newest, known[i]);
 #endif
@@ -239,6 +243,9 @@ inline start_round(t) {
 #define ENOUGH(m) (COUNT(voters[m]) / 2 + 1)
 #endif
 
+/* Four voters can only have come from the promotion. A majority of the three before it will do. */
+#define ENOUGH_BEFORE(m) (voters[m] == 15 && COUNT(answered & ~BIT(LEARNER)) >= 2)
+
 inline decide() {
   enough = true;
 #ifdef NO_FENCE
@@ -248,8 +255,9 @@ inline decide() {
 #endif
   for (k : 0 .. ENTRIES - 1) {
     if
-    :: (k == newest || FOLLOWS_NEWEST(k)) && (voters[k] & ~answered) != BIT(0) ->
-       enough = enough && COUNT(voters[k] & answered) >= ENOUGH(k); needsFence = true
+    :: (k == newest || FOLLOWS_NEWEST(k)) && (voters[k] & ~answered & ~BIT(0)) != 0 ->
+       enough = enough && (COUNT(voters[k] & answered) >= ENOUGH(k) || ENOUGH_BEFORE(k));
+       needsFence = needsFence || (voters[k] & BIT(0))
     :: else
     fi
   }
@@ -270,7 +278,7 @@ inline decide() {
 #define REPLICA(i) OWN(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2) HEAR(i, 3)
 
 active proctype group() {
-  voters[0] = 7;
+  voters[0] = 15 & ~BIT(LEARNER);
   do
   REPLICA(0) REPLICA(1) REPLICA(2) REPLICA(3) ANSWER(1) ANSWER(2) ANSWER(3)
 #ifndef EMPTY

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 const (
@@ -140,7 +141,7 @@ func (c *Cluster) finishAsks() {
 }
 
 // Admin runs a command of package admin, other than ListBags. Errors are *errcode.Error.
-// DropSpace and EmptySpace change the catalog only.
+// DropSpace and EmptySpace change the catalog only. The body's key "request" is a catalog.Change.Request.
 func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err error)) {
 	reply := func(value any, err error) {
 		if err != nil {
@@ -174,6 +175,11 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 			reply(nil, err)
 			return
 		}
+		if !change.GoesByName() || c.version() < wire.Version2 {
+			change.Request = 0
+		} else if change.Request == 0 {
+			change.Request = c.env.Random()
+		}
 		c.startAsk(change, func(space catalog.Space, err error) {
 			if space.ID == 0 {
 				reply(struct{}{}, err)
@@ -199,11 +205,12 @@ func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) 
 		admin.Space
 		admin.Setting
 		admin.NodeRef
+		Request uint64 `json:"request"`
 	}
 	if err := json.Unmarshal(body, &fields); err != nil {
 		return nil, errcode.New(errcode.Invalid, "the body of %s is malformed: %v", command, err)
 	}
-	change := &catalog.Change{Kind: kind}
+	change := &catalog.Change{Kind: kind, Request: fields.Request}
 	switch kind {
 	case catalog.CreateSpace:
 		change.Space = &catalog.Space{Name: fields.Name, Keys: fields.Keys}

@@ -132,19 +132,12 @@ func TestFolderThatReturnsWhileItIsBeingReplacedGetsItsPlaceBack(t *testing.T) {
 				n.PowerOff()
 				old := n.Disk.Backup()
 				n.Disk.Wipe()
-				replaced := n.Self()
 				n.Start()
 				r.Run(stage)
-				successor := n.Self()
 				n.PowerOff()
 				n.Disk.Restore(old)
 				n.Start()
 				r.Run(5 * time.Second)
-				if r.bothVote(replaced, successor) { // One of four voters is gone and one has rebooted.
-					require.Contains(t, fmt.Sprint(r.status(n).Advice), "node vouch")
-					require.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
-					r.Run(5 * time.Second)
-				}
 				require.Len(t, r.whole(10*time.Second).Nodes, 3)
 				for shard := range uint32(6) {
 					require.EqualValues(t, 2, r.count(shard))

@@ -154,8 +154,7 @@ func TestLargeClusterFormsAndIdlesCheaply(t *testing.T) {
 	assert.Less(t, sent[nodes-1], uint64(600), "the catalog's leader")
 }
 
-// Beside a dead voter the new one would be the fourth, and after a reboot two sound ones
-// could not vouch for it.
+// Beside a dead voter the new one is the fourth, and after a reboot only two sound ones can vouch for it.
 func TestDeadNodeIsRemovedThoughItsSuccessorRebootsAtAnyStage(t *testing.T) {
 	for stage := time.Duration(0); stage < 600*time.Millisecond; stage += 15 * time.Millisecond {
 		t.Run(stage.String(), func(t *testing.T) {

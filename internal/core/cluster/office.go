@@ -30,7 +30,6 @@ type office struct {
 
 	// queued wait for proposed, the one entry in flight.
 	queued, proposed []petition
-	overtaking       overtaking
 	joining          map[uint64]bool
 	reads            []read
 	ticket           uint64
@@ -89,8 +88,7 @@ type groupReport struct {
 func newOffice(k *keeper, term uint64) *office {
 	return &office{
 		c: k.c, keeper: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
-		overtaking: overtaking{changedAt: map[changedName]uint64{}, floor: k.c.state.Version},
-		members:    map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
+		members: map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
 	}
 }
 
@@ -253,7 +251,7 @@ func (o *office) flush() {
 // propose offers the next entry. No other is in flight, so the entry is applied to the node's own copy.
 func (o *office) propose() {
 	state := o.c.state
-	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) || o.overtaking.overtook(&p) })
+	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) })
 	if len(o.queued) == 0 {
 		return
 	}
@@ -263,7 +261,6 @@ func (o *office) propose() {
 		changes = append(changes, p.change)
 	}
 	if changes = append(changes, state.LineageChanges(&changes[0])...); o.keeper.propose(changes) {
-		o.overtaking.note(state, changes)
 		o.proposed, o.queued = o.queued[:count:count], o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}

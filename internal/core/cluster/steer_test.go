@@ -131,21 +131,6 @@ func TestADrainEndsOnlyOnceTheNewMembershipIsOnDisk(t *testing.T) {
 	r.within(5*time.Second, "it is drained", func() bool { return r.holding(r.leaving) == 0 })
 }
 
-// bothVote reports whether some group has stopped in the middle of passing a vote from a to b.
-func (r *rig) bothVote(a, b cluster.NodeID) bool {
-	for _, n := range r.running() {
-		for group := range n.View().Shards + 1 {
-			status, _ := n.Replica(group)
-			first, hasFirst := status.On(a)
-			second, hasSecond := status.On(b)
-			if status.Leader == 0 && hasFirst && hasSecond && !first.Learner && !second.Learner {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // The moved node is silent throughout, and the disk that is lost is the only one.
 func TestAShardOutlivesALostDiskAtAnyStageOfReplacingAMovedNode(t *testing.T) {
 	for stage := time.Duration(0); stage < 600*time.Millisecond; stage += 15 * time.Millisecond {

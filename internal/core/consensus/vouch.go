@@ -19,6 +19,8 @@ import (
 // It needs a sound disk's answer from every majority that it was part of. So either all
 // other voters answer, which is how a whole cluster returns after a power cut, or a majority
 // that are not in doubt themselves. Half would not do: it misses what the membership before committed.
+// But after a promotion, a majority of the voters before it does, since that meets every majority of
+// both. So a move survives the loss of the old or the new voter together with the other's reboot.
 //
 // Whoever holds a forgotten promise may still be completing its majority, after the rest
 // have answered. Its own answer covers that, unless it is silent, has been removed, or has
@@ -259,7 +261,8 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	r := v.r
 	voters, silent := membership.voters(), membership.countVoters(v.silent)
 	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
-	enough = silent == 0 || sound > voters/2
+	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && m.ID != membership.Promoted })
+	enough = silent == 0 || sound > voters/2 || membership.Promoted != 0 && soundBefore > (voters-1)/2
 	switch {
 	case !membership.votes(r.id):
 		return enough, false

@@ -28,7 +28,7 @@ func (t *task) administer() {
 }
 
 func (t *task) askCatalog() {
-	t.ask(t.Name, t.Body, func(body []byte, err error) {
+	t.ask(t.Name, t.identifiedBody(), func(body []byte, err error) {
 		if err != nil {
 			t.fail(err)
 		} else {

@@ -68,6 +68,8 @@ const (
 	KeyNameBytes = 256      // the first field that a space's key applies to
 	SettingBytes = 64 << 10 // one setting, such as a token's record
 	CatalogBytes = 4 << 20  // all spaces and settings together
+	// CatalogRequests is how many creates and changes of settings are remembered, so that each runs once.
+	CatalogRequests = 8192
 )
 
 // HTTP.

@@ -12,13 +12,11 @@ import (
 )
 
 // raceSpaces empties a space through one node, and meanwhile or afterwards looks its name up and
-// drops it through another. Only a new space may have the name from then on: a client that lost its
-// node has sent its create twice, and the first copy may still run.
+// drops it through another. The name must be free from then on.
 func (s *simulation) raceSpaces(t *world.Task, c *client) {
 	space, emptied := c.createSpace(t, admin.Space{Name: s.newName()}), false
-	var heir admin.Space
 	s.Spawn(func(t *world.Task) {
-		_ = json.Unmarshal(c.admin(t, admin.EmptySpace, space), &heir) // an empty that came second names none
+		c.admin(t, admin.EmptySpace, space)
 		emptied = true
 	})
 	t.Sleep(0, world.Pick(s.World, time.Millisecond, 20*time.Millisecond, time.Second))
@@ -26,10 +24,8 @@ func (s *simulation) raceSpaces(t *world.Task, c *client) {
 	if found := dropper.do(t, wire.Request{Op: wire.OpSpace, Name: space.Name}); found.Code == "" {
 		s.require(!wasEmptied || found.Space != space.ID, "a name was resolved to a retired ID", func() string { return space.Name })
 		dropper.admin(t, admin.DropSpace, admin.Space{ID: found.Space})
-		listed, exists := c.findSpace(t, space.Name)
-		t.Await(forever, func() bool { return emptied })
-		s.Logf("the space %+v became %+v, and after its drop the name is %+v", space, heir, listed)
-		s.require(!exists || listed.ID != space.ID && listed.ID != heir.ID, "a space is listed after its drop", func() string { return space.Name })
+		_, listed := c.findSpace(t, space.Name)
+		s.require(!listed, "a space is listed after its drop", func() string { return space.Name })
 		s.counts["drops that raced an empty"]++
 	} else if errcode.Code(found.Code).Refusal() {
 		s.unexpected("a lookup of a space", found)

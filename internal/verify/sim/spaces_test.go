@@ -92,3 +92,24 @@ func TestANameIsResolvedWhileTheCatalogIsDown(t *testing.T) {
 		}
 	})
 }
+
+// The first node holds the create until it is healed, long after the client has got it through another.
+func TestACreateThatWasSentToTwoNodesRunsOnce(t *testing.T) {
+	onCluster(t, 3, 1, func(s *simulation, task *world.Task) {
+		body, _ := json.Marshal(admin.Space{Name: "x"}) // plain data
+		create := wire.Request{Op: wire.OpAdmin, Name: admin.CreateSpace, Body: body}
+		first := s.newClientAt(s.servers[3])
+		second := &client{s: s, id: first.id, only: s.servers[0]}
+		second.watch()
+		heal := s.Net.Isolate(s.servers[3].Machine)
+		held := first.start(create, forever)
+		second.must(task, create)
+		space, _ := second.findSpace(task, "x")
+		second.admin(task, admin.DropSpace, space)
+		heal()
+		held.wait(task)
+		if again, exists := second.findSpace(task, "x"); exists {
+			s.Failf("%+v was dropped, and came back as %+v", space, again)
+		}
+	})
+}

@@ -21,11 +21,13 @@ type Result struct {
 func (s *State) Apply(changes []Change) (*State, []Result) {
 	next := *s
 	next.Version++
+	next.Requests = slices.Clip(s.Requests)
 	next.Members, next.Groups = slices.Clone(s.Members), slices.Clone(s.Groups)
 	results := make([]Result, len(changes))
 	for i := range changes {
-		results[i] = next.apply(&changes[i])
+		results[i] = next.applyOnce(&changes[i])
 	}
+	next.Requests = slices.Clip(next.Requests[max(0, len(next.Requests)-limits.CatalogRequests):])
 	next.forgetDeparted()
 	return &next, results
 }

@@ -10,8 +10,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -37,13 +37,17 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Setting == nil {
+	if z.Request == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.ClusterVersion == 0 {
+	if z.Setting == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -116,6 +120,11 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "r"
+			o = append(o, 0xa1, 0x72)
+			o = msgp.AppendUint64(o, z.Request)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "setting"
 			o = append(o, 0xa7, 0x73, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67)
 			if z.Setting == nil {
@@ -130,7 +139,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Setting.Value)
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -292,6 +301,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "r":
+			z.Request, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Request")
+				return
+			}
 		case "setting":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -376,7 +391,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Space.Msgsize()
 	}
-	s += 8
+	s += 2 + msgp.Uint64Size + 8
 	if z.Setting == nil {
 		s += msgp.NilSize
 	} else {
@@ -1059,12 +1074,16 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Requests == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1142,6 +1161,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ClusterVersion"
 			o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "Requests"
+			o = append(o, 0xa8, 0x52, 0x65, 0x71, 0x75, 0x65, 0x73, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
+			for za0006 := range z.Requests {
+				o = msgp.AppendUint64(o, z.Requests[za0006])
+			}
 		}
 	}
 	return
@@ -1325,6 +1352,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "Requests":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Requests")
+				return
+			}
+			if cap(z.Requests) >= int(zb0008) {
+				z.Requests = (z.Requests)[:zb0008]
+			} else {
+				z.Requests = make([]uint64, zb0008)
+			}
+			for za0006 := range z.Requests {
+				z.Requests[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Requests", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1359,6 +1405,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size))
 	return
 }

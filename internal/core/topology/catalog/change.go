@@ -38,7 +38,9 @@ type Change struct {
 	Settled *Configuration `msg:"s,omitempty"`
 	Voters  []uint64       `msg:"v,omitempty"`
 	Space   *Space         `msg:"space,omitempty"`
-	Setting *Setting       `msg:"setting,omitempty"`
+	// Request, unless it is zero, makes a change that goes by a name take effect once. It needs version 2.
+	Request uint64   `msg:"r,omitempty"`
+	Setting *Setting `msg:"setting,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

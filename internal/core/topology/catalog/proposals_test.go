@@ -1,20 +1,39 @@
-package catalog_test
+package catalog
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
 func TestAPlanFromBeforeADrainGivesTheNodeNothing(t *testing.T) {
-	members := []catalog.Member{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}, {ID: 4, Addr: "d:1"}}
-	before := catalog.New(1, members, [][]uint64{{1, 2}, {1, 3}})
-	after, _ := before.Apply([]catalog.Change{{Kind: catalog.Drain, Member: &catalog.Member{ID: 3}}})
-	gives := &catalog.Change{Kind: catalog.Retarget, Group: 0, Voters: []uint64{1, 3}}
-	keeps := &catalog.Change{Kind: catalog.Retarget, Group: 1, Voters: []uint64{4, 3}}
+	members := []Member{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}, {ID: 4, Addr: "d:1"}}
+	before := New(1, members, [][]uint64{{1, 2}, {1, 3}})
+	after, _ := before.Apply([]Change{{Kind: Drain, Member: &Member{ID: 3}}})
+	gives := &Change{Kind: Retarget, Group: 0, Voters: []uint64{1, 3}}
+	keeps := &Change{Kind: Retarget, Group: 1, Voters: []uint64{4, 3}}
 	assert.False(t, before.Outdates(gives))
 	assert.True(t, after.Outdates(gives))
 	assert.False(t, after.Outdates(keeps))
+}
+
+func TestARepeatedRequestChangesNothingAndEndsAsTheFirstDid(t *testing.T) {
+	state := New(1, []Member{{ID: 1}}, [][]uint64{{1}, {1}})
+	apply := func(c Change) Result {
+		next, results := state.Apply([]Change{c})
+		state = next
+		return results[0]
+	}
+	create := Change{Kind: CreateSpace, Space: &Space{Name: "x"}, Request: 10}
+	clash := Change{Kind: CreateSpace, Space: &Space{Name: "x", Keys: map[string]int{"job": 1}}, Request: 20}
+	made, refused := apply(create), apply(clash)
+	assert.Equal(t, made, apply(create))
+	assert.Equal(t, refused, apply(clash))
+
+	apply(Change{Kind: DropSpace, Space: &made.Space})
+	assert.Nil(t, apply(create).Err)
+	assert.NotNil(t, apply(clash).Err)
+	assert.Len(t, state.Spaces, 1)
+	create.Request = 30
+	assert.NotZero(t, apply(create).Space.ID)
 }

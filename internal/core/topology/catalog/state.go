@@ -115,6 +115,8 @@ type State struct {
 	Settings  []Setting // by key
 	// ClusterVersion is one that every member can follow. Zero stands for 1.
 	ClusterVersion uint32 `msg:",omitempty"`
+	// Requests are the records of the latest changes that had a Request, oldest first. They need version 2.
+	Requests []uint64 `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
@@ -63,17 +62,15 @@ func (d *drops) round() {
 		}
 	}
 	var rival sync.WaitGroup
-	var heir shardline.SpaceInfo
 	if !emptying && oneIn(2) {
 		other := pick(d.plain).in(c.space)
 		rival.Go(func() {
-			other.insist("empty space", c.space, func(ctx context.Context) (any, error) { return nil, other.Admin(ctx, admin.EmptySpace, space, &heir) })
+			other.insist("empty space", c.space, unlessGone(func(ctx context.Context) (any, error) { return nil, other.EmptySpace(ctx, c.space) }))
 		})
 	}
 	c.insist(op, c.space, unlessGone(send))
 	rival.Wait()
-	// This goes by IDs, because a late copy of the create may make a new space of that name.
-	if !emptying && len(d.stillListed([]shardline.SpaceInfo{space, heir})) > 0 {
+	if !emptying && slices.ContainsFunc(d.list(), func(s shardline.SpaceInfo) bool { return s.Name == c.space }) {
 		d.Violate(verdict.Linearizable, "the space %s is listed after it was dropped", c.space)
 	}
 	reader, anyTuple := d.anyGateway([]*client{c}), shardline.Pattern{shardline.Int}
@@ -125,13 +122,17 @@ func (d *drops) count(c *client) int {
 	return int(counts.Waiting)
 }
 
-func (d *drops) stillListed(spaces []shardline.SpaceInfo) []shardline.SpaceInfo {
+func (d *drops) list() (listed []shardline.SpaceInfo) {
 	c := pick(d.plain)
-	var listed []shardline.SpaceInfo
 	c.insist("list spaces", nil, func(ctx context.Context) (_ any, err error) {
 		listed, err = c.Spaces(ctx)
 		return len(listed), err
 	})
+	return listed
+}
+
+func (d *drops) stillListed(spaces []shardline.SpaceInfo) []shardline.SpaceInfo {
+	listed := d.list()
 	return slices.DeleteFunc(spaces, func(s shardline.SpaceInfo) bool {
 		return !slices.ContainsFunc(listed, func(other shardline.SpaceInfo) bool { return other.ID == s.ID })
 	})

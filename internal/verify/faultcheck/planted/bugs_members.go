@@ -21,7 +21,7 @@ var memberBugs = []Bug{
 	{
 		// With a node to spare, the replicas would be rebuilt there.
 		Name:   "moved-voter-dropped-before-the-copy",
-		edits:  []edit{{"internal/core/cluster/steer.go", "	case replaced:\n", "	case replaced:\n		return true\n"}},
+		edits:  []edit{{"internal/core/cluster/steer.go", "	case abandoned: //", "	case abandoned:\n		return true //"}},
 		faults: "usurp", flags: []string{"--nodes=3"}, breaks: copySpent,
 	},
 }

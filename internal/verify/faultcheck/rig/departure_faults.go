@@ -2,12 +2,10 @@ package rig
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -115,24 +113,6 @@ func usurp(r *Rig, nodes []*Node) {
 	}
 	r.Mend()
 	r.remove(asked, empty, byAddr(empty), func() {})
-}
-
-// vouchIfAdvised is the operator of n, whose folder is back from a replacement. If n rebooted while both it
-// and its vanished successor had a vote, two sound replicas of four cannot vouch for it.
-func (r *Rig) vouchIfAdvised(n *Node) {
-	const patience = 2 * time.Second
-	r.undo()
-	began := r.Now()
-	r.await("the cluster to be whole", func() error {
-		status, _ := n.Status() // whole reports a failure
-		if strings.Contains(strings.Join(status.Advice, " "), "node vouch") {
-			if r.stalls.Disturb(); r.Now()-began > patience {
-				r.Add("returned folders vouched for", 1)
-				return errors.Join(errors.New("it waited to be vouched for"), n.Admin(admin.VouchNode, nil))
-			}
-		}
-		return r.whole(n)
-	})
 }
 
 func (r *Rig) requireAllVoters(asked *Node) {

@@ -98,7 +98,6 @@ func folderReturns(r *Rig, nodes []*Node) {
 		n.ReplaceFolder(own)
 		r.Logf("%v has its folder back after %v", n, away)
 	})
-	r.vouchIfAdvised(nodes[0])
 }
 
 // twoDisks rolls back two disks at once, or rolls back one and empties another.
