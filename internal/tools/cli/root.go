@@ -69,7 +69,7 @@ func noAnswer(err error) bool {
 
 // stoppedPartway keeps a command that changed something from exiting as refused.
 func stoppedPartway(err error, advice string) error {
-	if err = fmt.Errorf("%w\n%s", err, advice); noAnswer(err) {
+	if err = fmt.Errorf("stopped partway; the last step: %w\n%s", err, advice); noAnswer(err) {
 		return err
 	}
 	return exitError{exitFailed, err}

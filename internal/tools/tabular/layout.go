@@ -3,6 +3,7 @@ package tabular
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 )
@@ -115,6 +116,17 @@ func findDelimiter(s sample, format Format) byte {
 	return best
 }
 
+// mayBeCommas reports whether commas split the rows as evenly as semicolons do, into more
+// cells, and some of those commas stand in no number.
+func mayBeCommas(s sample) bool {
+	semicolons := sampleRecords(s, ';')
+	width, count := commonWidth(semicolons)
+	commaWidth, commaCount := commonWidth(sampleRecords(s, ','))
+	return commaCount == count && commaWidth > width && slices.ContainsFunc(semicolons, func(row sampled) bool {
+		return row.quoted == 0 && slices.ContainsFunc(row.cells, func(text string) bool { return strings.Contains(text, ",") && !isValue(text) })
+	})
+}
+
 func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	o := &t.options
 	if first, _ := s.lines().next(); s.skip == 0 && len(first) == len("sep=;") && bytes.EqualFold(first[:4], []byte("sep=")) {
@@ -122,6 +134,9 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	}
 	if o.Delimiter == 0 {
 		o.Delimiter = findDelimiter(s, o.Format)
+		if o.Delimiter == ';' && mayBeCommas(s) {
+			return nil, errors.New("cannot tell whether commas or semicolons split the cells; give --delimiter")
+		}
 	}
 	d := &delimitedRows{records: records{lines: lines, delimiter: o.Delimiter}, minWidth: 1, maxWidth: headBytes, notes: o.Notes}
 	rows := withoutComments(sampleRecords(s, o.Delimiter))

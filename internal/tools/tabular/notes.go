@@ -103,13 +103,13 @@ func (f *noteFilter) isNote(cells []cell) bool {
 	if len(cells) > 1 && len(first) <= len(longestSummary+":") && len(first) > 2 && first[0] > '9' && isSummary(first) {
 		return f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 })
 	}
+	if f.lacksIDAndMolecule(cells) {
+		return true
+	}
 	if !f.leading && !f.mayBeNote(cells) {
 		return false
 	}
 	row := sampledRow(cells, 0)
-	if f.isBareSum(row) {
-		return true
-	}
 	count, _ := row.filled()
 	label := false
 	for i, traits := range f.traits {
@@ -131,10 +131,10 @@ func (f *noteFilter) isNote(cells []cell) bool {
 	return seen.overValues > 0 && seen.alike+seen.values == 0
 }
 
-// isBareSum reports whether a row of a table that starts with numbers, and has molecules, lacks both.
-func (f *noteFilter) isBareSum(row sampled) bool {
-	return f.molecules > 0 && f.traits[0].holds != nil && row.cell(0) == "" &&
-		!slices.ContainsFunc(row.cells, func(text string) bool { return text != "" && !isValue(text) })
+// lacksIDAndMolecule reports whether a row has neither, in a table that starts with a number and has molecules.
+func (f *noteFilter) lacksIDAndMolecule(cells []cell) bool {
+	return f.molecules > 0 && f.molecules < len(cells) && len(cells[f.molecules].text) == 0 &&
+		f.traits[0].holds != nil && !f.traits[0].holds(string(cells[0].text))
 }
 
 // mayBeNote is a quick test that nearly every row of data fails.

@@ -219,6 +219,8 @@ func TestBrokenFilesAreRefusedWithCauseAndLine(t *testing.T) {
 		{file: "{\\rtf1\\ansi\nCCO\\\n}\n", cause: "an RTF document"},
 		{file: clean + "Grand Total,,1102.17\n", cause: "line 4: \"Grand Total, , 1102.17\" looks like a note"},
 		{file: clean + ",,1102.17\n", cause: "line 4: \", , 1102.17\" looks like a note"},
+		{file: clean + "SD,,714.2\n", cause: "line 4: \"SD, , 714.2\" looks like a note"},
+		{file: "1,CCO,ethanol;alcohol\n2,CCC,propane;gas\n", cause: "give --delimiter"},
 		{file: "0,1\nCCO,Z1\nCCN,Z2\n", cause: "line 1: cannot tell whether"},
 		{file: "CCO Z1\nsmiles zinc_id\nCCN Z2\n", cause: "line 2: \"smiles, zinc_id\" looks like a note"},
 		{file: "smiles,0,1\nCCO,0.5,0.25\n", cause: "line 1: cannot tell whether"},
