@@ -95,7 +95,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag).Tail {
 			return true
 		}
-	case p.Spans[0].First+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
+	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
 		return true
 	}
 	return c.isNamed() || len(c.Sightings) > 0 || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)

@@ -2,6 +2,8 @@ package leader_test
 
 import (
 	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // model is a naive tuple space of (tag, key, serial) tuples, with claims and named requests.
@@ -9,6 +11,10 @@ type model struct {
 	waiting, parked []job
 	claims          map[uint64]job
 	answers         map[string][]item
+	// ranks is set from version 2 on, when jobs that come back are served first.
+	ranks bool
+	// far is what was sent to the other shard.
+	far []item
 }
 
 type item struct {
@@ -19,6 +25,7 @@ type item struct {
 type job struct {
 	item
 	failures uint32
+	returned bool
 }
 
 // query matches one tag, and one key unless that is negative.
@@ -67,22 +74,38 @@ func takeFrom(jobs *[]job, q query, most int) (taken []job) {
 	return taken
 }
 
-func (m *model) take(q query, most int) []item { return matching(takeFrom(&m.waiting, q, most), q) }
+func (m *model) take(q query, most int) []item { return matching(m.serve(q, most), q) }
+
+// serve takes the returned jobs before the others.
+func (m *model) serve(q query, most int) (taken []job) {
+	m.waiting = slices.DeleteFunc(m.waiting, func(j job) bool {
+		if len(taken) == most || !q.matches(j) || !j.returned {
+			return false
+		}
+		taken = append(taken, j)
+		return true
+	})
+	return append(taken, takeFrom(&m.waiting, q, most-len(taken))...)
+}
 
 func (m *model) claim(q query, secret uint64) []item {
-	taken := takeFrom(&m.waiting, q, 1)
+	taken := m.serve(q, 1)
 	for _, j := range taken {
 		m.claims[secret] = j
 	}
 	return matching(taken, q)
 }
 
-// end ends a claim, and hands its job back with that many more failures unless it is negative.
-func (m *model) end(secret uint64, failures int) (held bool) {
+// end ends a claim, and hands its job back unless it is finished.
+func (m *model) end(secret uint64, ending wire.Ending) (held bool) {
 	j, held := m.claims[secret]
 	delete(m.claims, secret)
-	switch j.failures += uint32(max(failures, 0)); {
-	case !held || failures < 0:
+	j.returned = m.ranks && ending != wire.EndRelease
+	if ending == wire.EndFail {
+		j.failures++
+	}
+	switch {
+	case !held || ending == wire.EndFinish:
 	case j.failures >= modelTries:
 		m.parked = append(m.parked, j)
 	default:
@@ -100,8 +123,8 @@ func (m *model) requeue(q query) int {
 // add raises the serial of the oldest match, or of a new tuple.
 func (m *model) add(q query, amount int64) []item {
 	next := item{q.tag, q.key, 0}
-	for _, old := range m.take(q, 1) {
-		next = old
+	for _, old := range takeFrom(&m.waiting, q, 1) {
+		next = old.item
 	}
 	next.serial += amount
 	m.out(next)

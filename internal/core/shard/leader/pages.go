@@ -43,7 +43,7 @@ func (l *leader) newPager(c *call, from []byte) *pager {
 	}
 	cursor, _ := command.ReadCursor(from)
 	p.query = newQuery(c.Space, cursor.Area, c.Pattern)
-	p.at, p.until = lead{store.NewBagKey(c.Space, cursor.Area, cursor.Signature), cursor.From}, cursor.Until
+	p.at, p.until = lead{bag: store.NewBagKey(c.Space, cursor.Area, cursor.Signature), from: cursor.From}, cursor.Until
 	return p
 }
 
@@ -160,7 +160,7 @@ func (l *leader) scan(c *call, scan *command.Scan) {
 			at := p.at
 			for _, span := range p.nextSpans(int(uint64(scan.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
 				if page.Count == 0 {
-					first = lead{at.bag, cmp.Or(at.from, span.First)}
+					first = lead{bag: at.bag, from: cmp.Or(at.from, span.First)}
 				}
 				l.machine.Copy(at.bag, span, &page)
 			}

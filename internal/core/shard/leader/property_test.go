@@ -11,15 +11,21 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts.
+// TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts,
+// before and after the log reaches version 2.
 func TestAShardBehavesLikeTheModel(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p := &property{rig: newRig(t, seed), model: &model{claims: map[uint64]job{}, answers: map[string][]item{}}}
-			for range 2500 {
+			for step := range 2500 {
+				if step == 500*int(seed%6) {
+					p.startCampaign(0, 0)
+					p.model.ranks = true
+				}
 				p.step()
 			}
+			require.Equal(t, p.model.far, p.far.items)
 		})
 	}
 }
@@ -30,6 +36,8 @@ type property struct {
 	serial  int64
 	secrets []uint64
 	retries []func()
+	// merged are the requests of the last merged Settle, which the next one repeats.
+	merged []settlement
 }
 
 func (p *property) query(anyKey bool) query {
@@ -81,7 +89,11 @@ func (p *property) step() {
 			return m.claim(q, a.Outcome.Secret)
 		})
 	case 8, 9, 10:
-		p.endClaim()
+		if m.ranks && p.random.IntN(2) == 0 {
+			p.endClaims()
+		} else {
+			p.endClaim()
+		}
 	case 11:
 		q = p.query(false)
 		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(3), Initial: encode(q.tag, q.key, 0)}
@@ -112,22 +124,65 @@ func (p *property) endClaim() {
 	if len(p.secrets) == 0 {
 		return
 	}
-	secret := p.secrets[len(p.secrets)-1-p.random.IntN(min(len(p.secrets), 6))]
-	failures := p.random.IntN(3) - 1
-	c := settleOne([]wire.Ending{wire.EndFinish, wire.EndRelease, wire.EndFail}[failures+1], secret)
+	secret, ending := p.recentClaim(), []wire.Ending{wire.EndFinish, wire.EndRelease, wire.EndFail}[p.random.IntN(3)]
+	c := settleOne(ending, secret)
 	var results []item
-	if c.Groups[0].Ending == wire.EndFinish {
+	if ending == wire.EndFinish {
 		results = p.items()
 		c.Parcels = parcels(results...)
 	}
 	p.change(c, func(a *command.Answer) []item {
-		held := p.model.end(secret, failures)
+		held := p.model.end(secret, ending)
 		require.Equal(p.t, held, a.Outcome.Status == command.Done)
 		if held {
 			p.model.out(results...)
 		}
 		return nil
 	})
+}
+
+func (p *property) recentClaim() uint64 {
+	return p.secrets[len(p.secrets)-1-p.random.IntN(min(len(p.secrets), 6))]
+}
+
+// endClaims sends one request of several groups, or several requests of one among older ones.
+func (p *property) endClaims() {
+	if len(p.secrets) == 0 {
+		return
+	}
+	var groups []group
+	var lost []uint32
+	var results []item
+	for i := range 1 + p.random.Uint32N(4) {
+		g := endOf(wire.Ending(1+p.random.IntN(4)), p.recentClaim())
+		if g.ending == wire.EndFinish {
+			g.near, g.far = p.items(), slices.Concat(p.items(), farResults(p.serial)[:p.random.IntN(20)])
+		}
+		if !p.model.end(g.claims[0], g.ending) {
+			lost = append(lost, i)
+		} else {
+			p.model.far = append(p.model.far, g.far...)
+			results = append(results, g.near...)
+		}
+		groups = append(groups, g)
+	}
+	p.model.out(results...)
+	if p.random.IntN(2) == 0 {
+		p.change(pack(nil, p.batch(0, groups...)), func(a *command.Answer) []item {
+			require.Equal(p.t, lost, a.Outcome.LostGroups)
+			return nil
+		})
+		return
+	}
+	var requests []settlement
+	for _, g := range groups {
+		requests = append(requests, settlement{p.newID(), []group{g}, 0, true})
+	}
+	answer := p.do(pack(nil, slices.Concat(requests, p.merged)...))
+	for i := range requests {
+		require.Equal(p.t, slices.Contains(lost, uint32(i)), answer.OutcomeOf(i).Status == command.Refused)
+	}
+	p.merged = requests
 }
 
 func (p *property) compareReads(q query) {

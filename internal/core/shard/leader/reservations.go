@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -35,15 +36,22 @@ type reservation struct {
 	bytes int
 	// tail is the bag's end when the tuples were found.
 	tail uint64
+	// fallback is where the next match can be, if these tuples are replaced before they are taken.
+	fallback uint64
 
 	token     uint64
 	offeredAt time.Duration
 	ended     bool
 }
 
+// reserved is what is set aside in one bag: spans, which are in order and do not overlap, and their tuples.
+type reserved struct {
+	spans  []command.Span
+	tuples int
+}
+
 type reservations struct {
-	// marks holds each bag's reserved spans, in order. They do not overlap.
-	marks map[store.BagKey][]command.Span
+	bags map[store.BagKey]reserved
 	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
 	offers map[uint64]*reservation
 	byAge  []*reservation
@@ -52,40 +60,49 @@ type reservations struct {
 }
 
 func newReservations() reservations {
-	return reservations{marks: map[store.BagKey][]command.Span{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{}}
+	return reservations{bags: map[store.BagKey]reserved{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{}}
 }
 
-// markAfter returns the index of the first mark that ends after seq.
-func markAfter(marks []command.Span, seq uint64) int {
-	if len(marks) == 0 || marks[len(marks)-1].End <= seq {
-		return len(marks)
+// spanAfter returns the index of the first span that ends after seq.
+func spanAfter(spans []command.Span, seq uint64) int {
+	if len(spans) == 0 || spans[len(spans)-1].End <= seq {
+		return len(spans)
 	}
-	if marks[0].End > seq {
+	if spans[0].End > seq {
 		return 0
 	}
-	i, _ := slices.BinarySearchFunc(marks, seq+1, func(mark command.Span, end uint64) int { return cmp.Compare(mark.End, end) })
+	i, _ := slices.BinarySearchFunc(spans, seq+1, func(span command.Span, end uint64) int { return cmp.Compare(span.End, end) })
 	return i
 }
 
 // reserve adds free matches of g's pattern to held, which may be nil, until it has
-// `want`. All come from one bag. It returns nil if there is still none.
+// `want`. All come from one bag, whose returned jobs go first. It returns nil if there is still none.
 func (l *leader) reserve(g *group, held *reservation, want int, budget *int) *reservation {
 	for held == nil || held.count < want && held.bytes < limits.BatchBytes {
 		at := g.free.current(&g.query, l.store, budget)
 		if at == nil || held != nil && at.bag != held.bag {
 			break
 		}
-		marks := l.reservations.marks[at.bag]
-		span, count, bytes, done := l.nextFree(g, at, marks, want-held.size(), limits.BatchBytes-held.weight(), budget)
+		from, until := &at.from, uint64(math.MaxUint64)
+		returned, isReturned := l.machine.NextReturned(at.bag, max(at.from, at.returnedFrom))
+		if isReturned {
+			at.returnedFrom = max(at.from, at.returnedFrom, returned.First)
+			from, until = &at.returnedFrom, returned.End
+		}
+		span, count, bytes, done := l.nextFree(g, at.bag, from, until, want-held.size(), limits.BatchBytes-held.weight(), budget)
 		if count > 0 {
 			if held == nil {
 				held = &reservation{group: g, bag: at.bag, tail: l.store.Bag(at.bag).Tail}
 				g.users++
 			}
+			if len(held.spans) == 0 {
+				held.fallback = at.from
+			}
 			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
-			l.reservations.marks[at.bag] = slices.Insert(marks, markAfter(marks, span.First), span)
+			others := l.reservations.bags[at.bag]
+			l.reservations.bags[at.bag] = reserved{slices.Insert(others.spans, spanAfter(others.spans, span.First), span), others.tuples + count}
 		}
-		if done {
+		if done && !isReturned {
 			g.free.dropCurrent()
 		}
 	}
@@ -106,45 +123,50 @@ func (r *reservation) weight() int {
 	return r.bytes
 }
 
-// nextFree moves `at` past the next span of unreserved matches and returns it. The
-// span may be empty. done says that the bag has no more.
-func (l *leader) nextFree(g *group, at *lead, marks []command.Span, maxCount, maxBytes int, budget *int) (
+// nextFree moves *from past the next span of unreserved matches before until, and returns it.
+// The span may be empty. done says that the bag has no more.
+func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64, maxCount, maxBytes int, budget *int) (
 	span command.Span, count, bytes int, done bool,
 ) {
+	spans := l.reservations.bags[bag].spans
 	if g.pattern.Selective() {
-		at.from, done = g.free.reader.Find(l.store, at.bag, g.pattern, at.from, budget, func(seq uint64, match []byte) bool {
-			if i := markAfter(marks, seq); i == len(marks) || marks[i].First > seq {
-				span, count, bytes = command.Span{First: seq, End: seq + 1}, 1, len(match)
+		var next uint64
+		*from, done = g.free.reader.Find(l.store, bag, g.pattern, *from, budget, func(seq uint64, match []byte) bool {
+			if i := spanAfter(spans, seq); seq >= until {
+				next = seq
+			} else if i == len(spans) || spans[i].First > seq {
+				span, count, bytes, next = command.Span{First: seq, End: seq + 1}, 1, len(match), seq+1
 			}
-			return count == 0
+			return next == 0
 		})
-		if count > 0 {
-			at.from, done = span.End, false
+		if next != 0 {
+			*from, done = next, false
 		}
 		return span, count, bytes, done
 	}
 	*budget--
-	if span.First, span.End, count, bytes = g.free.reader.Span(l.store, at.bag, at.from, maxCount, maxBytes); count == 0 {
+	maxCount = int(min(uint64(maxCount), until-*from))
+	if span.First, span.End, count, bytes = g.free.reader.Span(l.store, bag, *from, maxCount, maxBytes); count == 0 {
 		return span, 0, 0, !g.free.reader.Waiting()
 	}
-	i := markAfter(marks, span.First)
+	i := spanAfter(spans, span.First)
 	switch {
-	case i == len(marks) || marks[i].First >= span.End:
-	case marks[i].First <= span.First:
-		for at.from = marks[i].End; i+1 < len(marks) && marks[i+1].First == at.from; i++ {
-			at.from = marks[i+1].End
+	case i == len(spans) || spans[i].First >= span.End:
+	case spans[i].First <= span.First:
+		for *from = spans[i].End; i+1 < len(spans) && spans[i+1].First == *from; i++ {
+			*from = spans[i+1].End
 		}
 		return span, 0, 0, false
 	default:
-		// Each sequence number is at most one tuple, so this many stay short of the mark
+		// Each sequence number is at most one tuple, so this many stay short of the reserved span
 		// unless there are gaps, and then the first tuple alone does.
-		limit := marks[i].First
-		if _, span.End, count, bytes = l.store.Span(at.bag, span.First, int(limit-span.First), maxBytes); span.End > limit {
-			_, span.End, count, bytes = l.store.Span(at.bag, span.First, 1, maxBytes)
+		limit := spans[i].First
+		if _, span.End, count, bytes = l.store.Span(bag, span.First, int(limit-span.First), maxBytes); span.End > limit {
+			_, span.End, count, bytes = l.store.Span(bag, span.First, 1, maxBytes)
 		}
 		span.End = min(span.End, limit)
 	}
-	at.from = span.End
+	*from = span.End
 	return span, count, bytes, false
 }
 
@@ -154,18 +176,19 @@ func (l *leader) release(held *reservation) {
 		return
 	}
 	held.ended = true
-	marks := l.reservations.marks[held.bag]
+	others := l.reservations.bags[held.bag]
+	spans := others.spans
 	for _, span := range held.spans {
-		if i := markAfter(marks, span.First); i == 0 {
-			marks = marks[1:]
+		if i := spanAfter(spans, span.First); i == 0 {
+			spans = spans[1:]
 		} else {
-			marks = slices.Delete(marks, i, i+1)
+			spans = slices.Delete(spans, i, i+1)
 		}
 	}
-	if len(marks) == 0 {
-		delete(l.reservations.marks, held.bag)
+	if len(spans) == 0 {
+		delete(l.reservations.bags, held.bag)
 	} else {
-		l.reservations.marks[held.bag] = marks
+		l.reservations.bags[held.bag] = reserved{spans, others.tuples - held.count}
 	}
 	for _, span := range held.spans {
 		if left, count := l.store.Read(held.bag, span.First, span.End, nil); count > 0 {

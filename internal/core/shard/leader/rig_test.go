@@ -50,6 +50,7 @@ type rig struct {
 	// outvoted keeps read barriers from passing.
 	outvoted bool
 	seq      uint64
+	far      far
 }
 
 type background struct{ work, done func() }
@@ -96,6 +97,7 @@ func (r *rig) open() {
 	r.shard, err = r.engine.Shard(0)
 	require.NoError(r.t, err)
 	r.links = link.New(r, selfRouter{})
+	r.links.OpenDesk(farShard, &r.far)
 	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull })
 	r.replica = r.host.Open(0, r.shard, r)
 	for _, entry := range r.log {
@@ -111,6 +113,21 @@ func (r *rig) close() {
 
 func (r *rig) restart() {
 	r.close()
+	r.open()
+}
+
+// failOver replaces the leader just after it has proposed its calls, which may or may not commit.
+func (r *rig) failOver(committed bool) {
+	for r.links.Flush() {
+	}
+	r.host.Flush()
+	require.Greater(r.t, len(r.log), r.applied)
+	if !committed {
+		r.log = r.log[:r.applied]
+	}
+	r.applied = len(r.log)
+	r.runWork()
+	require.NoError(r.t, r.engine.Close())
 	r.open()
 }
 
@@ -259,8 +276,10 @@ func outOf(items ...item) command.Command {
 	return &command.Out{Parcel: parcels(items...)[0]}
 }
 
-func itemsOf(a *command.Answer) (items []item) {
-	for rest := a.Outcome.Tuples; len(rest) > 0; {
+func itemsOf(a *command.Answer) []item { return itemsIn(a.Outcome.Tuples) }
+
+func itemsIn(tuples []byte) (items []item) {
+	for rest := tuples; len(rest) > 0; {
 		var values []any
 		values, rest, _ = tuple.Decode(rest)
 		items = append(items, item{values[0].(string), values[1].(int64), values[2].(int64)})

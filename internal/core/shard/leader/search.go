@@ -59,6 +59,8 @@ type search struct {
 type lead struct {
 	bag  store.BagKey
 	from uint64
+	// returnedFrom is where the search among the bag's returned jobs goes on, if that is after from.
+	returnedFrom uint64
 }
 
 func (s *search) restart() { s.leads, s.walking, s.walked = s.leads[:0], true, "" }
@@ -68,7 +70,7 @@ func (s *search) exhausted() bool { return len(s.leads) == 0 && !s.walking }
 func (s *search) add(bag store.BagKey, from uint64) {
 	for i := range s.leads {
 		if known := &s.leads[i]; known.bag == bag {
-			known.from = min(known.from, from)
+			known.from, known.returnedFrom = min(known.from, from), min(known.returnedFrom, from)
 			return
 		}
 	}
@@ -77,7 +79,7 @@ func (s *search) add(bag store.BagKey, from uint64) {
 	case len(s.leads) == maxLeads:
 		s.restart()
 	default:
-		s.leads = append(s.leads, lead{bag, from})
+		s.leads = append(s.leads, lead{bag: bag, from: from})
 	}
 }
 

@@ -26,7 +26,9 @@ type Claim struct {
 	// Timer belongs to the leader. It is not replicated, and the machine ignores it.
 	Timer Timer
 	tally *uint64 // its bag's, in Machine.claimed
-	saved bool
+	// comebacks is how many times in a row the job has been served ahead of its bag.
+	comebacks uint8
+	saved     bool
 }
 
 // Timer is a leader's view of when a claim ends. The zero value has not started.
@@ -76,7 +78,15 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 		claim.Note = note
 		claim.Note.Index = 0
 	}
+	for _, some := range m.comebacks {
+		for i := some.first; i < some.end; i++ {
+			m.claims.get(haul.Secret + i).comebacks = some.times
+		}
+	}
 }
+
+// ClaimCount is how many claims are in force.
+func (m *Machine) ClaimCount() int { return m.claims.count }
 
 // Claimed is how many claims are in force from a bag.
 func (m *Machine) Claimed(bag store.BagKey) uint64 {
@@ -152,7 +162,7 @@ func (m *Machine) expire(charged, orphans []uint64) {
 		case claim == nil:
 		case claim.Lease.Shared: // any of the worker's jobs may have killed it
 			claim.Note.Losses++
-			m.handBack(claim, claim.Bag)
+			m.handBackAhead(claim)
 		default:
 			m.fail(claim, reason)
 		}
@@ -162,22 +172,22 @@ func (m *Machine) expire(charged, orphans []uint64) {
 // fail counts a failed try and reports whether that parked the job.
 func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
 	claim.Note.Failures++
-	claim.Note.Error = reason
-	bag := claim.Bag
-	if parked = claim.Note.Failures >= cmp.Or(claim.Lease.Tries, limits.DefaultTries); parked {
-		bag = inArea(bag, wire.Parked)
-	} else {
-		claim.Note.Error = "" // only a parked job's error is ever shown
+	if claim.Note.Failures >= cmp.Or(claim.Lease.Tries, limits.DefaultTries) {
+		claim.Note.Error = reason // only a parked job's error is ever shown
+		m.handBack(claim, inArea(claim.Bag, wire.Parked))
+		return true
 	}
-	m.handBack(claim, bag)
-	return parked
+	claim.Note.Error = ""
+	m.handBackAhead(claim)
+	return false
 }
 
-// handBack ends a claim and stores a new tuple with the same fields.
-func (m *Machine) handBack(claim *Claim, bag store.BagKey) {
+// handBack ends a claim, stores a new tuple with the same fields, and returns that tuple's number.
+func (m *Machine) handBack(claim *Claim, bag store.BagKey) uint64 {
 	m.removeClaim(claim)
 	seq := m.insert(bag, 1, claim.Tuple)
 	if claim.Note != (wire.Note{}) {
 		m.putNote(bag, seq, claim.Note)
 	}
+	return seq
 }

@@ -32,6 +32,7 @@ type Machine struct {
 	claimed  map[store.BagKey]*uint64
 	outboxes map[uint32]*outbox
 	marks    []mark // oldest first
+	returned returned
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
@@ -40,12 +41,14 @@ type Machine struct {
 	prefetched uint64
 	unbeaten   unbeaten
 	sightings  sightings
-	settling   settling
-	decoder    command.Decoder
-	opener     command.Opener
-	encoded    []byte
-	targets    map[string]*target
-	fields     []tuple.Field
+	// comebacks are those of the latest haul.
+	comebacks []comeback
+	settling  settling
+	decoder   command.Decoder
+	opener    command.Opener
+	encoded   []byte
+	targets   map[string]*target
+	fields    []tuple.Field
 }
 
 // Open loads a shard's state from s.
@@ -239,6 +242,7 @@ func (m *Machine) drop(space uint64) {
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
 	maps.DeleteFunc(m.ledger.noted, func(bucket noteBucket, _ uint64) bool { return bucket.space == space })
+	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }
 

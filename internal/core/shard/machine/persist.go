@@ -54,10 +54,11 @@ func (m *Machine) Save() {
 		}
 	}
 	record := ledgerRecord{
-		Version: m.ledger.version,
-		Floor:   m.ledger.floor,
-		Dropped: slices.Sorted(maps.Keys(m.ledger.dropped)),
-		Marks:   m.markRecords(),
+		Version:  m.ledger.version,
+		Floor:    m.ledger.floor,
+		Dropped:  slices.Sorted(maps.Keys(m.ledger.dropped)),
+		Marks:    m.markRecords(),
+		Returned: m.returned.records(),
 	}
 	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
 	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
@@ -81,7 +82,7 @@ func (m *Machine) Save() {
 
 func (m *Machine) saveClaim(claim *Claim) {
 	claim.saved = true
-	record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note}
+	record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note, claim.comebacks}
 	m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
 }
 
@@ -97,7 +98,7 @@ func (m *Machine) load() {
 		decode(value, &record)
 		m.addClaim(&Claim{
 			Secret: record.Secret, Bag: m.BagOf(record.Space, wire.Waiting, record.Tuple),
-			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, saved: true,
+			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, comebacks: record.Comebacks, saved: true,
 		})
 	})
 	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
@@ -124,6 +125,7 @@ func (m *Machine) loadLedger() {
 		noted:    map[noteBucket]uint64{},
 	}
 	m.loadMarks(record.Marks)
+	m.returned.load(record.Returned)
 	for _, noted := range record.Noted {
 		m.ledger.noted[noteBucket{noted.Space, noted.Hash}] = noted.Value
 	}

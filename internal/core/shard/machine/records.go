@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter noteCounter markRecord
+//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -31,11 +31,12 @@ type namedRecord struct {
 }
 
 type claimRecord struct {
-	Secret uint64     `msg:"k"`
-	Space  uint64     `msg:"s"`
-	Tuple  []byte     `msg:"t"`
-	Lease  wire.Lease `msg:"l"`
-	Note   wire.Note  `msg:"n"`
+	Secret    uint64     `msg:"k"`
+	Space     uint64     `msg:"s"`
+	Tuple     []byte     `msg:"t"`
+	Lease     wire.Lease `msg:"l"`
+	Note      wire.Note  `msg:"n"`
+	Comebacks uint8      `msg:"b,omitempty"`
 }
 
 // postedLetter is a letter in an outbox, with the jobs whose finishes posted it: their tuples end
@@ -48,15 +49,28 @@ type postedLetter struct {
 
 // ledgerRecord is a ledger, and where each outbox begins.
 type ledgerRecord struct {
-	Floor     uint64        `msg:"f"`
-	Dropped   []uint64      `msg:"x"`
-	Received  []counter     `msg:"r"`
-	Delivered []counter     `msg:"d"`
-	Finished  []bagCounter  `msg:"j"`
-	Noted     []noteCounter `msg:"n"`
-	Version   uint32        `msg:"v,omitempty"`
-	Removed   []bagCounter  `msg:"t,omitempty"`
-	Marks     []markRecord  `msg:"m,omitempty"`
+	Floor     uint64           `msg:"f"`
+	Dropped   []uint64         `msg:"x"`
+	Received  []counter        `msg:"r"`
+	Delivered []counter        `msg:"d"`
+	Finished  []bagCounter     `msg:"j"`
+	Noted     []noteCounter    `msg:"n"`
+	Version   uint32           `msg:"v,omitempty"`
+	Removed   []bagCounter     `msg:"t,omitempty"`
+	Marks     []markRecord     `msg:"m,omitempty"`
+	Returned  []returnedRecord `msg:"a,omitempty"`
+}
+
+// returnedRecord lists the jobs that are served before the rest of a bag.
+type returnedRecord struct {
+	Bag   string
+	Spans []returnedSpan
+}
+
+// returnedSpan is jobs with the numbers [First, End), which have each come back this many times in a row.
+type returnedSpan struct {
+	First, End uint64
+	Comebacks  uint8
 }
 
 type markRecord struct {

@@ -51,29 +51,47 @@ func (z bagCounter) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
-	// string "k"
-	o = append(o, 0x85, 0xa1, 0x6b)
-	o = msgp.AppendUint64(o, z.Secret)
-	// string "s"
-	o = append(o, 0xa1, 0x73)
-	o = msgp.AppendUint64(o, z.Space)
-	// string "t"
-	o = append(o, 0xa1, 0x74)
-	o = msgp.AppendBytes(o, z.Tuple)
-	// string "l"
-	o = append(o, 0xa1, 0x6c)
-	o, err = z.Lease.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lease")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
+	_ = zb0001Mask
+	if z.Comebacks == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
-	// string "n"
-	o = append(o, 0xa1, 0x6e)
-	o, err = z.Note.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Note")
-		return
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "k"
+		o = append(o, 0xa1, 0x6b)
+		o = msgp.AppendUint64(o, z.Secret)
+		// string "s"
+		o = append(o, 0xa1, 0x73)
+		o = msgp.AppendUint64(o, z.Space)
+		// string "t"
+		o = append(o, 0xa1, 0x74)
+		o = msgp.AppendBytes(o, z.Tuple)
+		// string "l"
+		o = append(o, 0xa1, 0x6c)
+		o, err = z.Lease.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lease")
+			return
+		}
+		// string "n"
+		o = append(o, 0xa1, 0x6e)
+		o, err = z.Note.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Note")
+			return
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "b"
+			o = append(o, 0xa1, 0x62)
+			o = msgp.AppendUint8(o, z.Comebacks)
+		}
 	}
 	return
 }
@@ -126,6 +144,12 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Note")
 				return
 			}
+		case "b":
+			z.Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Comebacks")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -140,7 +164,7 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize()
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size
 	return
 }
 
@@ -190,8 +214,8 @@ func (z counter) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -204,6 +228,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Marks == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Returned == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -281,6 +309,24 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				if err != nil {
 					err = msgp.WrapError(err, "Marks", za0007)
 					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "a"
+			o = append(o, 0xa1, 0x61)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Returned)))
+			for za0008 := range z.Returned {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.Returned[za0008].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Returned[za0008].Spans)))
+				for za0009 := range z.Returned[za0008].Spans {
+					// array header, size 3
+					o = append(o, 0x93)
+					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].First)
+					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].End)
+					o = msgp.AppendUint8(o, z.Returned[za0008].Spans[za0009].Comebacks)
 				}
 			}
 		}
@@ -531,6 +577,73 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "a":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Returned")
+				return
+			}
+			if cap(z.Returned) >= int(zb0014) {
+				z.Returned = (z.Returned)[:zb0014]
+			} else {
+				z.Returned = make([]returnedRecord, zb0014)
+			}
+			for za0008 := range z.Returned {
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Returned", za0008)
+					return
+				}
+				if zb0015 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0015}
+					return
+				}
+				z.Returned[za0008].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Returned", za0008, "Bag")
+					return
+				}
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Returned", za0008, "Spans")
+					return
+				}
+				if cap(z.Returned[za0008].Spans) >= int(zb0016) {
+					z.Returned[za0008].Spans = (z.Returned[za0008].Spans)[:zb0016]
+				} else {
+					z.Returned[za0008].Spans = make([]returnedSpan, zb0016)
+				}
+				for za0009 := range z.Returned[za0008].Spans {
+					var zb0017 uint32
+					zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009)
+						return
+					}
+					if zb0017 != 3 {
+						err = msgp.ArrayError{Wanted: 3, Got: zb0017}
+						return
+					}
+					z.Returned[za0008].Spans[za0009].First, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "First")
+						return
+					}
+					z.Returned[za0008].Spans[za0009].End, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "End")
+						return
+					}
+					z.Returned[za0008].Spans[za0009].Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Returned", za0008, "Spans", za0009, "Comebacks")
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -556,6 +669,10 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 2 + msgp.ArrayHeaderSize
 	for za0007 := range z.Marks {
 		s += z.Marks[za0007].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0008 := range z.Returned {
+		s += 1 + msgp.StringPrefixSize + len(z.Returned[za0008].Bag) + msgp.ArrayHeaderSize + (len(z.Returned[za0008].Spans) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size))
 	}
 	return
 }
@@ -831,6 +948,136 @@ func (z *postedLetter) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *returnedRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint64(o, z.Spans[za0001].First)
+		o = msgp.AppendUint64(o, z.Spans[za0001].End)
+		o = msgp.AppendUint8(o, z.Spans[za0001].Comebacks)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *returnedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spans")
+		return
+	}
+	if cap(z.Spans) >= int(zb0002) {
+		z.Spans = (z.Spans)[:zb0002]
+	} else {
+		z.Spans = make([]returnedSpan, zb0002)
+	}
+	for za0001 := range z.Spans {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		z.Spans[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "First")
+			return
+		}
+		z.Spans[za0001].End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "End")
+			return
+		}
+		z.Spans[za0001].Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "Comebacks")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *returnedRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize + (len(z.Spans) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z returnedSpan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.End)
+	o = msgp.AppendUint8(o, z.Comebacks)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *returnedSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.End, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
+	z.Comebacks, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Comebacks")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z returnedSpan) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

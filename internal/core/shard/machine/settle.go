@@ -117,6 +117,8 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			s.finished = append(s.finished, claim)
 		case group.Ending == wire.EndFail:
 			parked = m.fail(claim, group.Error) || parked
+		case group.Ending == wire.EndReturn:
+			m.handBackAhead(claim)
 		default:
 			m.handBack(claim, claim.Bag)
 		}

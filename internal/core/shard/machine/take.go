@@ -46,9 +46,9 @@ type picked struct {
 	pattern []byte
 	// shared is set if several requests take from the pick in turn. They have had the spans before
 	// number `span`, and that one's tuples before `next`.
-	shared bool
-	span   int
-	next   uint64
+	shared, opened bool
+	span           int
+	next           uint64
 }
 
 func (m *Machine) openPick(space uint64, area wire.Area, pattern []byte, pick *command.Pick, shared bool) picked {
@@ -56,7 +56,11 @@ func (m *Machine) openPick(space uint64, area wire.Area, pattern []byte, pick *c
 }
 
 // takePicked moves a pick's tuples to haul: all of them, or if the pick is shared, the next `most`.
+// If all are gone, the first request gets the match that the pick names in their place.
 func (m *Machine) takePicked(p *picked, most int, haul *command.Outcome) {
+	m.comebacks = m.comebacks[:0]
+	first := !p.opened
+	p.opened = true
 	if p.shared {
 		m.takeShare(p, most, haul)
 	} else {
@@ -65,7 +69,7 @@ func (m *Machine) takePicked(p *picked, most int, haul *command.Outcome) {
 			m.remove(p.bag, span, haul)
 		}
 	}
-	if haul.Count > 0 {
+	if haul.Count > 0 || !first {
 		return
 	}
 	if seq, ok := m.firstMatch(p.bag, m.target(p.bag.Space(), p.pattern).pattern, p.From); ok {
@@ -104,6 +108,9 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 	m.visitNotes(bag, span, haul, func(key string) { m.deleteNote(bag, key) })
 	var count int
 	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	if times := m.returned.remove(bag, span); times > 0 {
+		m.comebacks = append(m.comebacks, comeback{haul.Count, haul.Count + uint64(count), times})
+	}
 	haul.Count += uint64(count)
 }
 

@@ -65,6 +65,7 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 		return command.Refuse(errcode.New(errcode.Overflow, "the sum does not fit a 64-bit int"))
 	}
 	if found && changed {
+		m.comebacks = m.comebacks[:0]
 		// The old tuple lands in current, which next no longer shares.
 		m.remove(target.bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: current[:0]})
 	}

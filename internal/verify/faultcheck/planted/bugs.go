@@ -24,6 +24,7 @@ var Bugs = slices.Concat(
 	memberBugs,
 	startBugs,
 	repairBugs,
+	settleBugs,
 	shortcutBugs,
 	storeBugs,
 	versionBugs,

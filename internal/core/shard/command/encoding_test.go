@@ -1,0 +1,72 @@
+package command
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func oneOfEachInVersion1() []Command {
+	request := Request{1, 2, 3, 4, 5, 6, "name", 7}
+	query, bytes := Query{8, wire.Parked, []byte{9}}, []byte{10, 11}
+	update := wire.Update{Kind: wire.Add, Pattern: bytes, Field: 1, Operand: bytes}
+	parcel, letters := Parcel{12, []Run{{13, bytes}}, []wire.Update{update}}, []Letter{{14, 15, bytes}}
+	finish := SettleOne(request, wire.EndFinish, 16, "")
+	finish.Parcels, finish.Letters, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Parcel{parcel}, letters, bytes, 17, true
+	finish.Requests[0].Max = 1
+	return []Command{
+		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20},
+		&Update{request, update}, finish, SettleOne(request, wire.EndRelease, 21, ""), SettleOne(request, wire.EndFail, 22, "why"),
+		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, Cancelled}, &Deliver{25, 26, letters},
+		&Delivered{27, 28}, &Expire{Charged: []uint64{29}}, &Keep{request}, &Forget{30}, &Drop{31}, &Mark{query, 32},
+		&Acknowledge{request}, &Index{33, wire.Parked, bytes, 34}, &Version{2},
+		&Read{query, Probe, false}, &Watch{query, true, false}, &Watch{query, false, true}, &Recheck{35, 36}, &Reserve{query},
+		&Decline{37}, &Count{query, bytes}, &Scan{query, bytes, 38, true}, &Hold{[]uint64{39}, []uint64{40}, true}, &Home{request}, &Inspect{},
+	}
+}
+
+func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
+	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6}, DiskFull: true, Sightings: []Sighting{{7, []byte{8}, 9, 10}}}
+	for _, c := range oneOfEachInVersion1() {
+		for _, version := range []uint32{wire.Version1, wire.Version2} {
+			call := Append(nil, c, version)
+			require.Equal(t, version, VersionOf(call))
+			decoded, rest, err := Decode(append(call, 42))
+			require.NoError(t, err)
+			require.Equal(t, []byte{42}, rest)
+			require.Equal(t, Append(nil, c, wire.Version2), Append(nil, decoded, wire.Version2), "%T", c)
+			if c.Kind() >= KindRead {
+				continue
+			}
+			var logged Logged
+			rest, err = new(Decoder).Next(&logged, AppendLogged(nil, &Logged{c, decision}, call, version))
+			require.NoError(t, err)
+			require.Empty(t, rest)
+			require.Equal(t, Logged{decoded, decision}, logged)
+		}
+	}
+}
+
+func TestADecoderKeepsNothingOfTheCommandBefore(t *testing.T) {
+	swap := wire.Update{Kind: wire.Swap, Pattern: []byte{1}, Field: 2, Operand: []byte{3}, Expected: []byte{4}, Initial: []byte{5}}
+	add := wire.Update{Kind: wire.Add, Pattern: []byte{1}, Operand: []byte{3}}
+	lease := wire.Lease{Millis: 1, Detached: true, Shared: true, Ahead: true, MaxAgeMillis: 2, Tries: 3}
+	var (
+		decoder Decoder
+		decoded Logged
+	)
+	for _, c := range []Logged{
+		{&Take{Lease: &lease}, Decision{Pick: &Pick{From: 1}, DiskFull: true, Deferred: 1}}, {Command: &Take{Lease: &wire.Lease{}}}, {Command: &Take{}},
+		{Command: &Update{Update: swap}}, {Command: &Update{Update: add}},
+		{Command: &Settle{Lease: lease, Parcels: []Parcel{{Updates: []wire.Update{swap}}, {Updates: []wire.Update{swap, swap}}}}},
+		{Command: &Settle{Parcels: []Parcel{{Updates: []wire.Update{add}}}}},
+		{Command: &Settle{Parcels: []Parcel{{}, {Updates: []wire.Update{add, add}}}}},
+	} {
+		entry := AppendLogged(nil, &c, nil, wire.Version2)
+		_, err := decoder.Next(&decoded, entry)
+		require.NoError(t, err)
+		require.Equal(t, entry, AppendLogged(nil, &decoded, nil, wire.Version2))
+	}
+}

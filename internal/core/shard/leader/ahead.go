@@ -1,0 +1,89 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// A worker may claim jobs that it cannot start yet only while free jobs outnumber claimed ones.
+// A taker blocks only when no match is free, so this never keeps a job from one that waits.
+// Where the leader cannot count cheaply, it counts too few free jobs or too many claimed ones.
+
+// recountEvery is how often a census that has reached the end of its bag may start again.
+const recountEvery = 100 * time.Millisecond
+
+// census is a lower bound on the matches of a selective pattern in one bag.
+type census struct {
+	bag store.BagKey
+	// At least `matches` lay before number `next` when the bag had this version.
+	matches int
+	next    uint64
+	version command.BagVersion
+
+	ended     bool
+	startedAt time.Duration
+	reader    store.Reader
+}
+
+func (c *call) isAhead() bool { return c.Kind == command.KindSettle && c.lease.Ahead }
+
+// allowance is how many tuples of g a taker may have now.
+func (l *leader) allowance(c *call, g *group, budget *int) int {
+	if !c.isAhead() {
+		return c.want
+	}
+	bag, claimed := g.bag, int(l.machine.Claimed(g.bag))
+	if bag == "" {
+		at := g.free.current(&g.query, l.store, budget)
+		if at == nil {
+			return 0
+		}
+		bag, claimed = at.bag, l.machine.ClaimCount()
+	}
+	reserved := l.reservations.bags[bag].tuples
+	claimed += reserved
+	free := l.countMatches(g, bag, claimed+reserved+2*c.want, budget) - reserved
+	if free-claimed < 2*c.want {
+		claimed -= l.countInForce(c.settle().Claims, bag) // c ends these before it claims
+	}
+	// Each job that is granted narrows the lead by two.
+	return min(c.want, max(0, free-claimed+1)/2)
+}
+
+func (l *leader) countInForce(secrets []uint64, bag store.BagKey) (count int) {
+	for _, secret := range secrets {
+		if claim := l.machine.Claim(secret); claim != nil && claim.Bag == bag {
+			count++
+		}
+	}
+	return count
+}
+
+// countMatches returns at most the number of g's matches in a bag. It may stop at enough.
+func (l *leader) countMatches(g *group, bag store.BagKey, enough int, budget *int) int {
+	now := l.machine.BagVersion(bag)
+	if !g.pattern.Selective() {
+		return int(now.Live)
+	}
+	if g.census == nil {
+		g.census = new(census)
+	}
+	s := g.census
+	// Any of the tuples that have left since may have been a match.
+	left := int(now.Tail-s.version.Tail) - int(now.Live-s.version.Live)
+	s.matches, s.version = max(0, s.matches-left), now
+	if s.bag != bag || s.matches < enough && s.ended && l.now()-s.startedAt >= recountEvery {
+		s.bag, s.matches, s.next, s.startedAt = bag, 0, 0, l.now()
+	}
+	if s.matches < enough && !s.reader.Waiting() {
+		slice := *budget / 2
+		*budget -= slice
+		s.next, s.ended = s.reader.Find(l.store, bag, g.pattern, s.next, &slice, func(uint64, []byte) bool {
+			s.matches++
+			return true
+		})
+	}
+	return s.matches
+}

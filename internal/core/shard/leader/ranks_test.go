@@ -1,0 +1,115 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestReturnedFailedAndExpiredJobsGoFirstAndReleasedOnesLast(t *testing.T) {
+	r := newRig(t, 1)
+	claims := r.startCampaign(6, 3)
+	r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Lease: &wire.Lease{Millis: 1000, Detached: true}}))
+	r.do(pack(nil, r.batch(0, endOf(wire.EndRelease, claims[0]), endOf(wire.EndReturn, claims[1]), endOf(wire.EndFail, claims[2]))))
+	r.pass(2*time.Second, env.TickInterval)
+	r.checkpoint()
+	r.restart()
+
+	all := r.claim(10)
+	require.Equal(t, jobs(1, 2, 3, 4, 5, 0), itemsOf(all))
+	require.Equal(t, []wire.Note{{Index: 1, Failures: 1}, {Index: 2, Failures: 1}}, all.Outcome.Notes, "a return costs no try")
+}
+
+func TestAJobThatKeepsComingBackDoesNotStarveTheBag(t *testing.T) {
+	for _, ending := range []wire.Ending{wire.EndReturn, wire.EndFail} {
+		r := newRig(t, 1)
+		r.startCampaign(2, 0)
+		served := 0
+		for claim := r.claim(1); itemsOf(claim)[0] == jobNumber(0); claim = r.claim(1) {
+			served++
+			require.Less(t, served, 20)
+			if served%5 == 0 {
+				r.checkpoint()
+				r.restart()
+			}
+			r.do(r.request(settleOne(ending, claim.Outcome.Secret)))
+		}
+		require.Equal(t, 17, served)
+	}
+}
+
+func TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes(t *testing.T) {
+	for name, pattern := range map[string][]byte{
+		"a whole bag":  anyJob.pattern(),
+		"some of it":   query{"job", 7}.pattern(),
+		"several bags": encode(tuple.String, tuple.Int, tuple.Int),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.startCampaign(0, 0)
+			for serial := range int64(10) {
+				r.do(r.request(outOf(item{"job", 7, serial})))
+				if name == "some of it" {
+					r.do(r.request(outOf(jobNumber(1), jobNumber(2))))
+				}
+			}
+			ahead := func(most uint32, groups ...group) command.Outcome {
+				r.pass(200*time.Millisecond, env.TickInterval)
+				c := pack(pattern, r.batch(most, groups...))
+				c.Lease.Ahead = true
+				outcome := r.do(c).Outcome
+				require.Equal(t, command.Done, outcome.Status)
+				return outcome
+			}
+			first := ahead(2)
+			require.EqualValues(t, 2, first.Count)
+			require.EqualValues(t, 3, ahead(100).Count, "five are now claimed and five free")
+			require.Zero(t, ahead(100).Count)
+			require.Zero(t, ahead(100, endOf(wire.EndFinish, 1, 2, 3, 4)).Count, "claims that have ended make no room")
+			require.EqualValues(t, 1, ahead(100, endOf(wire.EndFinish, first.Secret, first.Secret+1)).Count)
+
+			require.EqualValues(t, 4, r.do(pack(pattern, r.batch(100))).Outcome.Count, "an ordinary claim gets the rest")
+			waiter := r.do(r.request(&command.Take{Pattern: pattern}))
+			r.send(r.request(outOf(item{"job", 7, 99})))
+			require.Zero(t, ahead(1).Count)
+			require.EqualValues(t, 1, waiter.Outcome.Count)
+		})
+	}
+}
+
+func TestABagsVersionChangesWithItsTuplesAndNeverRepeats(t *testing.T) {
+	r := newRig(t, 1)
+	pattern := query{"a", 1}.pattern()
+	ask := &command.BagVersions{Space: space, Patterns: [][]byte{pattern, encode(tuple.Any, tuple.Int)}}
+	seen := map[command.BagVersion]bool{{}: true}
+	add := &command.Update{Update: wire.Update{Kind: wire.Add, Pattern: pattern, Field: 2, Operand: encode(0)}}
+	out, take := outOf(item{"a", 1, 1}), &command.Take{Pattern: pattern}
+	for _, change := range []command.Command{out, out, add, take, take, out, add, take, out} {
+		r.do(r.request(change))
+		versions := r.do(ask).Versions
+		require.NotContains(t, seen, versions[0])
+		require.Zero(t, versions[1])
+		seen[versions[0]] = true
+
+		r.checkpoint()
+		r.restart()
+		require.Equal(t, versions[:1], r.do(&command.Read{Query: queryOf(pattern), Patience: command.Probe, WantVersion: true}).Versions)
+	}
+	before := r.do(ask).Versions
+	r.do(r.request(outOf(item{"b", 1, 1})))
+	require.Equal(t, before, r.do(ask).Versions)
+
+	r.outvoted = true
+	deposed := r.do(ask)
+	require.Equal(t, command.Undecided, deposed.Outcome.Status, "a leader without its majority must not answer")
+	r.outvoted = false
+	r.do(&command.Drop{Space: space})
+	require.EqualValues(t, errcode.NoSpace, r.do(ask).Outcome.Code)
+}

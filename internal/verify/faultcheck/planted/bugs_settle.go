@@ -1,0 +1,50 @@
+package planted
+
+// settleBugs are in batches of finishes, in the order of returned jobs, and in bags' versions.
+var settleBugs = []Bug{
+	{
+		Name:  "refused-group-stores-its-results",
+		edits: []edit{{"internal/core/shard/machine/settle.go", "if s.accepted < len(s.Groups) {", "if false {"}},
+		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
+	},
+	{
+		Name:  "refused-group-posts-its-results",
+		edits: []edit{{"internal/core/shard/machine/settle.go", "m.posted(receipt).Letter.Parcel = m.encode(&kept)", "_, _ = receipt, kept"}},
+		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
+	},
+	{
+		Name:  "merged-retry-stores-again",
+		edits: []edit{{"internal/core/shard/machine/settle.go", "append(s.leftOut, true)", "append(s.leftOut, false)"}},
+		test:  goTest{"./internal/core/shard/leader", "TestMergedFinishesAreEachRunOnceHoweverTheyAreRetried", "Not equal"},
+	},
+	{
+		Name:  "merged-answer-waits-for-the-first-request-only",
+		edits: []edit{{"internal/core/shard/leader/couriers.go", "for i := range 1 + len(others) {", "for i := range 1 {"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAMergedAnswerWaitsForTheResultsOfEveryRequest", "Not equal"},
+	},
+	{
+		Name:  "merged-finish-misses-a-free-job",
+		edits: []edit{{"internal/core/shard/leader/takes.go", "c.Deferred = unserved(c.settle(), held)", ""}},
+		test:  goTest{"./internal/core/shard/leader", "TestAMergedFinishIsNotToldThatNoJobIsFreeWhileOneIs", "Not equal"},
+	},
+	{
+		Name:  "batch-reorders-updates-and-results",
+		edits: []edit{{"internal/core/shard/command/packer.go", "ok && !p.changesAny(&p.parcels[i], own.Runs)", "ok"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAGroupsUpdateDoesNotSeeTheTuplesOfLaterGroups", "Not equal"},
+	},
+	{
+		Name:  "returned-job-starves-the-bag",
+		edits: []edit{{"internal/core/shard/machine/returned.go", "claim.comebacks < mostComebacks && ", ""}},
+		test:  goTest{"./internal/core/shard/leader", "TestAJobThatKeepsComingBackDoesNotStarveTheBag", "is not less than"},
+	},
+	{
+		Name:  "jobs-ahead-are-hoarded",
+		edits: []edit{{"internal/core/shard/leader/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
+		test:  goTest{"./internal/core/shard/leader", "TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes", "Not equal"},
+	},
+	{
+		Name:  "version-ignores-removals",
+		edits: []edit{{"internal/core/shard/machine/machine.go", "Tail: info.Tail, Live: info.Live", "Tail: info.Tail"}},
+		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionChangesWithItsTuplesAndNeverRepeats", "should not contain"},
+	},
+}
