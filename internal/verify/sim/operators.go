@@ -84,7 +84,7 @@ func (s *simulation) usurp(t *world.Task, v *server) {
 		return
 	}
 	// It starts afresh once it has been replaced, but until then its disk is sound and must be kept in use.
-	v.harmed = true
+	v.harmed, s.usurped = true, append(s.usurped, v.id)
 	v.outage(t, func() {
 		v.Kill()
 		old := v.Addr()

@@ -151,6 +151,8 @@ func (v *server) ended(err error) {
 	case v.restored && slices.Contains(s.removedIDs, catalog.MemberName(uint64(v.id))) && strings.Contains(err.Error(), "was removed"):
 		v.Disk.Wipe() // as the message says
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
+	case slices.Contains(s.twins, v) && slices.Contains(s.usurped, v.id) && strings.Contains(err.Error(), "taken this one's place"):
+		v.gone = true // A copy is replaced along with its original.
 	case errors.Is(err, cluster.ErrRestart), errors.Is(err, syscall.ENOSPC):
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	default:

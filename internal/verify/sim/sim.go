@@ -14,6 +14,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -51,6 +52,8 @@ type simulation struct {
 	supports func(*server) uint32
 	// removedIDs are servers' former selves that the operator removed. A backup may hold one.
 	removedIDs []string
+	// usurped are the nodes whose address was given to an empty one.
+	usurped []cluster.NodeID
 
 	// space is where the work is done. pace is the longest pause between two requests.
 	space uint64
