@@ -16,53 +16,48 @@ import (
 // inspectPatience is how long a list of bags waits for a shard.
 const inspectPatience = time.Second
 
-func (t *task) administer() {
-	switch t.Name {
-	case admin.ListBags:
-		t.listBags()
-	case admin.DropSpace, admin.EmptySpace:
-		t.dropSpace()
-	default:
-		t.askCatalog()
-	}
-}
+// catalogCommand is an admin command that the catalog runs.
+type catalogCommand struct{ Request }
 
-func (t *task) askCatalog() {
-	t.ask(t.Name, t.identifiedBody(), func(body []byte, err error) {
+func (o *catalogCommand) start() {
+	o.ask(o.Name, o.identifiedBody(), func(body []byte, err error) {
 		if err != nil {
-			t.fail(err)
+			o.fail(err)
 		} else {
-			t.reply(&wire.Reply{Body: body})
+			o.reply(&wire.Reply{Body: body})
 		}
 	})
 }
 
 // ask runs a command of the catalog. Programs use spaces while they work, so those commands wait
 // out a lost majority as other requests do. The others are an operator's, who is told the cause.
-func (t *task) ask(command string, body []byte, done func([]byte, error)) {
-	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, t.Name)
-	t.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
+func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
+	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
+	o.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
 		switch {
-		case t.ended:
+		case o.ended:
 		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):
-			t.client.send(t.Request, &wire.Reply{Move: true})
-			t.ask(command, body, done)
+			o.suggestMove()
+			o.ask(command, body, done)
 		default:
 			done(reply, err)
 		}
 	})
 }
 
-func (t *task) listBags() {
-	shards := t.gateway.cluster.View().Shards
+// bagList adds up what the shards report of their bags.
+type bagList struct{ Request }
+
+func (o *bagList) start() {
+	shards := o.gateway.cluster.View().Shards
 	reports := map[uint32]*admin.Bags{}
 	answer := func() {
 		body, _ := json.Marshal(sumBags(reports, shards)) // plain data
-		t.reply(&wire.Reply{Body: body})
+		o.reply(&wire.Reply{Body: body})
 	}
 	inspect := &command.Inspect{}
 	for shard := range shards {
-		t.call(shard, inspect, func(a *command.Answer) {
+		o.call(shard, inspect, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
 			}
@@ -71,7 +66,7 @@ func (t *task) listBags() {
 			}
 		})
 	}
-	t.after(inspectPatience, answer)
+	o.after(inspectPatience, answer)
 }
 
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {

@@ -10,12 +10,12 @@ import (
 
 // identifiedBody is an administrative command's body with an ID for the catalog, which is the same
 // at every node that the client sends this request to.
-func (t *task) identifiedBody() []byte {
+func (o *catalogCommand) identifiedBody() []byte {
 	var members map[string]json.RawMessage
-	if err := json.Unmarshal(t.Body, &members); err != nil || members == nil {
-		return t.Body // The command takes none, or the cluster refuses it.
+	if err := json.Unmarshal(o.Body, &members); err != nil || members == nil {
+		return o.Body // The command takes none, or the cluster refuses it.
 	}
-	id := xxhash.Sum64(fmt.Appendf(nil, "%d %d %d %s %s", t.client.id, t.Slot, t.Seq, t.Name, t.Body))
+	id := xxhash.Sum64(fmt.Appendf(nil, "%d %d %d %s %s", o.client.id, o.Slot, o.Seq, o.Name, o.Body))
 	members["request"] = strconv.AppendUint(nil, id, 10)
 	body, _ := json.Marshal(members) // it was just decoded
 	return body

@@ -20,29 +20,32 @@ import (
 
 const resumeDropsEvery = uint64(2 * time.Second / env.TickInterval)
 
-func (t *task) dropSpace() {
+// spaceDrop drops or empties a space.
+type spaceDrop struct{ catalogCommand }
+
+func (o *spaceDrop) start() {
 	var target admin.Space
-	if err := json.Unmarshal(t.Body, &target); err != nil {
-		t.fail(err)
+	if err := json.Unmarshal(o.Body, &target); err != nil {
+		o.fail(err)
 		return
 	}
-	t.afterSync(func() { t.endSpace(target) })
+	o.afterSync(func() { o.endSpace(target) })
 }
 
 // endSpace takes the three steps for one ID. If an empty retired that ID first, a drop goes on
 // to the ID that the space has now. An empty need not: the other one fell within its own call.
-func (t *task) endSpace(target admin.Space) {
-	g := t.gateway
+func (o *spaceDrop) endSpace(target admin.Space) {
+	g := o.gateway
 	body, _ := json.Marshal(target) // plain data
 	forget := func() {
-		t.ask(t.Name, body, func(reply []byte, err error) {
+		o.ask(o.Name, body, func(reply []byte, err error) {
 			switch heir, emptied := g.cluster.View().Heir(target.ID, target.Name); {
 			case err != nil:
-				t.fail(err)
-			case emptied && t.Name == admin.DropSpace:
-				t.endSpace(admin.Space{ID: heir, Name: target.Name})
+				o.fail(err)
+			case emptied && o.Name == admin.DropSpace:
+				o.endSpace(admin.Space{ID: heir, Name: target.Name})
 			default:
-				t.reply(&wire.Reply{Body: reply})
+				o.reply(&wire.Reply{Body: reply})
 			}
 		})
 	}
@@ -50,13 +53,13 @@ func (t *task) endSpace(target admin.Space) {
 		forget()
 		return
 	}
-	note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: t.Name}) // plain data
-	t.ask(admin.PutSetting, note, func(_ []byte, err error) {
+	note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: o.Name}) // plain data
+	o.ask(admin.PutSetting, note, func(_ []byte, err error) {
 		switch {
 		case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
-			t.fail(err)
+			o.fail(err)
 		default:
-			g.dropOnShards(target.ID, t.call, forget)
+			g.dropOnShards(target.ID, o.call, forget)
 		}
 	})
 }
@@ -65,7 +68,8 @@ func (g *Gateway) dropOnShards(space uint64, call func(uint32, command.Command, 
 	pending, drop := g.cluster.View().Shards, &command.Drop{Space: space}
 	for shard := range pending {
 		call(shard, drop, func(*command.Answer) {
-			if pending--; pending == 0 {
+			pending--
+			if pending == 0 {
 				done()
 			}
 		})

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,40 +17,93 @@ func fuzzSeed(f *testing.F, values ...any) []byte {
 	return encoded
 }
 
-// Shards trust what passes the check, so each tuple must be whole and bound for its own shard.
+// Shards trust what passes the check, so each tuple must be whole and bound for its own shard, and
+// each group must keep exactly its own effects.
 func FuzzRequest(f *testing.F) {
 	job, anyJob := fuzzSeed(f, "job", 17, 0.5), fuzzSeed(f, "job", 17, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: anyJob, Field: 2, Operand: job, Initial: job}
+	reads := [][]byte{wire.AppendJobField([]byte{0x92, 7}, 1), anyJob}
+	finish := wire.Group{Ending: wire.EndFinish, Claims: []uint64{1}, TupleBytes: uint32(len(job)), Updates: 1}
 	for _, r := range []wire.Request{
 		{Op: wire.OpOut, Name: "a", Tuples: append(fuzzSeed(f, 1, []byte{2}, true), job...)},
-		{Op: wire.OpClaim, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}},
+		{Op: wire.OpClaim, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}, Reads: reads},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: fuzzSeed(f, 1)}}},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Swap, Pattern: anyJob, Operand: job, Expected: job}}},
-		{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: 1}, Tuples: job, Updates: []wire.Update{best}, Pattern: anyJob},
+		{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: 1}, Tuples: job, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads},
+		{
+			Op: wire.OpSettle, Name: "a", Shard: 1, Tuples: slices.Concat(job, job), Updates: []wire.Update{best, best}, Pattern: anyJob, Max: 9, Reads: reads,
+			Groups: []wire.Group{finish, {Ending: wire.EndFail, Claims: []uint64{2, 3}, Error: "no"}, {Ending: wire.EndReturn}, finish},
+		},
 	} {
 		f.Add(wire.Append(nil, &r))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		p := &Request{Request: &wire.Request{}, placement: tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}}
-		if wire.Decode(frame, p.Request) != nil || p.check() != nil || p.Op != wire.OpOut {
+		var asked wire.Request
+		if wire.Decode(frame, &asked) != nil {
 			return
 		}
-		routed := 0
-		for _, parcel := range p.parcels {
-			for _, run := range parcel.Runs {
-				routed += len(run.Tuples)
-				rest := run.Tuples
-				for range run.Count {
-					fields, after, err := tuple.Read(rest, nil)
-					require.NoError(t, err)
-					require.Equal(t, parcel.Shard, p.placement.Shard(fields, tuple.AppendSignature(nil, fields)))
-					rest = after
-				}
-				require.Empty(t, rest)
-			}
+		p := new(preparer)
+		r, err := p.prepare(&asked, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}})
+		if err != nil {
+			return
 		}
-		require.Len(t, p.Tuples, routed)
+		for _, template := range r.Reads {
+			_, err := tuple.ParsePattern(wire.FillTemplate(nil, template, slices.Repeat([]tuple.Field{{Kind: tuple.Int}}, len(r.pattern.Fields))))
+			require.NoError(t, err)
+		}
+		switch o := r.operation.(type) {
+		case *out:
+			requireRouted(t, &r.placement, o.parcels, len(r.Tuples), 0)
+		case *settle:
+			if r.Op != wire.OpSettle {
+				requireRouted(t, &r.placement, o.groups[0].effects, len(r.Tuples), len(r.Updates))
+				break
+			}
+			require.Len(t, r.Groups, len(o.groups)+len(o.refusals))
+			tupleBytes, updates := 0, 0
+			for _, g := range o.groups {
+				requireRouted(t, &r.placement, g.effects, int(r.Groups[g.index].TupleBytes), int(r.Groups[g.index].Updates))
+				tupleBytes, updates = tupleBytes+int(g.TupleBytes), updates+int(g.Updates)
+			}
+			requireRouted(t, &r.placement, allParcels(t, o.pack(&p.packer, 0)), tupleBytes, updates)
+			requireRouted(t, &r.placement, allParcels(t, o.packed), tupleBytes, updates-len(o.candidates))
+		}
 	})
+}
+
+func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
+	parcels := slices.Clone(c.Parcels)
+	for i := range c.Letters {
+		parcel, err := new(command.Opener).Open(&c.Letters[i])
+		require.NoError(t, err)
+		parcels = append(parcels, *parcel)
+	}
+	return parcels
+}
+
+func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.Parcel, tupleBytes, updates int) {
+	for _, parcel := range parcels {
+		requireFirstIsHome := func(batch []byte) (rest []byte) {
+			fields, rest, err := tuple.Read(batch, nil)
+			require.NoError(t, err)
+			require.Equal(t, parcel.Shard, placement.Shard(fields, tuple.AppendSignature(nil, fields)))
+			return rest
+		}
+		for _, run := range parcel.Runs {
+			tupleBytes -= len(run.Tuples)
+			rest := run.Tuples
+			for range run.Count {
+				rest = requireFirstIsHome(rest)
+			}
+			require.Empty(t, rest)
+		}
+		for _, u := range parcel.Updates {
+			updates--
+			require.Empty(t, requireFirstIsHome(u.Initial))
+		}
+	}
+	require.Zero(t, tupleBytes)
+	require.Zero(t, updates)
 }
 
 // A client's cursor reaches a shard if it can be read and its pattern admits it.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"container/list"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -16,107 +18,164 @@ import (
 // request, which any process may retry, it is the name's home shard, where each attempt
 // is entered by compare-and-set before it is made. models/ checks both protocols.
 
+// takeState is where an open take stands, in the terms of take_library.pml and take_named.pml.
+//
+//	listening ─▶ offered ─▶ undecided ─▶ listening, or the client is told      (library ID)
+//	listening ─▶ casSent ─▶ undecided ─▶ listening, or the client is told      (named)
+//
+// A named take starts in readingHome, and from there or casSent follows the record to
+// whichever state it shows. A retry or a hint starts a library take in undecided.
+type takeState uint8
+
+const (
+	// listening has no undecided attempt, and waits in the reservation pool.
+	listening takeState = iota
+	// offered waits for the client to accept the next attempt.
+	offered
+	// readingHome waits to learn the last attempt from the name's home shard.
+	readingHome
+	// casSent waits for the home shard to enter the next attempt, or "none".
+	casSent
+	// undecided waits for the log of the last attempt's shard.
+	undecided
+)
+
 // homePollEvery is how often a waiting named take looks whether a twin has won.
 const homePollEvery = 500 * time.Millisecond
 
-func (t *task) startOpenTake() {
-	if t.Op == wire.OpRequeue {
+// openTake is an in, inp, claim or requeue whose match may be on several shards.
+type openTake struct {
+	Request
+	state takeState
+	// attempt is the number of the last attempt, and next is the one that is offered.
+	attempt uint32
+	next    wire.Attempt
+	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
+	pool  *reservationPool
+	place *list.Element
+	seat  probeSeat
+	// stock is set for an unnamed claim.
+	stock *stockTable
+}
+
+func (t *openTake) start() {
+	switch t.Op {
+	case wire.OpRequeue:
 		t.Area = wire.Parked
+	case wire.OpClaim:
+		t.stock = t.gateway.stockTableFor(&t.Request)
+	default:
 	}
-	switch t.supply = t.gateway.supplyFor(t); {
+	switch {
 	case t.Name != "":
-		t.callHome(&command.Home{Request: t.name()}, nil)
-	case t.supply != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
+		t.callHome(readingHome, &command.Home{Request: t.namedIdentity()}, nil)
+	case t.stock != nil && !t.Cancel && (t.Attempt == nil || t.Fresh):
 		t.startClaim()
 	case t.Attempt != nil:
 		t.commit(*t.Attempt)
 	default:
-		t.awaitOffer()
+		t.listen()
 	}
 }
 
-// startClaim makes a claim's first attempt. That of a fresh request may be passed over,
-// because no other gateway has been asked to make it, or will be once the client has
-// accepted an offer from this one.
-func (t *task) startClaim() {
-	scout := t.supply.scouts()
+// cancel ends a take that has no undecided attempt. Any other ends when it would listen again.
+func (t *openTake) cancel() {
+	if t.state == listening || t.state == offered {
+		t.timeOut()
+	}
+}
+
+func (t *openTake) leave() {
+	t.stopListening()
+	if t.state == offered {
+		t.gateway.decline(t.next)
+	}
+}
+
+func (t *openTake) needs(shards func(uint32) bool) bool {
+	return t.state == listening && slices.ContainsFunc(t.shards, shards)
+}
+
+// startClaim makes a claim's first attempt without a reservation, if some shard has plenty. The
+// attempt that a fresh request names may be passed over. No other gateway has been asked to make
+// it, and none will be once the client has accepted an offer from this one.
+func (t *openTake) startClaim() {
+	tours := t.stock.tours()
 	if t.Attempt != nil {
-		if !scout && t.supply.spend(t.Attempt.Shard, t.Max) {
+		if !tours && t.stock.hasPlenty(t.Attempt.Shard) {
+			t.stock.spend(t.Attempt.Shard, t.Max)
 			t.commit(*t.Attempt)
 			return
 		}
 		t.attempt = t.Attempt.Number
 	}
-	if k := t.supply.choose(); k != nil && !scout && t.supply.spend(k.shard, t.Max) {
-		t.onCancel = (*task).timeOut
-		t.accept(k.shard, 0)
-		return
+	if k := t.stock.choose(); k != nil && !tours {
+		t.stock.spend(k.shard, t.Max)
+		t.offer(k.shard, 0)
+	} else {
+		t.listen()
 	}
-	t.awaitOffer()
 }
 
-// awaitOffer is the one state with no undecided attempt.
-func (t *task) awaitOffer() {
-	if t.onCancel = (*task).timeOut; t.Cancel {
+func (t *openTake) listen() {
+	t.state = listening
+	if t.Cancel {
 		t.timeOut()
 		return
 	}
-	t.gateway.huntFor(t).join(t)
-	if t.Name != "" && t.hunt != nil {
+	t.gateway.poolFor(t).join(t)
+	if t.Name != "" {
 		t.pollHome(t.attempt)
 	}
 }
 
-// stopWaiting leaves the hunt and the probe.
-func (t *task) stopWaiting() {
-	if t.hunt != nil {
-		t.hunt.leave(t)
+func (t *openTake) stopListening() {
+	if t.pool != nil {
+		t.pool.leave(t)
 	}
-	if t.probe != nil {
-		t.probe.leave(t)
-	}
+	t.seat.leave()
 }
 
-// accept is given a reservation on a shard, by the hunt.
-func (t *task) accept(shard uint32, reservation uint64) {
-	t.stopWaiting()
-	next := &wire.Attempt{Number: t.attempt + 1, Shard: shard, Reservation: reservation}
-	if t.Name == "" {
-		t.offered = next
-		t.client.send(t.Request, &wire.Reply{Offer: next})
+// offer proposes the next attempt, on a shard that has a reservation for it or plenty of matches.
+func (t *openTake) offer(shard uint32, reservation uint64) {
+	t.stopListening()
+	next := wire.Attempt{Number: t.attempt + 1, Shard: shard, Reservation: reservation}
+	if t.Name != "" {
+		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Shard: shard}, &next)
 		return
 	}
-	advance := &command.Advance{Request: t.name(), Shard: shard}
-	advance.Attempt = t.attempt
-	t.callHome(advance, next)
+	t.state, t.next = offered, next
+	t.client.send(t.Request.Request, &wire.Reply{Offer: &next})
+}
+
+func (t *openTake) isAcceptedBy(repeated *wire.Request) bool {
+	return t.state == offered && repeated.Attempt != nil && *repeated.Attempt == t.next
 }
 
 // foundNone is told by a probe that there was no match at some instant.
-func (t *task) foundNone() {
-	t.stopWaiting()
+func (t *openTake) foundNone() {
+	t.stopListening()
 	if t.Name == "" {
 		t.reply(&wire.Reply{})
-		return
+	} else {
+		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: command.None}, nil)
 	}
-	advance := &command.Advance{Request: t.name(), Ending: command.None}
-	advance.Attempt = t.attempt
-	t.callHome(advance, nil)
 }
 
 // commit makes an attempt, or learns how it ended.
-func (t *task) commit(attempt wire.Attempt) {
-	t.attempt, t.onCancel = attempt.Number, nil
+func (t *openTake) commit(attempt wire.Attempt) {
+	t.state, t.attempt = undecided, attempt.Number
 	take := t.takeCommand()
 	take.Patience, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
 		take.Client = 0
 	}
 	t.call(attempt.Shard, take, func(a *command.Answer) {
-		if t.supply != nil {
-			t.supply.hear(attempt.Shard, a.Stock)
+		if t.stock != nil {
+			t.stock.hear(attempt.Shard, a.Stock)
 		}
 		if a.Outcome.Status == command.Missed {
-			t.awaitOffer()
+			t.listen()
 			return
 		}
 		reply := t.replyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
@@ -126,30 +185,30 @@ func (t *task) commit(attempt wire.Attempt) {
 }
 
 // hint suggests the first attempt of the client's next take, after one on this shard.
-func (t *task) hint(shard uint32, stock uint64) *wire.Attempt {
-	if t.supply != nil {
-		if k := t.supply.after(shard); k != nil {
+func (t *openTake) hint(shard uint32, matches uint64) *wire.Attempt {
+	if t.stock != nil {
+		if k := t.stock.after(shard); k != nil {
 			return &wire.Attempt{Number: 1, Shard: k.shard}
 		}
 	}
-	if stock == 0 || t.Name != "" {
+	if matches == 0 || t.Name != "" {
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}
 }
 
-// name identifies the request without its library ID.
-func (t *task) name() command.Request {
-	return command.Request{Space: t.Space, Name: t.Name, Digest: t.digest}
+// lastAttempt is what the home shard's compare-and-set expects.
+func (t *openTake) lastAttempt() command.Request {
+	r := t.namedIdentity()
+	r.Attempt = t.attempt
+	return r
 }
-
-func (t *task) homeShard() uint32 { return t.placement.Home([]byte(t.Name)) }
 
 // callHome reads or advances the name's record, and follows it wherever it then
 // points. wanted is the attempt that an Advance asks for.
-func (t *task) callHome(c command.Command, wanted *wire.Attempt) {
+func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Attempt) {
 	t.withdrawCalls()
-	t.onCancel = nil
+	t.state = state
 	t.call(t.homeShard(), c, func(a *command.Answer) {
 		home := &a.Outcome
 		if wanted != nil && home.Status == command.Done && home.Attempt == wanted.Number && home.Shard == wanted.Shard {
@@ -163,29 +222,29 @@ func (t *task) callHome(c command.Command, wanted *wire.Attempt) {
 	})
 }
 
-func (t *task) follow(home *command.Outcome) {
+func (t *openTake) follow(home *command.Outcome) {
 	switch {
 	case home.Status != command.Done:
 		t.conclude(0, home)
 	case home.Attempt > t.attempt:
 		t.commit(wire.Attempt{Number: home.Attempt, Shard: home.Shard})
 	default:
-		t.awaitOffer()
+		t.listen()
 	}
 }
 
-// pollHome watches the name's record for as long as the task waits after that attempt.
-func (t *task) pollHome(attempt uint32) {
+// pollHome watches the name's record for as long as the take listens after that attempt.
+func (t *openTake) pollHome(attempt uint32) {
 	t.after(homePollEvery, func() {
-		if t.hunt == nil || t.attempt != attempt {
+		if t.state != listening || t.attempt != attempt {
 			return
 		}
-		t.call(t.homeShard(), &command.Home{Request: t.name()}, func(a *command.Answer) {
+		t.call(t.homeShard(), &command.Home{Request: t.namedIdentity()}, func(a *command.Answer) {
 			if a.Outcome.Status == command.Done && a.Outcome.Attempt <= attempt {
 				t.pollHome(attempt)
 				return
 			}
-			t.stopWaiting()
+			t.stopListening()
 			t.follow(&a.Outcome)
 		})
 	})

@@ -11,81 +11,81 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func (t *task) commandQuery() command.Query {
-	return command.Query{Space: t.Space, Area: t.Area, Pattern: t.Pattern}
-}
-
 // count pages through many candidate shards at once.
-func (t *task) count() {
+type count struct{ readOnly }
+
+func (o *count) start() {
 	var total wire.Reply
-	pending := len(t.shards)
-	var shards *fan
+	pending := len(o.shards)
+	var shards *fanOut
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
-		t.call(shard, &command.Count{Query: t.commandQuery(), Cursor: cursor}, func(a *command.Answer) {
+		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
 			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed, total.Parked+a.Parked
 			switch {
 			case a.Outcome.Status != command.Done:
-				t.conclude(shard, &a.Outcome)
+				o.conclude(shard, &a.Outcome)
 			case len(a.Cursor) > 0:
 				page(shard, a.Cursor)
 			case pending == 1:
-				t.reply(&total)
+				o.reply(&total)
 			default:
 				pending--
 				shards.advance()
 			}
 		})
 	}
-	shards = t.gateway.fanOut(len(t.shards), func(i int) {
-		if !t.ended {
-			page(t.shards[i], nil)
+	shards = o.gateway.fanOut(len(o.shards), func(i int) {
+		if !o.ended {
+			page(o.shards[i], nil)
 		}
 	})
 }
 
 // scan goes through the candidate shards in order. A client's cursor is a shard, then
 // that shard's own cursor.
-func (t *task) scan() {
-	if len(t.Cursor) == 0 {
-		t.scanFrom(0, nil)
+type scan struct{ readOnly }
+
+func (o *scan) start() {
+	if len(o.Cursor) == 0 {
+		o.scanFrom(0, nil)
 		return
 	}
-	if len(t.Cursor) >= 4 {
-		index, cursor := slices.Index(t.shards, binary.BigEndian.Uint32(t.Cursor)), t.Cursor[4:]
+	if len(o.Cursor) >= 4 {
+		index, cursor := slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor)), o.Cursor[4:]
 		at, ok := command.ReadCursor(cursor)
-		if index >= 0 && (len(cursor) == 0 || ok && at.Area == t.Area && t.pattern.Admits(at.Signature)) {
-			t.scanFrom(index, cursor)
+		if index >= 0 && (len(cursor) == 0 || ok && at.Area == o.Area && o.pattern.Admits(at.Signature)) {
+			o.scanFrom(index, cursor)
 			return
 		}
 	}
-	t.fail(errcode.New(errcode.Invalid, "the cursor does not come from a scan of this pattern"))
+	o.fail(errcode.New(errcode.Invalid, "the cursor does not come from a scan of this pattern"))
 }
 
-func (t *task) scanFrom(index int, cursor []byte) {
+func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
-	scan := &command.Scan{Query: t.commandQuery(), Cursor: cursor, Max: t.batch(cmp.Or(t.Max, limits.BatchTuples)), Split: t.Split}
-	t.call(t.shards[index], scan, func(a *command.Answer) {
+	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
+	o.call(o.shards[index], page, func(a *command.Answer) {
 		switch {
 		case len(a.Cursor) > 0:
 		case at.Until == 0:
 			index++
 		default:
-			index = len(t.shards) // another part has the rest
+			index = len(o.shards) // another part has the rest
 		}
-		more := index < len(t.shards) && a.Outcome.Status == command.Done
+		more := index < len(o.shards) && a.Outcome.Status == command.Done
 		if more && a.Outcome.Count == 0 && len(a.Later) == 0 {
-			t.scanFrom(index, a.Cursor)
+			o.scanFrom(index, a.Cursor)
 			return
 		}
-		reply := t.replyFor(0, &a.Outcome, &wire.Reply{})
+		reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
 		if more {
-			reply.Cursor = clientCursor(t.shards[index], a.Cursor)
+			reply.Cursor = clientCursor(o.shards[index], a.Cursor)
 			for _, later := range a.Later {
-				reply.Later = append(reply.Later, clientCursor(t.shards[index], later))
+				reply.Later = append(reply.Later, clientCursor(o.shards[index], later))
 			}
 		}
-		t.reply(reply)
+		o.reply(reply)
 	})
 }
 

@@ -14,8 +14,8 @@ func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	for _, area := range []wire.Area{wire.Waiting, wire.Parked, wire.Loading} {
 		digestOf := func(op wire.Op) uint64 {
-			p := &Request{Request: &wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, placement: tuple.Placement{Shards: 1}}
-			require.NoError(t, p.check())
+			p, err := new(preparer).prepare(&wire.Request{Op: op, Area: area, Name: "a", Pattern: pattern}, tuple.Placement{Shards: 1})
+			require.NoError(t, err)
 			return p.digest
 		}
 		require.Equal(t, digestOf(wire.OpInp), digestOf(wire.OpAcknowledge))

@@ -48,7 +48,7 @@ type probe struct {
 	members []probeMember
 	// left counts the members that still wait.
 	left    int
-	fan     *fan
+	fan     *fanOut
 	calls   []*link.Call
 	tokens  []uint64
 	pending int
@@ -56,16 +56,31 @@ type probe struct {
 }
 
 type probeMember struct {
-	task *task
+	seat *probeSeat
 	done func(*command.Outcome)
 }
 
-func (t *task) query() queryKey {
-	return queryKey{space: t.Space, area: t.Area, pattern: string(t.Pattern)}
+// probeSeat is an operation's place in a probe. The zero value is in none.
+type probeSeat struct{ probe *probe }
+
+func (s *probeSeat) needs(shards func(uint32) bool) bool {
+	return s.probe != nil && slices.ContainsFunc(s.probe.shards, shards)
 }
 
-// probeFor calls done with a match, None or a refusal, unless t leaves first.
-func (g *Gateway) probeFor(t *task, key queryKey, shards []uint32, mode probeMode, done func(*command.Outcome)) {
+func (s *probeSeat) leave() {
+	p := s.probe
+	if p == nil {
+		return
+	}
+	s.probe = nil
+	p.left--
+	if p.left == 0 && p.started {
+		p.finish(nil)
+	}
+}
+
+// probeFor calls done with a match, None or a refusal, unless the seat is left first.
+func (g *Gateway) probeFor(seat *probeSeat, key queryKey, shards []uint32, mode probeMode, done func(*command.Outcome)) {
 	key.mode = mode
 	queue := g.probes[key]
 	if queue == nil {
@@ -75,20 +90,14 @@ func (g *Gateway) probeFor(t *task, key queryKey, shards []uint32, mode probeMod
 	p := queue.next
 	if p == nil {
 		p = &probe{gateway: g, key: key, queue: queue, shards: shards}
-		if queue.next = p; queue.running > 0 {
+		queue.next = p
+		if queue.running > 0 {
 			g.after(0, p.start)
 		}
 	}
-	t.probe, p.members, p.left = p, append(p.members, probeMember{t, done}), p.left+1
+	seat.probe, p.members, p.left = p, append(p.members, probeMember{seat, done}), p.left+1
 	if queue.running == 0 {
 		p.start()
-	}
-}
-
-func (p *probe) leave(t *task) {
-	t.probe = nil
-	if p.left--; p.left == 0 && p.started {
-		p.finish(nil)
 	}
 }
 
@@ -97,7 +106,8 @@ func (p *probe) start() {
 		return
 	}
 	p.started, p.queue.next = true, nil
-	if p.queue.running++; p.left == 0 {
+	p.queue.running++
+	if p.left == 0 {
 		p.finish(nil)
 	} else {
 		p.roundOne()
@@ -109,7 +119,7 @@ func (p *probe) roundOne() {
 	p.withdraw()
 	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
 	watch := &command.Watch{
-		Query:      command.Query{Space: p.key.space, Area: p.key.area, Pattern: []byte(p.key.pattern)},
+		Query:      p.key.query(),
 		InProgress: p.key.mode == probeWork,
 		Marked:     p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled,
 	}
@@ -122,9 +132,11 @@ func (p *probe) roundOne() {
 			// A watch says Dry again to each new leader. Round two carries the tokens that
 			// it started with, so a later one cannot confirm it.
 			first := p.tokens[i] == 0
-			if p.tokens[i] = a.Token; first {
+			p.tokens[i] = a.Token
+			if first {
 				p.fan.advance()
-				if p.pending--; p.pending == 0 && p.key.mode != probeUntilMatch {
+				p.pending--
+				if p.pending == 0 && p.key.mode != probeUntilMatch {
 					p.roundTwo()
 				}
 			}
@@ -142,9 +154,11 @@ func (p *probe) roundTwo() {
 	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
 		recheck := &command.Recheck{Space: p.key.space, Token: tokens[i]}
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
-			if p.fan.advance(); a.Outcome.Status != command.None {
+			p.fan.advance()
+			pending--
+			if a.Outcome.Status != command.None {
 				p.roundOne()
-			} else if pending--; pending == 0 {
+			} else if pending == 0 {
 				p.finish(none)
 			}
 		}))
@@ -163,14 +177,15 @@ func (p *probe) withdraw() {
 
 func (p *probe) finish(outcome *command.Outcome) {
 	p.withdraw()
-	if p.queue.running--; p.queue.next != nil {
+	p.queue.running--
+	if p.queue.next != nil {
 		p.queue.next.start()
 	} else if p.queue.running == 0 {
 		delete(p.gateway.probes, p.key)
 	}
 	for _, member := range p.members {
-		if member.task.probe == p {
-			member.task.probe = nil
+		if member.seat.probe == p {
+			member.seat.probe = nil
 			member.done(outcome)
 		}
 	}

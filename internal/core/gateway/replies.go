@@ -7,16 +7,16 @@ import (
 )
 
 // conclude gives the client the outcome from a shard.
-func (t *task) conclude(shard uint32, outcome *command.Outcome) {
-	t.reply(t.replyFor(shard, outcome, &wire.Reply{}))
+func (r *Request) conclude(shard uint32, outcome *command.Outcome) {
+	r.reply(r.replyFor(shard, outcome, &wire.Reply{}))
 }
 
-func (t *task) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
+func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
 	switch outcome.Status {
 	case command.Done:
 		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
-		if t.claims() {
-			reply.Claims = t.hold(shard, outcome)
+		if r.claims() {
+			reply.Claims = r.hold(shard, outcome)
 		}
 	case command.None:
 	case command.Refused:
@@ -29,31 +29,52 @@ func (t *task) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Repl
 	return reply
 }
 
+// claims reports whether the request is of a kind that can claim jobs.
+func (r *Request) claims() bool {
+	return r.Op == wire.OpClaim || r.Op == wire.OpFinish || r.Op == wire.OpSettle
+}
+
 // hold returns the claims in an outcome, and keeps them alive while the client is connected.
-func (t *task) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
+func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 	if outcome.Count == 0 {
 		return nil
 	}
-	claims := make([]wire.ClaimID, outcome.Count)
+	claims, now := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now()
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
-		if t.Lease == nil || !t.Lease.Detached {
-			t.gateway.holds.add(claims[i], t.client, t.gateway.env.Now())
+		if r.Lease == nil || !r.Lease.Detached {
+			r.gateway.holds.add(claims[i], r.client, now)
 		}
 	}
 	return claims
 }
 
+// holdIfAbandoned takes the outcome of a call that was withdrawn. The claims that it has won all the
+// same belong to the client, and must run out if that is gone.
+func (r *Request) holdIfAbandoned(shard uint32, outcome *command.Outcome) {
+	if !r.client.isOpen() {
+		r.hold(shard, outcome)
+	}
+}
+
 const timedOut = "timed out; nothing was changed"
 
-func (t *task) timeOut() { t.reply(&wire.Reply{Code: string(errcode.Timeout), Message: timedOut}) }
+func (r *Request) timeOut() { r.reply(&wire.Reply{Code: string(errcode.Timeout), Message: timedOut}) }
 
-func (t *task) fail(err error) { t.reply(errorReply(err)) }
+func (r *Request) fail(err error) { r.reply(errorReply(err)) }
 
-// reply ends the task, unless it has ended already.
-func (t *task) reply(reply *wire.Reply) {
-	if !t.ended {
-		t.client.send(t.Request, reply)
-		t.end()
+// suggestMove tells the client that this node cannot reach what the request needs.
+func (r *Request) suggestMove() { r.client.send(r.Request, &wire.Reply{Move: true}) }
+
+// reply ends the request, unless it has ended already. Claimed jobs first get their reads.
+func (r *Request) reply(reply *wire.Reply) {
+	switch {
+	case r.ended:
+	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
+		r.end()
+		r.client.run(newClaimReads(r, reply))
+	default:
+		r.client.send(r.Request, reply)
+		r.end()
 	}
 }

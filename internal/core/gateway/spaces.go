@@ -15,68 +15,71 @@ const catalogPatience = 300 * time.Millisecond
 // unlikelyPattern is for a read whose match does not matter.
 var unlikelyPattern, _ = tuple.Append(nil, "\x00") // a valid string
 
-// resolveSpace answers with an ID that the name had at some instant of the call.
-func (t *task) resolveSpace() {
-	t.onCancel = (*task).timeOut
-	t.after(catalogPatience, func() { t.confirmCachedSpace(0) })
-	t.afterSync(func() {
-		if space, ok := t.gateway.cluster.View().SpaceByName(t.Name); ok {
-			t.reply(&wire.Reply{Space: space.ID})
+// spaceLookup answers with an ID that the name had at some instant of the call.
+type spaceLookup struct{ readOnly }
+
+func (o *spaceLookup) start() {
+	o.after(catalogPatience, func() { o.confirmCachedSpace(0) })
+	o.afterSync(func() {
+		if space, ok := o.gateway.cluster.View().SpaceByName(o.Name); ok {
+			o.reply(&wire.Reply{Space: space.ID})
 		} else {
-			t.fail(errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", t.Name))
+			o.fail(errcode.New(errcode.NoSpace, "there is no space %q; make it with: shardline space create", o.Name))
 		}
 	})
-	if t.Cancel {
-		t.timeOut()
-	}
 }
 
 // confirmCachedSpace lets clients start while the catalog is down. The catalog retires an ID only
 // after every shard has dropped it, so any one shard that still serves it proves the cached ID current.
 // asked counts the shards that have been tried, and each round tries four times as many.
-func (t *task) confirmCachedSpace(asked uint32) {
-	view := t.gateway.cluster.View()
-	space, ok := view.SpaceByName(t.Name)
+func (o *spaceLookup) confirmCachedSpace(asked uint32) {
+	view := o.gateway.cluster.View()
+	space, ok := view.SpaceByName(o.Name)
 	if !ok || asked == view.Shards {
 		return
 	}
 	probe := &command.Read{Query: command.Query{Space: space.ID, Pattern: unlikelyPattern}, Patience: command.Probe}
 	for end := min(4*asked+4, view.Shards); asked < end; asked++ {
-		t.call((uint32(t.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
+		o.call((uint32(o.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
 			if status := a.Outcome.Status; status == command.Done || status == command.None {
-				t.reply(&wire.Reply{Space: space.ID})
+				o.reply(&wire.Reply{Space: space.ID})
 			}
 		})
 	}
-	t.after(catalogPatience, func() { t.confirmCachedSpace(asked) })
+	o.after(catalogPatience, func() { o.confirmCachedSpace(asked) })
 }
 
-// learnSpace starts a request again once the node has caught up with the catalog.
-func (t *task) learnSpace() {
-	if t.gateway.cluster.View().WasSpace(t.Space) {
-		t.conclude(0, new(command.SpaceDropped()))
+// unknownSpace is a request for a space that the view did not have. It is prepared again, and
+// started in the same slot, once the node has caught up with the catalog.
+type unknownSpace struct{ Request }
+
+func (o *unknownSpace) start() {
+	if o.gateway.cluster.View().WasSpace(o.Space) {
+		o.conclude(0, new(command.SpaceDropped()))
 		return
 	}
-	t.afterSync(func() {
-		switch t.Request = Prepare(t.Request.Request, t.gateway.cluster.View()); {
-		case t.unknownSpace:
-			t.fail(errcode.New(errcode.NoSpace, "there is no space with the ID %d", t.Space))
-		case t.err != nil:
-			t.fail(t.err)
+	o.afterSync(func() {
+		again := Prepare(o.Request.Request, o.gateway.cluster.View())
+		switch next := again.operation.(type) {
+		case *unknownSpace:
+			o.fail(errcode.New(errcode.NoSpace, "there is no space with the ID %d", o.Space))
+		case *refusal:
+			o.fail(next.cause)
 		default:
-			t.start()
+			o.end()
+			o.client.run(again)
 		}
 	})
 }
 
 // afterSync runs next once the view is as new as the catalog was at this call.
-func (t *task) afterSync(next func()) {
-	t.gateway.cluster.Sync(func(err error) {
+func (r *Request) afterSync(next func()) {
+	r.gateway.cluster.Sync(func(err error) {
 		switch {
-		case t.ended:
+		case r.ended:
 		case err != nil:
-			t.client.send(t.Request, &wire.Reply{Move: true})
-			t.after(catalogPatience, func() { t.afterSync(next) })
+			r.suggestMove()
+			r.after(catalogPatience, func() { r.afterSync(next) })
 		default:
 			next()
 		}

@@ -3,25 +3,40 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// checkUpdate returns an update's shard, once it is sure that the update cannot
-// change a tuple's signature or move it to another shard.
-func checkUpdate(u *wire.Update, placement *tuple.Placement) (shard uint32, err error) {
-	pattern, err := tuple.ParsePattern(u.Pattern)
-	if err != nil {
-		return 0, err
+// update changes one tuple, and may wait for it.
+type update struct{ blocking }
+
+func (o *update) check(p *preparer) (err error) {
+	if len(o.Updates) != 1 {
+		return errcode.New(errcode.Invalid, "an update request holds one update, not %d", len(o.Updates))
 	}
-	shards, directed := placement.Candidates(pattern)
-	signature, typed := pattern.Signature()
-	if !directed || !typed {
-		return 0, errcode.New(errcode.Invalid,
+	if err := o.checkSize(); err != nil {
+		return err
+	}
+	o.route, err = p.checkUpdate(&o.Updates[0], &o.placement)
+	return err
+}
+
+func (o *update) start() { o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]}) }
+
+// checkUpdate returns the route of an update's pattern, once it is sure that the update cannot
+// change a tuple's signature or move it to another shard.
+func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*route, error) {
+	to, err := p.routeOf(u.Pattern, placement)
+	if err != nil {
+		return nil, err
+	}
+	if !to.directed || to.signature == nil {
+		return nil, errcode.New(errcode.Invalid,
 			"an update needs a directed pattern: a value first, and for the space's key if it has one, and a type for every other field")
 	}
-	key := placement.KeyField(pattern.Fields)
+	pattern, signature, key := to.pattern, to.signature, to.keyField
 	fits := func(role string, encoded []byte) error {
 		var scratch [8]tuple.Field
 		var buffer [64]byte
@@ -33,10 +48,10 @@ func checkUpdate(u *wire.Update, placement *tuple.Placement) (shard uint32, err 
 	}
 	if len(u.Initial) > 0 {
 		if err := fits("initial", u.Initial); err != nil {
-			return 0, err
+			return nil, err
 		}
 		if !pattern.Matches(u.Initial) {
-			return 0, errcode.New(errcode.Invalid, "the initial tuple must match the pattern")
+			return nil, errcode.New(errcode.Invalid, "the initial tuple must match the pattern")
 		}
 	}
 	switch u.Kind {
@@ -55,7 +70,7 @@ func checkUpdate(u *wire.Update, placement *tuple.Placement) (shard uint32, err 
 	default:
 		err = errcode.New(errcode.Invalid, "unknown kind of update %d", u.Kind)
 	}
-	return shards[0], err
+	return to, err
 }
 
 func readOne(role string, encoded []byte, scratch []tuple.Field) ([]tuple.Field, error) {

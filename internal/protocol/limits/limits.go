@@ -11,9 +11,11 @@ const (
 	RequestBytes  = 4 << 20 // the tuples and updates of one out, update or finish
 	RequestTuples = 1 << 18 // the tuples of one out or finish
 	FrameBytes    = RequestBytes + 2<<20
-	NameBytes     = 256  // a named request ID
-	ErrorBytes    = 4096 // the text kept with a failed try
-	Updates       = 64   // updates in one finish
+	NameBytes     = 256   // a named request ID
+	ErrorBytes    = 4096  // the text kept with a failed try
+	Updates       = 64    // updates in one finish
+	Reads         = 16    // reads that one job brings
+	SettledClaims = 65536 // claims that one request ends
 )
 
 // Sizes of an answer. A batch ends at whichever bound comes first, and holds at
@@ -23,6 +25,9 @@ const (
 	BatchClaims = 1024
 	BatchParked = BatchBytes / ErrorBytes // each parked job comes with its error
 	BatchBytes  = 1 << 20
+	// The reads in a reply may take ReadBytes, and ClaimReadBytes more for each claim.
+	ReadBytes      = 16 << 10
+	ClaimReadBytes = 1 << 10
 )
 
 // Slots is how many requests one client may have outstanding.

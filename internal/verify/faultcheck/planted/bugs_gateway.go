@@ -8,7 +8,7 @@ var gatewayBugs = []Bug{
 		edits: []edit{
 			{"internal/core/gateway/probe.go", "if len(p.shards) == 1 {", "if true {"},
 			{"internal/core/gateway/probe.go", "if a.Outcome.Status != command.Dry {", "if a.Outcome.Status != command.Dry && (p.tokens[i] == 0 || p.key.mode != probeOnce) {"},
-			{"internal/core/gateway/probe.go", "p.tokens[i] = a.Token; first", "p.tokens[i] = a.Token | 1; first"},
+			{"internal/core/gateway/probe.go", "p.tokens[i] = a.Token", "p.tokens[i] = a.Token | 1"},
 		},
 		faults: "delay,slow-links", breaks: falseNone,
 	},
@@ -22,9 +22,9 @@ var gatewayBugs = []Bug{
 		Name: "new-attempt-after-time-out",
 		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.call(attempt.Shard, take, ", `
 			t.after(300*time.Millisecond, func() {
-				if t.attempt == attempt.Number && t.hunt == nil && t.offered == nil && t.Name == "" {
+				if t.attempt == attempt.Number && t.state == undecided && t.Name == "" {
 					t.withdrawCalls()
-					t.awaitOffer()
+					t.listen()
 				}
 			})
 			t.call(attempt.Shard, take, `}},
@@ -32,45 +32,53 @@ var gatewayBugs = []Bug{
 	},
 	{
 		Name:   "unlogged-cancel",
-		edits:  []edit{{"internal/core/gateway/task.go", "t.call(shard, cancel, conclude)", "t.timeOut()"}},
+		edits:  []edit{{"internal/core/gateway/take.go", "o.call(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
 		faults: "delay,late-requests", breaks: lost,
 	},
 	{
 		Name: "read-joins-an-earlier-one",
 		edits: []edit{
-			{"internal/core/gateway/reads.go", "if r == nil || ", "if r == nil || r.waiting == 0 || "},
-			{"internal/core/gateway/reads.go", "clear(g.readsByPattern)", ""},
-			{"internal/core/gateway/reads.go", "answered(a *command.Answer) {", "answered(a *command.Answer) {\ndefer func() { r.waiting = 0 }()"},
+			{"internal/core/gateway/reads.go", "if f == nil {", "if f == nil || f.waiting == 0 {"},
+			{"internal/core/gateway/reads.go", "f.lookup.unsent[f.command.Patience] = nil", ""},
 		},
 		faults: "delay,slow-links", breaks: falseNone,
 	},
 	{
 		Name: "gateway-remembers-the-best",
 		edits: []edit{
-			{"internal/core/gateway/contests.go", "t.leaveContest(a.Outcome.Tuples)", "c.holder = slices.Clone(a.Outcome.Tuples)\nt.leaveContest(c.holder)"},
-			{"internal/core/gateway/contests.go", "type contest struct {", "type contest struct {\nholder []byte"},
-			{"internal/core/gateway/contests.go", "c.waiting = append(c.waiting, t)", "if c.holder != nil {\nt.leaveContest(c.holder)\nreturn\n}\nc.waiting = append(c.waiting, t)"},
+			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nremembered *command.Outcome"},
+			{"internal/core/gateway/precheck.go", "rs.start(r)", "if r.lookup.remembered == nil {\nrs.start(r)\n} else {\ndefer r.end(r.lookup.remembered)\n}"},
+			{"internal/core/gateway/precheck.go", "heard(*read) {", "heard(r *read) {\nif len(r.match()) > 0 {\nr.lookup.remembered = r.outcome\n}"},
 		},
 		faults: "", breaks: falseNone,
 	},
 	{
-		Name:   "finish-joins-an-earlier-read",
-		edits:  []edit{{"internal/core/gateway/contests.go", "c.waiting = append(c.waiting, t)", "if len(c.heats) > 0 {\nc.heats[0].finishes = append(c.heats[0].finishes, t)\nreturn\n}\nc.waiting = append(c.waiting, t)"}},
+		Name: "finish-joins-an-earlier-read",
+		edits: []edit{
+			{"internal/core/gateway/copies.go", "type lookup struct {", "type lookup struct {\nlast *sharedCall"},
+			{"internal/core/gateway/precheck.go", "rs.start(r)", `if last := r.lookup.last; last != nil && last.waiting > 0 {
+				r.copy = r.lookup.copy
+				rs.join(last, r)
+			} else {
+				rs.start(r)
+				r.lookup.last = r.call
+			}`},
+		},
 		faults: "delay,slow-links", breaks: falseNone,
 	},
 	{
 		Name:   "winning-finish-loses-its-score",
-		edits:  []edit{{"internal/core/gateway/contests.go", "holder == nil || command.Replaces(&t.challenge.Updates[0], holder)", "holder == nil"}},
+		edits:  []edit{{"internal/core/gateway/precheck.go", "len(holder) == 0 || command.Replaces(c.update(), holder)", "len(holder) == 0"}},
 		faults: "", flags: []string{"--workloads=contests"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
 		Name:   "drop-loses-to-an-empty",
-		edits:  []edit{{"internal/core/gateway/drops.go", "case emptied && t.Name == admin.DropSpace:", "case emptied && false:"}},
+		edits:  []edit{{"internal/core/gateway/drops.go", "case emptied && o.Name == admin.DropSpace:", "case emptied && false:"}},
 		faults: "delay,slow-links", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
 		Name:   "cached-space-id-believed",
-		edits:  []edit{{"internal/core/gateway/spaces.go", "	probe := &command", "	t.reply(&wire.Reply{Space: space.ID})\n	probe := &command"}},
+		edits:  []edit{{"internal/core/gateway/spaces.go", "	probe := &command", "	o.reply(&wire.Reply{Space: space.ID})\n	probe := &command"}},
 		faults: "isolate", flags: []string{"--workloads=drops"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{

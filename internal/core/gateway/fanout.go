@@ -10,20 +10,20 @@ import (
 // the messages would overflow the network's queues and delay the heartbeats.
 var fanWidth = threshold.Of(64, 4)
 
-// fanPatience is how often a fan widens unbidden, so that shards that are down hold up no other.
+// fanPatience is how often a fan-out widens unbidden, so that shards that are down hold up no other.
 const fanPatience = 100 * time.Millisecond
 
-// fan asks many shards, a few at a time.
-type fan struct {
+// fanOut asks many shards, a few at a time.
+type fanOut struct {
 	gateway *Gateway
 	ask     func(index int)
 	// Of count shards, left have yet to be asked, from index next on.
 	count, left, next int
 }
 
-// fanOut calls ask with each index below count, unless the fan is stopped first.
-func (g *Gateway) fanOut(count int, ask func(index int)) *fan {
-	f := &fan{gateway: g, ask: ask, count: count, left: count}
+// fanOut calls ask with each index below count, unless the fan-out is stopped first.
+func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count}
 	if count > fanWidth {
 		f.next = int(g.env.Random() % uint64(count))
 	}
@@ -31,7 +31,7 @@ func (g *Gateway) fanOut(count int, ask func(index int)) *fan {
 	return f
 }
 
-func (f *fan) widen() {
+func (f *fanOut) widen() {
 	for range fanWidth {
 		f.advance()
 	}
@@ -41,11 +41,12 @@ func (f *fan) widen() {
 }
 
 // advance asks one more shard. It is for when one has answered.
-func (f *fan) advance() {
-	if index := f.next; f.left > 0 {
+func (f *fanOut) advance() {
+	if f.left > 0 {
+		index := f.next
 		f.left, f.next = f.left-1, (index+1)%f.count
 		f.ask(index)
 	}
 }
 
-func (f *fan) stop() { f.left = 0 }
+func (f *fanOut) stop() { f.left = 0 }

@@ -13,7 +13,7 @@ import (
 // will do. Leaders say how many matches they have left with each claim that they grant,
 // and the gateway sends the next ones where that is cheapest, to the shards that its own
 // node leads. A job's claim and finish then cross no link. Other shards get claims when
-// they hold far more, so all run low together, and from there on hunts find the rest.
+// they hold far more, so all run low together, and from there on reservation pools find the rest.
 //
 // All of this is a guess. A wrong one costs a logged miss.
 
@@ -21,25 +21,25 @@ const (
 	// stockLife is how long a shard's word lasts. It is short because an attempt on a
 	// shard that has gone down must wait for it.
 	stockLife = wire.HintMillis * time.Millisecond
-	// A supply with busyUses in surveyEvery also asks shards that its claims do not reach.
+	// A table with busyUses in surveyEvery also asks shards that its claims do not reach.
 	surveyEvery = 40 * time.Millisecond
 	busyUses    = 4
-	// supplyLinger is how long an unused supply is kept.
-	supplyLinger = 5 * time.Second
+	// stockTableLinger is how long an unused table is kept.
+	stockTableLinger = 5 * time.Second
 )
 
 // After one job in rethinkEvery, a worker moves if another shard clearly appeals more.
 var rethinkEvery = threshold.Of(8, 2)
 
-// One claim in scoutEvery is left to a hunt, which goes round all the shards, so that
+// One claim in tourEvery is left to the reservation pool, which goes round all the shards, so that
 // no job is passed over for ever.
-var scoutEvery = threshold.Of(256, 8)
+var tourEvery = threshold.Of(256, 8)
 
 // plenty is the fewest matches for which a shard is tried without a reservation.
 var plenty = threshold.Of[uint64](32, 2)
 
-// supply is where one open pattern's matches were lately plentiful.
-type supply struct {
+// stockTable is where one open pattern's matches were lately plentiful.
+type stockTable struct {
 	gateway *Gateway
 	key     queryKey
 	shards  []uint32
@@ -51,7 +51,7 @@ type supply struct {
 	count    *command.Count
 	surveyed int
 
-	claims, finishes, stays int
+	claims, finishes, settles, stays int
 	// uses counts the requests since the last tick.
 	uses   int
 	usedAt time.Duration
@@ -72,38 +72,39 @@ type rota struct {
 	turn   int
 }
 
-// supplyFor returns the supply of an unnamed open claim, or of a finish that makes one.
-// It is nil for any other request.
-func (g *Gateway) supplyFor(t *task) *supply {
-	if !t.claims() || t.pattern == nil || t.directed || t.Name != "" {
+// stockTableFor returns the table for a request that claims with its pattern. It is nil unless
+// that pattern is open and the request has no name.
+func (g *Gateway) stockTableFor(r *Request) *stockTable {
+	if r.route == nil || r.directed || r.Name != "" {
 		return nil
 	}
-	s := g.supplies[queryKey{space: t.Space, area: t.Area, pattern: string(t.Pattern)}]
+	s := g.stockTables[r.queryKey()]
 	if s == nil {
-		s = &supply{gateway: g, key: t.query(), shards: t.shards, stocks: map[uint32]*stock{}}
-		if t.placement.KeyField(t.pattern.Fields) > 0 && !t.pattern.Selective() {
-			s.count = &command.Count{Query: t.commandQuery()}
+		s = &stockTable{gateway: g, key: r.queryKey(), shards: r.shards, stocks: map[uint32]*stock{}}
+		if r.keyField > 0 && !r.pattern.Selective() {
+			s.count = &command.Count{Query: s.key.query()}
 		}
-		g.supplies[s.key] = s
+		g.stockTables[s.key] = s
 		g.after(surveyEvery, s.tick)
 	}
 	s.uses++
 	return s
 }
 
-func (s *supply) tick() {
+func (s *stockTable) tick() {
 	g, uses := s.gateway, s.uses
-	if s.uses = 0; uses > 0 {
+	s.uses = 0
+	if uses > 0 {
 		s.usedAt = g.env.Now()
 	}
 	if uses >= busyUses && s.count != nil && len(s.near.stocks)+len(s.far.stocks) > 0 {
 		s.survey()
 	}
-	if g.env.Now()-s.usedAt < supplyLinger {
+	if g.env.Now()-s.usedAt < stockTableLinger {
 		g.after(surveyEvery, s.tick)
 		return
 	}
-	delete(g.supplies, s.key)
+	delete(g.stockTables, s.key)
 	for _, shard := range s.shards {
 		if k := s.stocks[shard]; k != nil && k.asked != nil {
 			g.links.Withdraw(k.asked, nil)
@@ -112,7 +113,7 @@ func (s *supply) tick() {
 }
 
 // survey asks the near shards whose word is about to run out, and one more in turn.
-func (s *supply) survey() {
+func (s *stockTable) survey() {
 	g := s.gateway
 	s.surveyed = (s.surveyed + 1) % len(s.shards)
 	for i, shard := range s.shards {
@@ -125,7 +126,7 @@ func (s *supply) survey() {
 	}
 }
 
-func (s *supply) stock(shard uint32) *stock {
+func (s *stockTable) stock(shard uint32) *stock {
 	k := s.stocks[shard]
 	if k == nil {
 		k = &stock{shard: shard}
@@ -135,27 +136,28 @@ func (s *supply) stock(shard uint32) *stock {
 }
 
 // hear notes how many free matches a shard's leader says that it has.
-func (s *supply) hear(shard uint32, matches uint64) {
+func (s *stockTable) hear(shard uint32, matches uint64) {
 	k := s.stock(shard)
-	if k.matches, k.heardAt = matches, s.gateway.env.Now(); !k.listed && s.plentiful(k) {
+	k.matches, k.heardAt = matches, s.gateway.env.Now()
+	if !k.listed && s.plentiful(k) {
 		r := s.rotaOf(shard)
 		r.stocks, k.listed = append(r.stocks, k), true
 	}
 }
 
-func (s *supply) rotaOf(shard uint32) *rota {
+func (s *stockTable) rotaOf(shard uint32) *rota {
 	if s.gateway.links.Leads(shard) {
 		return &s.near
 	}
 	return &s.far
 }
 
-func (s *supply) plentiful(k *stock) bool {
+func (s *stockTable) plentiful(k *stock) bool {
 	return k != nil && k.matches >= plenty && s.gateway.env.Now()-k.heardAt < stockLife
 }
 
 // next returns the rota's next plentiful stock, or nil. It drops the others.
-func (s *supply) next(r *rota) *stock {
+func (s *stockTable) next(r *rota) *stock {
 	for len(r.stocks) > 0 {
 		r.turn = (r.turn + 1) % len(r.stocks)
 		k, last := r.stocks[r.turn], len(r.stocks)-1
@@ -168,7 +170,7 @@ func (s *supply) next(r *rota) *stock {
 }
 
 // appeal is a stock's matches, doubled if it is near.
-func (s *supply) appeal(k *stock) uint64 {
+func (s *stockTable) appeal(k *stock) uint64 {
 	if s.gateway.links.Leads(k.shard) {
 		return 2 * k.matches
 	}
@@ -176,7 +178,7 @@ func (s *supply) appeal(k *stock) uint64 {
 }
 
 // choose returns the stock for a worker that has none, or nil if no shard has plenty.
-func (s *supply) choose() *stock {
+func (s *stockTable) choose() *stock {
 	near, far := s.next(&s.near), s.next(&s.far)
 	if far != nil && (near == nil || s.appeal(far) > s.appeal(near)) {
 		return far
@@ -187,12 +189,13 @@ func (s *supply) choose() *stock {
 // after returns the stock for the next job of a worker on this shard, or nil. Workers
 // seldom change shards, because each that they visit must keep a record of them, and
 // because they would otherwise all rush to and fro.
-func (s *supply) after(shard uint32) *stock {
+func (s *stockTable) after(shard uint32) *stock {
 	here := s.stocks[shard]
 	if !s.plentiful(here) {
 		return s.choose()
 	}
-	if s.stays++; s.stays%rethinkEvery == 0 {
+	s.stays++
+	if s.stays%rethinkEvery == 0 {
 		if other := s.choose(); other != nil && 4*s.appeal(other) > 5*s.appeal(here) {
 			return other
 		}
@@ -200,27 +203,26 @@ func (s *supply) after(shard uint32) *stock {
 	return here
 }
 
-// spend sets jobs aside for a claim, and reports whether the shard has plenty.
-func (s *supply) spend(shard, jobs uint32) bool {
+func (s *stockTable) hasPlenty(shard uint32) bool { return s.plentiful(s.stocks[shard]) }
+
+// spend sets jobs aside for a claim on a shard that has plenty.
+func (s *stockTable) spend(shard, jobs uint32) {
 	k := s.stocks[shard]
-	if !s.plentiful(k) {
-		return false
-	}
 	k.matches -= min(k.matches, uint64(max(jobs, 1)))
-	return true
 }
 
-// scouts counts a claim, and reports whether it is one to leave to a hunt.
-func (s *supply) scouts() bool {
+// tours counts a claim, and reports whether it is one to leave to the reservation pool.
+func (s *stockTable) tours() bool {
 	s.claims++
-	return s.claims%scoutEvery == 0
+	return s.claims%tourEvery == 0
 }
 
 // keepsWorker reports whether a finish should claim the next job on its own shard.
 // Otherwise the worker's client asks anew.
-func (s *supply) keepsWorker(shard uint32) bool {
-	if s.finishes++; s.finishes%scoutEvery == 0 {
-		s.claims = scoutEvery - 1 // the next claim is a scout
+func (s *stockTable) keepsWorker(shard uint32) bool {
+	s.finishes++
+	if s.finishes%tourEvery == 0 {
+		s.claims = tourEvery - 1 // the next claim goes round the shards
 		return false
 	}
 	here := s.stocks[shard]
@@ -229,9 +231,25 @@ func (s *supply) keepsWorker(shard uint32) bool {
 
 // redirect returns the hint for a worker that was not kept on a shard. The hint also tells
 // the worker that the shard was not searched, and so may have a free job.
-func (s *supply) redirect(shard uint32) *wire.Attempt {
+func (s *stockTable) redirect(shard uint32) *wire.Attempt {
 	if k := s.choose(); k != nil {
 		shard = k.shard
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}
+}
+
+// hintForLoop returns a better shard for the next claims of a loop that settles on this one, or nil.
+// Such a loop makes no ordinary claim while it gets jobs, so now and then it is sent to each shard in turn.
+func (s *stockTable) hintForLoop(shard uint32) *wire.Attempt {
+	next := shard
+	s.settles++
+	if s.settles%tourEvery == 0 {
+		next = s.shards[s.settles/tourEvery%len(s.shards)]
+	} else if k := s.after(shard); k != nil {
+		next = k.shard
+	}
+	if next == shard {
+		return nil
+	}
+	return &wire.Attempt{Number: 1, Shard: next}
 }

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// router checks tuples and updates, and gathers them into one parcel for each shard.
+type router struct {
+	preparer  *preparer
+	placement *tuple.Placement
+	// parcels are those of the effects that are being routed. Their spare room, and that of
+	// firstRuns, serves the next effects, so that a batch needs few allocations.
+	parcels   []command.Parcel
+	firstRuns []command.Run
+	// lastRuns is made only for effects with a second run.
+	lastRuns map[uint32]lastRun
+	// runs counts those of all effects so far.
+	runs int
+}
+
+type lastRun struct {
+	parcel    int
+	signature string
+}
+
+// route returns the parcels of one out's or one group's effects.
+func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
+	r.parcels, r.lastRuns = r.parcels[len(r.parcels):], nil
+	if err := r.routeTuples(tuples); err != nil {
+		return nil, err
+	}
+	for i := range updates {
+		to, err := r.preparer.checkUpdate(&updates[i], r.placement)
+		if err != nil {
+			return nil, err
+		}
+		r.addUpdate(to.shards[0], updates[i:i+1:i+1])
+	}
+	return slices.Clip(r.parcels), nil
+}
+
+// routeTuples splits a batch into runs of one signature and shard.
+func (r *router) routeTuples(batch []byte) error {
+	var (
+		scratch       [8]tuple.Field
+		buffers       [2][64]byte
+		fields        = scratch[:]
+		current, last = tuple.Signature(buffers[0][:0]), tuple.Signature(buffers[1][:0])
+		run           command.Run
+		runShard      uint32
+		runStart      int
+	)
+	for index, rest := 0, batch; len(rest) > 0; index++ {
+		start := len(batch) - len(rest)
+		var err error
+		fields, rest, err = tuple.ReadInput(rest, fields)
+		if err == nil {
+			err = tuple.CheckValues(fields)
+		}
+		if err != nil {
+			return errcode.New(errcode.From(err).Code, "tuple %d: %v", index, err)
+		}
+		if index == limits.RequestTuples {
+			return errcode.New(errcode.TooLarge, "a request holds at most %d tuples", limits.RequestTuples)
+		}
+		current = tuple.AppendSignature(current[:0], fields)
+		shard, same := runShard, bytes.Equal(current, last)
+		if !same || len(r.placement.Keys) > 0 {
+			shard = r.placement.Shard(fields, current)
+		}
+		if !same || shard != runShard {
+			r.addRun(runShard, last, run)
+			run, runShard, runStart = command.Run{}, shard, start
+		}
+		if run.Count > 0 {
+			var alike int
+			alike, rest = tuple.SkipAlike(batch[start:], r.placement.KeyField(fields), rest, limits.RequestTuples-1-index)
+			index, run.Count = index+alike, run.Count+uint32(alike)
+		}
+		end := len(batch) - len(rest)
+		run.Count, run.Tuples = run.Count+1, batch[runStart:end:end]
+		current, last = last, current
+	}
+	r.addRun(runShard, last, run)
+	return nil
+}
+
+// addRun joins a run to the last one of its shard if they have the same signature, as in a batch of keyed tuples.
+func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run) {
+	if run.Count == 0 {
+		return
+	}
+	r.runs++
+	if len(r.parcels) == 0 {
+		r.firstRuns = append(r.firstRuns[len(r.firstRuns):], run)
+		r.parcels = append(r.parcels, command.Parcel{Shard: shard, Runs: slices.Clip(r.firstRuns)})
+		return
+	}
+	if r.lastRuns == nil {
+		r.lastRuns = map[uint32]lastRun{r.parcels[0].Shard: {}}
+	}
+	last, ok := r.lastRuns[shard]
+	if !ok {
+		last.parcel = len(r.parcels)
+		r.parcels = append(r.parcels, command.Parcel{Shard: shard})
+	}
+	runs := &r.parcels[last.parcel].Runs
+	if last.signature == string(signature) {
+		joined := &(*runs)[len(*runs)-1]
+		joined.Count, joined.Tuples = joined.Count+run.Count, append(joined.Tuples, run.Tuples...)
+		return
+	}
+	*runs = append(*runs, run)
+	r.lastRuns[shard] = lastRun{last.parcel, string(signature)}
+}
+
+// addUpdate takes a slice of one update, with no spare room.
+func (r *router) addUpdate(shard uint32, update []wire.Update) {
+	at := slices.IndexFunc(r.parcels, func(parcel command.Parcel) bool { return parcel.Shard == shard })
+	if at < 0 {
+		r.parcels = append(r.parcels, command.Parcel{Shard: shard, Updates: update})
+	} else {
+		r.parcels[at].Updates = append(r.parcels[at].Updates, update[0])
+	}
+}

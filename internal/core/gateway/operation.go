@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// operation is what the gateway does for one kind of request. Each kind has its own type, which
+// embeds a Request and inherits the methods that it has no use for.
+type operation interface {
+	request() *Request
+	// check refuses a bad request and routes a good one. It is pure, and runs off the loop.
+	check(*preparer) error
+	start()
+	// cancel is called when the client gives up after the start. The operation may run on.
+	cancel()
+	// leave gives up what the operation waits for, apart from its own calls, when it ends.
+	leave()
+	// needs reports whether the operation waits for one of these shards, apart from its own calls.
+	needs(shards func(uint32) bool) bool
+}
+
+// newOperation returns the operation for a request in a known space. Its route is set if it has a pattern.
+func newOperation(op wire.Op, directed bool) operation {
+	switch op {
+	case wire.OpOut:
+		return new(out)
+	case wire.OpFinish, wire.OpRelease, wire.OpFail, wire.OpSettle:
+		return new(settle)
+	case wire.OpRenew:
+		return new(renew)
+	case wire.OpUpdate:
+		return new(update)
+	case wire.OpAcknowledge:
+		return new(acknowledge)
+	case wire.OpCount:
+		return new(count)
+	case wire.OpScan:
+		return new(scan)
+	case wire.OpWait:
+		return new(wait)
+	case wire.OpRd, wire.OpRdp:
+		if directed {
+			return new(directedRead)
+		}
+		return new(openRead)
+	default:
+		if directed {
+			return new(directedTake)
+		}
+		return new(openTake)
+	}
+}
+
+func newAdminOperation(name string) operation {
+	switch name {
+	case admin.ListBags:
+		return new(bagList)
+	case admin.DropSpace, admin.EmptySpace:
+		return new(spaceDrop)
+	default:
+		return new(catalogCommand)
+	}
+}
+
+// Request is a client's request, checked and routed, and what every operation keeps while it runs.
+// Shards trust what passes the check.
+type Request struct {
+	*wire.Request
+	operation operation
+	placement tuple.Placement
+	// route is that of the request's pattern, or nil.
+	*route
+	digest uint64
+
+	client  *Client
+	gateway *Gateway
+	began   time.Duration
+	calls   []*link.Call
+	ended   bool
+}
+
+func (r *Request) request() *Request            { return r }
+func (r *Request) check(*preparer) error        { return nil }
+func (r *Request) cancel()                      {}
+func (r *Request) leave()                       {}
+func (r *Request) needs(func(uint32) bool) bool { return false }
+
+// waitsFor reports whether the request cannot go on without one of these shards.
+func (r *Request) waitsFor(shards func(uint32) bool) bool {
+	return r.operation.needs(shards) ||
+		slices.ContainsFunc(r.calls, func(call *link.Call) bool { return call.Waiting() && shards(call.Shard()) })
+}
+
+// repeat takes in a copy of the request that cancels it or accepts an offer.
+func (r *Request) repeat(repeated *wire.Request) {
+	cancels := repeated.Cancel && !r.Cancel
+	r.Cancel = r.Cancel || repeated.Cancel
+	if take, ok := r.operation.(*openTake); ok && take.isAcceptedBy(repeated) {
+		r.Attempt, r.Stamp = repeated.Attempt, repeated.Stamp
+		take.commit(*repeated.Attempt)
+	} else if cancels {
+		r.operation.cancel()
+	}
+}
+
+// identity is what lets a shard run the request once.
+func (r *Request) identity() command.Request {
+	return command.Request{Space: r.Space, Client: r.client.id, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Name: r.Name, Digest: r.digest}
+}
+
+// namedIdentity leaves out the library ID, for a record that any process may ask for.
+func (r *Request) namedIdentity() command.Request {
+	return command.Request{Space: r.Space, Name: r.Name, Digest: r.digest}
+}
+
+func (r *Request) homeShard() uint32 { return r.placement.Home([]byte(r.Name)) }
+
+func (r *Request) query() command.Query {
+	return command.Query{Space: r.Space, Area: r.Area, Pattern: r.Pattern}
+}
+
+// batch cuts the number of tuples asked for down to what one reply can carry.
+func (r *Request) batch(asked uint32) uint32 {
+	if r.Area == wire.Parked && r.Op != wire.OpRequeue {
+		return min(asked, limits.BatchParked)
+	}
+	return asked
+}
+
+// probes reports whether the request ends when there is no match.
+func (r *Request) probes() bool {
+	return r.Op == wire.OpInp || r.Op == wire.OpRdp || r.Op == wire.OpRequeue
+}
+
+// lease is the terms of the claims that the request makes. Only a settle can work ahead.
+func (r *Request) lease() (terms wire.Lease) {
+	if r.Lease != nil {
+		terms = *r.Lease
+	}
+	terms.Ahead = terms.Ahead && r.Op == wire.OpSettle
+	return terms
+}
+
+// call makes a call that ends with the request.
+func (r *Request) call(shard uint32, c command.Command, handler link.Handler) {
+	if len(r.calls) > 0 && !r.calls[0].Waiting() {
+		r.calls = slices.DeleteFunc(r.calls, func(call *link.Call) bool { return !call.Waiting() })
+	}
+	r.calls = append(r.calls, r.gateway.call(shard, c, handler))
+}
+
+// withdrawCalls gives up the request's calls.
+func (r *Request) withdrawCalls() {
+	for _, call := range r.calls {
+		if !call.Waiting() {
+			continue
+		}
+		var late link.Handler
+		if r.Op == wire.OpClaim {
+			late = func(a *command.Answer) { r.holdIfAbandoned(call.Shard(), &a.Outcome) }
+		}
+		r.gateway.links.Withdraw(call, late)
+	}
+	r.calls = nil
+}
+
+// end frees the request's slot, and gives up all that it waits for.
+func (r *Request) end() {
+	r.ended = true
+	r.client.running[r.Slot] = nil
+	r.withdrawCalls()
+	r.operation.leave()
+}
+
+// after runs f later, unless the request has ended by then.
+func (r *Request) after(d time.Duration, f func()) {
+	r.gateway.after(d, func() {
+		if !r.ended {
+			f()
+		}
+	})
+}
+
+// readOnly is a request that changes nothing, so that a cancel ends it at once.
+type readOnly struct{ Request }
+
+func (o *readOnly) cancel() { o.timeOut() }
+
+// refusal is a request that did not pass the check.
+type refusal struct {
+	Request
+	cause error
+}
+
+func (o *refusal) start() { o.client.send(o.Request.Request, errorReply(o.cause)) }
+
+// ping is answered without taking its slot.
+type ping struct{ Request }
+
+func (o *ping) start() {
+	o.client.send(o.Request.Request, &wire.Reply{Stamp: o.gateway.links.Clock.Now()})
+}

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// out stores tuples, with one call for each shard that they belong on.
+type out struct {
+	Request
+	parcels []command.Parcel
+	pending int
+	stored  bool
+	refusal *command.Outcome
+}
+
+func (o *out) check(p *preparer) (err error) {
+	if err := o.checkSize(); err != nil {
+		return err
+	}
+	r := router{preparer: p, placement: &o.placement}
+	o.parcels, err = r.route(o.Tuples, nil)
+	return err
+}
+
+func (o *out) start() {
+	switch {
+	case len(o.parcels) == 0:
+		o.reply(&wire.Reply{})
+	case slices.ContainsFunc(o.parcels, func(p command.Parcel) bool { return o.gateway.hasNoRoomFor(p.Shard) }):
+		o.fail(errNoRoom)
+	default:
+		o.pending = len(o.parcels)
+		for _, parcel := range o.parcels {
+			o.call(parcel.Shard, &command.Out{Request: o.identity(), Area: o.Area, Parcel: parcel}, o.answered)
+		}
+	}
+}
+
+func (o *out) answered(a *command.Answer) {
+	if a.Outcome.Status == command.Done {
+		o.stored = true
+	} else if o.refusal == nil || a.Outcome.Code == string(errcode.OutcomeUnknown) {
+		// One shard's refusal must not speak for another that may have stored its tuples.
+		o.refusal = new(a.Outcome)
+	}
+	o.pending--
+	switch {
+	case o.pending > 0:
+	case o.refusal == nil:
+		o.reply(&wire.Reply{})
+	case o.stored && o.refusal.Code != string(errcode.NoSpace):
+		o.fail(errcode.New(errcode.OutcomeUnknown, "only some shards stored their tuples: %s", o.refusal.Message))
+	default:
+		o.conclude(0, o.refusal)
+	}
+}
+
+// errNoRoom ends a write that may be a retry, so its outcome is not known.
+var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")
+
+// hasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
+func (g *Gateway) hasNoRoomFor(shard uint32) bool {
+	return g.links.StuckBytes() >= g.maxStuckBytes && g.links.IsStuck(shard)
+}

@@ -1,0 +1,257 @@
+package gateway
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A reservation pool gets reservations for all of one gateway's takers of one open pattern.
+//
+// Every candidate shard either has an unanswered Reserve from the pool, or is about to
+// get its first, or is listed as stocked because its last one succeeded. So no match goes unnoticed. While
+// takers outnumber the fresh asks, stocked shards are asked again. A dry shard keeps
+// one ask waiting however many takers there are, which is why one out wakes one.
+
+const (
+	// An ask that is unanswered after askPatience no longer stands for a taker, so that
+	// a shard that is down holds nobody up.
+	askPatience = 100 * time.Millisecond
+	// poolLinger keeps what a pool knows of the shards between one taker and the next.
+	poolLinger = time.Second
+)
+
+var maxWindow = threshold.Of(256, 2)
+
+// queryKey names what reservation pools, stock tables, lookups and probes are shared by.
+type queryKey struct {
+	space   uint64
+	area    wire.Area
+	mode    probeMode
+	pattern string
+}
+
+func (r *Request) queryKey() queryKey {
+	return queryKey{space: r.Space, area: r.Area, pattern: r.text}
+}
+
+func (k queryKey) query() command.Query {
+	return command.Query{Space: k.space, Area: k.area, Pattern: []byte(k.pattern)}
+}
+
+type reservationPool struct {
+	gateway *Gateway
+	key     queryKey
+	reserve *command.Reserve
+
+	takers list.List
+	// probers are the takers that end if there is no match, and may need a probe.
+	probers []*openTake
+	// asks are all unanswered Reserves. fresh counts those that stand for a taker.
+	asks    list.List
+	fresh   int
+	stocked []*source
+	// firstAsks reaches the shards that have not been asked yet.
+	firstAsks *fanOut
+	usedAt    time.Duration
+	ticking   bool
+	closed    bool
+}
+
+// source is one candidate shard.
+type source struct {
+	shard uint32
+	// window is how many asks may be pending: sent, and neither answered nor told Dry.
+	pending, window int
+	parked          int
+	isStocked       bool
+}
+
+type ask struct {
+	source        *source
+	call          *link.Call
+	place         *list.Element
+	sentAt        time.Duration
+	fresh, parked bool
+}
+
+func (g *Gateway) poolFor(t *openTake) *reservationPool {
+	key := t.queryKey()
+	p := g.pools[key]
+	if p != nil {
+		return p
+	}
+	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}}
+	g.pools[key] = p
+	shards := t.shards
+	p.firstAsks = g.fanOut(len(shards), func(i int) { p.ask(&source{shard: shards[i], window: 1}) })
+	return p
+}
+
+func (p *reservationPool) join(t *openTake) {
+	t.pool, t.place = p, p.takers.PushBack(t)
+	if t.probes() {
+		p.probers = append(p.probers, t)
+	}
+	p.pump()
+	p.keepTicking()
+}
+
+func (p *reservationPool) leave(t *openTake) {
+	p.takers.Remove(t.place)
+	t.pool, t.place = nil, nil
+	p.usedAt = p.gateway.env.Now()
+	p.keepTicking()
+}
+
+// pump asks the stocked shards in turn until every taker has an ask that stands for it.
+func (p *reservationPool) pump() {
+	for p.takers.Len() > p.fresh && len(p.stocked) > 0 {
+		s := p.stocked[0]
+		p.stocked, s.isStocked = p.stocked[1:], false
+		if s.pending < s.window {
+			p.ask(s)
+		}
+		if s.pending < s.window {
+			p.stock(s)
+		}
+	}
+	if p.fresh == 0 {
+		p.startProbes()
+	}
+}
+
+func (p *reservationPool) stock(s *source) {
+	if !s.isStocked {
+		s.isStocked = true
+		p.stocked = append(p.stocked, s)
+	}
+}
+
+func (p *reservationPool) ask(s *source) {
+	a := &ask{source: s, sentAt: p.gateway.env.Now(), fresh: true}
+	s.pending++
+	p.fresh++
+	a.place = p.asks.PushBack(a)
+	a.call = p.gateway.links.Call(s.shard, p.reserve, func(answer *command.Answer) { p.answered(a, answer) })
+	p.keepTicking()
+}
+
+func (p *reservationPool) age(a *ask) {
+	if a.fresh {
+		a.fresh = false
+		p.fresh--
+	}
+}
+
+func (p *reservationPool) answered(a *ask, answer *command.Answer) {
+	s := a.source
+	p.age(a)
+	if a.parked {
+		s.parked--
+	} else {
+		s.pending--
+	}
+	switch answer.Outcome.Status {
+	case command.Dry:
+		a.parked, s.parked, s.window = true, s.parked+1, 1
+		if s.isStocked {
+			s.isStocked = false
+			p.stocked = slices.DeleteFunc(p.stocked, func(other *source) bool { return other == s })
+		}
+	case command.Done:
+		p.asks.Remove(a.place)
+		if !a.parked {
+			s.window = min(s.window+1, maxWindow)
+		}
+		if s.parked == 0 {
+			p.stock(s)
+		}
+		if front := p.takers.Front(); front != nil {
+			front.Value.(*openTake).offer(s.shard, answer.Token)
+		} else {
+			p.gateway.decline(wire.Attempt{Shard: s.shard, Reservation: answer.Token})
+		}
+	default:
+		p.close()
+		for p.takers.Len() > 0 {
+			p.takers.Front().Value.(*openTake).conclude(s.shard, &answer.Outcome)
+		}
+		return
+	}
+	if p.takers.Len() > 0 {
+		p.firstAsks.advance()
+	}
+	p.pump()
+}
+
+// startProbes asks, for the takers that do not wait, whether there is any match at all.
+func (p *reservationPool) startProbes() {
+	probers := p.probers
+	p.probers = nil
+	for _, t := range probers {
+		if t.pool != p || t.seat.probe != nil {
+			continue
+		}
+		p.gateway.probeFor(&t.seat, t.queryKey(), t.shards, probeOnce, func(outcome *command.Outcome) {
+			switch outcome.Status {
+			case command.None:
+				t.foundNone()
+			case command.Done:
+				// The match may be reserved for someone else. The probe can say neither "none"
+				// nor wait behind thousands, so it takes the next offer.
+				p.takers.MoveToFront(t.place)
+				t.after(0, func() {
+					p.probers = append(p.probers, t)
+					p.keepTicking()
+				})
+			default:
+				t.conclude(0, outcome)
+			}
+		})
+	}
+}
+
+func (p *reservationPool) keepTicking() {
+	if !p.ticking && !p.closed {
+		p.ticking = true
+		p.gateway.after(0, p.tick)
+	}
+}
+
+// tick runs until the pool has only to wait for the shards, or has closed.
+func (p *reservationPool) tick() {
+	p.ticking = false
+	now := p.gateway.env.Now()
+	for place := p.asks.Front(); place != nil && p.fresh > 0; place = place.Next() {
+		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askPatience {
+			p.age(a)
+			a.source.window = 1
+		}
+	}
+	if p.closed {
+		return
+	}
+	p.pump()
+	p.startProbes()
+	switch {
+	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger:
+		p.close()
+	case p.takers.Len() == 0 || p.fresh > 0:
+		p.keepTicking()
+	}
+}
+
+func (p *reservationPool) close() {
+	p.closed = true
+	p.firstAsks.stop()
+	delete(p.gateway.pools, p.key)
+	for place := p.asks.Front(); place != nil; place = place.Next() {
+		p.gateway.links.Withdraw(place.Value.(*ask).call, nil)
+	}
+}

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// directedRead is an rd or rdp on one shard.
+type directedRead struct {
+	readOnly
+	read read
+}
+
+func (o *directedRead) start() {
+	o.read = read{reader: o, lookup: o.gateway.reads.lookups.find(o.query(), &o.placement), blocks: !o.probes()}
+	o.gateway.reads.start(&o.read)
+}
+
+func (o *directedRead) heard(r *read) { o.conclude(0, r.outcome) }
+
+func (o *directedRead) leave() { o.read.leave() }
+
+func (o *directedRead) needs(shards func(uint32) bool) bool { return shards(o.shards[0]) }
+
+// openRead is an rd or rdp whose match may be on several shards.
+type openRead struct {
+	readOnly
+	seat probeSeat
+}
+
+func (o *openRead) start() {
+	mode := probeUntilMatch
+	if o.probes() {
+		mode = probeOnce
+	}
+	o.gateway.probeFor(&o.seat, o.queryKey(), o.shards, mode, func(outcome *command.Outcome) { o.conclude(0, outcome) })
+}
+
+func (o *openRead) leave() { o.seat.leave() }
+
+func (o *openRead) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }

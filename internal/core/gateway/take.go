@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// blocking is a write that may wait for a match on its pattern's one shard.
+type blocking struct{ Request }
+
+func (o *blocking) send(c command.Command) {
+	if o.Cancel {
+		o.cancel()
+	} else {
+		o.call(o.shards[0], c, o.answered)
+	}
+}
+
+// cancel is logged, even if the command was never sent from here: a copy may be on its way from another gateway.
+func (o *blocking) cancel() {
+	o.withdrawCalls()
+	o.call(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+}
+
+func (o *blocking) answered(a *command.Answer) { o.conclude(o.shards[0], &a.Outcome) }
+
+// directedTake is an in, inp, claim or requeue on one shard.
+type directedTake struct{ blocking }
+
+func (o *directedTake) start() { o.send(o.takeCommand()) }
+
+func (r *Request) takeCommand() *command.Take {
+	take := &command.Take{Request: r.identity(), Area: r.Area, Pattern: r.Pattern, Max: r.batch(r.Max)}
+	if r.probes() {
+		take.Patience = command.Probe
+	}
+	switch r.Op {
+	case wire.OpClaim:
+		take.Lease = new(r.lease())
+	case wire.OpRequeue:
+		take.Area, take.Requeue = wire.Parked, true
+	default:
+	}
+	return take
+}
+
+// renew proves that a claim is in force, and starts its lease again.
+type renew struct{ Request }
+
+func (o *renew) check(*preparer) error { return o.checkClaim() }
+
+func (o *renew) start() {
+	o.call(o.Claim.Shard, &command.Renew{Request: o.identity(), Claim: o.Claim.Secret, Alone: o.Alone}, func(a *command.Answer) {
+		o.conclude(o.Claim.Shard, &a.Outcome)
+	})
+}
