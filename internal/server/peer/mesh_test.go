@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/server/socket"
 )
 
 const patience = 20 * time.Second
@@ -41,7 +43,8 @@ func newTestNode(t *testing.T) *testNode {
 		t: t, addr: listener.Addr().String(), listener: listener,
 		accepted: make(chan net.Conn, 16), posted: make(chan func(), 1024), delivered: make(chan delivery, 4096),
 	}
-	n.Mesh = NewMesh(Config{Addr: n.addr, Log: slog.New(slog.DiscardHandler)}, n)
+	n.Mesh, err = NewMesh(Config{Addr: n.addr, Log: slog.New(slog.DiscardHandler)}, n)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = listener.Close()
 		n.Close()
@@ -75,7 +78,7 @@ func (n *testNode) accept(serve func(net.Conn)) *testNode {
 
 func newListeningNode(t *testing.T) *testNode {
 	n := newTestNode(t)
-	return n.accept(n.Serve)
+	return n.accept(func(conn net.Conn) { n.Serve(socket.New(conn)) })
 }
 
 // runUntil takes turns, with no ticks.
@@ -129,7 +132,8 @@ func TestMessagesArriveInOrderWithTheSendersAddress(t *testing.T) {
 func TestBothSidesHearOfABreakWithoutATick(t *testing.T) {
 	a, b := newTestNode(t), newListeningNode(t)
 	a.sendAndAwait(b, env.Fast, []byte("one"))
-	require.NoError(t, (<-b.accepted).Close())
+	b.runUntil(func() bool { return len(b.inbound) == 1 })
+	b.inbound[route{a.addr, env.Fast}].Close()
 	a.runUntil(func() bool { return len(a.closed) > 0 })
 	b.runUntil(func() bool { return len(b.closed) > 0 })
 	require.Equal(t, []string{b.addr}, a.closed)
@@ -155,7 +159,7 @@ func TestASilentConnectionIsReplacedAndItsQueueIsBounded(t *testing.T) {
 			_ = writeGreeting(conn, "", greeting{})
 			<-t.Context().Done()
 		default:
-			b.Serve(conn)
+			b.Serve(socket.New(conn))
 		}
 	})
 	a.Send(b.addr, env.Fast, []byte("lost"))
@@ -181,6 +185,27 @@ func TestAnIdleConnectionClosesQuietly(t *testing.T) {
 	a.sendAndAwait(b, env.Fast, []byte("two"))
 	require.Empty(t, a.closed)
 	require.Empty(t, b.closed)
+}
+
+func TestMessagesSurviveBeingCutAnywhere(t *testing.T) {
+	messages := [][]byte{[]byte("first"), {}, []byte("after an empty one")}
+	var stream []byte
+	for _, msg := range messages {
+		stream = appendFrame(stream, msg)
+	}
+	for size := 1; size <= len(stream); size++ {
+		n := newTestNode(t)
+		conn, _ := net.Pipe()
+		in := n.newInbound(route{addr: "a:1"}, socket.New(conn))
+		for piece := range slices.Chunk(stream, size) {
+			in.Received(piece)
+		}
+		in.Closed()
+		require.Len(t, n.delivered, len(messages))
+		for _, msg := range messages {
+			require.Equal(t, msg, (<-n.delivered).msg)
+		}
+	}
 }
 
 func TestAnotherVersionIsRefusedByName(t *testing.T) {

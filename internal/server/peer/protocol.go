@@ -44,24 +44,6 @@ func appendFrame(dst, msg []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(dst, uint32(len(msg))), msg...)
 }
 
-// readFrame returns a nil message for a goodbye.
-func readFrame(r io.Reader, limit uint32) ([]byte, error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
-	}
-	size := binary.BigEndian.Uint32(header[:])
-	if size == goodbye {
-		return nil, nil
-	}
-	if size > limit {
-		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", size, limit)
-	}
-	msg := make([]byte, size)
-	_, err := io.ReadFull(r, msg)
-	return msg, err
-}
-
 func writeGreeting(w io.Writer, preamble string, g greeting) error {
 	g.Version = Version
 	body, err := json.Marshal(g)
@@ -72,10 +54,19 @@ func writeGreeting(w io.Writer, preamble string, g greeting) error {
 }
 
 func readGreeting(r io.Reader) (g greeting, err error) {
-	body, err := readFrame(r, greetingBytes)
-	if err == nil {
-		err = json.Unmarshal(body, &g)
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return g, err
 	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > greetingBytes {
+		return g, fmt.Errorf("a greeting of %d bytes is over the limit of %d", size, greetingBytes)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return g, err
+	}
+	err = json.Unmarshal(body, &g)
 	return g, err
 }
 

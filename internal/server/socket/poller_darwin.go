@@ -1,15 +1,27 @@
 package socket
 
-import "os"
+import (
+	"os"
+	"time"
+)
 
 // Poller takes no connections on macOS, where each is read with Pump.
 type Poller struct{}
 
 // NewPoller returns a Poller.
-func NewPoller(func()) (*Poller, error) { return &Poller{}, nil }
+func NewPoller(_, _ func()) (*Poller, error) { return &Poller{}, nil }
 
 // Add reports false: the connection is to be read with Pump.
 func (*Poller) Add(*Conn, Handler) bool { return false }
+
+// Poll finds nothing.
+func (*Poller) Poll() Input { return Nothing }
+
+// Mute does nothing.
+func (*Poller) Mute() {}
+
+// Unmute does nothing.
+func (*Poller) Unmute() {}
 
 // Close does nothing.
 func (*Poller) Close() {}
@@ -20,3 +32,9 @@ func (*polled) watch(bool)          {}
 func (*polled) write([]byte) int    { return 0 }
 func (*polled) shutdown(int)        {}
 func (*polled) duplicate() *os.File { return nil }
+
+// CanPoll says that Pollers take no connections on this system.
+const CanPoll = false
+
+// Sleep pauses between Polls.
+func Sleep(d time.Duration) { time.Sleep(d) }

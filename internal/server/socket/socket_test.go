@@ -56,6 +56,7 @@ type pair struct {
 	seen   *recorder
 	writer *Writer
 	budget *Budget
+	poller *Poller
 }
 
 func connect(t *testing.T, polled, secure bool) *pair {
@@ -73,8 +74,9 @@ func connect(t *testing.T, polled, secure bool) *pair {
 	}
 	p.conn.Buffer(p.budget)
 	p.writer = NewWriter(p.budget)
-	poller, err := NewPoller(func() {})
+	poller, err := NewPoller(func() {}, func() {})
 	require.NoError(t, err)
+	p.poller = poller
 	if polled {
 		require.True(t, poller.Add(p.conn, p.seen))
 	} else {

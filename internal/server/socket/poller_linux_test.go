@@ -1,0 +1,29 @@
+package socket
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAMutedPollerReadsWhenAskedAndCatchesUpAfterwards(t *testing.T) {
+	p := connect(t, true, false)
+	write := func(text string) {
+		_, err := p.far.Write([]byte(text))
+		require.NoError(t, err)
+	}
+	p.poller.Mute()
+	p.poller.Mute()
+	p.poller.Unmute()
+	write("asked")
+	require.Eventually(t, func() bool {
+		p.poller.Poll()
+		return string(p.seen.bytes()) == "asked"
+	}, patience, time.Millisecond)
+
+	write(", left")
+	require.Never(t, func() bool { return string(p.seen.bytes()) != "asked" }, 20*time.Millisecond, time.Millisecond)
+	p.poller.Unmute()
+	require.Eventually(t, func() bool { return string(p.seen.bytes()) == "asked, left" }, patience, time.Millisecond)
+}
