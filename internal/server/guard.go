@@ -10,11 +10,14 @@ import (
 	"github.com/shardline/shardline/internal/server/httpapi"
 )
 
+// healthPaths give away nothing, and proxies ask for them under any host name or none.
+var healthPaths = []string{"/healthz", "/readyz"}
+
 // despite lists the paths that are answered even on a connection that has been refused,
 // because the node is full of clients or belongs to another user.
 var despite = map[errcode.Code][]string{
-	errcode.Overloaded: {"/healthz", "/readyz", "/metrics"},
-	errcode.Forbidden:  {"/healthz", "/readyz"},
+	errcode.Overloaded: append([]string{"/metrics"}, healthPaths...),
+	errcode.Forbidden:  healthPaths,
 }
 
 // guard keeps other sites' pages from using the node through a visitor's browser.
@@ -28,7 +31,7 @@ func (w *web) guard(next http.Handler) http.Handler {
 			refusal = nil
 		}
 		if refusal == nil {
-			refusal = crossSite(r, w.credentials.required())
+			refusal = crossSite(r, w.credentials.required() || slices.Contains(healthPaths, r.URL.Path))
 		}
 		if refusal != nil {
 			out.Header().Set("Connection", "close")
@@ -40,10 +43,10 @@ func (w *web) guard(next http.Handler) http.Handler {
 }
 
 // crossSite is stricter than http.CrossOriginProtection, which lets every GET through.
-func crossSite(r *http.Request, hasTokens bool) *errcode.Error {
+func crossSite(r *http.Request, anyHost bool) *errcode.Error {
 	// A site can point its own name at 127.0.0.1, and is then the same origin as the
 	// node. With TLS that name fails the certificate, and the page has no token.
-	if host := strings.ToLower((&url.URL{Host: r.Host}).Hostname()); !hasTokens && !loopback(host) {
+	if host := strings.ToLower((&url.URL{Host: r.Host}).Hostname()); !anyHost && !loopback(host) {
 		return errcode.New(errcode.Forbidden, "a node without tokens answers only to localhost and loopback addresses, not to the host %q", host)
 	}
 	if origin := r.Header.Get("Origin"); origin != "" {

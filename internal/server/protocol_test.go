@@ -111,12 +111,16 @@ func TestOtherSitesCannotUseALoopbackNode(t *testing.T) {
 		{"Host", "127.0.0.1.rebound.example" + port},
 	} {
 		require.Equal(t, http.StatusForbidden, out(headers...), headers)
-		for _, path := range []string{"/v1/status", "/metrics", "/debug/pprof/", "/healthz"} {
+		for _, path := range []string{"/v1/status", "/metrics", "/debug/pprof/"} {
 			status, _ := f.request(addr, path, "", headers...)
 			require.Equal(t, http.StatusForbidden, status, path)
 		}
 	}
 	require.Equal(t, "0", f.mustRun("count", `("web",)`))
+	for header, want := range map[[2]string]int{{"Host", "balancer.example"}: http.StatusOK, {"Origin", "https://other.example"}: http.StatusForbidden} {
+		status, _ := f.request(addr, "/healthz", "", header[:]...)
+		require.Equal(t, want, status, "a proxy may check the node's health, and another site's page may not")
+	}
 
 	require.Equal(t, http.StatusOK, out())
 	require.Equal(t, http.StatusOK, out("Host", "localhost"+port, "Origin", "http://localhost"+port, "Sec-Fetch-Site", "same-origin"))

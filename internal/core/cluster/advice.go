@@ -22,7 +22,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		}
 	}
 	shards := groups[:state.Shards]
-	leaderless, moving := 0, 0
+	leaderless, moving, short := 0, 0, 0
 	for i, shard := range shards {
 		if shard.Leader == "" {
 			leaderless++
@@ -30,10 +30,19 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		if state.Groups[i].Moving() {
 			moving++
 		}
+		if liveCopies(shard, members) < state.Replicas {
+			short++
+		}
 	}
 	catalogDown := groups[state.OwnGroup()].Leader == ""
 	if leaderless > 0 {
 		say("%d of %d shards have no leader, so their requests wait until a majority of their replicas is back.", leaderless, len(shards))
+	}
+	if short > 0 {
+		say("%d of %d shards have fewer than their %d replicas on nodes that answer, so they survive fewer failures.", short, len(shards), state.Replicas)
+	}
+	if nodes := state.StorageNodes(); nodes < state.Replicas {
+		say("Only %d nodes may hold replicas, and each shard needs %d. Add a node with an empty folder, and without --gateway-only.", nodes, state.Replicas)
 	}
 	if catalogDown {
 		say("The catalog has no leader, so spaces, tokens and members cannot change. It is kept by %s.",
@@ -72,6 +81,20 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	return advice
 }
+
+// liveCopies counts a shard's voters that answered. members is sorted by compareAddrs.
+func liveCopies(shard admin.ShardStatus, members []surveyed) (copies int) {
+	for _, addr := range shard.Replicas {
+		i, found := slices.BinarySearchFunc(members, addr, func(m surveyed, addr string) int { return compareAddrs(m.Addr, addr) })
+		if found && members[i].condition != nil {
+			copies++
+		}
+	}
+	return copies
+}
+
+// compareAddrs puts node9 before node10.
+func compareAddrs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 // name lists the first few members that pass a test.
 func name(members []surveyed, test func(surveyed) bool) string {

@@ -298,7 +298,7 @@ func (c *Cluster) Stats() Stats {
 		Peers: len(c.peers.watched), Replicas: host.Replicas, Leaders: len(c.replicas.led),
 		Elections: host.Elections, LeaderMoves: host.Transfers, LogBytes: host.SyncedBytes, Syncs: host.Syncs,
 		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full,
-		Consensus: host,
+		DiskFreeBytes: c.disk.freeBytes, Consensus: host,
 	}
 	for _, p := range c.peers.watched {
 		if p.down {

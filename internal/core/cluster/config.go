@@ -89,6 +89,8 @@ type Stats struct {
 	CatalogVersion uint64
 	// DiskFull is set while this node's disk is nearly full.
 	DiskFull bool
+	// DiskFreeBytes is the room on that disk.
+	DiskFreeBytes uint64
 	// Consensus has the details, and counts the catalog's group too.
 	Consensus consensus.Stats
 }

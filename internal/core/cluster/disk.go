@@ -14,6 +14,7 @@ const diskCheckGap = 500 * time.Millisecond
 // diskWatch notices a filling disk early enough for takes to go on being logged.
 type diskWatch struct {
 	full      bool
+	freeBytes uint64
 	checking  bool
 	nextCheck time.Duration
 	// tidied is set once data that was set aside has been removed.
@@ -62,6 +63,7 @@ func (c *Cluster) setAsideIsSpare() bool {
 }
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
+	c.disk.freeBytes = usage.AvailBytes
 	reserve := diskReserve(usage.TotalBytes)
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:

@@ -72,8 +72,8 @@ func (c *Cluster) adopt(state *catalog.State) {
 	}
 	if c.state == nil {
 		c.leaders.open(len(state.Groups))
-	} else if len(state.Members) < len(c.state.Members) {
-		c.log.Info("a former node has left the cluster for good", "nodes", len(state.Members))
+	} else {
+		logChanges(c.log, c.state, state)
 	}
 	c.state, c.copy.encoded, c.copy.unapplied = state, nil, true
 	c.view.Store(topology.NewView(state))

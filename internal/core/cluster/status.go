@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -152,9 +151,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 			}
 		}
 	}
-	slices.SortStableFunc(members, func(a, b surveyed) int {
-		return cmp.Or(cmp.Compare(len(a.Addr), len(b.Addr)), cmp.Compare(a.Addr, b.Addr))
-	})
+	slices.SortStableFunc(members, func(a, b surveyed) int { return compareAddrs(a.Addr, b.Addr) })
 	for _, m := range members {
 		status.Nodes = append(status.Nodes, m.describe(copying[m.Member.ID]))
 	}

@@ -107,11 +107,8 @@ func (n *Node) Show(g *Grant, command string, body []byte, catalog Catalog) []by
 }
 
 func (n *Node) addFirstTokens(settings *[]admin.Setting) {
-	for _, record := range n.firstTokens {
-		first := record.Setting()
-		if !slices.ContainsFunc(*settings, func(s admin.Setting) bool { return s.Key == first.Key }) {
-			*settings = append(*settings, first)
-		}
+	for _, record := range n.validFirstTokens(Records(*settings)) {
+		*settings = append(*settings, record.Setting())
 	}
 }
 

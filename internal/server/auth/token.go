@@ -40,6 +40,30 @@ type Grant struct {
 type Record struct {
 	Grant
 	Hash string `json:"hash,omitempty"`
+	// Hides are the hashes of the first tokens that this record has ended. New credentials
+	// bring first tokens with the same names, and those stay valid. A record that lists none
+	// hides every first token of its name.
+	Hides []string `json:"hides,omitempty"`
+	// First is set only in a list of tokens, on those that come from the nodes' credentials.
+	First bool `json:"first,omitempty"`
+}
+
+func (r Record) hides(first Record) bool {
+	return r.Name == first.Name && (len(r.Hides) == 0 || slices.Contains(r.Hides, first.Hash))
+}
+
+// Replacing returns r as the successor of all the listed records that have its name.
+func (r Record) Replacing(listed []Record) Record {
+	for _, old := range listed {
+		switch {
+		case old.Name != r.Name:
+		case old.First:
+			r.Hides = append(r.Hides, old.Hash)
+		default:
+			r.Hides = append(r.Hides, old.Hides...)
+		}
+	}
+	return r
 }
 
 const settingPrefix = "token/"
@@ -59,7 +83,7 @@ func NewToken(grant Grant) (token string, record Record, err error) {
 		return "", record, errcode.New(errcode.Invalid, "a space's name cannot be empty")
 	}
 	token = grant.Name + "." + rand.Text()
-	return token, Record{grant, hash(token)}, nil
+	return token, Record{Grant: grant, Hash: hash(token)}, nil
 }
 
 // hash needs no salt or stretching, because tokens are random and long.
@@ -103,23 +127,34 @@ type Catalog interface {
 	SpaceByID(id uint64) (admin.Space, bool)
 }
 
-// Authenticate returns what token allows. The catalog's record of a name hides the
-// first token of that name in the node's credentials.
+// Authenticate returns what token allows, by the catalog's record of its name or by a first
+// token in the node's credentials which that record does not hide.
 func (n *Node) Authenticate(token string, catalog Catalog) (*Grant, error) {
 	if token == "" {
 		return nil, errcode.New(errcode.Unauthorized, "this cluster needs a token; use a connection file (--credentials or SHARDLINE_CREDENTIALS)")
 	}
 	name, _, _ := strings.Cut(token, ".")
-	var record Record
+	var logged []Record
 	if value, ok := catalog.Setting(settingPrefix + name); ok {
-		record = parseRecord(name, value)
-	} else if i := slices.IndexFunc(n.firstTokens, func(r Record) bool { return r.Name == name }); i >= 0 {
-		record = n.firstTokens[i]
+		logged = append(logged, parseRecord(name, value))
 	}
-	if subtle.ConstantTimeCompare([]byte(record.Hash), []byte(hash(token))) != 1 {
-		return nil, errcode.New(errcode.Unauthorized, "the token is unknown or has been revoked")
+	for _, record := range append(logged, n.validFirstTokens(logged)...) {
+		if record.Name == name && subtle.ConstantTimeCompare([]byte(record.Hash), []byte(hash(token))) == 1 {
+			return &record.Grant, nil
+		}
 	}
-	return &record.Grant, nil
+	return nil, errcode.New(errcode.Unauthorized, "the token is unknown or has been revoked")
+}
+
+// validFirstTokens returns the first tokens that none of the catalog's records hides.
+func (n *Node) validFirstTokens(logged []Record) (valid []Record) {
+	for _, first := range n.firstTokens {
+		if !slices.ContainsFunc(logged, func(r Record) bool { return r.hides(first) }) {
+			first.First = true
+			valid = append(valid, first)
+		}
+	}
+	return valid
 }
 
 // Equal reports whether two grants allow the same to the same name.

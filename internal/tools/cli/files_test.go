@@ -203,6 +203,7 @@ func killedPipe(s *shell) {
 	require.NoError(s, syscall.Mkfifo(filepath.Join(s.dir, "fifo"), 0o600))
 	unopened := s.start("load", "fifo", "--as", "job")
 	s.untilPrints(`fifo" as "job" is unfinished`, "status")
+	s.untilPrints(`In the space "`+s.space+`": The load of`, "status", "--space", "default")
 	unopened.kill()
 	s.ok("load", "--abandon", "--as", "job")
 	s.ok("wait", jobs)

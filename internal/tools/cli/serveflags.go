@@ -9,8 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/pflag"
+
+	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // savedFlags keeps the flags that a node was given in its data folder.
@@ -21,6 +25,23 @@ type savedFlags struct {
 
 func (s savedFlags) path() string { return filepath.Join(s.dir, "flags.json") }
 
+// sumsPath lists the checksums that the flags may have, one to a line. A folder of release
+// 0.1 has no such file.
+func (s savedFlags) sumsPath() string { return filepath.Join(s.dir, "flags.sum") }
+
+func checksum(text []byte) string { return fmt.Sprintf("%016x\n", xxhash.Sum64(text)) }
+
+func (s savedFlags) verify(text []byte) error {
+	sums, err := os.ReadFile(s.sumsPath())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && !strings.Contains(string(sums), checksum(text)):
+		return fmt.Errorf("it does not have the checksum in %s", s.sumsPath())
+	}
+	return err
+}
+
 // restore sets the saved flags that the command line left out.
 func (s savedFlags) restore() error {
 	text, err := os.ReadFile(s.path())
@@ -28,6 +49,9 @@ func (s savedFlags) restore() error {
 		return nil
 	}
 	var saved map[string]string
+	if err == nil {
+		err = s.verify(text)
+	}
 	if err == nil {
 		err = json.Unmarshal(text, &saved)
 	}
@@ -45,7 +69,7 @@ func (s savedFlags) restore() error {
 	return nil
 }
 
-// save leaves an up-to-date file alone, so that a node can start on a full disk.
+// save leaves up-to-date files alone, so that a node can start on a full disk.
 func (s savedFlags) save() error {
 	saved := map[string]string{}
 	s.set.VisitAll(func(flag *pflag.Flag) {
@@ -56,10 +80,29 @@ func (s savedFlags) save() error {
 		}
 	})
 	text, _ := json.MarshalIndent(saved, "", "  ") // strings always encode
-	if old, _ := os.ReadFile(s.path()); string(old) == string(text) {
+	old, _ := os.ReadFile(s.path())
+	if sums, _ := os.ReadFile(s.sumsPath()); string(old) == string(text) && string(sums) == checksum(text) {
 		return nil
 	}
-	return renameio.WriteFile(s.path(), text, 0o600, renameio.WithTempDir(s.dir))
+	// Both checksums are valid while the flags are replaced, so a crash leaves sound files.
+	sums := checksum(text)
+	if s.verify(old) == nil {
+		sums += checksum(old)
+	}
+	if err := s.write(s.sumsPath(), sums); err != nil {
+		return err
+	}
+	if err := s.write(s.path(), string(text)); err != nil {
+		return err
+	}
+	return s.write(s.sumsPath(), checksum(text))
+}
+
+func (s savedFlags) write(path, text string) error {
+	if err := renameio.WriteFile(path, []byte(text), 0o600, renameio.WithTempDir(s.dir)); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, s.dir)
 }
 
 // pathFlag is made absolute, so that it means the same from any folder.

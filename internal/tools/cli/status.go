@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -135,6 +136,13 @@ func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*sta
 	report.addBags(bags, spaces)
 	for _, load := range report.Loads {
 		report.Advice = append(report.Advice, pendingAdvice(load))
+	}
+	for _, other := range spaces {
+		for _, load := range bags.Loads {
+			if load.Space == other.ID && other.Name != flags.space {
+				report.Advice = append(report.Advice, fmt.Sprintf("In the space %q: %s", other.Name, load.Advice()))
+			}
+		}
 	}
 	return report, nil
 }

@@ -27,6 +27,8 @@ type tokenManager struct {
 	*shardline.Client
 	file   *connfile.File
 	grants []auth.Grant
+	// records include those of revoked tokens.
+	records []auth.Record
 }
 
 func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *tokenManager) error) error {
@@ -46,8 +48,8 @@ func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *t
 		if err := client.Admin(ctx, admin.ListSettings, nil, &settings); err != nil {
 			return err
 		}
-		m := &tokenManager{Client: client, file: file, grants: []auth.Grant{}}
-		for _, record := range auth.Records(settings) {
+		m := &tokenManager{Client: client, file: file, grants: []auth.Grant{}, records: auth.Records(settings)}
+		for _, record := range m.records {
 			if !record.Revoked() {
 				m.grants = append(m.grants, record.Grant)
 			}
@@ -59,6 +61,26 @@ func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *t
 
 func (m *tokenManager) has(name string) bool {
 	return slices.ContainsFunc(m.grants, func(g auth.Grant) bool { return g.Name == name })
+}
+
+// currentAddrs brings the addresses of the operator's connection file up to date. One that was
+// never a member's is a balancer's or a tunnel's, so a file that has one is left as it is.
+func (m *tokenManager) currentAddrs(ctx context.Context) []string {
+	const most = 32
+	var members []admin.Member
+	_ = m.Admin(ctx, admin.ListMembers, nil, &members) // without the list, the file's addresses stay
+	for _, addr := range m.file.Addrs {
+		if !slices.ContainsFunc(members, func(member admin.Member) bool { return member.Addr == addr }) {
+			return m.file.Addrs
+		}
+	}
+	var active []string
+	for _, member := range members {
+		if member.State == admin.Active && len(active) < most {
+			active = append(active, member.Addr)
+		}
+	}
+	return active
 }
 
 func newTokenCreateCommand() *cobra.Command {
@@ -86,11 +108,11 @@ func newTokenCreateCommand() *cobra.Command {
 				return errcode.New(errcode.Exists, "a token named %q exists; revoke it, or choose another name", record.Name)
 			}
 			// The file comes first, so that there is never a token that nobody holds.
-			m.file.Token = token
+			m.file.Token, m.file.Addrs = token, m.currentAddrs(ctx)
 			if err := writeNewFile(path, m.file.Encode()); err != nil {
 				return err
 			}
-			if err := m.Admin(ctx, admin.PutSetting, record.Setting(), nil); err != nil {
+			if err := m.Admin(ctx, admin.PutSetting, record.Replacing(m.records).Setting(), nil); err != nil {
 				if errcode.From(err).Code.Refusal() {
 					err = errors.Join(err, os.Remove(path))
 				}
@@ -139,7 +161,7 @@ func newTokenRevokeCommand() *cobra.Command {
 			case strings.HasPrefix(own, name+"."):
 				return errcode.New(errcode.Invalid, "a token cannot revoke itself, so that one admin always remains; use another admin token")
 			}
-			if err := m.Admin(ctx, admin.PutSetting, auth.Record{Grant: auth.Grant{Name: name}}.Setting(), nil); err != nil {
+			if err := m.Admin(ctx, admin.PutSetting, auth.Record{Grant: auth.Grant{Name: name}}.Replacing(m.records).Setting(), nil); err != nil {
 				return err
 			}
 			return flags.report(cmd, struct{}{}, "")
