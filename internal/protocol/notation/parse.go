@@ -57,6 +57,8 @@ type parser struct {
 	text []byte
 	at   int
 	json bool
+	// jobFields is nil unless the text is a template.
+	jobFields map[int]int
 }
 
 func (p *parser) encode(dst []byte, valuesOnly bool) ([]byte, error) {
@@ -92,7 +94,7 @@ func (p *parser) list(fields []tuple.Field) ([]tuple.Field, error) {
 		if len(fields) == limits.Fields {
 			return nil, errTooManyFields
 		}
-		field, err := p.field()
+		field, err := p.fieldAt(len(fields))
 		if err != nil {
 			return nil, fmt.Errorf("field %d: %w", len(fields), err)
 		}

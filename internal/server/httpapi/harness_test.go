@@ -111,6 +111,7 @@ func decode[T any](t *testing.T, text string) (value T) {
 type job struct {
 	Claim    string
 	Tuple    json.RawMessage
+	Reads    json.RawMessage
 	Failures uint32
 	Error    string
 }

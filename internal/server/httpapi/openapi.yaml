@@ -161,6 +161,7 @@ paths:
                 lease_ms: {type: integer, minimum: 1000, maximum: 604800000, default: 10000}
                 max_age_ms: {type: integer, minimum: 1, maximum: 604800000, description: Ends the claim however often it is renewed.}
                 tries: {type: integer, minimum: 1, default: 5, description: This many failed tries park the job.}
+                reads: {type: array, maxItems: 16, description: Patterns to read for each job., items: {$ref: "#/components/schemas/Template"}}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -179,9 +180,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [claim]
+              description: Give claim, or claims from one claim request, which are finished or refused together.
               properties:
                 claim: {$ref: "#/components/schemas/ClaimID"}
+                claims: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/ClaimID"}}
                 tuple: {$ref: "#/components/schemas/Tuple"}
                 tuples: {$ref: "#/components/schemas/Tuples"}
                 updates: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Update"}}
@@ -448,6 +450,18 @@ components:
       minItems: 1
       maxItems: 64
       items: {anyOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Wildcard"}]}
+    JobField:
+      type: object
+      description: The claimed job's field at this position.
+      additionalProperties: false
+      required: [field]
+      properties:
+        field: {$ref: "#/components/schemas/Position"}
+    Template:
+      type: array
+      minItems: 1
+      maxItems: 64
+      items: {anyOf: [{$ref: "#/components/schemas/Value"}, {$ref: "#/components/schemas/Wildcard"}, {$ref: "#/components/schemas/JobField"}]}
     ID: {type: string, minLength: 1, maxLength: 256, description: "With it, a repeated request takes effect once and gets the same answer."}
     Timeout: {type: integer, minimum: 0, description: "Without it, in, rd, update, claim and wait have no limit, and the rest have 30 s."}
     Exact: {type: boolean, default: false, description: "Print large ints and whole floats as objects, which JavaScript can send back unchanged."}
@@ -494,6 +508,10 @@ components:
         claim: {$ref: "#/components/schemas/ClaimID"}
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
+        reads:
+          type: array
+          description: For each of the request's reads, a tuple, null for no match, or false if it was not read in time.
+          items: {nullable: true, anyOf: [{$ref: "#/components/schemas/Tuple"}, {type: boolean, nullable: true}]}
     Claims:
       type: object
       description: The reply to a claim with max.

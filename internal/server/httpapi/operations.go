@@ -39,8 +39,8 @@ var operations = map[string]operation{
 	"rd":      {wire.OpRd, readers{readPattern, ignoreID}, printer.replyTuples},
 	"rdp":     {wire.OpRdp, readers{readPattern, ignoreID}, printer.replyTuples},
 	"update":  {wire.OpUpdate, readers{readUpdate, readID}, printer.replyUpdate},
-	"claim":   {wire.OpClaim, readers{readPattern, readLease, readID}, printer.replyClaims},
-	"finish":  {wire.OpFinish, readers{readClaim, readTuples, readUpdates, readID}, printer.replyEmpty},
+	"claim":   {wire.OpClaim, readers{readPattern, readLease, readTemplates, readID}, printer.replyClaims},
+	"finish":  {wire.OpFinish, readers{readTuples, readUpdates, readFinished, readID}, printer.replyEmpty},
 	"release": {wire.OpRelease, readers{readClaim, readID}, printer.replyEmpty},
 	"fail":    {wire.OpFail, readers{readClaim, readError, readID}, printer.replyFail},
 	"renew":   {wire.OpRenew, readers{readClaim, ignoreID}, printer.replyEmpty},
@@ -85,6 +85,12 @@ func (o operation) serve(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	if len(reply.Refusals) > 0 {
+		return &errcode.Error{Code: errcode.Code(reply.Refusals[0].Code), Message: reply.Refusals[0].Message}
+	}
+	if len(request.Reads) > 0 {
+		x.completeReads(ctx, request, reply)
+	}
 	// A client that has only shut its sending side looks gone but may still be
 	// reading, so it must not be sent a tuple that is put back.
 	if x.r.Context().Err() != nil && x.putBack(request, reply) {
@@ -107,7 +113,7 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 			return nil, err
 		}
 		switch {
-		case request.Claim != nil && request.Space != claimSpace:
+		case (request.Claim != nil || len(request.Groups) > 0) && request.Space != claimSpace:
 			x.session.ForgetSpace(name)
 			err = errcode.New(errcode.ClaimLost, "the claim is from another space than %.64q, or from before it was emptied", name)
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:

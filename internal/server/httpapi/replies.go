@@ -44,9 +44,9 @@ func (p printer) replyUpdate(_ *wire.Request, reply *wire.Reply) json.RawMessage
 
 func (p printer) replyClaims(request *wire.Request, reply *wire.Reply) json.RawMessage {
 	if request.Max == 0 {
-		return p.appendJobs(begin(reply, ""), request.Space, reply)
+		return p.appendJobs(begin(reply, ""), request, reply)
 	}
-	return append(p.appendJobs(begin(reply, `{"claims":[`), request.Space, reply), "]}"...)
+	return append(p.appendJobs(begin(reply, `{"claims":[`), request, reply), "]}"...)
 }
 
 func (printer) replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
@@ -62,7 +62,7 @@ func (p printer) replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 }
 
 func (p printer) replyParked(request *wire.Request, reply *wire.Reply) json.RawMessage {
-	return append(p.appendJobs(append(beginPage(reply), `"jobs":[`...), request.Space, reply), "]}"...)
+	return append(p.appendJobs(append(beginPage(reply), `"jobs":[`...), request, reply), "]}"...)
 }
 
 func (printer) replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
@@ -83,18 +83,21 @@ func beginPage(reply *wire.Reply) []byte {
 }
 
 // appendJobs appends an object for each tuple, with commas between them.
-func (p printer) appendJobs(dst []byte, space uint64, reply *wire.Reply) []byte {
-	notes := map[int]wire.Note{}
+func (p printer) appendJobs(dst []byte, request *wire.Request, reply *wire.Reply) []byte {
+	notes, reads := map[int]wire.Note{}, reply.Reads
 	for _, note := range reply.Notes {
 		notes[int(note.Index)] = note
 	}
 	for i, batch := 0, reply.Tuples; len(batch) > 0; i++ {
 		if dst = append(dst, '{'); len(reply.Claims) > 0 {
-			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: space, Claim: reply.Claims[i]})
+			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: request.Space, Claim: reply.Claims[i]})
 		}
 		dst = p(append(dst, `"tuple":`...), batch)
 		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
 			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
+		}
+		if len(request.Reads) > 0 {
+			dst, reads = p.appendReads(dst, reads, len(request.Reads))
 		}
 		dst = append(dst, '}')
 		if _, batch = tuple.Cut(batch); len(batch) > 0 {

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -79,6 +80,39 @@ func readClaim(m *members, r *wire.Request) {
 	handle, err := claimid.Parse(m.text("claim"))
 	m.fail("claim", err)
 	r.Space, r.Claim = handle.Space, &handle.Claim
+}
+
+// readFinished reads a finish's one claim, or the list of claims that its effects end together.
+func readFinished(m *members, r *wire.Request) {
+	if m.raw("claims") == nil {
+		readClaim(m, r)
+		return
+	}
+	if m.raw("claim") != nil {
+		m.fail("claim", errors.New(`give either this key or "claims"`))
+	}
+	group := wire.Group{Ending: wire.EndFinish, TupleBytes: uint32(len(r.Tuples)), Updates: uint32(len(r.Updates))}
+	m.each("claims", func(item []byte) error {
+		var text string
+		if json.Unmarshal(item, &text) != nil {
+			return fmt.Errorf("expected a string, not %.40s", item)
+		}
+		handle, err := claimid.Parse(text)
+		switch {
+		case err != nil:
+			return err
+		case len(group.Claims) == limits.BatchClaims:
+			return errcode.New(errcode.TooLarge, "a finish may have %d claims", limits.BatchClaims)
+		case len(group.Claims) > 0 && (handle.Space != r.Space || handle.Claim.Shard != r.Shard):
+			return errors.New("the claims of a finish must come from one claim request")
+		}
+		r.Space, r.Shard, group.Claims = handle.Space, handle.Claim.Shard, append(group.Claims, handle.Claim.Secret)
+		return nil
+	})
+	if len(group.Claims) == 0 {
+		m.fail("claims", errors.New("it is empty"))
+	}
+	r.Op, r.Groups = wire.OpSettle, []wire.Group{group}
 }
 
 func readError(m *members, r *wire.Request) {
