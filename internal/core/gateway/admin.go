@@ -33,7 +33,12 @@ func (o *catalogCommand) start() {
 // out a lost majority as other requests do. The others are an operator's, who is told the cause.
 func (o *catalogCommand) ask(command string, body []byte, done func([]byte, error)) {
 	waits := slices.Contains([]string{admin.CreateSpace, admin.DropSpace, admin.EmptySpace, admin.ListSpaces}, o.Name)
+	answered := func() {}
+	if waits {
+		answered = o.moveIfUnanswered()
+	}
 	o.gateway.cluster.Admin(command, body, func(reply []byte, err error) {
+		answered()
 		switch {
 		case o.ended:
 		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):

@@ -74,7 +74,9 @@ func (o *unknownSpace) start() {
 
 // afterSync runs next once the view is as new as the catalog was at this call.
 func (r *Request) afterSync(next func()) {
+	answered := r.moveIfUnanswered()
 	r.gateway.cluster.Sync(func(err error) {
+		answered()
 		switch {
 		case r.ended:
 		case err != nil:
@@ -84,4 +86,16 @@ func (r *Request) afterSync(next func()) {
 			next()
 		}
 	})
+}
+
+// moveIfUnanswered sends the client elsewhere if the catalog stays silent for as long as a shard
+// that is out of this node's reach. The caller reports the catalog's answer.
+func (r *Request) moveIfUnanswered() (answered func()) {
+	waiting := true
+	r.after(unreachableAfter*r.gateway.cluster.View().Patience(), func() {
+		if waiting {
+			r.suggestMove()
+		}
+	})
+	return func() { waiting = false }
 }

@@ -113,3 +113,22 @@ func TestACreateThatWasSentToTwoNodesRunsOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestACutOffNodeSendsACommandOnSpacesElsewhere(t *testing.T) {
+	onCluster(t, 3, 0, func(s *simulation, task *world.Task) {
+		c := s.newClient()
+		space := c.createSpace(task, admin.Space{Name: "x"})
+		for _, command := range []string{admin.ListSpaces, admin.CreateSpace, admin.EmptySpace} {
+			body, _ := json.Marshal(space) // plain data
+			first := c.conn
+			heal := s.Net.Isolate(first.server.Machine)
+			call := c.start(wire.Request{Op: wire.OpAdmin, Name: command, Body: body}, forever)
+			if !task.Await(2*time.Second, func() bool { return c.conn != first }) {
+				s.Failf("the client of %s was not sent elsewhere", command)
+			}
+			heal()
+			call.wait(task)
+			s.mend(task)
+		}
+	})
+}
