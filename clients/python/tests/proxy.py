@@ -21,6 +21,7 @@ class Proxy:
         self.requests = queue.Queue()
         # Called with each reply. It may block, and returns whether to deliver it.
         self.on_reply = lambda reply: True
+        self.may_connect = lambda: True
         threading.Thread(target=self._accept, daemon=True).start()
 
     def __enter__(self):
@@ -43,10 +44,20 @@ class Proxy:
             pass
         return request
 
+    def await_pings(self, count):
+        """Return once the client has been waiting, with nothing else to send, for a while."""
+        while not self.requests.empty():
+            self.requests.get()
+        for _ in range(count):
+            self.await_request(_wire.PING)
+
     def _accept(self):
         with suppress(OSError):
             while True:
                 client, _ = self._listener.accept()
+                if not self.may_connect():
+                    client.close()
+                    continue
                 node = socket.create_connection(self._upstream)
                 self.connections += 1
                 for sock in client, node:

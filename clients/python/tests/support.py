@@ -1,3 +1,4 @@
+import subprocess
 import time
 from pathlib import Path
 
@@ -10,3 +11,9 @@ def eventually(condition, patience=30):
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.01)
+
+
+def is_running(pid):
+    """An orphan that nobody has reaped does not count."""
+    state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
+    return state.strip()[:1] not in (b"", b"Z")

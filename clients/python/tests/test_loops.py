@@ -10,7 +10,7 @@ from urllib.request import urlopen
 import pytest
 
 import shardline
-from shardline import ANY, _campaign, _health, _survey
+from shardline import ANY, _campaign, _health, _judge, _survey
 from support import eventually
 
 
@@ -18,6 +18,7 @@ from support import eventually
 def short_pauses(monkeypatch):
     monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_SECONDS", 0.001)
     monkeypatch.setattr(_campaign, "_LOOK_AGAIN_SECONDS", 0.01)
 
 

@@ -31,6 +31,9 @@ class Call(Generic[T]):
     # released unless the caller pops it soon.
     spare: list[Message] | None = None
 
+    # For a fail: answer at once, and send it after this long unless the claim ends sooner.
+    delay = 0.0
+
     # The rest is the engine's.
     deadline = math.inf
     sent = False

@@ -15,7 +15,7 @@ from ._log import warn
 from ._operations import Counts, Fields, new_call
 from ._reads import Reads
 from ._wire import Message
-from .errors import JobsLeft, NoJobs, ShardlineError, Timeout
+from .errors import JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout
 
 FIRST_JOB_SECONDS = 30.0
 COUNT_SECONDS = 5.0
@@ -74,6 +74,9 @@ class Campaign:
                 granted: list[Claimed] = yield call
             except Timeout:
                 return []
+            except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
+                yield _operations.lookup(options.space)
+                continue
             if granted:
                 self._has_had_job = True
             if self._has_had_job or time.monotonic() >= idle_at:
@@ -90,11 +93,11 @@ class Campaign:
             warn(f"parked jobs of {pattern}: {counts.parked}; `space.parked` gives their errors")
         return counts
 
-    def count(self) -> Steps[Counts | None]:
+    def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""
         request = {"op": _wire.COUNT, "pattern": self.options.pattern}
         call = new_call(self.options.space, request, _operations.counts)
-        call.timeout = COUNT_SECONDS
+        call.timeout = timeout
         try:
             counts: Counts = yield call
         except ShardlineError:

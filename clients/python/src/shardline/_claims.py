@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
-from . import _operations, _reads, _wire
+from . import _blame, _operations, _reads, _wire
 from ._call import Call, Steps, T, ignore, seconds
 from ._fields import Tuple, encode_pattern
 from ._health import Verdict
@@ -23,11 +23,9 @@ from ._wire import ClaimID, Message
 from .errors import (
     ClaimLost,
     Closed,
-    DiskFull,
     Invalid,
     LoopError,
     OutcomeUnknown,
-    Overloaded,
     Refused,
     ShardlineError,
     Unavailable,
@@ -171,10 +169,6 @@ def finish_many(
     return new_call(None, request, note_finish, name)
 
 
-def clip_error(reason: object) -> str:
-    return str(reason).encode(errors="replace")[: _wire.MAX_ERROR_BYTES].decode(errors="ignore")
-
-
 def format_claim_id(claimed: Claimed) -> str:
     packed = struct.pack(_CLAIM_ID_LAYOUT, claimed.space, *claimed.claim)
     return base64.urlsafe_b64encode(packed).rstrip(b"=").decode()
@@ -190,7 +184,7 @@ def parse_claim_id(text: str) -> Claimed:
 
 def _is_jobs_fault(error: BaseException | None) -> bool:
     """Ctrl-C, exit, cancellation and the cluster's own troubles must not park a good job."""
-    troubles = (Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable)
+    troubles = (Closed, LoopError, *_blame.TROUBLES)
     return isinstance(error, Exception) and not isinstance(error, troubles)
 
 
@@ -269,24 +263,27 @@ class BaseJob(Results):
 
     def _fail(self, reason: object, name: str | None) -> Call[bool]:
         request = self._request(_wire.FAIL)
-        request["error"] = clip_error(reason)
+        request["error"] = _blame.clip(reason)
         return new_call(None, request, self._note_end, name)
 
     def _renew(self) -> Call[None]:
         return new_call(None, self._request(_wire.RENEW), ignore)
 
     def _fail_or_pass_over(
-        self, reason: object, name: str | None, timeout: float | None, may_end_loop: bool = False
+        self, reason: object, name: str | None, timeout: float | None, in_block: bool = False
     ) -> Steps[bool]:
         """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
         call, loop = self._fail(reason, name), self._loop
         # A name must be repeated with the same request.
         if loop is not None and name is None and not self._ended:
+            may_end_loop = in_block and not loop.keep_going
             verdict = yield from self._releasing_on_error(
                 loop.judge(self, str(reason), may_end_loop)
             )
             if verdict is not Verdict.CHARGE:
                 call = self._release(None)
+            elif in_block:
+                loop.back_off(self, call)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         parked: bool = yield call
         if loop is not None:
@@ -328,7 +325,7 @@ class BaseJob(Results):
             elif ends_here:
                 reason = f"{type(error).__name__}: {error}"
                 with suppress(Refused, OutcomeUnknown, Unavailable):
-                    yield from self._fail_or_pass_over(reason, None, None, not keep_going)
+                    yield from self._fail_or_pass_over(reason, None, None, in_block=True)
         finally:
             self._leave_loop()
         if not (keep_going and _is_jobs_fault(error)):

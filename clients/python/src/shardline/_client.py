@@ -6,6 +6,7 @@ import atexit
 import os
 import threading
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 from ._dial import Target
@@ -17,6 +18,8 @@ _links: weakref.WeakSet[Link] = weakref.WeakSet()
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 _unpickled: dict[Target, Client] = {}
 _lock = threading.RLock()
+# What must run while its client still works, such as stopping a `space.work`.
+before_closing: dict[Callable[[], object], Client] = {}
 
 
 class Client:
@@ -44,6 +47,9 @@ class Client:
             return self._link
 
     def close(self) -> None:
+        for action, client in list(before_closing.items()):
+            if client is self:
+                action()
         with _lock:
             self.closed = True
         if self._link is not None:
@@ -64,7 +70,9 @@ def _unpickle(target: Target) -> Client:
 
 
 @atexit.register
-def _close_all() -> None:
+def close_all() -> None:
+    for action in list(before_closing):
+        action()
     links = list(_links)
     for link in links:
         link.begin_close()
@@ -72,7 +80,7 @@ def _close_all() -> None:
         link.join()
 
 
-_sigterm = Sigterm(_close_all)
+_sigterm = Sigterm(close_all)
 
 
 def _after_fork_in_child() -> None:
@@ -82,6 +90,7 @@ def _after_fork_in_child() -> None:
     for link in list(_links):
         link.disown()
     _links.clear()
+    before_closing.clear()
     for client in list(_clients):
         client._link = None
     _sigterm.after_fork_in_child()

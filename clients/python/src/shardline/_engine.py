@@ -66,6 +66,10 @@ class Engine:
         if self.closing:
             call.ended = True
             self._tell(call, errors.Closed("the client is closed"))
+        elif call.delay:
+            call.ended = True
+            self.holdings.fail_later(call.request, call.delay)
+            self._tell(call, {})
         else:
             self._start(call)
             if call.until_done:
@@ -89,6 +93,7 @@ class Engine:
             return
         self.closing = True
         self._close_by = self.clock.now + SETTLE_SECONDS
+        self.holdings.fail_all_now()
         ending = set()
         for call in list(self._calls):
             op = call.request["op"]

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import enum
 import math
+from collections import Counter
 from collections.abc import Hashable
 from typing import NamedTuple
 
@@ -39,22 +40,30 @@ class Failure(NamedTuple):
     is_last_try: bool
 
 
+class Doubt(NamedTuple):
+    """A failure that cannot be judged without counting the campaign's jobs."""
+
+    # How often the job has failed in the streak, with this time.
+    times: int
+    # Rule 1 applies if few enough jobs are waiting.
+    is_trusted: bool
+
+
 class Health:
     """One worker's record. Its streak is the jobs that it has failed since it last finished one."""
 
-    def __init__(self) -> None:
+    def __init__(self, jobs_at_once: int) -> None:
+        self._jobs_at_once = jobs_at_once
         self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
         self._end_streak()
 
     def _end_streak(self) -> None:
-        self.streak: set[Hashable] = set()
+        self.streak: Counter[Hashable] = Counter()
         self._new_jobs = 0
-        self._failures_in_a_row = 0
         self._unfinished = math.inf
         self._fell_at = 0.0
-        self._repeated = False
 
     def note_finish(self, seconds: float) -> None:
         self._note_run(seconds)
@@ -62,34 +71,40 @@ class Health:
         if self.streak:
             self._end_streak()
 
-    def note_failure(self, failure: Failure) -> bool:
-        """Return whether rule 1 or 2 charges the job. Otherwise `judge` decides."""
+    def note_failure(self, failure: Failure) -> Doubt | None:
+        """Return None if rule 1 or 2 charges the job at once. Otherwise `judge` decides."""
         self._note_run(failure.seconds)
+        self.streak[failure.job] += 1
+        times = self.streak[failure.job]
         trusted = self._new_jobs < _TRUSTED_FAILURES
-        self._repeated = failure.job in self.streak
-        self.streak.add(failure.job)
-        self._failures_in_a_row += 1
-        charged = trusted and (self._has_finished or (failure.is_new and not failure.is_last_try))
+        by_rule_1 = trusted and self._has_finished
+        by_rule_2 = trusted and failure.is_new and not failure.is_last_try
+        charged = by_rule_2 or (by_rule_1 and times == 1)
         # Equal tuples are different jobs if each was new and cost a try.
-        self._new_jobs += failure.is_new and (charged or not self._repeated)
-        return charged
+        self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
+        return None if charged else Doubt(times, by_rule_1)
 
-    def judge(self, counts: Counts | None, held: int, others_wait: bool, now: float) -> Verdict:
-        """Apply rules 3 to 7 to the last failure.
+    def judge(
+        self, doubt: Doubt, counts: Counts | None, held: int, others_wait: bool, now: float
+    ) -> Verdict:
+        """Apply the rules that need counts.
 
         counts were taken while this worker held `held` jobs, and are None if that failed.
         """
         if counts is not None:
+            if doubt.is_trusted and self._has_seen_all(counts):
+                return Verdict.CHARGE
             if self.is_disproved(sum(counts) + held - 1):  # its other jobs may have just finished
                 return Verdict.STOP
             self._note_progress(sum(counts), now)
-            # Waiting workers are served in order, so they have had their turn at a repeated job.
-            alone = counts.claimed <= held and (self._repeated or not others_wait)
+            # Waiting claims are served in order, and at most one of them is this worker's.
+            had_their_turn = doubt.times > min(self._jobs_at_once, 2)
+            alone = counts.claimed <= held and (had_their_turn or not others_wait)
             stalled = alone or now - self._fell_at >= self._stall_seconds
             left = counts.waiting + counts.claimed
             if stalled and left <= self._allowance:
                 return Verdict.CHARGE
-            if stalled and self._repeated and self._failures_in_a_row >= left:
+            if stalled and doubt.times > 1 and self._runs - self._runs_at_last_finish >= left:
                 return Verdict.STOP
         if len(self.streak) >= self._allowance + _MOST_PASSED_OVER:
             return Verdict.STOP
@@ -99,8 +114,14 @@ class Health:
         """Rule 3: other workers have finished jobs that this one failed."""
         return len(self.streak) >= unfinished + _DISPROOFS
 
-    def pause_seconds(self, jobs_at_once: int) -> float:
-        return _REPEAT_PAUSE_SECONDS if self._repeated else _PAUSE_SECONDS * jobs_at_once
+    def pause_seconds(self, doubt: Doubt, counts: Counts | None) -> float:
+        """A job that came straight back, ahead of jobs not yet tried, is no reason to slow down."""
+        if doubt.times > 1 and (counts is None or self._has_seen_all(counts)):
+            return _REPEAT_PAUSE_SECONDS
+        return _PAUSE_SECONDS * self._jobs_at_once
+
+    def _has_seen_all(self, counts: Counts) -> bool:
+        return counts.waiting < len(self.streak)
 
     def _note_run(self, seconds: float) -> None:
         self._runs += 1

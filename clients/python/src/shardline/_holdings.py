@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from . import _wire, errors
@@ -25,6 +26,7 @@ class Holdings:
         # How many outs wait to be tried again.
         self.retrying = 0
         self._clock, self._start = clock, start
+        self._delayed_fails: dict[ClaimID, Message] = {}
 
     def note(self, request: Message, reply: Message) -> None:
         """Keep track of the claims that a final reply grants or ends."""
@@ -32,6 +34,7 @@ class Holdings:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
                 self.claims.pop(request["claim"], None)
+                self._delayed_fails.pop(request["claim"], None)
         elif "groups" in request:
             self._note_settled(request, reply)
         if "claims" in reply:
@@ -54,6 +57,18 @@ class Holdings:
     def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
         self.claims.pop(claim, None)
         self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
+
+    def fail_later(self, request: Message, delay: float) -> None:
+        self._delayed_fails[request["claim"]] = request
+        self._clock.after(delay, partial(self._fail_now, request["claim"]))
+
+    def fail_all_now(self) -> None:
+        for claim in list(self._delayed_fails):
+            self._fail_now(claim)
+
+    def _fail_now(self, claim: ClaimID) -> None:
+        if claim in self._delayed_fails:
+            self._start(self._delayed_fails.pop(claim), ignore)
 
     def keep_spare(self, spare: list[Message], reply: Message) -> None:
         """Offer a job that was claimed ahead, and release it unless it is collected soon."""

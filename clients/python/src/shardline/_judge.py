@@ -9,44 +9,39 @@ from . import _survey, _wire
 from ._call import Steps
 from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed
-from ._health import Failure, Health, Verdict
+from ._health import Doubt, Failure, Health, Verdict
 from .errors import WorkerFailing
+
+_FIRST_BACK_OFF_SECONDS, _LONGEST_BACK_OFF_SECONDS = 0.2, 2.0
 
 
 class Judge:
-    def __init__(self, campaign: Campaign) -> None:
-        self.health = Health()
+    def __init__(self, campaign: Campaign, jobs_at_once: int = 1) -> None:
         # The worker must end with `failing`, unless a job that is still running finishes.
         self.must_stop = False
+        self._health = Health(jobs_at_once)
         self._campaign = campaign
+        self._tries = campaign.options.terms.get("tries", _wire.DEFAULT_TRIES)
         self._last_reason = ""
 
+    @property
+    def has_streak(self) -> bool:
+        return bool(self._health.streak)
+
     def note_finish(self, seconds: float) -> None:
-        self.health.note_finish(seconds)
+        self._health.note_finish(seconds)
         self.must_stop = False
 
-    def judge(
-        self,
-        job: Claimed,
-        seconds: float,
-        reason: str,
-        count_held: Callable[[], int],
-        may_end_loop: bool = False,
-    ) -> Steps[Verdict]:
-        """Decide what a failure costs, while the job is still held.
-
-        A program that exits at its first failure never has a streak, so that one is always
-        charged. Otherwise a bad job would stop such workers for ever.
-        """
-        options = self._campaign.options
-        is_last_try = job.failures + 1 >= options.terms.get("tries", _wire.DEFAULT_TRIES)
-        is_first = not self.health.streak
+    def note_failure(self, job: Claimed, seconds: float, reason: str) -> Doubt | None:
+        """Return None if the failure costs a try, and otherwise a doubt for `weigh`."""
         self._last_reason = reason
+        is_last_try = job.failures + 1 >= self._tries
         failure = Failure(hash(repr(job.fields)), seconds, job.failures == 0, is_last_try)
-        charged = self.health.note_failure(failure)
-        if charged or (is_first and may_end_loop):
-            return Verdict.CHARGE
-        held_before = count_held()
+        return self._health.note_failure(failure)
+
+    def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:
+        """While the job is still held, return what its failure costs and how long to pause."""
+        options, held_before = self._campaign.options, count_held()
         counts = yield from self._campaign.count()
         held = max(1, held_before, count_held())
         others_wait = False
@@ -54,18 +49,25 @@ class Judge:
             others_wait = yield from _survey.has_waiters(
                 options.space, options.pattern, COUNT_SECONDS
             )
-        verdict = self.health.judge(counts, held, others_wait, time.monotonic())
+        verdict = self._health.judge(doubt, counts, held, others_wait, time.monotonic())
         self.must_stop |= verdict is Verdict.STOP
-        return verdict
+        return verdict, self._health.pause_seconds(doubt, counts)
+
+    def back_off_seconds(self, job: Claimed) -> float:
+        """Return how long to keep a failed job before counting its try."""
+        if job.failures + 1 >= self._tries:
+            return 0.0
+        doubled = _FIRST_BACK_OFF_SECONDS * (1 << min(job.failures, 16))
+        return min(doubled, _LONGEST_BACK_OFF_SECONDS)
 
     def check_end(self) -> Steps[None]:
         """Raise if the loop may not end as done."""
         counts = yield from self._campaign.check_end()
-        if counts is not None and self.health.is_disproved(sum(counts)):
+        if counts is not None and self._health.is_disproved(sum(counts)):
             raise self.failing()
 
     def failing(self) -> WorkerFailing:
         return WorkerFailing(
-            f"this worker failed {len(self.health.streak)} different jobs in a row, so its "
-            f"machine or program may be broken; the last failure was {self._last_reason:.1000}"
+            f"this worker failed {len(self._health.streak)} different jobs in a row, so its "
+            f"machine or program may be broken; the last failure was {self._last_reason}"
         )

@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, ClassVar
 
 from . import _wire, errors
 from ._call import Call
@@ -36,6 +36,9 @@ _REFUSALS_TOLERATED = 5
 
 class Link:
     """One client identity and its connection, in one process."""
+
+    # Set in a child of `space.work`. It runs on the caller's thread, and may wait.
+    before_submit: ClassVar[Callable[[Call[Any]], None] | None] = None
 
     def __init__(self, target: Target) -> None:
         self.pid = os.getpid()
@@ -68,6 +71,8 @@ class Link:
         return self._engine.cluster_version
 
     def submit(self, call: Call[Any]) -> None:
+        if Link.before_submit is not None:
+            Link.before_submit(call)
         self._post(partial(self._engine.submit, call))
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:

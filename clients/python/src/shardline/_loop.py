@@ -6,23 +6,26 @@ import math
 import os
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import _claims
-from ._call import Call, Steps
+from ._call import Call, Steps, ignore
 from ._campaign import Campaign, Options
 from ._claims import BaseJob, Claimed
 from ._health import Verdict
 from ._judge import Judge
 from ._neighbours import neighbours
 from ._wire import Message
-from .errors import ClaimLost, Timeout
+from .errors import ClaimLost, ShardlineError, Timeout
 
 Job = TypeVar("Job", bound=BaseJob)
 
 # A loop that asks for its next job within this long of ending one is prompt.
 _PROMPT_SECONDS = 0.02
 _TURN_POLL_SECONDS = 0.02
+# How long counting a try may take.
+_FAIL_SECONDS = 2.0
 # A job whose turn has not come after this long goes back in the bag.
 TURN_SECONDS = 60.0
 # A running job may be waiting for this loop's work, so a loop gives way for only this long.
@@ -51,6 +54,8 @@ class JobLoop:
         self._prompt = False
         self._spare: list[Message] = []
         self._pause = 0.0
+        # When each failed job's try will be counted, and the request that does it.
+        self._backing_off: list[tuple[float, Message]] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _unpickle, (self._id, self.options, self.keep_going)
@@ -67,6 +72,8 @@ class JobLoop:
         while self._started < self.options.limit:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
+                if (yield from self._end_back_offs()):
+                    continue
                 yield from self._judge.check_end()
                 break
             job = new_job(granted[0], self)
@@ -81,8 +88,9 @@ class JobLoop:
         return None
 
     def stop(self) -> Steps[None]:
-        """Release the job that was claimed ahead, if there is one."""
+        """End the claims that the loop still holds in the background."""
         neighbours.loops.discard(self)
+        yield from self._end_back_offs()
         for claimed in self._resume():
             yield from BaseJob(claimed)._hand_back()
 
@@ -124,7 +132,7 @@ class JobLoop:
         if job._is_suspect:
             yield _claims.renew_alone(job._claimed)
         if self.options.reads.encoded:
-            job.reads = yield from self.options.reads.await_matches(
+            job.reads, _ = yield from self.options.reads.await_matches(
                 self.options.space, job.tuple, job._claimed.reads, claimed_at
             )
 
@@ -138,14 +146,41 @@ class JobLoop:
         self._judge.note_finish(time.monotonic() - job._started_at)
 
     def judge(self, job: BaseJob, reason: str, may_end_loop: bool) -> Steps[Verdict]:
-        """Decide what a failure costs."""
-        ran_for = time.monotonic() - job._started_at
-        verdict = yield from self._judge.judge(
-            job._claimed, ran_for, reason, self._count_held, may_end_loop
-        )
-        if verdict is Verdict.PASS_OVER:
-            self._pause = self._judge.health.pause_seconds(max(1, self._count_held()))
+        """Decide what a failure costs.
+
+        A program that exits at its first failure never has a streak, so that one is always
+        charged. Otherwise a bad job would stop such workers for ever.
+        """
+        is_first = not self._judge.has_streak
+        doubt = self._judge.note_failure(job._claimed, time.monotonic() - job._started_at, reason)
+        if doubt is None or (is_first and may_end_loop):
+            return Verdict.CHARGE
+        verdict, pause = yield from self._judge.weigh(doubt, self._count_held)
+        if verdict is not Verdict.CHARGE:
+            self._pause = pause
         return verdict
+
+    def back_off(self, job: BaseJob, fail: Call[Any]) -> None:
+        """Have the engine keep a failed job for a while, and count its try in the background."""
+        if self.keep_going and self._pid == os.getpid():
+            fail.delay = self._judge.back_off_seconds(job._claimed)
+            self._backing_off = self._still_backing_off()
+            if fail.delay:
+                self._backing_off.append((time.monotonic() + fail.delay, dict(fail.request)))
+
+    def _still_backing_off(self) -> list[tuple[float, Message]]:
+        since = time.monotonic() - _FAIL_SECONDS
+        return [(due, request) for due, request in self._backing_off if due > since]
+
+    def _end_back_offs(self) -> Steps[bool]:
+        """Count those tries now, and return whether there were any."""
+        pending, self._backing_off = self._still_backing_off(), []
+        for _, request in pending if self._pid == os.getpid() else ():
+            call = Call(request, ignore)
+            call.timeout = _FAIL_SECONDS
+            with suppress(ShardlineError):
+                yield call
+        return bool(pending)
 
     def after_failure(self) -> Steps[None]:
         """A process that was only passed the job has no next turn at which to pause or stop."""
@@ -153,14 +188,16 @@ class JobLoop:
             yield from self._rest()
 
     def _count_held(self) -> int:
-        return sum(job._loop is self for job in neighbours.running())
+        now = time.monotonic()
+        failed = sum(due > now for due, _ in self._backing_off)
+        return failed + sum(job._loop is self for job in neighbours.running())
 
     def _rest(self) -> Steps[None]:
-        if self._judge.must_stop:
-            raise self._judge.failing()
         pause, self._pause = self._pause, 0.0
         if pause:
             yield pause
+        if self._judge.must_stop:
+            raise self._judge.failing()
 
 
 _unpickled: dict[bytes, JobLoop] = {}

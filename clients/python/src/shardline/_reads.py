@@ -66,18 +66,20 @@ class Reads:
 
     def await_matches(
         self, space: str, job: Tuple, answers: Sequence[Answer], read_at: float
-    ) -> Steps[tuple[Tuple, ...]]:
-        """Return a fresh match for every read, waiting for one as `read` does."""
+    ) -> Steps[tuple[tuple[Tuple, ...], float]]:
+        """Return a fresh match for every read, waiting as `read` does, and when they were read."""
         if self.all_matched(answers) and _is_fresh(read_at):
-            return cast("tuple[Tuple, ...]", answers)
+            return cast("tuple[Tuple, ...]", answers), read_at
         if not _is_fresh(read_at):
             answers, read_at = (), time.monotonic()
         found: list[Tuple] = []
         for pattern, answer in self._with_patterns(job, answers):
             found.append(answer or (yield _operations.match(space, _wire.RD, pattern)))
-        if len(found) > 1 and not _is_fresh(read_at):  # the others aged while one waited
+        if len(found) == 1:
+            read_at = time.monotonic()
+        if not _is_fresh(read_at):  # the others aged while one waited
             return (yield from self.await_matches(space, job, (), read_at))
-        return tuple(found)
+        return tuple(found), read_at
 
     def _with_patterns(self, job: Tuple, answers: Sequence[Answer]) -> list[tuple[Fields, Answer]]:
         return [

@@ -6,7 +6,7 @@ import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
 from contextlib import closing, suppress
 from functools import partial
-from typing import Any, TypeVar, cast
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 from . import _claims, _operations, _wire
 from ._call import Call, Steps, ignore, seconds
@@ -21,6 +21,9 @@ from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_t
 from ._progress import Progress
 from ._scan import Scan
 from .updates import Update
+
+if TYPE_CHECKING:
+    from ._work.child import WorkJob
 
 T = TypeVar("T")
 
@@ -173,6 +176,36 @@ class Space:
                 yield job
         finally:
             await self._drive(loop.stop())
+
+    async def work(
+        self,
+        function: Callable[[WorkJob], object],
+        *pattern: object,
+        processes: int = 1,
+        time_limit: float | None = None,
+        ahead: int | None = None,
+        progress: bool | None = None,
+        until_done: bool = False,
+        idle_timeout: float | None = None,
+        limit: int | None = None,
+        keep_going: bool = True,
+        reads: Iterable[Fields] = (),
+        lease: float | None = None,
+        max_age: float | None = None,
+        tries: int | None = None,
+    ) -> None:
+        from ._work.run import Run, check_settings
+
+        terms = lease_terms(lease, max_age, tries)
+        options = check_options(self.name, pattern, terms, reads, limit, idle_timeout, until_done)
+        run = Run(
+            self._client,
+            check_settings(function, options, processes, time_limit, ahead, progress, keep_going),
+        )
+        try:
+            await asyncio.wrap_future(run.ended)
+        finally:
+            await asyncio.to_thread(run.stop)
 
     async def count(self, *pattern: object, timeout: float | None = None) -> Counts:
         return await self._run(_operations.count(self.name, pattern), timeout)

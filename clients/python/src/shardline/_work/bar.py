@@ -1,0 +1,43 @@
+"""The progress bar, which counts the whole campaign's jobs and not only this worker's."""
+
+from __future__ import annotations
+
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from tqdm import tqdm
+
+from .._operations import Counts
+
+
+class _Tqdm(tqdm):  # type: ignore[type-arg]
+    monitor_interval = 0
+
+
+# The default lock is multiprocessing's, and making it would fix the program's start method.
+_Tqdm.set_lock(threading.RLock())
+
+
+class Bar:
+    def __init__(self) -> None:
+        self._bar = _Tqdm(unit="job", dynamic_ncols=True, miniters=0)
+        self._left = self._finished_here = 0
+
+    def show(self, counts: Counts, finished_here: int) -> None:
+        left = counts.waiting + counts.claimed
+        # While jobs are being added, the fall in their number says too little.
+        ended = max(self._left - left, finished_here - self._finished_here)
+        self._left, self._finished_here = left, finished_here
+        self._bar.total = self._bar.n + ended + left
+        self._bar.set_postfix(here=str(finished_here), parked=str(counts.parked), refresh=False)
+        self._bar.update(ended)
+
+    @contextmanager
+    def hidden(self) -> Iterator[None]:
+        self._bar.clear()
+        yield
+        self._bar.refresh()
+
+    def close(self) -> None:
+        self._bar.close()

@@ -1,0 +1,85 @@
+"""The requests that end a supervisor's claims."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Sequence
+
+from .. import _wire
+from .._call import Call, Steps
+from .._claims import Claimed
+from .._wire import Message
+from ..errors import DiskFull, Overloaded
+from .held import Held, Place
+
+_FIRST_RETRY_SECONDS, _LONGEST_RETRY_SECONDS = 0.05, 2.0
+# No tuple is under two bytes, so a batch of this size has neither too many bytes nor tuples.
+_BATCH_BYTES = 2 * _wire.MAX_REQUEST_TUPLES
+# A generous guess at the bytes that a finish takes beside its results.
+_FINISH_BYTES = 256
+
+
+def results_size(tuples: bytes, updates: Sequence[Message]) -> int:
+    size = _FINISH_BYTES + len(tuples)
+    for update in updates:
+        size += len(update["pattern"]) + len(update["operand"]) + len(update["initial"])
+    return size
+
+
+def batches(jobs: list[Held]) -> Iterator[list[Held]]:
+    """Split finished jobs of one shard into runs that each fit one settle."""
+    first = size = updates = 0
+    for index, job in enumerate(jobs):
+        size, updates = size + job.size, updates + len(job.updates)
+        is_full = size > _BATCH_BYTES or updates > _wire.MAX_SETTLE_UPDATES
+        if index > first and (is_full or index - first == _wire.MAX_SETTLE_GROUPS):
+            yield jobs[first:index]
+            first, size, updates = index, job.size, len(job.updates)
+    yield jobs[first:]
+
+
+def finish_each(place: Place, jobs: list[Held]) -> Message:
+    groups = [
+        {
+            "end": _wire.END_FINISH,
+            "claims": (job.claimed.claim[1],),
+            "bytes": len(job.tuples),
+            "updates": len(job.updates),
+        }
+        for job in jobs
+    ]
+    return {
+        **_settle(place, groups),
+        "tuples": b"".join([job.tuples for job in jobs]),
+        "updates": [update for job in jobs for update in job.updates],
+    }
+
+
+def return_each(jobs: list[Held]) -> Message:
+    groups = [{"end": _wire.END_RETURN, "claims": (job.claimed.claim[1],)} for job in jobs]
+    return _settle(jobs[0].place, groups)
+
+
+def finish_one(job: Held) -> Message:
+    return {**end_one(_wire.FINISH, job.claimed), "tuples": job.tuples, "updates": job.updates}
+
+
+def end_one(op: int, claimed: Claimed) -> Message:
+    return {"op": op, "space": claimed.space, "claim": claimed.claim}
+
+
+def send(request: Message) -> Steps[Message]:
+    """Make a request, and repeat it for as long as the cluster has no room for it."""
+    pause = _FIRST_RETRY_SECONDS
+    while True:
+        try:
+            reply: Message = yield Call(dict(request), dict)
+        except (DiskFull, Overloaded):
+            yield pause
+            pause = min(2 * pause, _LONGEST_RETRY_SECONDS)
+        else:
+            return reply
+
+
+def _settle(place: Place, groups: Sequence[Message]) -> Message:
+    space, shard = place
+    return {"op": _wire.SETTLE, "space": space, "shard": shard, "groups": groups}

@@ -1,0 +1,74 @@
+"""Ends a supervisor's failed jobs as the judge decides."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+
+from .. import _wire
+from .._health import Doubt, Verdict
+from .._judge import Judge
+from .finisher import Finisher
+from .held import Held
+from .tasks import Tasks
+
+_TROUBLE_PAUSE_SECONDS = 1.0
+
+
+class Failures:
+    def __init__(
+        self,
+        judge: Judge,
+        finisher: Finisher,
+        tasks: Tasks,
+        stand_aside: Callable[[], None],
+        warn: Callable[[Held, str], None],
+    ) -> None:
+        # How many children may have no job now, because of a failure.
+        self.resting = 0
+        self._judge, self._finisher, self._tasks = judge, finisher, tasks
+        self._stand_aside, self._warn = stand_aside, warn
+
+    def fail(self, job: Held, reason: str) -> None:
+        self._warn(job, f"failed: {reason}")
+        doubt = self._judge.note_failure(job.claimed, job.seconds, reason)
+        if doubt is None:
+            self._tasks.spawn(self._charge(job, reason))
+        else:
+            self._rest()
+            self._tasks.spawn(self._weigh(job, reason, doubt))
+
+    async def fail_unless_stopping(self, job: Held, reason: str, within: float) -> None:
+        if await self._tasks.sleep(within):
+            self.fail(job, reason)
+        else:
+            self._finisher.hand_back([job])
+
+    def excuse(self, job: Held, reason: str) -> None:
+        """End a job that failed because of the cluster's own trouble."""
+        self._warn(job, f"goes back at no cost: {reason}")
+        self._rest()
+        self._tasks.spawn(self._pass_over(job, _TROUBLE_PAUSE_SECONDS))
+
+    def _rest(self) -> None:
+        self.resting += 1
+        self._stand_aside()
+
+    async def _weigh(self, job: Held, reason: str, doubt: Doubt) -> None:
+        finisher = self._finisher
+        steps = self._judge.weigh(doubt, lambda: finisher.held + finisher.asked)
+        verdict, pause = await self._tasks.drive(steps)
+        if verdict is Verdict.CHARGE:
+            self.resting -= 1
+            self._tasks.spawn(self._charge(job, reason))
+        else:
+            await self._pass_over(job, pause)
+
+    async def _charge(self, job: Held, reason: str) -> None:
+        await self._tasks.sleep(self._judge.back_off_seconds(job.claimed))
+        await self._finisher.end(job, _wire.FAIL, error=reason)
+
+    async def _pass_over(self, job: Held, pause: float) -> None:
+        await self._finisher.end(job, _wire.RELEASE)
+        self._tasks.wake()
+        await self._tasks.sleep(pause)
+        self.resting -= 1

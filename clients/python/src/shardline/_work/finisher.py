@@ -1,0 +1,186 @@
+"""Ends a supervisor's claims in the background, and claims more with the same requests."""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from contextlib import suppress
+from typing import Protocol
+
+from .. import _claims, _wire
+from .._campaign import Options
+from .._claims import Claimed
+from .._link import Link
+from .._wire import Message
+from ..errors import ClaimLost, Invalid, NoSpace, ShardlineError, TooLarge
+from . import endings
+from .depth import Depth
+from .held import Held, Place
+from .tasks import Tasks
+
+_GATHER_SECONDS = 0.01
+LOST = (ClaimLost, NoSpace)
+
+
+class Listener(Protocol):
+    def on_granted(self, claims: list[Claimed], read_at: float, is_ahead: bool) -> None: ...
+    def on_stored(self, jobs: list[Held]) -> None: ...
+    def on_not_stored(self, job: Held, error: ShardlineError) -> None: ...
+
+
+class Finisher:
+    def __init__(
+        self, link: Link, options: Options, depth: Depth, tasks: Tasks, listener: Listener
+    ) -> None:
+        self._link, self._options, self._depth = link, options, depth
+        self._tasks, self._listener = tasks, listener
+        self.held = 0  # claims in every state
+        self.asked = 0  # jobs that unanswered finishes may bring
+        self.returning = 0  # requests that hand back unstarted jobs
+        self.unstored_bytes = 0
+        # Where to claim ahead.
+        self._source: Place = 0, 0
+        self._gathered: dict[Place, list[Held]] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_urgent = False
+
+    @property
+    def has_settle(self) -> bool:
+        return self._link.cluster_version >= _wire.SETTLE_VERSION
+
+    def hold(self, claims: list[Claimed]) -> list[Held]:
+        """Take charge of claims. Each must be finished, ended, handed back or forgotten."""
+        jobs = list(map(Held, claims))
+        self.held += len(jobs)
+        self._source = jobs[0].place
+        return jobs
+
+    def forget(self, job: Held) -> None:
+        self.held -= 1
+        job.is_ended = True
+
+    async def end(self, job: Held, op: int, **keys: object) -> None:
+        with suppress(*LOST):
+            await self._send(endings.end_one(op, job.claimed) | keys)
+        self.forget(job)
+
+    def hand_back(self, jobs: list[Held]) -> None:
+        """Put jobs that have not run back at the front of the bag."""
+        places: dict[Place, list[Held]] = {}
+        for job in jobs:
+            job.extent = None
+            places.setdefault(job.place, []).append(job)
+        for together in places.values():
+            for first in range(0, len(together), _wire.MAX_SETTLE_GROUPS):
+                self.returning += 1
+                self._tasks.spawn(self._return(together[first : first + _wire.MAX_SETTLE_GROUPS]))
+
+    def finish(self, jobs: list[Held], claiming_next: int) -> None:
+        """The first few are sent at once, and each claims a next job. The rest are gathered."""
+        self.asked += claiming_next
+        for index, job in enumerate(jobs):
+            self.unstored_bytes += job.size
+            if index < claiming_next or not self.has_settle:
+                self._tasks.spawn(self._finish_alone(job, claims_next=index < claiming_next))
+            else:
+                self._gathered.setdefault(job.place, []).append(job)
+
+    def hurry(self) -> None:
+        self._is_urgent = True
+        self._tasks.wake()
+
+    def send_if_due(self, depth: int, wanted: int) -> None:
+        """Send the gathered finishes, and claim the wanted jobs ahead, if either is worth it."""
+        gathered = sum(map(len, self._gathered.values()))
+        if self._is_urgent or 2 * max(gathered, wanted) >= max(depth, 1):
+            self._send_gathered(wanted)
+        elif gathered and self._timer is None:
+            self._timer = self._tasks.events.call_later(_GATHER_SECONDS, self.hurry)
+
+    def _send_gathered(self, wanted: int) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        gathered, self._gathered = self._gathered, {}
+        self._timer, self._is_urgent = None, False
+        if wanted:
+            gathered.setdefault(self._source, [])
+        for place, jobs in gathered.items():
+            for batch in endings.batches(jobs):
+                most = wanted if place == self._source else 0
+                wanted -= most
+                self.asked += most
+                self._tasks.spawn(self._finish_batch(place, batch, most))
+
+    async def _finish_batch(self, place: Place, jobs: list[Held], most: int) -> None:
+        request = endings.finish_each(place, jobs) | self._claim_keys(most, ahead=True)
+        sent_at = time.monotonic()
+        try:
+            reply = await self._send(request)
+            refused = {refusal.get("index", 0) for refusal in reply.get("refusals", ())}
+        except (Invalid, TooLarge, *LOST):
+            reply, refused = {}, set(range(len(jobs)))
+        finally:
+            self.asked -= most
+        claims, now = _claims.granted(reply), time.monotonic()
+        if jobs:
+            self._depth.note_reply(now - sent_at, len(claims), now)
+        if most and not claims:
+            self._depth.note_nothing_granted(now)
+        for index in refused:  # alone, each gets an error of its own
+            self._tasks.spawn(self._finish_alone(jobs[index], claims_next=False))
+        self._note_stored([job for index, job in enumerate(jobs) if index not in refused])
+        self._listener.on_granted(claims, sent_at, is_ahead=True)
+        if "hint" in reply:
+            self._source = place[0], reply["hint"][1]
+
+    async def _finish_alone(self, job: Held, claims_next: bool) -> None:
+        request = endings.finish_one(job) | self._claim_keys(int(claims_next))
+        sent_at = time.monotonic()
+        try:
+            reply = await self._send(request)
+        except (Invalid, TooLarge, *LOST) as error:
+            self._settle([job])
+            self._listener.on_not_stored(job, error)
+            return
+        finally:
+            self.asked -= claims_next
+        now = time.monotonic()
+        self._depth.note_reply(now - sent_at, 0, now)
+        self._note_stored([job])
+        self._listener.on_granted(_claims.granted(reply), sent_at, is_ahead=False)
+
+    async def _return(self, jobs: list[Held]) -> None:
+        try:
+            if not self.has_settle:
+                await asyncio.gather(*(self.end(job, _wire.RELEASE) for job in jobs))
+                return
+            with suppress(*LOST):
+                await self._send(endings.return_each(jobs))
+            for job in jobs:
+                self.forget(job)
+        finally:
+            self.returning -= 1
+
+    def _claim_keys(self, most: int, **terms: bool) -> Message:
+        options = self._options
+        if not most:
+            return {}
+        return _claims.wanted(options.pattern, most, options.terms | terms, options.reads)
+
+    async def _send(self, request: Message) -> Message:
+        return await self._tasks.drive(endings.send(request))
+
+    def _note_stored(self, jobs: list[Held]) -> None:
+        self._settle(jobs)
+        for job in jobs:
+            self.forget(job)
+        self._listener.on_stored(jobs)
+
+    def _settle(self, jobs: list[Held]) -> None:
+        """Note that nobody need wait for these jobs' results any longer."""
+        for job in jobs:
+            job.is_settled, job.tuples = True, b""
+            self.unstored_bytes -= job.size
+        for child in {job.child for job in jobs}:
+            assert child is not None
+            child.publish_settled()

@@ -1,0 +1,94 @@
+"""One call of `space.work`, as its caller's thread sees it."""
+
+from __future__ import annotations
+
+import asyncio
+import inspect
+import math
+import sys
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+
+from .. import _client, _operations
+from .._call import seconds
+from .._campaign import Options
+from .._client import Client
+from .._threads import start_thread
+from ..errors import Closed, Invalid
+from . import pool
+from .child import WorkJob
+from .supervisor import Settings, Supervisor
+
+_MOST_PROCESSES = 1024
+
+
+def check_settings(
+    function: Callable[[WorkJob], object],
+    options: Options,
+    processes: int,
+    time_limit: float | None,
+    ahead: int | None,
+    progress: bool | None,
+    keep_going: bool,
+) -> Settings:
+    if not callable(function):
+        raise Invalid(f"work takes a function first, and then the pattern, not {function!r}")
+    if inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function):
+        raise Invalid("the function must not yield; give results to job.out")
+    if not keep_going:
+        raise Invalid("work always goes on after a failed job; use space.jobs to stop at one")
+    pool.check_can_start(function)
+    processes = _operations.positive("processes", processes, _MOST_PROCESSES)
+    limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
+    if limit == 0:
+        raise Invalid("time_limit must be above 0")
+    if ahead is not None:
+        most_ahead: float = ahead and _operations.positive("ahead", ahead, sys.maxsize)
+    else:
+        is_off = "max_age_ms" in options.terms or options.terms.get("tries") == 1
+        most_ahead = 0 if is_off else math.inf
+    if processes > 1 or most_ahead:
+        options = options._replace(terms=options.terms | {"shared": True})
+    if progress is None:
+        progress = sys.stderr is not None and sys.stderr.isatty()
+    return Settings(function, options, processes, limit, most_ahead, progress)
+
+
+class Run:
+    """The supervisor has a thread of its own, so no signal handler interrupts it half way."""
+
+    def __init__(self, client: Client, settings: Settings) -> None:
+        self.ended: Future[None] = Future()
+        self.ended.set_running_or_notify_cancel()
+        self._client, self._settings = client, settings
+        self._is_stopped = False
+        self._stop_supervisor: Callable[[], object] = lambda: None
+        client.link()  # only the main thread can take over SIGTERM
+        _client.before_closing[self.stop] = client
+        start_thread(self._run)
+
+    def stop(self) -> None:
+        """Return once pending finishes are settled and the other jobs are back."""
+        self._is_stopped = True
+        with suppress(RuntimeError):  # its event loop has closed
+            self._stop_supervisor()
+        self.ended.exception()
+
+    def _run(self) -> None:
+        try:
+            asyncio.run(self._supervise())
+        except BaseException as error:
+            self.ended.set_exception(error)
+        else:
+            self.ended.set_result(None)
+        finally:
+            del _client.before_closing[self.stop]
+
+    async def _supervise(self) -> None:
+        supervisor, events = Supervisor(self._client, self._settings), asyncio.get_running_loop()
+        closed = Closed("the client was closed")
+        self._stop_supervisor = lambda: events.call_soon_threadsafe(supervisor.stop, closed)
+        if self._is_stopped:
+            supervisor.stop(closed)
+        await supervisor.run()

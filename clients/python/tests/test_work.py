@@ -1,0 +1,358 @@
+"""`space.work` as a supervisor: its children, their deaths and its own end."""
+
+import asyncio
+import ctypes
+import multiprocessing
+import os
+import pty
+import signal
+import socket
+import subprocess
+import sys
+import termios
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+import shardline
+from shardline import _health, _judge, field
+from support import eventually, is_running
+
+
+@pytest.fixture(autouse=True)
+def short_pauses(monkeypatch):
+    monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
+    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_SECONDS", 0.001)
+
+
+def double(job):
+    job.out("result", 2 * job.tuple[1])
+
+
+def load(space, count):
+    space.out_many(("job", n) for n in range(count))
+
+
+def results(space):
+    return sorted(number for _, number in space.scan("result", int))
+
+
+@pytest.mark.parametrize("ahead", [None, 0, 3])
+@pytest.mark.parametrize("processes", [1, 4])
+def test_every_job_counts_once(either_api, processes, ahead):
+    def dock(job):
+        job.out("result", job.tuple[1] * job.reads[0][2])
+        job.update(shardline.add(("done", int), 1, 1, initial=("done", 0)))
+
+    either_api.out_many(("param", key, 10 + key) for key in range(7))
+    either_api.out_many(("job", n, n % 7) for n in range(300))
+    options = {"processes": processes, "ahead": ahead, "until_done": True}
+    either_api.work(dock, "job", int, int, reads=[("param", field(2), int)], **options)
+    assert results(either_api) == sorted(n * (10 + n % 7) for n in range(300))
+    assert either_api.read("done", int) == ("done", 300)
+    assert not multiprocessing.active_children()
+
+
+def test_processes_run_side_by_side_over_one_connection(behind_proxy, proxy, space):
+    together = multiprocessing.get_context("fork").Barrier(3)
+    load(space, 3)
+    behind_proxy.work(
+        lambda job: (together.wait(30), job.out("result", os.getpid())),
+        *("job", int),
+        processes=3,
+        until_done=True,
+    )
+    assert len(set(results(space)) - {os.getpid()}) == 3
+    assert proxy.connections == 1
+
+
+def test_a_keyed_space_is_worked_off(space):
+    keyed = space.create_space(f"{space.name}-k", {"job": 1, "result": 1})
+    load(keyed, 2000)
+    keyed.work(double, "job", int, processes=2, until_done=True)
+    assert results(keyed) == list(range(0, 4000, 2))
+
+
+def test_a_coroutine_function_is_run(space):
+    async def dock(job):
+        await asyncio.sleep(0)
+        double(job)
+
+    load(space, 3)
+    space.work(dock, "job", int, until_done=True)
+    assert results(space) == [0, 2, 4]
+
+
+def raises():
+    raise ValueError("no such atom")
+
+
+def segfaults():
+    ctypes.string_at(0)
+
+
+def hangs_holding_the_lock():
+    while True:
+        ctypes.PyDLL(None).sleep(3600)
+
+
+def exits():
+    sys.exit("cannot prepare this ligand")
+
+
+@pytest.mark.parametrize(
+    ("fault", "cause", "has_traceback"),
+    [
+        (raises, "ValueError: no such atom", True),
+        (segfaults, "killed by SIGSEGV", True),
+        (hangs_holding_the_lock, "time limit of 1 s", True),
+        (exits, "SystemExit: cannot prepare this ligand", True),
+        (lambda: os._exit(3), "exited with code 3", False),
+        (lambda: signal.raise_signal(signal.SIGKILL), "killed by SIGKILL", False),
+        (lambda: signal.raise_signal(signal.SIGTERM), "killed by SIGTERM", False),
+    ],
+)
+def test_a_bad_job_is_parked_alone_with_its_cause(space, fault, cause, has_traceback):
+    def dock(job):
+        if job.tuple[1] == 500:
+            fault()
+        job.out("result", job.failures)
+
+    load(space, 1000)
+    space.work(dock, "job", int, time_limit=1, tries=2, until_done=True)
+    (parked,) = space.parked("job", int)
+    assert (parked.tuple, parked.failures) == (("job", 500), 2)
+    assert cause in parked.error.splitlines()[0]
+    assert socket.gethostname() in parked.error
+    assert not has_traceback or f"in {fault.__name__}" in parked.error
+    assert results(space) == [0] * 999
+
+
+def test_a_long_traceback_keeps_its_cause_and_its_end(space):
+    def descend(depth):
+        return climb(depth - 1) if depth else raises()
+
+    def climb(depth):
+        return descend(depth)
+
+    space.out("job", 1)
+    space.work(lambda _: descend(200), "job", int, tries=1, until_done=True)
+    (parked,) = space.parked("job", int)
+    assert parked.error.startswith("ValueError: no such atom\n")
+    assert "in raises" in parked.error
+
+
+@pytest.mark.parametrize("fault", [raises, segfaults])
+def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
+    load(space, 20)
+    with pytest.raises(shardline.WorkerFailing, match=r"no such atom|SIGSEGV"):
+        space.work(lambda _: fault(), "job", int, processes=2, until_done=True)
+    assert space.count("job", int) == (20, 0, 0)
+    assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
+
+
+@pytest.mark.parametrize("bad", [range(20), range(20, 40), range(0, 40, 2)])
+@pytest.mark.parametrize("tries", [1, 3])
+def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(space, bad, tries):
+    load(space, 40)
+    options = {"processes": 3, "tries": tries, "until_done": True}
+    space.work(lambda job: raises() if job.tuple[1] in bad else double(job), "job", int, **options)
+    assert sorted(job.tuple[1] for job in space.parked("job", int)) == list(bad)
+    assert len(results(space)) == 20
+
+
+def test_results_that_the_cluster_refuses_fail_only_their_job(space):
+    def dock(job):
+        double(job)
+        if job.tuple[1] == 100:  # the field is no number, which only the node checks
+            job.update(shardline.add(("sum", str), 1, 1, initial=("sum", "")))
+
+    load(space, 200)
+    space.work(dock, "job", int, tries=2, until_done=True)
+    (parked,) = space.parked("job", int)
+    assert "results were refused" in parked.error
+    assert results(space) == [2 * n for n in range(200) if n != 100]
+
+
+def test_the_function_may_not_end_its_job(space):
+    space.out("job", 1)
+    space.work(lambda job: job.finish(), "job", int, tries=1, until_done=True)
+    assert "space.work ends its jobs" in next(space.parked("job", int)).error
+
+
+def test_limit_and_idle_timeout_end_the_loop(space):
+    load(space, 500)
+    space.work(double, "job", int, processes=3, limit=317)
+    assert space.count("job", int) == (183, 0, 0)
+    space.work(double, "job", int, processes=3, idle_timeout=0.2)
+    assert results(space) == list(range(0, 1000, 2))
+
+
+def test_a_loop_that_misses_its_jobs_says_so(space):
+    space.out("job", 1.0)
+    with pytest.raises(shardline.JobsLeft):
+        space.work(double, "job", int, until_done=True)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"processes": 0}, {"time_limit": 0}, {"ahead": -1}, {"ahead": 1.5}, {"keep_going": False}],
+)
+def test_bad_options_are_refused(space, options):
+    with pytest.raises(shardline.Invalid):
+        space.work(double, "job", int, **options)
+
+
+@pytest.mark.parametrize("function", ["job", lambda job: (yield job)])
+def test_what_would_do_no_work_is_refused(space, function):
+    with pytest.raises(shardline.Invalid):
+        space.work(function, "job", int)
+
+
+STUCK_AT_JOB_100 = """
+    import os, subprocess
+    def dock(job):
+        if job.tuple[1] == 100:
+            program = subprocess.Popen(["sleep", "600"])
+            print(os.getpid(), program.pid)
+            program.wait()
+        job.out("result", job.tuple[1])
+    space.work(dock, "job", int, lease=1, %s)
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_ends_the_loop_with_results_stored_and_jobs_back(space, spawn, number):
+    load(space, 1000)
+    worker = spawn(STUCK_AT_JOB_100 % "")
+    pids = list(map(int, worker.stdout.readline().split()))
+    worker.send_signal(number)
+    assert worker.wait() == -number
+    assert results(space) == list(range(100))
+    assert space.count("job", int) == (900, 0, 0)
+    assert not any(job.failures for job in space.claim_many("job", int, limit=900))
+    eventually(lambda: not any(map(is_running, pids)))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux can signal a group for the dead")
+def test_nothing_outlives_a_killed_supervisor(space, spawn):
+    load(space, 101)
+    worker = spawn(STUCK_AT_JOB_100 % "processes=3")
+    pids = list(map(int, worker.stdout.readline().split()))
+    worker.kill()
+    eventually(lambda: not any(map(is_running, pids)))
+
+
+def test_a_job_past_its_time_limit_takes_its_programs_with_it(space, spawn):
+    load(space, 101)
+    worker = spawn(STUCK_AT_JOB_100 % "time_limit=1, tries=1")
+    pids = list(map(int, worker.stdout.readline().split()))
+    eventually(lambda: not any(map(is_running, pids)))
+    assert worker.poll() is None
+
+
+def test_closing_the_space_ends_the_loop(shardline_cluster, space):
+    with ThreadPoolExecutor() as threads, shardline_cluster.connect(space.name) as own:
+        working = threads.submit(own.work, double, "job", int)
+        space.out("job", 1)
+        space.read("result", int)
+        own.close()
+        with pytest.raises(shardline.Closed):
+            working.result()
+
+
+def test_a_cancelled_task_hands_its_job_back(space, shardline_cluster):
+    def hang(_job):
+        space.out("running")
+        time.sleep(600)
+
+    async def main():
+        async with await shardline.aio.connect(shardline_cluster.nodes, space=space.name) as own:
+            working = asyncio.create_task(own.work(hang, "job", int))
+            await own.take("running")
+            working.cancel()
+            await asyncio.wait([working])
+            assert await own.count("job", int) == (1, 0, 0)
+
+    space.out("job", 1)
+    asyncio.run(main())
+
+
+def test_it_works_inside_an_event_loop_as_in_a_notebook(space):
+    async def cell():
+        space.work(lambda job: job.out("result", 7), "job", int, until_done=True)
+
+    space.out("job", 1)
+    asyncio.run(cell())
+    assert results(space) == [7]
+
+
+def test_an_idle_loop_outlasts_the_emptying_of_its_space(behind_proxy, proxy, space):
+    with ThreadPoolExecutor() as threads:
+        working = threads.submit(behind_proxy.work, double, "job", int, limit=1)
+        proxy.await_request(shardline._wire.CLAIM)
+        space.empty_space(space.name)
+        space.out("job", 4)
+        working.result()
+    assert results(space) == [8]
+
+
+def test_an_error_in_the_background_reaches_the_caller(space):
+    doomed = space.create_space(f"{space.name}-d")
+    load(doomed, 100)
+    with pytest.raises(shardline.NoSpace):
+        doomed.work(lambda job: job.tuple[1] == 50 and space.drop_space(doomed.name), "job", int)
+
+
+SCRIPT = """
+import multiprocessing, sys, shardline
+def dock(job):
+    job.out("result", job.tuple[1])
+if __name__ == "__main__":
+    multiprocessing.set_start_method(sys.argv[1])
+    space = shardline.connect()
+    try:
+        space.work(lambda job: None, "other", int, idle_timeout=0)
+    except shardline.Invalid as error:
+        print(error)
+    space.work(dock, "job", int, processes=2, until_done=True)
+"""
+
+
+@pytest.fixture
+def script(tmp_path, shardline_cluster, space, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_ADDR", shardline_cluster.addresses)
+    monkeypatch.setenv("SHARDLINE_SPACE", space.name)
+    (tmp_path / "worker.py").write_text(SCRIPT)
+    load(space, 50)
+    return [sys.executable, tmp_path / "worker.py"]
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_children_need_not_be_forked(script, space, method):
+    ran = subprocess.run([*script, method], capture_output=True, text=True, check=True)
+    assert "define the function in a module" in ran.stdout
+    assert ran.stderr == ""
+    assert results(space) == list(range(50))
+
+
+def test_a_terminal_gets_a_progress_bar(script):
+    def read_screen():
+        with suppress(OSError):
+            while piece := os.read(screen, 4096):
+                shown.append(piece)
+
+    (screen, terminal), shown = pty.openpty(), []
+    if hasattr(termios, "tcsetwinsize"):
+        termios.tcsetwinsize(terminal, (24, 120))
+    reader = threading.Thread(target=read_screen)
+    reader.start()
+    subprocess.run([*script, "fork"], stderr=terminal, check=True)
+    os.close(terminal)
+    reader.join()
+    os.close(screen)
+    assert b"50/50" in b"".join(shown)

@@ -1,0 +1,357 @@
+"""The ways in which working ahead has gone wrong in other systems, each as a test."""
+
+import ctypes
+import itertools
+import multiprocessing
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from unittest.mock import Mock
+
+import pytest
+
+import shardline
+from shardline import _claims, _operations, _wire
+from shardline._fields import encode_pattern, encode_tuple
+from shardline._work import depth, reports
+from shardline._work.depth import Depth
+from shardline._work.own_calls import OwnCalls
+from support import eventually
+
+JOB = ("job", int)
+FORK = multiprocessing.get_context("fork")
+
+
+def load(space, count):
+    space.out_many(("job", n) for n in range(count))
+
+
+def note(job):
+    job.out("result", job.tuple[1])
+
+
+def results(space):
+    return sorted(number for _, number in space.scan("result", int))
+
+
+@contextmanager
+def working(space, function, **options):
+    """Run a loop on another thread, until it ends or the block does."""
+    own = shardline.connect(space._client.target.addresses, space=space.name)
+    with ThreadPoolExecutor() as threads, own:
+        loop = threads.submit(own.work, function, *JOB, **options)
+        yield loop
+    with suppress(shardline.Closed):
+        loop.result()
+
+
+class Gate:
+    """Holds up one job, and records which jobs start."""
+
+    def __init__(self, number):
+        self.number = number
+        self._reached, self._opened = FORK.Semaphore(0), FORK.Semaphore(0)
+        self._starts = FORK.RawArray("i", 20_000)
+
+    def __call__(self, job):
+        self._starts[job.tuple[1]] += 1
+        if job.tuple[1] == self.number and self._starts[self.number] == 1:
+            self._reached.release()
+            self._opened.acquire()
+        note(job)
+
+    def await_job(self):
+        assert self._reached.acquire(timeout=30)
+
+    def open(self):
+        self._opened.release()
+
+    def started(self):
+        return [number for number, times in enumerate(self._starts) if times]
+
+
+def settles(proxy):
+    return [request for request in list(proxy.requests.queue) if request.get("op") == _wire.SETTLE]
+
+
+def test_short_jobs_travel_in_batches(behind_proxy, proxy, space):
+    load(space, 5000)
+    behind_proxy.work(note, *JOB, until_done=True)
+    assert results(space) == list(range(5000))
+    assert proxy.requests.qsize() < 2500
+
+
+@pytest.mark.parametrize("options", [{"ahead": 0}, {"tries": 1}, {"max_age": 60}])
+def test_working_ahead_can_be_off(behind_proxy, proxy, space, options):
+    load(space, 50)
+    behind_proxy.work(note, *JOB, until_done=True, **options)
+    assert settles(proxy) == []
+
+
+def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
+    load(space, 500)
+    behind_proxy.work(note, *JOB, until_done=True, ahead=3)
+    assert max(request.get("max", 1) for request in settles(proxy)) <= 3
+
+
+def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
+    def dock(job):
+        if job.tuple[1] == 10_000:
+            ctypes.PyDLL(None).sleep(600)
+        note(job)
+
+    load(space, 15_000)
+    with working(space, dock):
+        eventually(lambda: space.count("result", int).waiting == 10_000)
+        eventually(lambda: space.count(*JOB) == (4999, 1, 0))
+        returned = space.claim_many(*JOB, limit=10)
+        assert [job.tuple[1] for job in returned] == list(range(10_001, 10_011))
+        assert not any(job.failures or job._claimed.losses for job in returned)
+
+
+def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space):
+    load(space, 3000)
+    gate = Gate(1000)
+    with working(space, gate, until_done=True) as loop:
+        gate.await_job()
+        eventually(lambda: space.count(*JOB).claimed == 1)
+        assert len(space.try_take_many(*JOB, limit=5000)) == 1999
+        gate.open()
+        loop.result()
+    assert gate.started() == list(range(1001))
+
+
+def test_a_worker_that_was_cut_off_starts_none_of_its_lost_jobs(behind_proxy, proxy, space):
+    load(space, 3000)
+    gate, is_reachable = Gate(1000), threading.Event()
+    with working(behind_proxy, gate, until_done=True, lease=1) as loop:
+        gate.await_job()
+        proxy.may_connect = is_reachable.is_set
+        proxy.cut()
+        eventually(lambda: space.count(*JOB).claimed == 0)
+        assert space.try_take_many(*JOB, limit=5000)
+        gate.open()
+        is_reachable.set()
+        loop.result()
+    assert gate.started() == list(range(1001))
+    assert 1000 not in results(space)
+
+
+def test_a_paused_supervisor_s_child_starts_no_stale_job(space, spawn):
+    load(space, 3000)
+    worker = spawn("""
+        import os, signal, time
+        def dock(job):
+            if job.tuple[1] == 1000:
+                os.kill(os.getppid(), signal.SIGSTOP)
+                time.sleep(2)
+                print("awake")
+            job.out("result", job.tuple[1], job.reads[0][1])
+        space.out("version", 1)
+        space.work(dock, "job", int, reads=[("version", int)], until_done=True)
+    """)
+    space.read("result", 0, int)
+    eventually(lambda: "T" in os.popen(f"ps -o stat= -p {worker.pid}").read())
+    space.update(shardline.add(("version", int), 1, 1))
+    assert worker.stdout.readline() == "awake\n"
+    worker.send_signal(signal.SIGCONT)
+    assert worker.wait() == 0
+    versions = {n: version for _, n, version in space.scan("result", int, int)}
+    assert {versions[n] for n in range(1001, 3000)} == {2}
+
+
+def test_a_job_may_wait_for_the_result_of_one_behind_it(space):
+    def dock(job):
+        if job.tuple[1] == 1000:
+            space.read("result", 1001)
+        note(job)
+
+    load(space, 3000)
+    with working(space, dock, until_done=True) as first:
+        space.read("result", 999)
+        space.work(note, *JOB, until_done=True)
+        first.result()
+    assert results(space) == list(range(3000))
+
+
+def test_a_job_may_take_the_one_behind_it(space):
+    def dock(job):
+        if job.tuple[1] == 1000:
+            job.out("result", space.try_take("job", 1001)[1])
+        note(job)
+
+    load(space, 3000)
+    space.work(dock, *JOB, until_done=True, tries=2)
+    assert results(space) == list(range(3000))
+
+
+def test_a_job_s_own_calls_see_what_earlier_jobs_wrote(space):
+    def dock(job):
+        number = job.tuple[1]
+        if number % 50 == 49:
+            seen = space.try_read("result", number - 1), space.try_read("sum", int)
+            job.out("seen", seen == (("result", number - 1), ("sum", number)))
+        note(job)
+        job.update(shardline.add(("sum", int), 1, 1, initial=("sum", 0)))
+
+    load(space, 1000)
+    space.work(dock, *JOB, until_done=True)
+    assert space.count("seen", True).waiting == 20
+
+
+@pytest.mark.parametrize(
+    ("pattern", "awaited"),
+    [
+        (("param", int), None),
+        (("result", int, int), None),
+        (("result", 5), reports.AWAITS_FINISHES),
+        (("best", float), reports.AWAITS_FINISHES),
+        (("job", 7), reports.AWAITS_BAG),
+        ((str, int), reports.AWAITS_BAG),
+    ],
+)
+def test_a_call_waits_only_for_what_it_could_match(pattern, awaited):
+    seat, reporter = Mock(settled=0), Mock()
+    calls = OwnCalls("default", encode_pattern(JOB), seat, reporter)
+    best = shardline.keep_max(("best", float), 1, ("best", 1.0), initial=("best", 1.0))
+    calls.report(reports.FINISHED, 1, 0.0, encode_tuple(("result", 1)), [best.message])
+    sent = []
+    reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
+    calls.before_call(_operations.probe("default", _wire.RDP, pattern))
+    assert sent == ([awaited] if awaited else [])
+
+
+def test_results_that_are_not_stored_stay_bounded(behind_proxy, proxy, space):
+    def dock(job):
+        if job.tuple[1] >= 1000:
+            with big_jobs.get_lock():
+                big_jobs.value += 1
+            job.out("big", bytes(1_000_000))
+        note(job)
+
+    def on_reply(reply):
+        if big_jobs.value and not is_mended.is_set() and reply["seq"]:
+            held.append(reply)
+            return False
+        return True
+
+    big_jobs, is_mended, held = FORK.Value("i"), threading.Event(), []
+    proxy.on_reply = on_reply
+    load(space, 1060)
+    space.out_many(("job", -1) for _ in range(3000))
+    with working(behind_proxy, dock, until_done=True) as loop:
+        eventually(lambda: held)
+        proxy.await_pings(3)
+        assert big_jobs.value <= 20
+        is_mended.set()
+        proxy.cut()
+        loop.result()
+    assert space.count("big", bytes).waiting == 60
+
+
+def test_late_workers_get_jobs_at_once(space):
+    def dock(job):
+        if job.tuple[1] >= 1000:
+            time.sleep(600)
+
+    load(space, 1051)
+    with working(space, dock):
+        eventually(lambda: space.count(*JOB) == (50, 1, 0))
+        assert len({space.claim(*JOB).tuple for _ in range(50)}) == 50
+
+
+def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space):
+    def on_reply(_reply):
+        if next(replies) % 7 == 6:
+            proxy.cut()
+        return True
+
+    replies, gate = itertools.count(), Gate(-1)
+    proxy.on_reply = on_reply
+    load(space, 1500)
+    behind_proxy.work(gate, *JOB, until_done=True)
+    assert results(space) == list(range(1500))
+    assert proxy.connections > 1
+
+
+def test_a_job_that_kills_the_whole_worker_is_parked_alone(space, spawn):
+    code = """
+        import os, signal, time
+        def dock(job):
+            if job.tuple[1] == 200:
+                os.kill(os.getppid(), signal.SIGKILL)
+                time.sleep(600)
+            job.out("result", job.tuple[1])
+        space.work(dock, "job", int, processes=2, lease=1, tries=2, until_done=True)
+    """
+    load(space, 400)
+    while (code_at_exit := spawn(code).wait()) != 0:
+        assert code_at_exit == -signal.SIGKILL
+    assert [job.tuple for job in space.parked(*JOB)] == [("job", 200)]
+    assert results(space) == [n for n in range(400) if n != 200]
+
+
+def test_suspects_run_one_at_a_time(space, monkeypatch):
+    def dock(job):
+        job.out("was alone", alone.acquire(block=False))
+        space.out("busy")
+        alone.release()
+
+    monkeypatch.setattr(_claims, "_SUSPECT_LOSSES", 0)
+    alone = FORK.Semaphore()
+    load(space, 20)
+    space.work(dock, *JOB, processes=4, until_done=True)
+    assert space.count("was alone", True).waiting == 20
+
+
+def test_a_missing_read_holds_up_only_its_job(space):
+    load(space, 2000)
+    space.out_many(("param", n) for n in range(2000) if n != 1000)
+    reads = [("param", shardline.field(1))]
+    with working(space, note, reads=reads, processes=2, until_done=True) as loop:
+        eventually(lambda: space.count("result", int).waiting == 1999)
+        space.out("param", 1000)
+        loop.result()
+    assert results(space) == list(range(2000))
+
+
+def learned(seconds, size=100, processes=1, latency=0.005):
+    policy = Depth(processes, most=10_000)
+    for _ in range(100):
+        policy.note_finish(seconds, size)
+        policy.note_reply(latency, 100, now=0)
+    return policy
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected"),
+    [
+        (Depth(1, most=10_000), 0),
+        (learned(0.0007), 43),
+        (learned(0.0007, processes=4), 172),
+        (learned(1.3), 1),
+        (learned(11), 0),
+        (learned(1e-6), 2048),
+        (learned(1e-6, size=1 << 20), 8),
+        (learned(0.001, latency=1), depth._LEAST_WINDOW),
+    ],
+)
+def test_the_depth_follows_job_length_latency_and_size(policy, expected):
+    assert policy.target(last_start=0, now=0) == expected
+
+
+def test_slow_replies_never_deepen_the_loop():
+    policy = learned(0.001)
+    before = policy.target(0, 0)
+    for _ in range(1000):
+        policy.note_reply(3.0, 30, now=1)
+    assert policy.target(1, 1) <= before
+
+
+def test_a_long_job_s_successor_is_claimed_near_its_end():
+    policy = learned(5.0)
+    assert not policy.is_successor_due(oldest_job_began=0, now=4.4)
+    assert policy.is_successor_due(oldest_job_began=0, now=4.6)
