@@ -34,7 +34,7 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if !c.isAhead() {
 		return c.want
 	}
-	bag, claimed := g.bag, int(l.machine.Claimed(g.bag))
+	bag, claimed := g.bag, l.machine.Claimed(g.bag)
 	if bag == "" {
 		at := g.free.current(&g.query, l.store, budget)
 		if at == nil {
@@ -54,7 +54,7 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 
 func (l *leader) countInForce(secrets []uint64, bag store.BagKey) (count int) {
 	for _, secret := range secrets {
-		if claim := l.machine.Claim(secret); claim != nil && claim.Bag == bag {
+		if claim := l.machine.Claim(secret); claim != nil && claim.Bag() == bag {
 			count++
 		}
 	}

@@ -1,12 +1,10 @@
 package leader
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
@@ -42,12 +40,12 @@ func (w *whereabouts) find(gateway topology.NodeID) int {
 func (l *leader) hold(c *call, report *command.Hold) {
 	gateway := c.ticket.Caller()
 	for _, secret := range report.Orphans {
-		claim := l.attachedClaim(secret)
-		if claim == nil {
+		t := l.attachedTimer(secret)
+		if t == nil {
 			continue
 		}
-		l.noteGone(claim, gateway, !report.Moved)
-		if !claim.Timer.Orphaned {
+		l.noteGone(t, gateway, !report.Moved)
+		if !t.orphaned {
 			c.moved = append(c.moved, secret)
 		}
 	}
@@ -58,62 +56,56 @@ func (l *leader) hold(c *call, report *command.Hold) {
 	}
 }
 
-// attachedClaim returns a claim that lasts while its worker is connected, or nil.
-func (l *leader) attachedClaim(secret uint64) *machine.Claim {
-	if claim := l.machine.Claim(secret); claim != nil && !claim.Lease.Detached {
-		return claim
+// attachedTimer returns the timer of a claim that lasts while its worker is connected, or nil.
+func (l *leader) attachedTimer(secret uint64) *timer {
+	if t := l.timerOf(secret); t != nil && !t.claim.Lease().Detached {
+		return t
 	}
 	return nil
 }
 
 // noteConnected reports whether another gateway may have a newer connection of the worker.
 func (l *leader) noteConnected(secret uint64, gateway topology.NodeID) (takenOver bool) {
-	claim := l.attachedClaim(secret)
-	if claim == nil {
+	t := l.attachedTimer(secret)
+	if t == nil {
 		return false
 	}
-	w := l.upkeep.workers[secret]
+	w := &t.worker
 	i := w.find(gateway)
 	if i < 0 {
-		i, w = len(w.holders), whereabouts{holders: append(w.holders, holder{gateway: gateway, first: l.now()})}
-		l.upkeep.workers[secret] = w
+		i, *w = len(w.holders), whereabouts{holders: append(w.holders, holder{gateway: gateway, first: l.now()})}
 	}
 	w.holders[i].last = l.now()
-	claim.Timer.Orphaned = false
-	l.restartTimer(claim)
+	t.orphaned = false
+	l.restartTimer(t, l.now())
 	since := w.holders[i].first
 	return slices.ContainsFunc(w.holders, func(h holder) bool {
 		return h.gateway != gateway && h.first > since-takeoverSlack && h.last >= since
 	})
 }
 
-func (l *leader) noteGone(claim *machine.Claim, gateway topology.NodeID, dead bool) {
-	timer, w := &claim.Timer, l.upkeep.workers[claim.Secret]
+func (l *leader) noteGone(t *timer, gateway topology.NodeID, dead bool) {
+	w := &t.worker
 	w.calledDead = w.calledDead || dead
 	if i := w.find(gateway); i >= 0 {
 		// A gateway that has been silent since before this one had the worker is one that the worker left.
 		gone := w.holders[i]
 		w.holders = slices.DeleteFunc(w.holders, func(h holder) bool { return h == gone || h.last < gone.first })
 		if w.calledDead || len(w.holders) > 0 {
-			timer.Deadline = l.now() + leaseOf(claim)
+			l.setDeadline(t, l.now()+t.lease())
 		}
 		for _, other := range w.holders {
-			timer.Deadline = max(timer.Deadline, other.last+limits.LostGatewayLeases*leaseOf(claim))
+			l.setDeadline(t, max(t.deadline, other.last+limits.LostGatewayLeases*t.lease()))
 		}
 	}
-	l.upkeep.workers[claim.Secret] = w
-	if len(w.holders) == 0 && w.calledDead && !timer.Orphaned {
-		timer.Orphaned = true
-		l.restartTimer(claim)
+	if len(w.holders) == 0 && w.calledDead && !t.orphaned {
+		t.orphaned = true
+		l.restartTimer(t, l.now())
 	}
-}
-
-func (l *leader) forgetWorkersOfEndedClaims() {
-	maps.DeleteFunc(l.upkeep.workers, func(secret uint64, _ whereabouts) bool { return l.machine.Claim(secret) == nil })
 }
 
 // answerHold tells a gateway which claims it can stop reporting.
 func (l *leader) answerHold(c *call, report *command.Hold) {
-	ended := slices.DeleteFunc(append(report.Claims, report.Orphans...), func(secret uint64) bool { return l.attachedClaim(secret) != nil })
+	ended := slices.DeleteFunc(append(report.Claims, report.Orphans...), func(secret uint64) bool { return l.attachedTimer(secret) != nil })
 	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended, Moved: c.moved})
 }

@@ -58,8 +58,8 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 			cut = cut || ok
 		}
 	}
-	for claim := range l.machine.Claims() {
-		row(claim.Bag).Claimed++
+	for bag := range l.machine.ClaimedBags() {
+		row(bag).Claimed = uint64(l.machine.Claimed(bag))
 	}
 	for bag, done := range l.machine.Finished() {
 		row(bag).Done = done

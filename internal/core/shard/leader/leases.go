@@ -1,64 +1,250 @@
 package leader
 
 import (
+	"container/heap"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
+// A claim's time starts at the first check after it was made. Most claims of a fast campaign have
+// ended by the second, so only those that last until then, or that a call names, get a timer.
+
+const leaseCheckEvery = 200 * time.Millisecond
+
 var expiriesAtOnce = threshold.Of(4096, 2)
 
-func (l *leader) extendLeases(by time.Duration) {
+type leases struct {
+	// fresh were claimed since the last check, and started before it.
+	fresh, started []secrets
+	// timers are listed by the secrets of their claims.
+	timers map[uint64]*timer
+	queue  timerQueue
+
+	lastCheck, nextCheck time.Duration
+	// delayed are Settles that have had to wait for a search. Some may have been logged since.
+	delayed []*call
+}
+
+// secrets are those of the claims that one request made.
+type secrets struct{ first, count uint64 }
+
+// timer is the leader's view of when a claim ends.
+type timer struct {
+	claim             *machine.Claim
+	started, deadline time.Duration
+	// due is when the timer is next looked at. It is never after the claim's end.
+	due time.Duration
+	// place is the timer's index in the queue, which it leaves when its expiry is proposed.
+	place int
+	// A timer that is not running starts again at the next check.
+	running, orphaned, expiring bool
+	worker                      whereabouts
+}
+
+// timerQueue is a heap, with the timer that is due first on top.
+type timerQueue []*timer
+
+func (q timerQueue) Len() int           { return len(q) }
+func (q timerQueue) Less(i, j int) bool { return q[i].due < q[j].due }
+
+func (q timerQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].place, q[j].place = i, j
+}
+
+func (q *timerQueue) Push(t any) {
+	t.(*timer).place, *q = len(*q), append(*q, t.(*timer))
+}
+
+func (q *timerQueue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return t
+}
+
+// startLeases restarts every lease in full.
+func (l *leader) startLeases() {
+	l.leases = leases{timers: map[uint64]*timer{}, nextCheck: l.now()}
 	for claim := range l.machine.Claims() {
-		claim.Timer.Deadline += by
+		l.leases.fresh = append(l.leases.fresh, secrets{claim.Secret(), 1})
 	}
 }
 
-func leaseOf(claim *machine.Claim) time.Duration {
-	if claim.Lease.Millis == 0 {
-		return limits.DefaultLease
+// trackClaims follows the claims that an applied call has made and ended.
+func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command.Outcome) {
+	switch logged := c.Command.(type) {
+	case *command.Take:
+		if logged.Lease != nil {
+			l.leases.noteFresh(outcome)
+		}
+	case *command.Settle:
+		l.leases.noteFresh(outcome)
+		for i := range others {
+			l.leases.noteFresh(&others[i])
+		}
+		l.dropEndedTimers(logged.Claims)
+	case *command.Expire:
+		l.dropEndedTimers(logged.Charged)
+		l.dropEndedTimers(logged.Orphans)
+	case *command.Drop:
+		l.dropEndedTimers(slices.Collect(maps.Keys(l.leases.timers)))
 	}
-	return time.Duration(claim.Lease.Millis) * time.Millisecond
 }
 
-// restartTimer gives a claim its whole time from now. A connected worker's gateway
+func (s *leases) noteFresh(outcome *command.Outcome) {
+	if outcome.Count > 0 {
+		s.fresh = append(s.fresh, secrets{outcome.Secret, outcome.Count})
+	}
+}
+
+func (l *leader) dropEndedTimers(secrets []uint64) {
+	s := &l.leases
+	if len(s.timers) == 0 {
+		return
+	}
+	for _, secret := range secrets {
+		if t := s.timers[secret]; t != nil && l.machine.Claim(secret) == nil {
+			delete(s.timers, secret)
+			if !t.expiring {
+				heap.Remove(&s.queue, t.place)
+			}
+		}
+	}
+}
+
+// timerOf returns the timer of a claim in force, or nil. A new one is not running.
+func (l *leader) timerOf(secret uint64) *timer {
+	if t := l.leases.timers[secret]; t != nil {
+		return t
+	}
+	claim := l.machine.Claim(secret)
+	if claim == nil {
+		return nil
+	}
+	t := &timer{claim: claim, due: l.leases.nextCheck}
+	l.leases.timers[secret] = t
+	heap.Push(&l.leases.queue, t)
+	return t
+}
+
+func (t *timer) lease() time.Duration {
+	if millis := t.claim.Lease().Millis; millis != 0 {
+		return time.Duration(millis) * time.Millisecond
+	}
+	return limits.DefaultLease
+}
+
+// tooOldAt is when the claim reaches its maximum age, if it has one.
+func (t *timer) tooOldAt() (at time.Duration, ok bool) {
+	millis := t.claim.Lease().MaxAgeMillis
+	return t.started + time.Duration(millis)*time.Millisecond, millis > 0
+}
+
+func (t *timer) end() time.Duration {
+	if at, ok := t.tooOldAt(); ok {
+		return min(at, t.deadline)
+	}
+	return t.deadline
+}
+
+// restartTimer gives a claim its whole time from a moment on. A connected worker's gateway
 // says when the worker is gone, so silence means that the gateway is.
-func (l *leader) restartTimer(claim *machine.Claim) {
-	timer, lease := &claim.Timer, leaseOf(claim)
-	if !claim.Lease.Detached && !timer.Orphaned {
+func (l *leader) restartTimer(t *timer, from time.Duration) {
+	lease := t.lease()
+	if !t.claim.Lease().Detached && !t.orphaned {
 		lease *= limits.LostGatewayLeases
 	}
-	if !timer.Running {
-		timer.Running, timer.Started = true, l.now()
+	if !t.running {
+		t.running, t.started = true, from
 	}
-	timer.Deadline = l.now() + lease
+	l.setDeadline(t, from+lease)
 }
 
-// renew comes before its entry, so that an expiry cannot follow a renewal that succeeded.
-func (l *leader) renew(secret uint64) {
-	if claim := l.machine.Claim(secret); claim != nil {
-		l.restartTimer(claim)
+func (l *leader) setDeadline(t *timer, deadline time.Duration) {
+	t.deadline = deadline
+	l.lookAgainBy(t, t.end())
+}
+
+// lookAgainBy leaves a timer where it is if it is due sooner, so that a renewal costs no reordering.
+func (l *leader) lookAgainBy(t *timer, at time.Duration) {
+	if at < t.due && !t.expiring {
+		t.due = at
+		heap.Fix(&l.leases.queue, t.place)
 	}
+}
+
+// serveRenew restarts the timer before it answers, so that an expiry cannot follow a renewal that
+// succeeded. A later leader restarts the timer too, so a renewal that changes nothing else needs no entry.
+func (l *leader) serveRenew(c *call, renew *command.Renew) (mustLog bool) {
+	t := l.timerOf(renew.Claim)
+	if t == nil {
+		return true
+	}
+	l.restartTimer(t, l.now())
+	return t.expiring || renew.Alone || c.isNamed()
+}
+
+func (l *leader) answerRenew(c *call, renew *command.Renew) {
+	if l.machine.ClaimIn(c.Space, renew.Claim) == nil {
+		c.answer(command.ClaimLost())
+	} else {
+		c.answer(command.Outcome{Status: command.Done})
+	}
+}
+
+func (l *leader) checkLeases() {
+	s, now := &l.leases, l.now()
+	l.startTimers()
+	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
+	if late := now - s.nextCheck; late > limits.MinLease/2 {
+		for _, t := range s.queue {
+			t.deadline += late
+		}
+	}
+	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
+	l.expireClaims()
+	l.pauseLeasesOfFinishes()
+}
+
+// startTimers times the claims that have lasted since before the last check.
+func (l *leader) startTimers() {
+	s := &l.leases
+	for _, made := range s.started {
+		for claim := range l.machine.ClaimsFrom(made.first, made.count) {
+			if s.timers[claim.Secret()] == nil {
+				l.restartTimer(l.timerOf(claim.Secret()), s.lastCheck)
+			}
+		}
+	}
+	s.started, s.fresh = s.fresh, s.started[:0]
 }
 
 func (l *leader) expireClaims() {
 	var charged, orphans []uint64
-	now := l.now()
-	for claim := range l.machine.Claims() {
-		timer, maxAge := &claim.Timer, time.Duration(claim.Lease.MaxAgeMillis)*time.Millisecond
-		switch tooOld := maxAge > 0 && now >= timer.Started+maxAge; {
-		case !timer.Running:
-			l.restartTimer(claim)
-		case timer.Expiring || now < timer.Deadline && !tooOld:
-		case claim.Lease.Shared && !tooOld:
-			timer.Expiring, orphans = true, append(orphans, claim.Secret)
-		default:
-			timer.Expiring, charged = true, append(charged, claim.Secret)
+	queue, now := &l.leases.queue, l.now()
+	for len(*queue) > 0 && (*queue)[0].due <= now {
+		t := (*queue)[0]
+		if !t.running {
+			l.restartTimer(t, now)
+		}
+		if t.end() > now {
+			t.due = t.end()
+			heap.Fix(queue, t.place)
+			continue
+		}
+		t.expiring = true
+		heap.Remove(queue, t.place)
+		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || now < at) {
+			orphans = append(orphans, t.claim.Secret())
+		} else {
+			charged = append(charged, t.claim.Secret())
 		}
 	}
 	slices.Sort(charged)
@@ -70,57 +256,4 @@ func (l *leader) expireClaims() {
 	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
 		l.proposeOwn(&command.Expire{Orphans: secrets})
 	}
-}
-
-// delaySettle keeps a Settle's claims from running out while the leader searches for that Settle.
-func (l *leader) delaySettle(c *call) {
-	l.pauseLeases(c.settle().Claims...)
-	l.upkeep.delayedFinishes = append(l.upkeep.delayedFinishes, c)
-}
-
-// pauseLeases has the claims' leases and maximum ages start again at the next check.
-func (l *leader) pauseLeases(secrets ...uint64) {
-	for _, secret := range secrets {
-		if claim := l.machine.Claim(secret); claim != nil {
-			claim.Timer.Running = false
-		}
-	}
-}
-
-// pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
-// the job that it has done, nor on the next one, which it has not seen yet.
-func (l *leader) pauseLeasesOfFinishes() {
-	l.upkeep.delayedFinishes = slices.DeleteFunc(l.upkeep.delayedFinishes, func(c *call) bool { return c.scouts == 0 && c.place == nil })
-	for _, c := range l.upkeep.delayedFinishes {
-		l.pauseLeases(c.settle().Claims...)
-	}
-	for _, courier := range l.couriers.active {
-		for _, finish := range courier.finishes {
-			l.holdNextJobs(finish)
-		}
-	}
-}
-
-// holdNextJobs stands in for the gateway, which learns of the next jobs only with the finish's answer.
-func (l *leader) holdNextJobs(finish *pendingFinish) {
-	c, answer, claims := finish.call, &finish.answer, false
-	for i := range 1 + len(answer.Others) {
-		next := answer.OutcomeOf(i)
-		claims = claims || next.Count > 0
-		for n := uint64(0); n < next.Count && !c.withdrawn; n++ {
-			l.noteConnected(next.Secret+n, c.ticket.Caller())
-			l.pauseLeases(next.Secret + n)
-		}
-	}
-	if !c.withdrawn || !claims {
-		return
-	}
-	// Only the gateway knows whether its workers have gone, so it gets the claims now. The
-	// answer to a withdrawn call reaches no client.
-	for i := range 1 + len(answer.Others) {
-		next := answer.OutcomeOf(i)
-		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
-	}
-	c.ticket.Answer(answer)
-	c.ticket, *answer = link.Ticket{}, command.Answer{}
 }

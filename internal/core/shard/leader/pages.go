@@ -107,7 +107,7 @@ func (l *leader) count(c *call, cursor []byte) {
 		}
 	}, func() {
 		if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
-			answer.Claimed = l.countClaims(newQuery(c.Space, c.Area, c.Pattern))
+			answer.Claimed = uint64(l.machine.ClaimedMatches(c.Space, p.pattern))
 		}
 		l.answerPage(c, &answer)
 	})
@@ -120,18 +120,6 @@ func (l *leader) answerPage(c *call, answer *command.Answer) {
 	} else {
 		l.answerPaced(c, answer)
 	}
-}
-
-func (l *leader) countClaims(q query) (count uint64) {
-	if q.bag != "" && !q.pattern.Selective() {
-		return l.machine.Claimed(q.bag)
-	}
-	for claim := range l.machine.Claims() {
-		if claim.Bag.Space() == q.space && q.pattern.Matches(claim.Tuple) {
-			count++
-		}
-	}
-	return count
 }
 
 func (p *pager) count() (count uint64) {

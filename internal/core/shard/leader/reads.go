@@ -39,6 +39,8 @@ func (l *leader) serveUnlogged(c *call) {
 		c.answer(l.machine.Home(&asked.Request))
 	case *command.Hold:
 		l.answerHold(c, asked)
+	case *command.Renew:
+		l.answerRenew(c, asked)
 	case *command.Inspect:
 		l.inspect(c)
 	case *command.Count:

@@ -27,7 +27,7 @@ const space = 1
 
 // rig is one node that leads shard 0, over a log that commits when the rig settles.
 type rig struct {
-	t      *testing.T
+	t      testing.TB
 	random *rand.Rand
 	fs     vfs.FS
 	now    time.Duration
@@ -55,7 +55,7 @@ type rig struct {
 
 type background struct{ work, done func() }
 
-func newRig(t *testing.T, seed uint64) *rig {
+func newRig(t testing.TB, seed uint64) *rig {
 	r := &rig{t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	r.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		// Pebble's own goroutines read tables too.

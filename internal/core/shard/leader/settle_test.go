@@ -20,7 +20,9 @@ const farShard = 1
 
 // far is the shard that the rig's letters go to. It stores each letter once, unless it is down.
 type far struct {
-	down     bool
+	down bool
+	// discards is for benchmarks.
+	discards bool
 	received uint64
 	items    []item
 	updates  []wire.Update
@@ -37,6 +39,9 @@ func (f *far) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]
 			continue
 		}
 		f.received++
+		if f.discards {
+			continue
+		}
 		parcel, err := new(command.Opener).Open(&delivery.Letters[i])
 		if err != nil {
 			return nil, err

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"time"
+	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -16,34 +17,44 @@ import (
 // Finished jobs are counted, for display, in talliedBags bags with keys of up to talliedKeyBytes.
 const talliedBags, talliedKeyBytes = 1024, 512
 
-// Claim is a tuple that was removed under a lease.
-type Claim struct {
-	Secret uint64
-	Bag    store.BagKey
-	Tuple  []byte
-	Lease  wire.Lease
-	Note   wire.Note
-	// Timer belongs to the leader. It is not replicated, and the machine ignores it.
-	Timer Timer
-	tally *uint64 // its bag's, in Machine.claimed
-	// comebacks is how many times in a row the job has been served ahead of its bag.
-	comebacks uint8
-	saved     bool
-}
-
-// Timer is a leader's view of when a claim ends. The zero value has not started.
-type Timer struct {
-	Started, Deadline time.Duration
-	Running           bool
-	Orphaned          bool
-	Expiring          bool
-}
-
 // Claim returns a claim in force, or nil.
 func (m *Machine) Claim(secret uint64) *Claim { return m.claims.get(secret) }
 
 // Claims yields the claims in force, in no fixed order.
 func (m *Machine) Claims() iter.Seq[*Claim] { return m.claims.values() }
+
+// ClaimsFrom yields the claims in force among those with count secrets from first on.
+func (m *Machine) ClaimsFrom(first, count uint64) iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) {
+		for i := uint64(0); i < count; i++ {
+			secret := first + i
+			if m.claims.runs.get(secret>>runBits) == nil {
+				i += ^secret % (1 << runBits) // the rest of that run has ended too
+			} else if claim := m.claims.get(secret); claim != nil && !yield(claim) {
+				return
+			}
+		}
+	}
+}
+
+// ClaimCount is how many claims are in force.
+func (m *Machine) ClaimCount() int { return m.claims.count }
+
+// Claimed is how many claims are in force from a bag.
+func (m *Machine) Claimed(bag store.BagKey) int {
+	if claimed := m.claims.bag(bag); claimed != nil {
+		return claimed.count
+	}
+	return 0
+}
+
+// ClaimedBags yields the bags that have claims in force, in no fixed order.
+func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.claims.bags) }
+
+// ClaimedMatches is how many claimed jobs match a pattern.
+func (m *Machine) ClaimedMatches(space uint64, pattern *tuple.Pattern) int {
+	return m.claims.countMatches(space, pattern, math.MaxInt)
+}
 
 // Finished yields how many jobs were finished from each bag, in no fixed order.
 func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
@@ -51,10 +62,8 @@ func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m
 // InProgress reports whether a matching job is claimed, or finished with effects
 // still on their way.
 func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
-	for claim := range m.claims.values() {
-		if claim.Bag.Space() == space && pattern.Matches(claim.Tuple) {
-			return true
-		}
+	if m.claims.countMatches(space, pattern, 1) > 0 {
+		return true
 	}
 	for _, box := range m.outboxes {
 		for i := range box.letters {
@@ -67,16 +76,11 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 }
 
 func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.Outcome) {
-	rest := haul.Tuples
-	for i := range haul.Count {
-		claim := &Claim{Secret: haul.Secret + i, Bag: bag, Lease: *lease}
-		claim.Tuple, rest = tuple.Cut(rest)
-		m.addClaim(claim)
-	}
+	m.claims.add(haul.Secret, bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
-		claim.Note = note
-		claim.Note.Index = 0
+		note.Index = 0
+		claim.note = &note
 	}
 	for _, some := range m.comebacks {
 		for i := some.first; i < some.end; i++ {
@@ -85,48 +89,35 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 	}
 }
 
-// ClaimCount is how many claims are in force.
-func (m *Machine) ClaimCount() int { return m.claims.count }
-
-// Claimed is how many claims are in force from a bag.
-func (m *Machine) Claimed(bag store.BagKey) uint64 {
-	if tally := m.claimed[bag]; tally != nil {
-		return *tally
-	}
-	return 0
-}
-
-func (m *Machine) addClaim(claim *Claim) {
-	if claim.tally = m.claimed[claim.Bag]; claim.tally == nil {
-		claim.tally = new(uint64)
-		m.claimed[claim.Bag] = claim.tally
-	}
-	*claim.tally++
-	m.claims.put(claim.Secret, claim)
-}
-
 func (m *Machine) removeClaim(claim *Claim) {
-	m.claims.delete(claim.Secret)
-	if *claim.tally--; *claim.tally == 0 {
-		delete(m.claimed, claim.Bag)
-	}
+	m.claims.remove(claim)
 	if claim.saved {
-		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret))
+		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret()))
+	}
+}
+
+func (m *Machine) dropClaims(space uint64) {
+	for key, bag := range m.claims.bags {
+		if key.Space() == space {
+			for _, claim := range slices.Collect(bag.all) {
+				m.removeClaim(claim)
+			}
+		}
 	}
 }
 
 func (m *Machine) hasMostClaims() bool { return m.claims.count >= limits.ShardClaims }
 
-// claimIn returns a claim that is in force in a space, or nil.
-func (m *Machine) claimIn(space, secret uint64) *Claim {
-	if claim := m.claims.get(secret); claim != nil && claim.Bag.Space() == space {
+// ClaimIn returns a claim that is in force in a space, or nil.
+func (m *Machine) ClaimIn(space, secret uint64) *Claim {
+	if claim := m.claims.get(secret); claim != nil && claim.Bag().Space() == space {
 		return claim
 	}
 	return nil
 }
 
 func (m *Machine) renew(c *command.Renew) command.Outcome {
-	claim := m.claimIn(c.Space, c.Claim)
+	claim := m.ClaimIn(c.Space, c.Claim)
 	if claim == nil {
 		return command.ClaimLost()
 	}
@@ -137,16 +128,22 @@ func (m *Machine) renew(c *command.Renew) command.Outcome {
 }
 
 func (m *Machine) unshare(claim *Claim) {
-	claim.Lease.Shared = false
+	claim.alone = true
 	if claim.saved {
 		m.saveClaim(claim)
 	}
 }
 
-func (m *Machine) finish(claim *Claim) {
-	m.removeClaim(claim)
-	if finished := m.ledger.finished; len(finished) < talliedBags && len(claim.Bag) <= talliedKeyBytes || finished[claim.Bag] > 0 {
-		finished[claim.Bag]++
+func (m *Machine) tallyFinished(claims []*Claim) {
+	for len(claims) > 0 {
+		bag, alike := claims[0].run.bag, 1
+		for alike < len(claims) && claims[alike].run.bag == bag {
+			alike++
+		}
+		if finished := m.ledger.finished; len(finished) < talliedBags && len(bag.key) <= talliedKeyBytes || finished[bag.key] > 0 {
+			finished[bag.key] += uint64(alike)
+		}
+		claims = claims[alike:]
 	}
 }
 
@@ -160,9 +157,10 @@ func (m *Machine) expire(charged, orphans []uint64) {
 	for _, secret := range orphans {
 		switch claim := m.claims.get(secret); {
 		case claim == nil:
-		case claim.Lease.Shared: // any of the worker's jobs may have killed it
-			claim.Note.Losses++
-			m.handBackAhead(claim)
+		case claim.Lease().Shared: // any of the worker's jobs may have killed it
+			note := claim.Note()
+			note.Losses++
+			m.handBackAhead(claim, note)
 		default:
 			m.fail(claim, reason)
 		}
@@ -171,23 +169,24 @@ func (m *Machine) expire(charged, orphans []uint64) {
 
 // fail counts a failed try and reports whether that parked the job.
 func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
-	claim.Note.Failures++
-	if claim.Note.Failures >= cmp.Or(claim.Lease.Tries, limits.DefaultTries) {
-		claim.Note.Error = reason // only a parked job's error is ever shown
-		m.handBack(claim, inArea(claim.Bag, wire.Parked))
+	note := claim.Note()
+	note.Failures++
+	if note.Failures >= cmp.Or(claim.Lease().Tries, limits.DefaultTries) {
+		note.Error = reason // only a parked job's error is ever shown
+		m.handBack(claim, inArea(claim.Bag(), wire.Parked), note)
 		return true
 	}
-	claim.Note.Error = ""
-	m.handBackAhead(claim)
+	note.Error = ""
+	m.handBackAhead(claim, note)
 	return false
 }
 
 // handBack ends a claim, stores a new tuple with the same fields, and returns that tuple's number.
-func (m *Machine) handBack(claim *Claim, bag store.BagKey) uint64 {
+func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note) uint64 {
 	m.removeClaim(claim)
 	seq := m.insert(bag, 1, claim.Tuple)
-	if claim.Note != (wire.Note{}) {
-		m.putNote(bag, seq, claim.Note)
+	if note != (wire.Note{}) {
+		m.putNote(bag, seq, note)
 	}
 	return seq
 }

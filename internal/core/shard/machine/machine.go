@@ -5,7 +5,6 @@ package machine
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -28,8 +27,7 @@ type Machine struct {
 	ledger   ledger
 	slots    table[slotID, slotRecord]
 	unsaved  []*slotRecord
-	claims   table[uint64, Claim]
-	claimed  map[store.BagKey]*uint64
+	claims   claimTable
 	outboxes map[uint32]*outbox
 	marks    []mark // oldest first
 	returned returned
@@ -57,8 +55,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		shard:    shard,
 		store:    s,
 		slots:    newTable[slotID, slotRecord](slotID.hash),
-		claims:   newTable[uint64, Claim](scramble),
-		claimed:  map[store.BagKey]*uint64{},
+		claims:   newClaimTable(),
 		outboxes: map[uint32]*outbox{},
 		targets:  map[string]*target{},
 	}
@@ -233,11 +230,7 @@ func (m *Machine) drop(space uint64) {
 		return
 	}
 	m.ledger.dropped[space] = true
-	for _, claim := range slices.Collect(m.claims.values()) {
-		if claim.Bag.Space() == space {
-			m.removeClaim(claim)
-		}
-	}
+	m.dropClaims(space)
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)

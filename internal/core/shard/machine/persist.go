@@ -82,8 +82,8 @@ func (m *Machine) Save() {
 
 func (m *Machine) saveClaim(claim *Claim) {
 	claim.saved = true
-	record := claimRecord{claim.Secret, claim.Bag.Space(), claim.Tuple, claim.Lease, claim.Note, claim.comebacks}
-	m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret), m.encode(&record))
+	record := claimRecord{claim.Secret(), claim.Bag().Space(), claim.Tuple, claim.Lease(), claim.Note(), claim.comebacks}
+	m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret()), m.encode(&record))
 }
 
 func (m *Machine) load() {
@@ -96,10 +96,9 @@ func (m *Machine) load() {
 	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
 		var record claimRecord
 		decode(value, &record)
-		m.addClaim(&Claim{
-			Secret: record.Secret, Bag: m.BagOf(record.Space, wire.Waiting, record.Tuple),
-			Tuple: record.Tuple, Lease: record.Lease, Note: record.Note, comebacks: record.Comebacks, saved: true,
-		})
+		m.claims.add(record.Secret, m.BagOf(record.Space, wire.Waiting, record.Tuple), &record.Lease, 1, record.Tuple)
+		claim := m.claims.get(record.Secret)
+		claim.note, claim.comebacks, claim.saved = new(record.Note), record.Comebacks, true
 	})
 	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
 		var posted postedLetter

@@ -2,29 +2,28 @@ package machine
 
 import "github.com/shardline/shardline/internal/core/shard/command"
 
-// prefetchAtOnce is the most records or claims that are fetched together.
+// prefetchAtOnce is the most requests whose records are fetched together.
 const prefetchAtOnce = 32
 
-// prefetch reads the records and claims that a Settle will need. With thousands of clients each
-// is a cache miss, and the processor overlaps misses only if they come close together.
+// prefetch reads the records and claims of merged finishes. With thousands of clients each is a
+// cache miss, and the processor overlaps misses only if they come close together.
 func (m *Machine) prefetch(c *command.Settle) {
 	var (
 		records [prefetchAtOnce]*slotRecord
-		claims  [prefetchAtOnce]*Claim
+		runs    [prefetchAtOnce]*claimRun
 	)
-	for start := 0; start < len(c.Claims); start += prefetchAtOnce {
-		for i := range min(prefetchAtOnce, len(c.Requests)-start) {
+	for start, end := 0, min(len(c.Requests), len(c.Claims)); start < end; start += prefetchAtOnce {
+		count := min(prefetchAtOnce, end-start)
+		for i := range count {
 			records[i] = m.slots.peek(slotOf(&c.Requests[start+i].Request).hash())
+			runs[i] = m.claims.runs.peek(scramble(c.Claims[start+i] >> runBits))
 		}
-		for i := range min(prefetchAtOnce, len(c.Claims)-start) {
-			claims[i] = m.claims.peek(scramble(c.Claims[start+i]))
-		}
-		for i := range min(prefetchAtOnce, len(c.Claims)-start) {
+		for i := range count {
 			if record := records[i]; record != nil {
 				m.prefetched += record.Seq + record.Outcome.Secret + uint64(len(record.Outcome.Message)) + uint64(record.Outcome.Shard)
 			}
-			if claim := claims[i]; claim != nil {
-				m.prefetched += uint64(len(claim.Bag)) + uint64(claim.Timer.Deadline)
+			if run := runs[i]; run != nil {
+				m.prefetched += run.first + uint64(run.lone[0].index)
 			}
 		}
 	}

@@ -56,10 +56,10 @@ func firstEndingAfter(list []returnedSpan, seq uint64) int {
 }
 
 // handBackAhead ends a claim, and has its job served before the rest of its bag.
-func (m *Machine) handBackAhead(claim *Claim) {
-	seq := m.handBack(claim, claim.Bag)
-	if m.Version() >= wire.Version2 && claim.comebacks < mostComebacks && len(claim.Bag) <= talliedKeyBytes {
-		m.returned.add(claim.Bag, returnedSpan{seq, seq + 1, claim.comebacks + 1})
+func (m *Machine) handBackAhead(claim *Claim, note wire.Note) {
+	seq := m.handBack(claim, claim.Bag(), note)
+	if m.Version() >= wire.Version2 && claim.comebacks < mostComebacks && len(claim.Bag()) <= talliedKeyBytes {
+		m.returned.add(claim.Bag(), returnedSpan{seq, seq + 1, claim.comebacks + 1})
 	}
 }
 

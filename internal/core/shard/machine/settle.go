@@ -105,7 +105,7 @@ func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome 
 
 // endGroup ends all of a group's claims, or none.
 func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) (accepted, parked bool) {
-	if len(secrets) == 0 || slices.ContainsFunc(secrets, func(secret uint64) bool { return m.claimIn(s.Space(), secret) == nil }) {
+	if len(secrets) == 0 || slices.ContainsFunc(secrets, func(secret uint64) bool { return m.ClaimIn(s.Space(), secret) == nil }) {
 		return false, false
 	}
 	s.accepted++
@@ -113,14 +113,14 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 		switch claim := m.claims.get(secret); {
 		case claim == nil: // the group names it twice
 		case group.Ending == wire.EndFinish:
-			m.finish(claim)
+			m.removeClaim(claim)
 			s.finished = append(s.finished, claim)
 		case group.Ending == wire.EndFail:
 			parked = m.fail(claim, group.Error) || parked
 		case group.Ending == wire.EndReturn:
-			m.handBackAhead(claim)
+			m.handBackAhead(claim, claim.Note())
 		default:
-			m.handBack(claim, claim.Bag)
+			m.handBack(claim, claim.Bag(), claim.Note())
 		}
 	}
 	return true, parked
@@ -141,6 +141,7 @@ func (m *Machine) storeEffects(s *settling) {
 	if len(s.finished) == 0 {
 		return
 	}
+	m.tallyFinished(s.finished)
 	parcels := s.Parcels
 	if s.accepted < len(s.Groups) {
 		parcels = m.cutEffects(s)
@@ -196,7 +197,7 @@ func listJobs(claims []*Claim) (jobs []byte, bags []string) {
 	}
 	if size > listedJobBytes {
 		for _, claim := range claims {
-			bags = append(bags, string(claim.Bag))
+			bags = append(bags, string(claim.Bag()))
 		}
 		slices.Sort(bags)
 		return nil, slices.Compact(bags)

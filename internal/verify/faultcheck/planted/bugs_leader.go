@@ -27,7 +27,7 @@ var leaderBugs = []Bug{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
 		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
-			for s := c.settle(); len(s.Letters) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.machine.Claim(s.Claims[0]).Timer.Expiring; s.Letters = s.Letters[1:] {
+			for s := c.settle(); len(s.Letters) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring; s.Letters = s.Letters[1:] {
 				opened, _ := new(command.Opener).Open(&s.Letters[0])
 				request := command.Request{Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
 				l.host.links.Call(s.Letters[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
@@ -37,7 +37,7 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "renewal-ignored",
-		edits:  []edit{{"internal/core/shard/leader/leader.go", "l.renew(asked.Claim)", ""}},
+		edits:  []edit{{"internal/core/shard/leader/leases.go", "\tl.restartTimer(t, l.now())\n", ""}},
 		faults: "", breaks: []verdict.Promise{verdict.FullLease, verdict.Linearizable},
 	},
 	{

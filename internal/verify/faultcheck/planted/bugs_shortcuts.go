@@ -22,7 +22,7 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "unseen-job-runs-out",
-		edits: []edit{{"internal/core/shard/leader/leases.go", "l.holdNextJobs(finish)", "_ = finish"}},
+		edits: []edit{{"internal/core/shard/leader/pauses.go", "l.holdNextJobs(finish)", "_ = finish"}},
 		test:  goTest{"./internal/verify/sim", "TestAJobClaimedByAFinishLastsUntilItsWorkerHasSeenIt", "the claim has run out"},
 	},
 	{

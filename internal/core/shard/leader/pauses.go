@@ -1,0 +1,62 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// delaySettle keeps a Settle's claims from running out while the leader searches for that Settle.
+func (l *leader) delaySettle(c *call) {
+	l.pauseLeases(c.settle().Claims...)
+	l.leases.delayed = append(l.leases.delayed, c)
+}
+
+// pauseLeases has the claims' leases and maximum ages start again at the next check.
+func (l *leader) pauseLeases(secrets ...uint64) {
+	for _, secret := range secrets {
+		if t := l.timerOf(secret); t != nil {
+			t.running = false
+			l.lookAgainBy(t, l.leases.nextCheck)
+		}
+	}
+}
+
+// pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
+// the job that it has done, nor on the next one, which it has not seen yet.
+func (l *leader) pauseLeasesOfFinishes() {
+	l.leases.delayed = slices.DeleteFunc(l.leases.delayed, func(c *call) bool { return c.scouts == 0 && c.place == nil })
+	for _, c := range l.leases.delayed {
+		l.pauseLeases(c.settle().Claims...)
+	}
+	for _, courier := range l.couriers.active {
+		for _, finish := range courier.finishes {
+			l.holdNextJobs(finish)
+		}
+	}
+}
+
+// holdNextJobs stands in for the gateway, which learns of the next jobs only with the finish's answer.
+func (l *leader) holdNextJobs(finish *pendingFinish) {
+	c, answer, claims := finish.call, &finish.answer, false
+	for i := range 1 + len(answer.Others) {
+		next := answer.OutcomeOf(i)
+		claims = claims || next.Count > 0
+		for n := uint64(0); n < next.Count && !c.withdrawn; n++ {
+			l.noteConnected(next.Secret+n, c.ticket.Caller())
+			l.pauseLeases(next.Secret + n)
+		}
+	}
+	if !c.withdrawn || !claims {
+		return
+	}
+	// Only the gateway knows whether its workers have gone, so it gets the claims now. The
+	// answer to a withdrawn call reaches no client.
+	for i := range 1 + len(answer.Others) {
+		next := answer.OutcomeOf(i)
+		*next = command.Outcome{Status: command.Cancelled, Count: next.Count, Secret: next.Secret}
+	}
+	c.ticket.Answer(answer)
+	c.ticket, *answer = link.Ticket{}, command.Answer{}
+}

@@ -1,0 +1,219 @@
+package machine
+
+import (
+	"iter"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The jobs that one request claims have consecutive secrets, one bag and one lease. They share one
+// record, a run, which is found by the high bits of any of its secrets. So a batch costs the
+// table one insert and one delete, however its jobs end.
+
+// runBits is how many low bits of a secret may differ within a run.
+const runBits = 10
+
+// Claim is a tuple that was removed under a lease.
+type Claim struct {
+	Tuple []byte
+	run   *claimRun
+	// note is nil for a job that has never failed or been lost.
+	note  *wire.Note
+	index uint16
+	// comebacks is how many times in a row the job has been served ahead of its bag.
+	comebacks uint8
+	// alone is set once the claim is no longer shared.
+	alone, ended, saved bool
+}
+
+// Secret names the claim.
+func (c *Claim) Secret() uint64 { return c.run.first + uint64(c.index) }
+
+// Bag is where the job came from.
+func (c *Claim) Bag() store.BagKey { return c.run.bag.key }
+
+// Lease is the claim's terms.
+func (c *Claim) Lease() wire.Lease {
+	lease := c.run.lease
+	lease.Shared = lease.Shared && !c.alone
+	return lease
+}
+
+// Note is what has gone wrong with the job so far.
+func (c *Claim) Note() wire.Note {
+	if c.note == nil {
+		return wire.Note{}
+	}
+	return *c.note
+}
+
+type claimRun struct {
+	first  uint64
+	bag    *claimedBag
+	lease  wire.Lease
+	claims []Claim
+	// next is another run whose secrets have the same high bits.
+	next *claimRun
+	// inForce counts the claims that have not ended, and place is the run's index in its bag.
+	inForce, place int32
+	// lone saves a run of one claim its second allocation.
+	lone [1]Claim
+}
+
+// claimedBag is the claims on one bag's jobs.
+type claimedBag struct {
+	key   store.BagKey
+	runs  []*claimRun
+	count int
+}
+
+type claimTable struct {
+	runs  table[uint64, claimRun]
+	bags  map[store.BagKey]*claimedBag
+	count int
+	// recent saves looking for the same bag again.
+	recent *claimedBag
+}
+
+func newClaimTable() claimTable {
+	return claimTable{runs: newTable[uint64, claimRun](scramble), bags: map[store.BagKey]*claimedBag{}}
+}
+
+// get returns a claim in force, or nil.
+func (t *claimTable) get(secret uint64) *Claim {
+	for run := t.runs.get(secret >> runBits); run != nil; run = run.next {
+		if i := secret - run.first; i < uint64(len(run.claims)) && !run.claims[i].ended {
+			return &run.claims[i]
+		}
+	}
+	return nil
+}
+
+// bag returns the claims on a bag's jobs, or nil if there is none.
+func (t *claimTable) bag(key store.BagKey) *claimedBag {
+	if t.recent == nil || t.recent.key != key {
+		t.recent = t.bags[key]
+	}
+	return t.recent
+}
+
+// add claims count tuples, which lie end to end, with the secrets from first on.
+func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, count int, tuples []byte) {
+	bag := t.bag(key)
+	if bag == nil {
+		bag = &claimedBag{key: key}
+		t.bags[key] = bag
+	}
+	bag.count, t.count = bag.count+count, t.count+count
+	for count > 0 {
+		size := min(count, int(1<<runBits-first%(1<<runBits)))
+		run := &claimRun{first: first, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs))}
+		run.claims = run.lone[:]
+		if size > 1 {
+			run.claims = make([]Claim, size)
+		}
+		for i := range run.claims {
+			claim := &run.claims[i]
+			claim.run, claim.index, claim.Tuple = run, uint16(i), tuples
+			if count--; count > 0 {
+				claim.Tuple, tuples = tuple.Cut(tuples)
+			}
+		}
+		run.next, bag.runs = t.runs.get(first>>runBits), append(bag.runs, run)
+		t.runs.put(first>>runBits, run)
+		first += uint64(size)
+	}
+}
+
+// remove ends a claim, which stays readable.
+func (t *claimTable) remove(claim *Claim) {
+	run, bag := claim.run, claim.run.bag
+	claim.ended = true
+	t.count, bag.count, run.inForce = t.count-1, bag.count-1, run.inForce-1
+	if run.inForce > 0 {
+		return
+	}
+	t.unlink(run)
+	last := len(bag.runs) - 1
+	bag.runs[last].place, bag.runs[run.place] = run.place, bag.runs[last]
+	bag.runs[last], bag.runs = nil, bag.runs[:last]
+	if last == 0 {
+		delete(t.bags, bag.key)
+		t.recent = nil
+	}
+}
+
+func (t *claimTable) unlink(run *claimRun) {
+	key := run.first >> runBits
+	switch before := t.runs.get(key); {
+	case before != run:
+		for before.next != run {
+			before = before.next
+		}
+		before.next = run.next
+	case run.next != nil:
+		t.runs.put(key, run.next)
+	default:
+		t.runs.delete(key)
+	}
+}
+
+// all yields the claims in force, in no fixed order. They must not end meanwhile.
+func (b *claimedBag) all(yield func(*Claim) bool) {
+	for _, run := range b.runs {
+		for i := range run.claims {
+			if claim := &run.claims[i]; !claim.ended && !yield(claim) {
+				return
+			}
+		}
+	}
+}
+
+// values yields all the claims in force, in no fixed order. They must not end meanwhile.
+func (t *claimTable) values() iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) {
+		for _, bag := range t.bags {
+			for claim := range bag.all {
+				if !yield(claim) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// countMatches counts the claimed jobs that match a pattern. It may stop at enough.
+func (t *claimTable) countMatches(space uint64, pattern *tuple.Pattern, enough int) (count int) {
+	if key := store.OnlyBag(space, wire.Waiting, pattern); key != "" {
+		return t.bag(key).countMatches(pattern, enough)
+	}
+	for key, bag := range t.bags {
+		if key.Space() == space && pattern.Admits(key.Signature()) {
+			count += bag.countMatches(pattern, enough-count)
+		}
+		if count >= enough {
+			break
+		}
+	}
+	return count
+}
+
+func (b *claimedBag) countMatches(pattern *tuple.Pattern, enough int) (count int) {
+	switch {
+	case b == nil:
+		return 0
+	case !pattern.Selective():
+		return b.count
+	}
+	for claim := range b.all {
+		if pattern.Matches(claim.Tuple) {
+			count++
+		}
+		if count >= enough {
+			break
+		}
+	}
+	return count
+}
