@@ -30,7 +30,9 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		// Only a wait that starts after the campaign has begun can tell its end from its beginning.
 		begun, sure := l.hasBegun(ctx)
 		expired := time.Now().After(deadline)
-		if err := l.client.Wait(ctx, l.pattern); err != nil {
+		if err := l.client.Wait(ctx, l.pattern); l.spaceWasEmptied(err) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		if !begun && l.unclaimed.Err() != nil {

@@ -6,6 +6,9 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"os"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/health"
@@ -14,8 +17,73 @@ import (
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
-// censusWait bounds the count that helps to judge a failure.
-const censusWait = 10 * time.Second
+const (
+	// censusWait bounds the count that helps to judge a failure.
+	censusWait = 10 * time.Second
+	// A failed job rests for firstRest before its next try, and twice as long after each further one.
+	firstRest, longestRest = 200 * time.Millisecond, 2 * time.Second
+	// mostResting is how many failed jobs may rest at once. The slots wait for more.
+	mostResting = 1024
+	// headlineBytes is how much of a long error's beginning is kept with its end.
+	headlineBytes = 512
+)
+
+var hostName = sync.OnceValue(func() string {
+	name, _ := os.Hostname() // it is only for people to read
+	return name
+})
+
+// describeFailure names the host, and keeps the first line and the end of an error that a cluster would cut.
+func describeFailure(cause error) string {
+	text, host := cause.Error(), " (on "+hostName()+")"
+	headline, rest, found := strings.Cut(text, "\n")
+	if len(text)+len(host) > limits.ErrorBytes {
+		headline, found = headline[:min(len(headline), headlineBytes)], true
+		rest = text[len(text)-(limits.ErrorBytes-len(headline)-len(host)-1):]
+	}
+	if !found {
+		return headline + host
+	}
+	return headline + host + "\n" + rest
+}
+
+// charge ends the claim of a job that failed, at the cost that the worker's record calls for.
+func (l *loop) charge(claim *Claim, took time.Duration, cause error) (health.Verdict, error) {
+	if l.ahead != nil {
+		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
+	}
+	verdict := l.judge(claim, took, cause)
+	switch {
+	case !verdict.CostsTry:
+		return verdict, l.release(claim, cause)
+	case l.isLastTry(claim) || l.lease.Detached || l.lease.MaxAgeMillis > 0 && took+longestRest+oldestStart > l.maxAge():
+		return verdict, l.fail(claim, cause) // there is no next try, or the claim might not last
+	default:
+		return verdict, l.failAfterRest(claim, cause)
+	}
+}
+
+func (l *loop) maxAge() time.Duration { return time.Duration(l.lease.MaxAgeMillis) * time.Millisecond }
+
+// failAfterRest keeps a failed job's claim for a while, because it will be the next job
+// to be served. The slot goes on meanwhile.
+func (l *loop) failAfterRest(claim *Claim, cause error) error {
+	if !l.crew.room.TryAcquire(1) { // a job runs alone, or waits to
+		return l.fail(claim, cause)
+	}
+	l.resting <- struct{}{}
+	l.background.Go(func() {
+		defer l.crew.room.Release(1)
+		pace.Sleep(l.claiming, min(firstRest<<min(claim.Failures, 8), longestRest))
+		<-l.resting
+		l.stopOn(l.fail(claim, cause))
+	})
+	return nil
+}
+
+func (l *loop) isLastTry(claim *Claim) bool {
+	return claim.Failures+1 >= int(cmp.Or(l.lease.Tries, limits.DefaultTries))
+}
 
 var jobSeed = maphash.MakeSeed()
 
@@ -26,7 +94,7 @@ func (l *loop) judge(claim *Claim, took time.Duration, cause error) health.Verdi
 	return l.health.Failed(health.Failure{
 		Job:     maphash.Bytes(jobSeed, encoded),
 		New:     claim.Failures == 0,
-		LastTry: claim.Failures+1 >= int(cmp.Or(l.lease.Tries, limits.DefaultTries)),
+		LastTry: l.isLastTry(claim),
 		Took:    took,
 	}, l.census)
 }
@@ -35,6 +103,7 @@ func (l *loop) judge(claim *Claim, took time.Duration, cause error) health.Verdi
 func (l *loop) census() *health.Census {
 	ctx, cancel := context.WithTimeout(l.working, censusWait)
 	defer cancel()
+	l.drain(ctx)
 	own := l.hold(0)
 	counts, err := l.client.Count(ctx, l.pattern)
 	if err != nil {
@@ -65,11 +134,11 @@ func (l *loop) obey(verdict health.Verdict) error {
 		return nil
 	}
 	// A job that is still running may yet show that the worker is healthy.
-	leave, ok := l.crew.enter(l.working, wholeCrew)
-	if !ok {
+	seat := seat{crew: l.crew}
+	if !seat.take(l.working, wholeCrew) {
 		return nil
 	}
-	defer leave()
+	defer seat.leave()
 	if !l.health.Broken() {
 		return nil
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// A job that kills its process takes the jobs beside it along. So a process with several
-// slots marks its claims as shared, and losing one costs no try. A job that was lost in
+// A job that kills its process takes the jobs beside it along. So a process that may hold
+// several marks its claims as shared, and losing one costs no try. A job that was lost in
 // that way too often is a suspect. It runs alone, where losing it does cost a try.
 
 const (
@@ -34,6 +34,8 @@ type crew struct {
 	key   crewKey
 	room  *semaphore.Weighted
 	loops int // guarded by crews.mu
+	// loners counts those who have the whole room or wait for it.
+	loners atomic.Int32
 }
 
 type crewKey struct{ space, pattern string }
@@ -83,33 +85,63 @@ func (c *crew) awaitOpen(ctx context.Context) bool {
 	return true
 }
 
-// enter takes room in the order of arrival. It gives up after turnWait, or when ctx ends.
-func (c *crew) enter(ctx context.Context, room int64) (leave func(), ok bool) {
-	leave = func() { c.room.Release(room) }
-	if ctx.Err() == nil && c.room.TryAcquire(room) {
-		return leave, true
+// closed reports whether a job runs alone or waits to.
+func (c *crew) closed() bool { return c.loners.Load() > 0 }
+
+// seat is the room that one slot has taken. A slot keeps it from job to job, because all the
+// loops of a process would otherwise meet at the crew's lock.
+type seat struct {
+	crew *crew
+	room int64
+}
+
+// take takes room in the order of arrival. It gives up after turnWait, or when ctx ends.
+func (s *seat) take(ctx context.Context, room int64) (ok bool) {
+	if s.room == 1 && room == 1 && !s.crew.closed() && ctx.Err() == nil {
+		return true
+	}
+	s.leave()
+	if room == wholeCrew {
+		s.crew.loners.Add(1)
+	}
+	if ctx.Err() == nil && s.crew.room.TryAcquire(room) {
+		s.room = room
+		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, turnWait)
 	defer cancel()
-	err := c.room.Acquire(ctx, room)
-	return leave, err == nil
+	if s.crew.room.Acquire(ctx, room) == nil {
+		s.room = room
+	} else if room == wholeCrew {
+		s.crew.loners.Add(-1)
+	}
+	return s.room > 0
 }
 
-// admit waits until a job may start. Unless it returns an error, call leave when the claim has ended.
-func (l *loop) admit(claim *Claim) (leave func(), err error) {
+func (s *seat) leave() {
+	if s.room == wholeCrew {
+		s.crew.loners.Add(-1)
+	}
+	if s.room > 0 {
+		s.crew.room.Release(s.room)
+	}
+	s.room = 0
+}
+
+// admit waits until a job may start.
+func (l *loop) admit(claim *Claim, seat *seat) error {
 	room := int64(1)
 	if claim.losses >= suspectLosses {
 		room = wholeCrew
+		l.drain(l.working)
 	}
-	leave, ok := l.crew.enter(l.working, room)
-	if !ok {
-		return nil, errNoTurn
+	if !seat.take(l.working, room) {
+		return errNoTurn
 	}
-	if room == wholeCrew {
-		if _, err := claim.call(l.working, &wire.Request{Op: wire.OpRenew, Alone: true}, nil); err != nil {
-			leave()
-			return nil, err
-		}
+	// A job that waited long for its turn may have been lost meanwhile.
+	if room == wholeCrew || clock()-claim.arrived > oldestStart {
+		_, err := claim.call(l.working, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
+		return err
 	}
-	return leave, nil
+	return nil
 }

@@ -91,10 +91,16 @@ func (r *Record) Finished(took time.Duration) {
 // count returns nil if the cluster did not answer.
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
 	believed, times := r.note(f)
-	if believed {
+	if believed && (times == 1 || f.New) {
 		return Verdict{CostsTry: true}
 	}
-	return r.judge(times, count())
+	// Failed jobs are served first, so a worker that has just broken would get this one until it
+	// was parked. It is believed again only if there is no other job to try it on.
+	c := count()
+	if believed && c != nil && c.Waiting < int64(r.Streak()) {
+		return Verdict{CostsTry: true}
+	}
+	return r.judge(times, c)
 }
 
 // note adds a failure to the streak, and applies rules 1 and 2. Times is how often the job has failed in the streak.

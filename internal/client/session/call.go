@@ -48,16 +48,40 @@ func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, e
 // result if the write won, "timeout" or "unavailable" if it is sure to change
 // nothing, and "outcome unknown" otherwise. These errors also match ctx's.
 func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
-	c, err := s.begin(ctx, request)
+	c, err := s.begin(ctx, request, (*Session).unlockAndFlush)
 	if err != nil {
 		return wire.Reply{}, err
 	}
 	return s.await(ctx, c)
 }
 
-func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, error) {
+// Queued is a request that has its place in the order of sending.
+type Queued struct {
+	session *Session
+	call    *call
+	err     error
+}
+
+// Queue is the first half of Call, and never blocks. The request's memory must not change
+// until [Queued.Await] has returned.
+func (s *Session) Queue(ctx context.Context, request *wire.Request) Queued {
+	c, err := s.begin(ctx, request, func(s *Session) { s.mu.Unlock() })
+	return Queued{s, c, err}
+}
+
+// Await is the second half of Call. It must be called once.
+func (q Queued) Await(ctx context.Context) (wire.Reply, error) {
+	if q.err != nil {
+		return wire.Reply{}, q.err
+	}
+	q.session.mu.Lock()
+	q.session.unlockAndFlush()
+	return q.session.await(ctx, q.call)
+}
+
+func (s *Session) begin(ctx context.Context, request *wire.Request, unlock func(*Session)) (*call, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, timedOut(err)
+		return nil, TimedOut(err)
 	}
 	if err := checkSize(request); err != nil {
 		return nil, err
@@ -68,7 +92,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 		return nil, err
 	}
 	c := s.start(request, false)
-	s.unlockAndFlush()
+	unlock(s)
 	return c, nil
 }
 
@@ -91,8 +115,7 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 func checkSize(r *wire.Request) error {
 	size := len(r.Tuples) + len(r.Body) + len(r.Cursor) + len(r.Name) + len(r.Error)
 	for i := range r.Updates {
-		u := &r.Updates[i]
-		size += len(u.Pattern) + len(u.Operand) + len(u.Expected) + len(u.Initial)
+		size += r.Updates[i].Size()
 	}
 	for _, template := range r.Reads {
 		size += len(template)
@@ -198,7 +221,7 @@ func (s *Session) giveUp(c *call, cause error) {
 	case op == wire.OpAdmin:
 		s.end(c, outcomeUnknown(cause))
 	case !op.Writes():
-		s.end(c, timedOut(cause))
+		s.end(c, TimedOut(cause))
 	}
 }
 
@@ -238,7 +261,8 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 	return false
 }
 
-func timedOut(cause error) error {
+// TimedOut returns the error of a call that cause ended before it could change anything.
+func TimedOut(cause error) error {
 	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
 		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, "timed out with nothing changed"), cause)
 	}

@@ -71,7 +71,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	if request.Claim != nil && (code == errcode.ClaimLost || code == errcode.NoSpace || code == "" && request.Op != wire.OpRenew) {
 		delete(s.claims, *request.Claim)
 	}
-	if reply.Hint != nil {
+	if request.Op == wire.OpSettle {
+		s.forgetSettled(request, reply)
+	} else if reply.Hint != nil {
 		s.hint.keep(request, reply.Hint, now())
 	}
 	detached := request.Lease != nil && request.Lease.Detached
@@ -89,9 +91,31 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	c.reply = *reply
 	if code == errcode.Timeout && c.cause != nil {
-		s.end(c, timedOut(c.cause))
+		s.end(c, TimedOut(c.cause))
 	} else {
 		s.end(c, reply.Err())
+	}
+}
+
+// forgetSettled stops keeping the claims that a settle has ended or found lost.
+func (s *Session) forgetSettled(request *wire.Request, reply *wire.Reply) {
+	if code := errcode.Code(reply.Code); code != "" && code != errcode.NoSpace {
+		return
+	}
+	stillHeld := map[uint32]bool{}
+	for _, refusal := range reply.Refusals {
+		if i := refusal.Index; int(i) < len(request.Groups) {
+			// Of several claims, only one need be lost.
+			stillHeld[i] = errcode.Code(refusal.Code) != errcode.ClaimLost || len(request.Groups[i].Claims) > 1
+		}
+	}
+	for i := range request.Groups {
+		if stillHeld[uint32(i)] {
+			continue
+		}
+		for _, secret := range request.Groups[i].Claims {
+			delete(s.claims, wire.ClaimID{Shard: request.Shard, Secret: secret})
+		}
 	}
 }
 

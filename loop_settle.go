@@ -1,0 +1,222 @@
+package shardline
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// settlementBytes bounds the effects of jobs that share a request. It keeps any request
+// within the limit on tuples, which take two bytes at least.
+const settlementBytes = 2 * limits.RequestTuples
+
+// ending is the end of one claim: a finish or a return.
+type ending struct {
+	claim   *Claim
+	kind    wire.Ending
+	effects encodedEffects
+	took    time.Duration
+}
+
+// settlement is one settle request: the endings of claims of one shard, and how many jobs it asks for.
+type settlement struct {
+	space   uint64
+	shard   uint32
+	endings []ending
+	asked   int
+	// deadline is when it must be sent.
+	deadline time.Duration
+	// backlog is its share of the pipeline's.
+	backlog int
+	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
+	stored  chan struct{}
+	summary effectsSummary
+
+	// The rest is the request's memory. The updates' parts are in operands.
+	groups           []wire.Group
+	secrets          []uint64
+	updates          []wire.Update
+	tuples, operands []byte
+}
+
+var settlements = sync.Pool{New: func() any { return new(settlement) }}
+
+func (s *settlement) recycle() {
+	clear(s.endings)
+	*s = settlement{
+		endings: s.endings[:0], groups: s.groups[:0], secrets: s.secrets[:0],
+		updates: s.updates[:0], tuples: s.tuples[:0], operands: s.operands[:0],
+	}
+	settlements.Put(s)
+}
+
+func (s *settlement) fits(e *ending) bool {
+	return s.space == e.claim.terms.space && s.shard == e.claim.id.Shard &&
+		len(s.endings) < limits.BatchClaims && len(s.updates)+len(e.effects.updates) <= limits.BatchClaims &&
+		len(s.tuples)+len(s.operands)+e.effects.size() <= settlementBytes
+}
+
+// add copies an ending, since its handler may reuse the effects' memory.
+func (s *settlement) add(e ending) {
+	firstUpdate := len(s.updates)
+	for _, u := range e.effects.updates {
+		u.Pattern, u.Operand = keep(&s.operands, u.Pattern), keep(&s.operands, u.Operand)
+		u.Expected, u.Initial = keep(&s.operands, u.Expected), keep(&s.operands, u.Initial)
+		s.updates = append(s.updates, u)
+	}
+	e.effects = encodedEffects{keep(&s.tuples, e.effects.tuples), s.updates[firstUpdate:]}
+	s.secrets = append(s.secrets, e.claim.id.Secret)
+	s.groups = append(s.groups, e.effects.group(e.kind, s.secrets[len(s.secrets)-1:]))
+	s.endings = append(s.endings, e)
+}
+
+// keep appends part to memory, and returns the copy.
+func keep(memory *[]byte, part []byte) []byte {
+	if len(part) == 0 {
+		return nil
+	}
+	*memory = append(*memory, part...)
+	return (*memory)[len(*memory)-len(part):]
+}
+
+// begin opens a settlement.
+func (p *pipeline) begin(space uint64, shard uint32) *settlement {
+	s := settlements.Get().(*settlement)
+	s.space, s.shard, s.deadline = space, shard, clock()+linger
+	p.open, p.unsettled = s, append(p.unsettled, s)
+	return s
+}
+
+// add puts an ending in the open settlement, after sending one that it does not fit in.
+func (p *pipeline) add(e ending) {
+	if p.open != nil && !p.open.fits(&e) {
+		p.send()
+	}
+	if p.open == nil {
+		p.begin(e.claim.terms.space, e.claim.id.Shard)
+	}
+	if p.open.add(e); e.kind == wire.EndFinish {
+		size := max(e.effects.size(), finishBytes)
+		p.open.backlog += size
+		p.backlog += size
+	}
+}
+
+// send sends the open settlement. Requests leave in the order of their jobs.
+func (p *pipeline) send() {
+	s, terms := p.open, p.terms
+	request := wire.Request{Op: wire.OpSettle}
+	if s.asked > 0 {
+		lease := *terms.lease
+		lease.Ahead = true
+		request = terms.request(wire.OpSettle)
+		request.Max, request.Lease = uint32(s.asked), &lease
+	}
+	request.Space, request.Shard, request.Groups, request.Tuples, request.Updates = s.space, s.shard, s.groups, s.tuples, s.updates
+	p.open = nil
+	p.asked += s.asked
+	sentAt, queued := clock(), terms.session.Queue(p.loop.ending, &request)
+	p.loop.background.Go(func() { p.settle(s, terms, queued, sentAt) })
+}
+
+// settle sees a settlement through, from its reply to the last report of its jobs.
+func (p *pipeline) settle(s *settlement, terms *claimTerms, queued session.Queued, sentAt time.Duration) {
+	l := p.loop
+	reply, err := queued.Await(l.ending)
+	var claims []Claim
+	if len(reply.Claims) > 0 {
+		var malformed error
+		claims, malformed = terms.decode(&reply)
+		l.stopOn(malformed)
+		l.hold(int64(len(claims)))
+	}
+	refused := err != nil || len(reply.Refusals) > 0
+	p.update(func(now time.Duration) {
+		p.restock(s, claims, reply.Hint, now)
+		if refused {
+			p.halt(now) // what befell these claims has probably befallen the stock
+			return
+		}
+		p.gauge.Reply(now-sentAt, now)
+		p.forget(s)
+	})
+	var errs []error
+	if refused {
+		errs = p.endRefused(s, reply.Refusals, err)
+		p.update(func(time.Duration) { p.forget(s) })
+	}
+	for i, e := range s.endings {
+		var err error
+		if refused {
+			err = errs[i]
+		}
+		l.stopOn(l.concludeInBackground(e, err))
+	}
+	p.update(func(time.Duration) { p.backlog -= s.backlog })
+	s.recycle()
+}
+
+// restock takes in the jobs that s was granted.
+func (p *pipeline) restock(s *settlement, claims []Claim, hint *wire.Attempt, now time.Duration) {
+	p.asked -= s.asked
+	for i := range claims {
+		claims[i].arrived = now
+		p.stock = append(p.stock, &claims[i])
+	}
+	if hint != nil {
+		p.shard = hint.Shard
+	}
+	if s.asked > 0 && len(claims) == 0 && (hint == nil || len(s.endings) == 0) {
+		p.scarceUntil = now + p.gauge.Patience()
+	}
+}
+
+// forget notes that s will change nothing more.
+func (p *pipeline) forget(s *settlement) {
+	p.unsettled = slices.DeleteFunc(p.unsettled, func(other *settlement) bool { return other == s })
+	if s.stored != nil {
+		close(s.stored)
+	}
+}
+
+// endRefused returns the error of each ending of a settlement that did not succeed whole. It
+// repeats a refused one as a request of its own, which no other job can be to blame for.
+func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole error) []error {
+	errs := slices.Repeat([]error{whole}, len(s.endings))
+	for _, refusal := range refusals {
+		if int(refusal.Index) < len(errs) {
+			errs[refusal.Index] = refusalError(refusal)
+		}
+	}
+	for i, e := range s.endings {
+		switch err := errs[i]; {
+		case err == nil || claimIsGone(err) || errors.Is(err, ErrOutcomeUnknown):
+		case e.kind == wire.EndFinish:
+			_, errs[i] = p.loop.finish(e.claim, e.effects, false)
+		default:
+			errs[i] = e.claim.Release(p.loop.ending)
+		}
+	}
+	return errs
+}
+
+// concludeInBackground accounts for an ending whose request returned err. An error is the loop's.
+func (l *loop) concludeInBackground(e ending, err error) error {
+	if e.kind == wire.EndReturn {
+		if l.hold(-1); claimIsGone(err) {
+			return nil
+		}
+		return err
+	}
+	verdict, err := l.conclude(e.claim, e.took, err)
+	if err != nil || !verdict.Broken {
+		return err // the pipeline has halted, so the slots will meet the next failures, and pause, themselves
+	}
+	l.background.Go(func() { l.stopOn(l.obey(verdict)) })
+	return nil
+}

@@ -1,0 +1,167 @@
+package shardline
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A handler's calls must see what they would if its loop held one job at a time. So a call
+// first waits for the background finishes that it could match, and for the return of the
+// unstarted jobs that it could find. A call is a handler's if it has the handler's context,
+// and may be if it uses the loop's connection.
+
+// pipelineSet is the pipelines of one connection.
+type pipelineSet struct {
+	mu  sync.Mutex
+	all atomic.Pointer[[]*pipeline] // replaced, never changed
+}
+
+func (set *pipelineSet) list() []*pipeline {
+	if all := set.all.Load(); all != nil {
+		return *all
+	}
+	return nil
+}
+
+func (set *pipelineSet) add(p *pipeline) (remove func()) {
+	change := func(edit func([]*pipeline) []*pipeline) {
+		set.mu.Lock()
+		defer set.mu.Unlock()
+		set.all.Store(new(edit(slices.Clone(set.list()))))
+	}
+	change(func(all []*pipeline) []*pipeline { return append(all, p) })
+	return func() {
+		change(func(all []*pipeline) []*pipeline {
+			return slices.DeleteFunc(all, func(other *pipeline) bool { return other == p })
+		})
+	}
+}
+
+// awaitLoops waits until no loop hides from request what it could match.
+func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
+	pattern := request.Pattern
+	if request.Op == wire.OpUpdate {
+		pattern = request.Updates[0].Pattern
+	}
+	if pattern == nil {
+		return nil
+	}
+	pipelines := c.pipelines.list()
+	if h := handlingOf(ctx); h != nil && h.loop.ahead != nil && h.loop.client.pipelines != c.pipelines {
+		pipelines = append(slices.Clip(pipelines), h.loop.ahead)
+	}
+	for _, p := range pipelines {
+		if p.loop.client.space != c.space {
+			continue
+		}
+		if err := p.awaitVisible(ctx, request, pattern); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, encoded []byte) error {
+	var scratch [8]tuple.Field
+	pattern := tuple.Fields(encoded, scratch[:])
+	onJobs := overlap(pattern, p.loop.jobs.Fields)
+	if onJobs && request.Op != wire.OpCount && request.Op != wire.OpWait {
+		return p.drain(ctx)
+	}
+	var stored []chan struct{}
+	p.update(func(time.Duration) {
+		stored = p.hurry(func(s *settlement) bool { return onJobs || len(request.Reads) > 0 || s.couldMatch(pattern) })
+	})
+	return awaitAll(ctx, stored)
+}
+
+// hurry makes the chosen settlements due, and returns the channels that close when they are stored.
+func (p *pipeline) hurry(chosen func(*settlement) bool) (stored []chan struct{}) {
+	for _, s := range p.unsettled {
+		if !chosen(s) {
+			continue
+		}
+		if s.stored == nil {
+			s.stored = make(chan struct{})
+		}
+		s.deadline, stored = 0, append(stored, s.stored)
+	}
+	return stored
+}
+
+func awaitAll(ctx context.Context, all []chan struct{}) error {
+	for _, closed := range all {
+		select {
+		case <-closed:
+		case <-ctx.Done():
+			return session.TimedOut(ctx.Err())
+		}
+	}
+	return nil
+}
+
+// overlap reports whether some tuple matches both patterns.
+func overlap(a, b []tuple.Field) bool { return slices.EqualFunc(a, b, fieldsOverlap) }
+
+func fieldsOverlap(a, b tuple.Field) bool {
+	switch {
+	case a.Wild && b.Wild:
+		return a.Kind == tuple.Any || b.Kind == tuple.Any || a.Kind == b.Kind
+	case b.Wild:
+		return b.Accepts(&a)
+	default:
+		return a.Accepts(&b)
+	}
+}
+
+// maxHeads is how many heads a summary tells apart. With more, it could match anything.
+const maxHeads = 16
+
+// effectsSummary says what a settlement writes. It is made only when a call asks.
+type effectsSummary struct {
+	heads []head
+	// endings is how many of the settlement's it covers.
+	endings int
+}
+
+// head is the length and first field of a tuple or pattern.
+type head struct {
+	encoded []byte
+	length  int
+	first   tuple.Field
+}
+
+func (s *settlement) couldMatch(pattern []tuple.Field) bool {
+	summary := &s.summary
+	for _, e := range s.endings[summary.endings:] {
+		for rest := e.effects.tuples; len(rest) > 0; _, rest = tuple.Cut(rest) {
+			summary.note(rest)
+		}
+		for _, u := range e.effects.updates {
+			summary.note(u.Pattern)
+		}
+	}
+	summary.endings = len(s.endings)
+	return len(summary.heads) > maxHeads ||
+		slices.ContainsFunc(summary.heads, func(h head) bool { return h.length == len(pattern) && fieldsOverlap(h.first, pattern[0]) })
+}
+
+// note adds the head of the first tuple or pattern of batch.
+func (e *effectsSummary) note(batch []byte) {
+	if len(e.heads) > maxHeads || slices.ContainsFunc(e.heads, func(h head) bool { return bytes.HasPrefix(batch, h.encoded) }) {
+		return
+	}
+	fields := tuple.Fields(batch, nil)
+	encoded := fields[0].Append(msgp.AppendArrayHeader(nil, uint32(len(fields))))
+	e.heads = append(e.heads, head{encoded, len(fields), fields[0]})
+}
