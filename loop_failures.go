@@ -33,18 +33,14 @@ var hostName = sync.OnceValue(func() string {
 	return name
 })
 
-// describeFailure names the host, and keeps the first line and the end of an error that a cluster would cut.
+// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps.
 func describeFailure(cause error) string {
-	text, host := cause.Error(), " (on "+hostName()+")"
-	headline, rest, found := strings.Cut(text, "\n")
-	if len(text)+len(host) > limits.ErrorBytes {
-		headline, found = headline[:min(len(headline), headlineBytes)], true
-		rest = text[len(text)-(limits.ErrorBytes-len(headline)-len(host)-1):]
+	headline, rest, _ := strings.Cut(cause.Error(), "\n")
+	if len(headline) > headlineBytes {
+		headline, rest = headline[:headlineBytes], cause.Error()[headlineBytes:]
 	}
-	if !found {
-		return headline + host
-	}
-	return headline + host + "\n" + rest
+	heading := headline + "\non host " + hostName() + "\n"
+	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.

@@ -91,7 +91,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(), newRestoreCommand())
 
 	addGroup(root, "Try and measure:", newDemoCommand(), newBenchCommand(), newDemoWorkerCommand())
-	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newWaitCommand(), newExportCommand(),
+	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newParkedCommand(), newCancelCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
 		newUpdateCommand(), newCountCommand(), newScanCommand())

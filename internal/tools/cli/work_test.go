@@ -3,6 +3,7 @@ package cli_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,6 +20,7 @@ func TestWork(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"arguments": arguments, "several at once": severalAtOnce, "failures": failures, "time limit": timeLimit,
 		"hand back": handBack, "bad program": badProgram, "example": example, "wrong pattern": wrongPattern,
+		"reads and ahead": readsAndAhead, "no survivors": noSurvivors,
 	})
 }
 
@@ -92,6 +94,34 @@ func handBack(s *shell) {
 	require.Contains(s, s.ok("claim", jobs, "--json"), `"failures":0`)
 }
 
+func readsAndAhead(s *shell) {
+	s.ok("out", `("param", "a@1", "C\\n", 7)`, `("box", 1.5)`)
+	program := s.script(`printf 'result\t%s\t%s\t%s\t%s\n' "$2" "$6" "$7" "$9"`)
+	for _, ahead := range [][]string{nil, {"--ahead"}, {"--ahead", "3"}, {"--ahead=0"}} {
+		var want strings.Builder
+		load := []string{"out"}
+		for id := range 30 {
+			load = append(load, fmt.Sprintf(`("job", %d, "a@1")`, id))
+			fmt.Fprintf(&want, "(\"result\", %d, \"C\\\\n\", 7, 1.5)\n", id)
+		}
+		s.ok(load...)
+		reads := []string{"--read", `("param", @2, ?string, ?int)`, "--read", `["box", {"any":"float"}]`}
+		s.ok(slices.Concat([]string{"work", jobs, "--until-done"}, ahead, reads, []string{"--", program})...)
+		s.sameLines(want.String(), s.ok("in", `("result", ?int, ?string, ?int, ?float)`, "--max", "100"))
+	}
+	s.fails(2, "field 3 of a job that has 3", "work", jobs, "--read", `("param", @3)`, "--", program)
+	s.fails(2, "--read", "work", jobs, "--read", `("param", @)`, "--", program)
+}
+
+// noSurvivors runs a child in a process group of its own, as timeout(1) does, and kills the worker.
+func noSurvivors(s *shell) {
+	child := s.watchStubborn()
+	worker := s.start("work", jobs, "--", s.script(`bash -c 'set -m; (echo > started; exec sleep 600) > alive & wait'`))
+	s.until(func() bool { return s.size("started") > 0 })
+	worker.kill()
+	child.exits(0)
+}
+
 func badProgram(s *shell) {
 	s.ok("out", `("job", 1, "a")`)
 	s.fails(2, "no such file", "work", jobs, "--", "./absent.sh")
@@ -130,6 +160,8 @@ func examplePath(t testing.TB, name string) string {
 }
 
 func example(s *shell) {
+	host, err := os.Hostname()
+	require.NoError(s, err)
 	require.Equal(s, `20 jobs finished, 5 failed (1 parked), 0 handed back, 0 lost to other workers
 The best:
 ("best", 23, 12)
@@ -141,6 +173,7 @@ result,13,19
 Parked:
 ("job", 20, "CC(=O", "truncated") failed 5 times:
     exit status 1
+    on host `+host+`
     unbalanced brackets in CC(=O`, s.command(examplePath(s, "campaign.sh")).start().exits(0))
 }
 

@@ -28,8 +28,7 @@ const (
 	// scheduler sends to all of them.
 	signalSkew = 250 * time.Millisecond
 	// drainWait is how long the last error output may take to arrive while a daemon keeps the pipe open.
-	drainWait  = 250 * time.Millisecond
-	causeBytes = 512
+	drainWait = 250 * time.Millisecond
 )
 
 // jobFailure is why a program failed, with the end of its error output.
@@ -38,14 +37,11 @@ type jobFailure struct {
 	stderr []byte
 }
 
-// Error keeps as much of the end of the error output as a cluster stores.
 func (f *jobFailure) Error() string {
-	cause := f.cause[:min(len(f.cause), causeBytes)]
-	tail := f.stderr[max(0, len(f.stderr)-(limits.ErrorBytes-len(cause)-1)):]
-	return strings.TrimSpace(strings.ToValidUTF8(cause+"\n"+string(tail), ""))
+	return strings.TrimSpace(strings.ToValidUTF8(f.cause+"\n"+string(f.stderr), ""))
 }
 
-// run runs the program on one job, in a process group that does not outlive it, and returns its results.
+// run runs the program on one job, in a session that does not outlive it, and returns its results.
 func (w *worker) run(working context.Context, job shardline.Tuple) (results []shardline.Tuple, err error) {
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
@@ -53,7 +49,10 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 		timer := time.AfterFunc(w.TimeLimit, func() { cancel(fmt.Errorf("it ran past the time limit of %v", w.TimeLimit)) })
 		defer timer.Stop()
 	}
-	fields := fieldsOf(job)
+	claim, fields := shardline.ClaimOf(ctx), fieldsOf(job)
+	for _, read := range claim.Reads {
+		fields = append(fields, fieldsOf(read)...)
+	}
 	arguments, err := arguments(fields)
 	if err != nil {
 		return nil, err
@@ -63,11 +62,17 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 		return nil, shardline.Abort(err)
 	}
 	stdout := &cappedOutput{stop: cancel}
-	cmd := exec.CommandContext(ctx, w.Command[0], slices.Concat(w.Command[1:], arguments)...)
+	cmd := exec.CommandContext(ctx, w.path, slices.Concat(w.Command[1:], arguments)...)
+	cmd.Args[0] = w.Command[0]
 	cmd.Env = append(slices.Clip(w.Env),
-		fmt.Sprint("SHARDLINE_SLOT=", shardline.SlotOf(ctx)), fmt.Sprint("SHARDLINE_FAILURES=", shardline.ClaimOf(ctx).Failures))
+		fmt.Sprint("SHARDLINE_SLOT=", shardline.SlotOf(ctx)), fmt.Sprint("SHARDLINE_FAILURES=", claim.Failures))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr, cmd.WaitDelay = stdout, stderr.pipe, processAttributes(), killGrace
-	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
+	cmd.Cancel = func() error {
+		if signalSessions(map[int]bool{cmd.Process.Pid: true}, syscall.SIGTERM) > 0 {
+			return nil
+		}
+		return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM)
+	}
 	err = cmd.Start()
 	_ = stderr.pipe.Close() // the program has its own copy
 	switch {
@@ -78,10 +83,14 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	case err != nil:
 		return nil, shardline.Abort(err)
 	}
+	w.guard.tell(cmd.Process.Pid)
 	err = cmd.Wait()
 	stopped := ctx.Err() != nil
 	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // the group is usually empty by now
-	tail := stderr.tail()
+	if err != nil {                                     // the next try must not meet this one's processes
+		killSessions(map[int]bool{cmd.Process.Pid: true})
+	}
+	w.guard.tell(-cmd.Process.Pid)
 	switch {
 	case err != nil && stopped, stdout.overflowed:
 		err = context.Cause(ctx)
@@ -92,6 +101,7 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	case stoppedBySignal(cmd):
 		pace.Sleep(working, signalSkew)
 	}
+	tail := stderr.tail()
 	if err != nil {
 		return nil, &jobFailure{err.Error(), tail}
 	}

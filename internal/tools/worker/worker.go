@@ -35,7 +35,9 @@ type Config struct {
 	// Command is the program and the arguments that come before the job's fields.
 	Command []string
 	Env     []string
-	Rules   Rules
+	// GuardCommand starts a process that calls [Guard] on its standard input.
+	GuardCommand []string
+	Rules        Rules
 	// Results are the shapes that the program may print. With none, it may print any.
 	Results []*tuple.Pattern
 	// TimeLimit bounds one job. 0 is no limit.
@@ -55,6 +57,9 @@ type Totals struct {
 
 type worker struct {
 	Config
+	// path is where the program was found.
+	path   string
+	guard  *guard
 	merger *Merger
 	shapes shapes
 
@@ -65,10 +70,16 @@ type worker struct {
 // Run works until ctx ends, when it stops its programs and hands their jobs back, or
 // until the loop ends by itself.
 func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error) {
-	if _, err := exec.LookPath(c.Command[0]); err != nil {
+	path, err := exec.LookPath(c.Command[0])
+	if err != nil {
 		return Totals{}, err
 	}
-	w := &worker{Config: c, merger: NewMerger(client, c.Rules)}
+	guard, err := startGuard(c.GuardCommand)
+	if err != nil {
+		return Totals{}, err
+	}
+	defer guard.stop()
+	w := &worker{Config: c, path: path, guard: guard, merger: NewMerger(client, c.Rules)}
 	ending, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
 	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
@@ -79,7 +90,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 			w.merger.Follow(ending)
 		}
 	})
-	err := client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
+	err = client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
 	w.compareShapes(ending, client)
 	return w.totals, cmp.Or(err, w.merger.Settle(ending))
 }

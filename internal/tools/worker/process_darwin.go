@@ -1,0 +1,17 @@
+package worker
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+
+func processIDs() (pids []int) {
+	processes, _ := unix.SysctlKinfoProcSlice("kern.proc.all") // without it, only a program's own group is stopped
+	for i := range processes {
+		pids = append(pids, int(processes[i].Proc.P_pid))
+	}
+	return pids
+}
