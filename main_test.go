@@ -3,6 +3,7 @@ package shardline_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -135,4 +136,45 @@ func manyJobs(count int) (jobs []sl.Tuple) {
 		jobs = append(jobs, job(id))
 	}
 	return jobs
+}
+
+// line is a client's way to the cluster, which a test can cut.
+type line struct {
+	mu    sync.Mutex
+	down  bool
+	conns []net.Conn
+}
+
+// mortal returns a new connection to the same space, and its line.
+func (s *space) mortal() (*space, *line) {
+	l := &line{}
+	return s.another(sl.WithDialer(l.dial)), l
+}
+
+func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down {
+		return nil, net.ErrClosed
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err == nil {
+		l.conns = append(l.conns, conn)
+	}
+	return conn, err
+}
+
+func (l *line) cut() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.down = true
+	for _, conn := range l.conns {
+		_ = conn.Close()
+	}
+}
+
+func (l *line) mend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.down = false
 }
