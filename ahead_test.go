@@ -91,6 +91,17 @@ func TestWorkingAheadDoesEachJobOnce(t *testing.T) {
 	})
 }
 
+func TestALoneWorkerRunsItsJobsInOrder(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
+	var order []sl.Tuple
+	require.NoError(t, s.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+		order = append(order, job)
+		return effectsOf(job), nil
+	}, sl.UntilDone()))
+	require.Equal(t, manyJobs(plenty), order)
+}
+
 func TestALongJobHoldsUpNeitherResultsNorUnstartedJobs(t *testing.T) {
 	s := newSpace(t, nil)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
@@ -100,13 +111,14 @@ func TestALongJobHoldsUpNeitherResultsNorUnstartedJobs(t *testing.T) {
 		<-resume
 		return nil
 	}))
-	done := <-stuckAfter
+	done, goOn := <-stuckAfter, sync.OnceFunc(func() { close(resume) })
+	defer goOn()
 	s.awaitCounts(intJobs, sl.Counts{Waiting: plenty - done - 1, Claimed: 1})
-	s.awaitCounts(resultPattern, sl.Counts{Waiting: done})
+	s.awaitCounts(results, sl.Counts{Waiting: done})
 	first := s.claim(intJobs)
 	require.Equal(t, []any{job(int(done) + 1), 0}, []any{first.Tuple, first.Failures}, "an unstarted job keeps its place and its tries")
 	require.NoError(t, first.Release(s.ctx))
-	close(resume)
+	goOn()
 	require.NoError(t, s.Wait(s.ctx, intJobs))
 	require.NoError(t, w.stop())
 	s.requireDoneOnce(plenty)
@@ -132,7 +144,7 @@ func TestAStoppedLoopHasSettledEverything(t *testing.T) {
 				}))
 			}()
 			s.requireCounts(intJobs, sl.Counts{Waiting: plenty - finished})
-			s.requireCounts(resultPattern, sl.Counts{Waiting: finished})
+			s.requireCounts(results, sl.Counts{Waiting: finished})
 		})
 	}
 }
@@ -197,7 +209,7 @@ func TestAHandlerCanTakeOrAwaitALaterJob(t *testing.T) {
 				return stuck(s, ctx, job(int(running.Int(1))+1))
 			}), sl.UntilDone()))
 			require.True(t, called)
-			s.requireCounts(resultPattern, sl.Counts{Waiting: plenty / 3})
+			s.requireCounts(results, sl.Counts{Waiting: plenty / 3})
 		})
 	}
 }
@@ -247,7 +259,7 @@ func TestRefusedResultsFailOnlyTheirOwnJob(t *testing.T) {
 		}
 		return effectsOf(job), nil
 	}, sl.WithTries(2), sl.UntilDone()))
-	s.requireCounts(resultPattern, sl.Counts{Waiting: jobs - 1})
+	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
 	s.requireCounts(intJobs, sl.Counts{Parked: 1})
 	for parked, err := range s.ScanParked(s.ctx, intJobs) {
 		require.NoError(t, err)
@@ -276,7 +288,7 @@ func TestAJobThatKillsItsWorkerIsParkedAlone(t *testing.T) {
 		require.Eventually(t, func() bool { return s.counts(intJobs).Claimed == 0 }, patience, 10*time.Millisecond)
 	}
 	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
-	s.requireCounts(resultPattern, sl.Counts{Waiting: jobs - 1})
+	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
 	s.requireCounts(sl.Pattern{"job", killer}, sl.Counts{Parked: 1})
 }
 
@@ -406,12 +418,12 @@ func TestFinishManyIsAllOrNothing(t *testing.T) {
 	require.NoError(t, claims[2].Release(s.ctx))
 	require.ErrorIs(t, s.FinishMany(s.ctx, claims, effects), sl.ErrClaimLost)
 	s.requireCounts(intJobs, sl.Counts{Waiting: 1, Claimed: 4})
-	s.requireCounts(resultPattern, sl.Counts{})
+	s.requireCounts(results, sl.Counts{})
 	held := []*sl.Claim{claims[0], claims[1], claims[3], claims[4]}
 	for range 2 {
 		require.NoError(t, s.FinishMany(s.ctx, held, effects, sl.WithID("once")))
 	}
 	require.ErrorIs(t, s.FinishMany(s.ctx, held, effects), sl.ErrClaimLost)
 	s.requireCounts(intJobs, sl.Counts{Waiting: 1})
-	s.requireCounts(resultPattern, sl.Counts{Waiting: 1})
+	s.requireCounts(results, sl.Counts{Waiting: 1})
 }

@@ -35,7 +35,8 @@ func (s *space) requireDoneOnce(count int) {
 	for _, result := range s.scan(results) {
 		done = append(done, sl.Tuple{"job", result[1]})
 	}
-	require.ElementsMatch(s.t, manyJobs(count), done)
+	slices.SortFunc(done, func(a, b sl.Tuple) int { return int(a.Int(1) - b.Int(1)) })
+	require.Equal(s.t, manyJobs(count), done)
 	require.Equal(s.t, []sl.Tuple{{"tally", int64(count), true}}, s.scan(tally))
 }
 

@@ -3,6 +3,7 @@ package shardline
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,10 +16,16 @@ import (
 // settlements on the way out. One request carries a settlement and asks for more stock.
 // Every event takes the lock, changes the state and calls advance, which alone decides what
 // to send. The pipeline has no goroutine of its own; each request in flight has one.
+//
+// Only one request at a time asks for jobs, and none while jobs are on their way back, so
+// that a lone worker still runs its jobs in the order of the bag.
 
 const (
 	// linger is how long a finish may wait for others to share its request.
-	linger = 10 * time.Millisecond
+	// It waits up to askLinger longer for the reply that lets it ask for jobs too, unless
+	// it is one of fullBatch or more, which are worth a request of their own.
+	linger, askLinger = 10 * time.Millisecond, 30 * time.Millisecond
+	fullBatch         = 256
 	// oldestStart is how long after its arrival a job may still start while its shard is silent.
 	oldestStart = 1900 * time.Millisecond
 	// haltLength is how long a loop holds one job at a time after something needed its stock back.
@@ -154,16 +161,15 @@ func (p *pipeline) halted(now time.Duration) bool {
 
 // returnUnfit hands back the jobs that must not start.
 func (p *pipeline) returnUnfit(now time.Duration) {
-	if len(p.stock) > 0 && p.halted(now) {
-		p.returnArrivedBy(never)
+	if len(p.stock) > 0 && (p.halted(now) || now-p.stock[0].arrived >= p.startLimit) {
+		p.returnStock()
 	}
-	p.returnArrivedBy(now - p.startLimit)
 }
 
-func (p *pipeline) returnArrivedBy(cutoff time.Duration) {
-	for len(p.stock) > 0 && p.stock[0].arrived <= cutoff {
+func (p *pipeline) returnStock() {
+	for len(p.stock) > 0 {
 		p.add(ending{claim: p.pop(), kind: wire.EndReturn})
-		p.open.deadline = 0
+		p.open.urgent, p.open.returns = true, true
 	}
 }
 
@@ -172,7 +178,7 @@ func (p *pipeline) advance(now time.Duration) {
 	p.returnUnfit(now)
 	target := p.gauge.Depth()
 	batch, wanted := max((target+1)/2, 1), p.wanted(target, now)
-	if s := p.open; s != nil && (len(s.endings) >= batch || now >= s.deadline || p.starving()) {
+	if s := p.open; s != nil && now >= p.sendTime(batch) {
 		if wanted > 0 && s.space == p.terms.space && s.shard == p.shard {
 			s.asked, wanted = wanted, 0
 		}
@@ -186,30 +192,40 @@ func (p *pipeline) advance(now time.Duration) {
 		p.hasRoom = false
 		p.loop.crew.room.Release(1)
 	}
-	if due := min(p.watchStock(now), p.nextDeadline(now)); due < p.due {
+	if due := min(p.watchStock(now), p.nextDeadline(batch, now)); due < p.due {
 		p.due = due
 		p.timer.Reset(due - now)
 	}
 }
 
-// starving reports whether finishes should leave early because the slots lack jobs. With two
-// requests in flight they wait for a reply, or batches would crumble.
-func (p *pipeline) starving() bool {
-	return len(p.stock) == 0 && (p.asked == 0 || p.waiting > 0 && len(p.unsettled) <= 2)
+// sendTime returns when the open settlement should be sent, if batch finishes are enough for one.
+func (p *pipeline) sendTime(batch int) time.Duration {
+	switch s := p.open; {
+	case s.urgent || len(s.endings) >= max(batch, fullBatch):
+		return 0
+	case p.asked > 0:
+		return s.opened + linger + askLinger
+	case len(s.endings) >= batch || len(p.stock) == 0:
+		return 0
+	default:
+		return s.opened + linger
+	}
 }
 
 // wanted returns how many jobs to ask for now.
 func (p *pipeline) wanted(target int, now time.Duration) int {
 	running := now - p.lastStart
 	switch {
-	case p.terms == nil || target == 0 || p.failing || p.backlog >= backlogBytes:
+	case p.terms == nil || target == 0 || p.asked > 0 || p.failing || p.backlog >= backlogBytes:
 		return 0
 	case now < p.scarceUntil || p.halted(now) || p.loop.blocked.Load() > 0:
 		return 0
 	case p.waiting == 0 && (running < p.gauge.Delay() || running > p.gauge.Patience()):
 		return 0
+	case slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.returns }):
+		return 0
 	}
-	return min(target-len(p.stock)-p.asked, limits.BatchClaims)
+	return min(target-len(p.stock), limits.BatchClaims)
 }
 
 func (p *pipeline) takeRoom() bool {
@@ -218,9 +234,9 @@ func (p *pipeline) takeRoom() bool {
 }
 
 // nextDeadline returns when finishes must leave, or a long job's successor be claimed.
-func (p *pipeline) nextDeadline(now time.Duration) time.Duration {
+func (p *pipeline) nextDeadline(batch int, now time.Duration) time.Duration {
 	if p.open != nil {
-		return p.open.deadline
+		return p.sendTime(batch)
 	}
 	if due := p.lastStart + p.gauge.Delay(); due > now && p.gauge.Depth() > 0 {
 		return due
@@ -244,8 +260,9 @@ func (p *pipeline) watchStock(now time.Duration) time.Duration {
 		p.loop.background.Go(func() {
 			_ = oldest.Renew(p.loop.claiming) // any answer will do
 			p.update(func(now time.Duration) {
-				p.probing = false
-				p.returnArrivedBy(now - hold)
+				if p.probing = false; len(p.stock) > 0 && now >= p.stock[0].arrived+hold {
+					p.returnStock()
+				}
 			})
 		})
 	}

@@ -29,8 +29,9 @@ type settlement struct {
 	shard   uint32
 	endings []ending
 	asked   int
-	// deadline is when it must be sent.
-	deadline time.Duration
+	opened  time.Duration
+	// urgent is set if it must be sent at once, and returns if it hands jobs back.
+	urgent, returns bool
 	// backlog is its share of the pipeline's.
 	backlog int
 	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
@@ -87,7 +88,7 @@ func keep(memory *[]byte, part []byte) []byte {
 // begin opens a settlement.
 func (p *pipeline) begin(space uint64, shard uint32) *settlement {
 	s := settlements.Get().(*settlement)
-	s.space, s.shard, s.deadline = space, shard, clock()+linger
+	s.space, s.shard, s.opened = space, shard, clock()
 	p.open, p.unsettled = s, append(p.unsettled, s)
 	return s
 }

@@ -94,7 +94,7 @@ func (p *pipeline) hurry(chosen func(*settlement) bool) (stored []chan struct{})
 		if s.stored == nil {
 			s.stored = make(chan struct{})
 		}
-		s.deadline, stored = 0, append(stored, s.stored)
+		s.urgent, stored = true, append(stored, s.stored)
 	}
 	return stored
 }

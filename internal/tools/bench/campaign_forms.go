@@ -145,6 +145,9 @@ func (w *campaignWorker) useLibraryLoop(ctx context.Context) error {
 	if w.run.claimsBringReads() {
 		options = append(options, screen.WithParam)
 	}
+	if w.run.Ahead != nil {
+		options = append(options, shardline.WithAhead(*w.run.Ahead))
+	}
 	var problem error
 	err := w.Work(running, screen.JobPattern, func(handling context.Context, job shardline.Tuple) (shardline.Effects, error) {
 		param, err := w.param(ctx, shardline.ClaimOf(handling))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/pprof"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -86,6 +87,11 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 	set := f.add(parent, "campaign", "Claim a job, read a parameter, finish with 22 results; collect them", 512, &campaign).Flags()
 	set.StringVar((*string)(&campaign.Form), "form", string(bench.Calls), "calls for two requests a job, reads for one, or work for the library's loop")
 	set.BoolVar(&campaign.OwnRead, "own-read", false, "with --form work, the handler reads its parameter itself")
+	set.Func("ahead", "with --form work, hold at most `n` unstarted jobs (default: the loop decides)", func(text string) error {
+		n, err := strconv.Atoi(text)
+		campaign.Ahead = &n
+		return err
+	})
 	set.DurationVar(&campaign.JobLength, "job-length", 0, "mean length of a job; lengths are log-normal with a sigma of 0.6")
 	set.Int64Var(&campaign.Jobs, "jobs", bench.DefaultJobs, "jobs to load before the start, for each part; more follow as needed")
 	set.IntVar(&campaign.Collectors, "collectors", 8, "clients that take results during the run; with 0 they are checked afterwards")
