@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/maphash"
 	"os"
 	"strings"
 	"sync"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -81,14 +79,11 @@ func (l *loop) isLastTry(claim *Claim) bool {
 	return claim.Failures+1 >= int(cmp.Or(l.lease.Tries, limits.DefaultTries))
 }
 
-var jobSeed = maphash.MakeSeed()
-
 // judge says what a failure costs. The claim is still held.
 func (l *loop) judge(claim *Claim, took time.Duration, cause error) health.Verdict {
 	l.lastFailure.Store(&cause)
-	encoded, _ := tuple.Append(nil, claim.Tuple...) // it came from the cluster
 	return l.health.Failed(health.Failure{
-		Job:     maphash.Bytes(jobSeed, encoded),
+		Job:     claim.jobHash(),
 		New:     claim.Failures == 0,
 		LastTry: l.isLastTry(claim),
 		Took:    took,

@@ -1,0 +1,31 @@
+package shardline
+
+import (
+	"fmt"
+	"hash/maphash"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+var jobSeed = maphash.MakeSeed()
+
+// jobHash tells a loop's jobs apart in its health records.
+func (c *Claim) jobHash() uint64 {
+	encoded, _ := tuple.Append(nil, c.Tuple...) // it came from the cluster
+	return maphash.Bytes(jobSeed, encoded)
+}
+
+// chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
+func (l *loop) chargeInSlot(claim *Claim, slot int, took time.Duration, cause error) (health.Verdict, error) {
+	verdict, doubted := l.slotHealth.Failed(slot, took, claim.jobHash())
+	if !doubted {
+		return l.charge(claim, took, cause)
+	}
+	if verdict.Broken {
+		l.stopClaiming(fmt.Errorf("%w: its slot %d fails every job while its other slots succeed. The last failure: %s",
+			ErrWorkerBroken, slot, cause.Error()))
+	}
+	return health.Verdict{Pause: verdict.Pause}, l.release(claim, cause)
+}
