@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
@@ -20,10 +21,6 @@ type diskWatch struct {
 	// tidied is set once data that was set aside has been removed.
 	tidied bool
 }
-
-// diskReserve is the free space below which writes are refused: a twentieth of
-// the disk, from 256 MiB to 2 GiB, and never over a quarter of it.
-func diskReserve(total uint64) uint64 { return min(max(total/20, 256<<20), 2<<30, total/4) }
 
 func (c *Cluster) watchDisk() {
 	if c.disk.checking || c.awake < c.disk.nextCheck {
@@ -64,7 +61,7 @@ func (c *Cluster) setAsideIsSpare() bool {
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
 	c.disk.freeBytes = usage.AvailBytes
-	reserve := diskReserve(usage.TotalBytes)
+	reserve := store.DiskReserve(usage.TotalBytes)
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
 		c.disk.full = true

@@ -16,7 +16,7 @@ type block struct {
 	dirty   bool // changed since it was last captured
 	pinned  bool // captured by a checkpoint that has not ended
 	used    bool // read since the evictor last passed
-	ahead   bool // read ahead, and not yet used
+	ahead   bool // a reader that goes in order is about to use it
 }
 
 const blockOverhead = 192

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/sys/durable"
@@ -82,6 +85,9 @@ func (d *disk) openPebble(dir string) (err error) {
 	if err := durable.MakeDir(d.fs, dir); err != nil {
 		return err
 	}
+	// Pebble's threshold is twice the depth at which it compacts. It stops no write that the store makes.
+	d.options.L0CompactionThreshold = 2 * topLevelDepth(d.fs, dir)
+	d.options.L0StopWritesThreshold = math.MaxInt32
 	// Locking first tells a folder that is in use from a damaged one.
 	if d.options.Lock, err = pebble.LockDirectory(dir, d.fs); err != nil {
 		return err
@@ -132,8 +138,24 @@ func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// An excised table keeps its whole file for as long as any key of it lives.
 	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
+	compressAllButBlocks(o)
 	o.EnsureDefaults()
 	return o
+}
+
+// compressAllButBlocks spares compactions the attempt to compress blocks a second time. Pebble lets a
+// range of keys ask for its fastest codec, unless the default is the very profile NoCompression.
+func compressAllButBlocks(o *pebble.Options) {
+	uncompressed := *sstable.NoCompression
+	for level := range o.Levels {
+		o.Levels[level].Compression = func() *sstable.CompressionProfile { return &uncompressed }
+	}
+	o.Experimental.SpanPolicyFunc = func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if firstBlock := []byte{byte(kindBlock)}; bytes.Compare(start, firstBlock) < 0 {
+			return pebble.SpanPolicy{PreferFastCompression: true}, firstBlock, nil
+		}
+		return pebble.SpanPolicy{}, nil, nil
+	}
 }
 
 // Infof is part of pebble.Logger.

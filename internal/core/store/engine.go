@@ -36,6 +36,7 @@ type Engine struct {
 	destroying map[uint32]int
 	sweeps     sweeps
 	fetches    fetches
+	sequential sequentialBags
 	generation uint64 // the last one given out
 
 	residents    list.List // of *bag, in the order of eviction
@@ -46,6 +47,8 @@ type Engine struct {
 	savingBytes  int64
 	dirtyBags    int64
 	admitted     int // bags that came into memory since the last eviction
+	// overfull says that the last eviction left the cache over its budget.
+	overfull bool
 
 	indexes       []*index
 	coarseIndexes []*coarseIndex
@@ -74,6 +77,7 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 	return &Engine{
 		env: e, disk: d, tuning: t, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, fetches: fetches{values: map[string][]byte{}},
+		sequential: sequentialBags{period: firstPeriod},
 	}, nil
 }
 
@@ -146,6 +150,7 @@ const upkeepTicks = 50
 // Tick builds and drops indexes, and keeps the cache within its budget.
 func (e *Engine) Tick() {
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
+		e.sequential.nextPeriod()
 		e.expireIndexes()
 		e.retryDeletions()
 		e.sweep()

@@ -33,7 +33,10 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		return err
 	})
 	if strings.HasSuffix(name, ".sst") {
-		return file, err
+		if err != nil {
+			return nil, err
+		}
+		return &bufferedFile{File: file}, nil
 	}
 	if err != nil {
 		g.disk.stop(err)

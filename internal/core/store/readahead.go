@@ -8,9 +8,39 @@ type readAhead struct {
 	busy    bool
 	from    uint64 // where the window that is being read begins
 	waiting []*Reader
+	// period is the last of the engine's periods in which the bag was read in order.
+	period int
 }
 
 const leastReadAhead = 4
+
+// sequentialBags counts the bags that are being read in order, so that they can share the cache.
+// With a whole window each, the bags of many shards would evict one another's blocks unread.
+type sequentialBags struct {
+	period            int // starts at firstPeriod
+	current, previous int // the count in this period and in the one before
+}
+
+// firstPeriod is far enough from zero for a new bag not to count as lately read.
+const firstPeriod = 2
+
+func (s *sequentialBags) nextPeriod() { *s = sequentialBags{period: s.period + 1, previous: s.current} }
+
+// readInOrder reports whether the bag has been read in order lately.
+func (b *bag) readInOrder() bool { return b.ahead.period+1 >= b.shard().engine.sequential.period }
+
+// window counts the bag as being read in order, and returns how many blocks it may read ahead.
+// A bag holds up to two windows, and all of them together get two thirds of the cache.
+func (b *bag) window() int {
+	e := b.shard().engine
+	s := &e.sequential
+	if b.ahead.period != s.period {
+		b.ahead.period = s.period
+		s.current++
+	}
+	share := int(e.tuning.cacheBytes) / 3 / e.tuning.blockBytes / max(s.current, s.previous)
+	return min(b.ahead.window, max(share, 1))
+}
 
 // widen reports whether a wait for the stretch that begins at lo is in order.
 func (b *bag) widen(lo uint64) bool {
@@ -56,9 +86,10 @@ func (b *bag) readOn(i int) {
 	if a.lastEnd = b.blocks[i].end; a.busy {
 		return
 	}
-	next := i + 1
+	next, window := i+1, b.window()
 	for ; next < len(b.blocks) && b.blocks[next].lo <= b.blocks[next-1].end; next++ {
-		if next-i >= a.window {
+		b.blocks[next].ahead = true
+		if next-i >= window {
 			return
 		}
 	}
@@ -71,7 +102,7 @@ func (b *bag) readWindow(from, limit uint64) {
 	a, e := &b.ahead, b.shard().engine
 	a.busy, a.from = true, from
 	blockBytes := e.tuning.blockBytes
-	room := a.window * blockBytes
+	room := b.window() * blockBytes
 	e.fetch(fetch{
 		read: b.readBlocks(from, limit, func(blk *block) bool {
 			blk.ahead = true
