@@ -39,6 +39,16 @@ func (s *Shard) Put(space uint64, key string, value []byte) {
 	}
 }
 
+// PutLater has the next checkpoint run write off the loop, and save the records that it puts. A nil
+// value deletes one. They take the place of this checkpoint's other changes to their keys, and Get
+// and Records see them only once it has ended. Writes run one at a time, in order.
+func (s *Shard) PutLater(space uint64, write func(put func(key string, value []byte))) {
+	if !s.dead {
+		sp := s.space(space)
+		sp.laterWrites = append(sp.laterWrites, write)
+	}
+}
+
 // Shrink is Put over a large record, whose disk it has freed soon after the next checkpoint.
 func (s *Shard) Shrink(space uint64, key string, value []byte) {
 	if s.dead {

@@ -26,10 +26,13 @@ type space struct {
 
 	records       map[string][]byte // changed since the last capture; nil marks a deletion
 	savingRecords map[string][]byte // captured, and not yet durable
-	recordsStored bool              // the disk may hold records
+	laterWrites   []recordWriter
+	recordsStored bool // the disk may hold records
 	recordCharge  charge
 	shrunk        struct{ from, end string } // spans the records that have shrunk since the last capture
 }
+
+type recordWriter = func(put func(key string, value []byte))
 
 type keyRange struct{ from, end BagKey }
 

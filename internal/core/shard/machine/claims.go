@@ -91,9 +91,7 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 
 func (m *Machine) removeClaim(claim *Claim) {
 	m.claims.remove(claim)
-	if claim.saved {
-		m.store.Delete(noSpace, numberedKey(claimPrefix, claim.Secret()))
-	}
+	m.unsave(claim)
 }
 
 func (m *Machine) dropClaims(space uint64) {
@@ -129,9 +127,7 @@ func (m *Machine) renew(c *command.Renew) command.Outcome {
 
 func (m *Machine) unshare(claim *Claim) {
 	claim.alone = true
-	if claim.saved {
-		m.saveClaim(claim)
-	}
+	m.unsave(claim)
 }
 
 func (m *Machine) tallyFinished(claims []*Claim) {

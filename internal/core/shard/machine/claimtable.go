@@ -15,7 +15,8 @@ import (
 // runBits is how many low bits of a secret may differ within a run.
 const runBits = 10
 
-// Claim is a tuple that was removed under a lease.
+// Claim is a tuple that was removed under a lease. Once the command that made it has run, only
+// alone, ended and saved may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple []byte
 	run   *claimRun
@@ -35,9 +36,11 @@ func (c *Claim) Secret() uint64 { return c.run.first + uint64(c.index) }
 func (c *Claim) Bag() store.BagKey { return c.run.bag.key }
 
 // Lease is the claim's terms.
-func (c *Claim) Lease() wire.Lease {
-	lease := c.run.lease
-	lease.Shared = lease.Shared && !c.alone
+func (c *Claim) Lease() wire.Lease { return c.run.leaseOf(c.alone) }
+
+func (r *claimRun) leaseOf(alone bool) wire.Lease {
+	lease := r.lease
+	lease.Shared = lease.Shared && !alone
 	return lease
 }
 

@@ -26,9 +26,9 @@ type Machine struct {
 
 	ledger   ledger
 	slots    table[slotID, slotRecord]
-	unsaved  []*slotRecord
 	claims   claimTable
 	outboxes map[uint32]*outbox
+	changes  changes
 	marks    []mark // oldest first
 	returned returned
 

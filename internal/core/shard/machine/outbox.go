@@ -69,7 +69,7 @@ func (m *Machine) trimOutbox(shard uint32, through uint64) {
 		return
 	}
 	for position := box.delivered + 1; position <= min(through, box.saved); position++ {
-		m.store.Delete(noSpace, letterKey(shard, position))
+		m.noteLetterDropped(numberedLetter{box.letters[position-box.delivered-1], position})
 	}
 	box.letters, box.delivered = slices.Delete(box.letters, 0, int(through-box.delivered)), through
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Slots, claims and outboxes change with every job, so they live in memory and
-// reach the store only if they last until a checkpoint.
-
 // Record keys. Names, homes and notes belong to their space and go when it is dropped.
 const (
 	noSpace      = 0
@@ -22,6 +19,7 @@ const (
 	slotPrefix   = "s"
 	claimPrefix  = "c"
 	letterPrefix = "p"
+	packPrefix   = "w"
 	namePrefix   = "n"
 	homePrefix   = "h"
 	notePrefix   = "f"
@@ -41,18 +39,7 @@ type ledger struct {
 
 // Save puts all that is only in memory into the store.
 func (m *Machine) Save() {
-	for _, record := range m.unsaved {
-		if record.unsaved {
-			record.unsaved = false
-			m.store.Put(noSpace, record.key(), m.encode(record))
-		}
-	}
-	m.unsaved = nil
-	for claim := range m.claims.values() {
-		if !claim.saved {
-			m.saveClaim(claim)
-		}
-	}
+	m.saveChanges()
 	record := ledgerRecord{
 		Version:  m.ledger.version,
 		Floor:    m.ledger.floor,
@@ -68,45 +55,36 @@ func (m *Machine) Save() {
 		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
 	}
 	for _, shard := range m.Destinations() {
-		box := m.outboxes[shard]
-		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
-		for i := range box.letters {
-			if position := box.delivered + 1 + uint64(i); position > box.saved {
-				m.store.Put(noSpace, letterKey(shard, position), m.encode(&box.letters[i]))
-				box.saved = position
-			}
-		}
+		record.Delivered = append(record.Delivered, counter{shard, m.outboxes[shard].delivered})
 	}
 	m.store.Put(noSpace, ledgerKey, m.encode(&record))
 }
 
-func (m *Machine) saveClaim(claim *Claim) {
-	claim.saved = true
-	record := claimRecord{claim.Secret(), claim.Bag().Space(), claim.Tuple, claim.Lease(), claim.Note(), claim.comebacks}
-	m.store.Put(noSpace, numberedKey(claimPrefix, claim.Secret()), m.encode(&record))
-}
-
 func (m *Machine) load() {
 	m.loadLedger()
-	m.store.Records(noSpace, slotPrefix, func(_ string, value []byte) {
-		record := &slotRecord{}
-		decode(value, record)
-		m.slots.put(record.id(), record)
-	})
-	m.store.Records(noSpace, claimPrefix, func(_ string, value []byte) {
-		var record claimRecord
-		decode(value, &record)
-		m.claims.add(record.Secret, m.BagOf(record.Space, wire.Waiting, record.Tuple), &record.Lease, 1, record.Tuple)
-		claim := m.claims.get(record.Secret)
-		claim.note, claim.comebacks, claim.saved = new(record.Note), record.Comebacks, true
-	})
-	m.store.Records(noSpace, letterPrefix, func(key string, value []byte) {
-		var posted postedLetter
-		decode(value, &posted)
-		box := m.outbox(binary.BigEndian.Uint32([]byte(key[len(letterPrefix):])))
-		box.letters = append(box.letters, posted)
-		box.saved = box.delivered + uint64(len(box.letters))
-	})
+	m.loadSingles()
+	m.loadPacks()
+}
+
+// loadClaims returns their weight.
+func (m *Machine) loadClaims(record *claimRecord) (weight int) {
+	count := 1 + record.More
+	m.claims.add(record.Secret, m.BagOf(record.Space, wire.Waiting, record.Tuple), &record.Lease, count, record.Tuple)
+	for claim := range m.ClaimsFrom(record.Secret, uint64(count)) {
+		if record.Note != (wire.Note{}) {
+			claim.note = new(record.Note)
+		}
+		claim.comebacks, claim.saved = record.Comebacks, true
+		weight += claim.weight()
+	}
+	return weight
+}
+
+// loadLetter takes the letters of each outbox in their order.
+func (m *Machine) loadLetter(posted postedLetter) {
+	box := m.outbox(posted.Letter.Shard)
+	box.letters = append(box.letters, posted)
+	box.saved = box.delivered + uint64(len(box.letters))
 }
 
 func (m *Machine) loadLedger() {
@@ -152,14 +130,6 @@ func mapTallies(counters []bagCounter) map[store.BagKey]uint64 {
 		tallies[store.BagKey(counter.Bag)] = counter.Value
 	}
 	return tallies
-}
-
-func (r *slotRecord) key() string {
-	return numberedKey(slotPrefix, r.Client) + string(binary.BigEndian.AppendUint32(nil, r.Slot))
-}
-
-func letterKey(shard uint32, position uint64) string {
-	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(letterPrefix), shard)), position)
 }
 
 func numberedKey(prefix string, number uint64) string {

@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan
+//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedLetter endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -22,7 +22,8 @@ type slotRecord struct {
 	Stamp   uint64          `msg:"z"`
 	Seen    uint64          `msg:"e"`
 	Outcome command.Outcome `msg:"o"`
-	unsaved bool            `msg:"-"`
+	// unsaved is set until the record is saved or forgotten. From then on, nothing else in it changes.
+	unsaved bool `msg:"-"`
 }
 
 type namedRecord struct {
@@ -37,6 +38,8 @@ type claimRecord struct {
 	Lease     wire.Lease `msg:"l"`
 	Note      wire.Note  `msg:"n"`
 	Comebacks uint8      `msg:"b,omitempty"`
+	// More, in a pack, counts further claims with the next secrets and the same terms. Their tuples follow in Tuple.
+	More int `msg:"m,omitempty"`
 }
 
 // postedLetter is a letter in an outbox, with the jobs whose finishes posted it: their tuples end
@@ -45,6 +48,27 @@ type postedLetter struct {
 	Letter command.Letter `msg:"l"`
 	Jobs   []byte         `msg:"j"`
 	Bags   []string       `msg:"b,omitempty"`
+}
+
+// packedLetter is a postedLetter in a pack. Its jobs are in the pack entry of that kind which lies
+// JobsBack such entries before it, or in none if that is zero.
+type packedLetter struct {
+	Letter   command.Letter
+	Position uint64
+	JobsBack int
+	Bags     []string
+}
+
+// endedRecords are the slots and claims of earlier packs that no longer exist.
+type endedRecords struct {
+	Slots  []slotID
+	Claims []uint64
+}
+
+// slotID names one slot of one client.
+type slotID struct {
+	client uint64
+	slot   uint32
 }
 
 // ledgerRecord is a ledger, and where each outbox begins.

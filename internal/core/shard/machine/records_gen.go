@@ -52,12 +52,16 @@ func (z bagCounter) Msgsize() (s int) {
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Comebacks == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.More == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -91,6 +95,11 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendUint8(o, z.Comebacks)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "m"
+			o = append(o, 0xa1, 0x6d)
+			o = msgp.AppendInt(o, z.More)
 		}
 	}
 	return
@@ -150,6 +159,12 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Comebacks")
 				return
 			}
+		case "m":
+			z.More, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -164,7 +179,7 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.IntSize
 	return
 }
 
@@ -207,6 +222,98 @@ func (z *counter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z counter) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *endedRecords) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
+	for za0001 := range z.Slots {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Slots[za0001].client)
+		o = msgp.AppendUint32(o, z.Slots[za0001].slot)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0002 := range z.Claims {
+		o = msgp.AppendUint64(o, z.Claims[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *endedRecords) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Slots")
+		return
+	}
+	if cap(z.Slots) >= int(zb0002) {
+		z.Slots = (z.Slots)[:zb0002]
+	} else {
+		z.Slots = make([]slotID, zb0002)
+	}
+	for za0001 := range z.Slots {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Slots[za0001].client, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0001, "client")
+			return
+		}
+		z.Slots[za0001].slot, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0001, "slot")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	if cap(z.Claims) >= int(zb0004) {
+		z.Claims = (z.Claims)[:zb0004]
+	} else {
+		z.Claims = make([]uint64, zb0004)
+	}
+	for za0002 := range z.Claims {
+		z.Claims[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *endedRecords) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Slots) * (13 + msgp.Uint64Size + msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size))
 	return
 }
 
@@ -844,6 +951,83 @@ func (z noteCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *packedLetter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Letter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Letter")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Position)
+	o = msgp.AppendInt(o, z.JobsBack)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bags)))
+	for za0001 := range z.Bags {
+		o = msgp.AppendString(o, z.Bags[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *packedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.Letter.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Letter")
+		return
+	}
+	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	z.JobsBack, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "JobsBack")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bags")
+		return
+	}
+	if cap(z.Bags) >= int(zb0002) {
+		z.Bags = (z.Bags)[:zb0002]
+	} else {
+		z.Bags = make([]string, zb0002)
+	}
+	for za0001 := range z.Bags {
+		z.Bags[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bags", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *packedLetter) Msgsize() (s int) {
+	s = 1 + z.Letter.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Bags {
+		s += msgp.StringPrefixSize + len(z.Bags[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
@@ -1078,6 +1262,48 @@ func (z *returnedSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z returnedSpan) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z slotID) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.client)
+	o = msgp.AppendUint32(o, z.slot)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *slotID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.client, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "client")
+		return
+	}
+	z.slot, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "slot")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z slotID) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 

@@ -19,11 +19,6 @@ import (
 // Forgetting a slot raises a floor to that request's stamp. A retry carries the
 // stamp of its first send, so a forgotten request is refused and never run again.
 
-type slotID struct {
-	client uint64
-	slot   uint32
-}
-
 func slotOf(c *command.Request) slotID { return slotID{c.Client, c.Slot} }
 func (r *slotRecord) id() slotID       { return slotID{r.Client, r.Slot} }
 func (id slotID) hash() uint64         { return scramble(scramble(id.client) + uint64(id.slot)) }
@@ -100,17 +95,12 @@ func closesName(outcome *command.Outcome) bool {
 }
 
 func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) {
-	if record == nil {
-		record = &slotRecord{Client: c.Client, Slot: c.Slot}
-		m.slots.put(slotOf(c), record)
+	if record == nil || !record.unsaved {
+		record = m.newSlotRecord(slotOf(c), record)
 	}
 	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
 	record.Stamp = max(record.Stamp, c.Stamp)
 	record.Seen = max(record.Stamp, m.stamp)
-	if !record.unsaved {
-		record.unsaved = true
-		m.unsaved = append(m.unsaved, record)
-	}
 }
 
 // Crowded reports whether the slots that the shard remembers take too much memory.
@@ -139,9 +129,7 @@ func (m *Machine) forget(before uint64) {
 	for _, record := range slices.Collect(m.slots.values()) {
 		if record.Seen < before {
 			m.ledger.floor = max(m.ledger.floor, record.Stamp, 1)
-			record.unsaved = false
-			m.slots.delete(record.id())
-			m.store.Delete(noSpace, record.key())
+			m.removeSlotRecord(record)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var machineBugs = []Bug{
 	{
 		Name:   "library-ids-left-out-of-snapshots",
-		edits:  []edit{{"internal/core/shard/machine/persist.go", "m.store.Put(noSpace, record.key(), m.encode(record))", ""}},
+		edits:  []edit{{"internal/core/shard/machine/packs.go", "w.add(slotEntry, record, record.weight())", "_ = record"}},
 		faults: "late-retries", breaks: repeated,
 	},
 	{

@@ -1,0 +1,171 @@
+package machine
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Slots, claims and letters change with every job, so they live in memory and reach the store only
+// if they last until a checkpoint. Save holds the loop just long enough to collect pointers to them,
+// and the checkpoint encodes them later. So a slot record that has been through a Save never changes:
+// a new one takes its place.
+
+// changes is what has happened to the slots, claims and letters since the last Save.
+type changes struct {
+	// slots are the new records, among them those that have been forgotten again.
+	slots []*slotRecord
+	ended endedRecords
+
+	// singles is set while the store may hold records in the layout of version 1.
+	singles bool
+	// packs belongs to the checkpoint while one runs. obsoleteBytes is how much of it has been replaced or has ended.
+	packs         *packs
+	obsoleteBytes int
+}
+
+// batch is what one checkpoint writes.
+type batch struct {
+	// whole says that the batch is the entire state, and not just what has changed.
+	whole   bool
+	ended   endedRecords
+	slots   []*slotRecord
+	claims  []capturedClaim
+	letters []numberedLetter
+}
+
+// capturedClaim has a copy of the one thing that may change in a claim's record.
+type capturedClaim struct {
+	claim *Claim
+	alone bool
+}
+
+type numberedLetter struct {
+	postedLetter
+	position uint64
+}
+
+// recordOverhead is about the size of a stored record without its tuples.
+const recordOverhead = 64
+
+func (r *slotRecord) weight() int   { return recordOverhead + len(r.Outcome.Tuples) }
+func (c *Claim) weight() int        { return recordOverhead + len(c.Tuple) }
+func (p *postedLetter) weight() int { return recordOverhead + len(p.Letter.Parcel) + len(p.Jobs) }
+
+// newSlotRecord returns an unsaved record for a slot, in the place of saved, which may be nil.
+func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
+	record := &slotRecord{Client: id.client, Slot: id.slot, unsaved: true}
+	if saved != nil {
+		record.Stamp = saved.Stamp
+		m.changes.obsoleteBytes += saved.weight()
+	}
+	m.slots.put(id, record)
+	m.changes.slots = append(m.changes.slots, record)
+	return record
+}
+
+func (m *Machine) removeSlotRecord(record *slotRecord) {
+	m.slots.delete(record.id())
+	m.changes.ended.Slots = append(m.changes.ended.Slots, record.id())
+	if record.unsaved {
+		record.unsaved = false
+	} else {
+		m.changes.obsoleteBytes += record.weight()
+	}
+}
+
+// unsave makes the stored record of a claim obsolete, because the claim has ended or changed.
+func (m *Machine) unsave(claim *Claim) {
+	if claim.saved {
+		claim.saved = false
+		m.changes.ended.Claims = append(m.changes.ended.Claims, claim.Secret())
+		m.changes.obsoleteBytes += claim.weight()
+	}
+}
+
+// noteLetterDropped is for a letter that has been saved. The ledger says which letters of a pack have been dropped.
+func (m *Machine) noteLetterDropped(letter numberedLetter) {
+	m.changes.obsoleteBytes += letter.weight()
+	if m.changes.singles {
+		m.store.Delete(noSpace, letter.key())
+	}
+}
+
+// saveChanges hands the next checkpoint its batch. Once half of what the packs hold is obsolete,
+// that is the whole state, which bounds both their size and the bytes written for each change.
+func (m *Machine) saveChanges() {
+	c := &m.changes
+	packing := m.Version() >= wire.Version2
+	b := m.collectBatch(packing && (c.singles || 2*c.obsoleteBytes > c.packs.weight))
+	if b.whole || !packing {
+		c.obsoleteBytes = 0
+	}
+	switch packs := c.packs; {
+	case !packing:
+		m.store.PutLater(noSpace, b.writeSingles)
+	case c.singles:
+		m.store.PutLater(noSpace, b.deleteSingles)
+		fallthrough
+	default:
+		m.store.PutLater(noSpace, func(put putFunc) { packs.write(b, put) })
+	}
+	c.singles, c.ended, c.slots = !packing, endedRecords{}, nil
+}
+
+func (m *Machine) collectBatch(whole bool) *batch {
+	c := &m.changes
+	b := &batch{whole: whole, ended: c.ended}
+	b.slots = slices.DeleteFunc(c.slots, func(record *slotRecord) bool { return !record.unsaved })
+	for _, record := range b.slots {
+		record.unsaved = false
+	}
+	if whole {
+		b.slots = slices.AppendSeq(make([]*slotRecord, 0, m.slots.count), m.slots.values())
+		b.claims = make([]capturedClaim, 0, m.claims.count)
+	}
+	for claim := range m.claims.values() {
+		if whole || !claim.saved {
+			claim.saved = true
+			b.claims = append(b.claims, capturedClaim{claim, claim.alone})
+		}
+	}
+	for _, box := range m.outboxes {
+		for i, letter := range box.letters {
+			if position := box.delivered + 1 + uint64(i); whole || position > box.saved {
+				b.letters = append(b.letters, numberedLetter{letter, position})
+			}
+		}
+		box.saved = box.delivered + uint64(len(box.letters))
+	}
+	return b
+}
+
+// The rest of this file runs off the loop.
+
+type putFunc = func(key string, value []byte)
+
+// sort makes the stored bytes independent of the order of hash tables, so that a simulation repeats.
+func (b *batch) sort() {
+	slices.SortFunc(b.slots, func(x, y *slotRecord) int {
+		return cmp.Or(cmp.Compare(x.Client, y.Client), cmp.Compare(x.Slot, y.Slot))
+	})
+	slices.SortFunc(b.claims, func(x, y capturedClaim) int { return cmp.Compare(x.claim.Secret(), y.claim.Secret()) })
+	slices.SortFunc(b.letters, func(x, y numberedLetter) int {
+		return cmp.Or(cmp.Compare(x.Letter.Shard, y.Letter.Shard), cmp.Compare(x.position, y.position))
+	})
+}
+
+func (c capturedClaim) record() claimRecord {
+	claim := c.claim
+	return claimRecord{
+		Secret: claim.Secret(), Space: claim.Bag().Space(), Tuple: claim.Tuple,
+		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks,
+	}
+}
+
+// follows reports whether c is the next claim of previous's run, and differs in its tuple only.
+func (c capturedClaim) follows(previous capturedClaim) bool {
+	x, y := previous.claim, c.claim
+	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks
+}

@@ -1,0 +1,202 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// From cluster version 2 on, slots, claims and letters are stored in packs: large records with the
+// numbers from zero up. Each checkpoint adds packs with what has changed, or replaces them all with
+// the whole state. Read in order, they give the state of the last checkpoint.
+//
+// A pack is entries laid end to end. An entry is one byte for its kind, and a MessagePack value.
+const (
+	endedEntry  = 1 // endedRecords
+	slotEntry   = 2 // a slotRecord, which replaces any earlier one of its slot
+	claimEntry  = 3 // a claimRecord, for one claim or several
+	jobsEntry   = 4 // the jobs of some later letters, as bytes
+	letterEntry = 5 // a packedLetter
+)
+
+// A pack ends with the entry that takes it to packBytes.
+var packBytes = threshold.Of(128<<10, 256)
+
+// packs describes what the store holds.
+type packs struct {
+	count uint64
+	// weight is the sum over every slot record, claim and letter in them.
+	weight int
+}
+
+// packWriter runs off the loop.
+type packWriter struct {
+	*packs
+	put  putFunc
+	pack []byte
+}
+
+func (p *packs) write(b *batch, put putFunc) {
+	b.sort()
+	w, earlier := packWriter{packs: p, put: put}, p.count
+	switch {
+	case b.whole:
+		*p = packs{}
+	case len(b.ended.Slots)+len(b.ended.Claims) > 0:
+		w.add(endedEntry, &b.ended, 0)
+	}
+	for _, record := range b.slots {
+		w.add(slotEntry, record, record.weight())
+	}
+	w.addClaims(b.claims)
+	w.addLetters(b.letters)
+	w.endPack()
+	for number := p.count; number < earlier; number++ {
+		put(numberedKey(packPrefix, number), nil)
+	}
+}
+
+// addClaims gives the neighbours of a run one entry.
+func (w *packWriter) addClaims(claims []capturedClaim) {
+	var record claimRecord
+	for len(claims) > 0 {
+		count, weight, tuples := 0, 0, record.Tuple[:0]
+		for ; count == 0 || count < len(claims) && claims[count].follows(claims[count-1]) && weight < packBytes; count++ {
+			tuples, weight = append(tuples, claims[count].claim.Tuple...), weight+claims[count].claim.weight()
+		}
+		record, claims = claims[0].record(), claims[count:]
+		record.Tuple, record.More = tuples, count-1
+		w.add(claimEntry, &record, weight)
+	}
+}
+
+// addLetters stores the jobs of one finish once, however many letters it posted.
+func (w *packWriter) addLetters(letters []numberedLetter) {
+	type identity struct {
+		start *byte
+		size  int
+	}
+	stored := map[identity]int{} // how many jobs entries came before each
+	for i := range letters {
+		letter := &letters[i]
+		packed := packedLetter{Letter: letter.Letter, Position: letter.position, Bags: letter.Bags}
+		if len(letter.Jobs) > 0 {
+			jobs := identity{&letter.Jobs[0], len(letter.Jobs)}
+			if _, known := stored[jobs]; !known {
+				stored[jobs] = len(stored)
+				w.pack = msgp.AppendBytes(append(w.pack, jobsEntry), letter.Jobs)
+			}
+			packed.JobsBack = len(stored) - stored[jobs]
+		}
+		w.add(letterEntry, &packed, letter.weight())
+	}
+}
+
+func (w *packWriter) add(kind byte, entry msgp.Marshaler, weight int) {
+	w.pack = wire.Append(append(w.pack, kind), entry)
+	w.weight += weight
+	if len(w.pack) >= packBytes {
+		w.endPack()
+	}
+}
+
+func (w *packWriter) endPack() {
+	if len(w.pack) > 0 {
+		w.put(numberedKey(packPrefix, w.count), bytes.Clone(w.pack))
+		w.count, w.pack = w.count+1, w.pack[:0]
+	}
+}
+
+// packReader loads packs into a machine.
+type packReader struct {
+	*Machine
+	rest []byte
+	jobs [][]byte
+}
+
+func (m *Machine) loadPacks() {
+	c, r := &m.changes, packReader{Machine: m}
+	c.packs = &packs{}
+	m.store.Records(noSpace, packPrefix, func(_ string, pack []byte) {
+		c.packs.count++
+		for r.rest = pack; len(r.rest) > 0; {
+			c.packs.weight += r.loadEntry()
+		}
+	})
+}
+
+// loadEntry returns the entry's weight. Whatever it replaces or ends is counted as obsolete.
+func (r *packReader) loadEntry() (weight int) {
+	kind := r.rest[0]
+	r.rest = r.rest[1:]
+	switch kind {
+	case endedEntry:
+		var ended endedRecords
+		r.decode(&ended)
+		for _, id := range ended.Slots {
+			r.unloadSlot(id)
+		}
+		for _, secret := range ended.Claims {
+			r.unloadClaim(secret)
+		}
+		return 0
+	case slotEntry:
+		record := &slotRecord{}
+		r.decode(record)
+		r.unloadSlot(record.id())
+		r.slots.put(record.id(), record)
+		return record.weight()
+	case claimEntry:
+		var record claimRecord
+		r.decode(&record)
+		return r.loadClaims(&record)
+	case jobsEntry:
+		jobs, rest, err := msgp.ReadBytesZC(r.rest)
+		mustDecode(err)
+		r.jobs, r.rest = append(r.jobs, slices.Clip(jobs)), rest
+		return 0
+	case letterEntry:
+		return r.loadPackedLetter()
+	default:
+		panic("machine: a pack holds an entry of an unknown kind")
+	}
+}
+
+func (r *packReader) decode(entry msgp.Unmarshaler) {
+	rest, err := entry.UnmarshalMsg(r.rest)
+	mustDecode(err)
+	r.rest = rest
+}
+
+func (r *packReader) unloadSlot(id slotID) {
+	if record := r.slots.get(id); record != nil {
+		r.slots.delete(id)
+		r.changes.obsoleteBytes += record.weight()
+	}
+}
+
+func (r *packReader) unloadClaim(secret uint64) {
+	if claim := r.claims.get(secret); claim != nil {
+		r.claims.remove(claim)
+		r.changes.obsoleteBytes += claim.weight()
+	}
+}
+
+func (r *packReader) loadPackedLetter() (weight int) {
+	var packed packedLetter
+	r.decode(&packed)
+	posted := postedLetter{Letter: packed.Letter, Bags: packed.Bags}
+	if packed.JobsBack > 0 {
+		posted.Jobs = r.jobs[len(r.jobs)-packed.JobsBack]
+	}
+	if packed.Position > r.outbox(posted.Letter.Shard).delivered {
+		r.loadLetter(posted)
+	} else {
+		r.changes.obsoleteBytes += posted.weight()
+	}
+	return posted.weight()
+}
