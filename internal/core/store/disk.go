@@ -49,6 +49,7 @@ func classify(err error) error {
 // writes are ingested tables, so Pebble's log and memtables are never used.
 type disk struct {
 	fs      vfs.FS
+	dir     string
 	staging string // holds tables until they are ingested
 	log     *slog.Logger
 	options *pebble.Options
@@ -65,7 +66,7 @@ type disk struct {
 const backgroundPause = 100 * time.Millisecond
 
 func newDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) *disk {
-	d := &disk{fs: fs, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
+	d := &disk{fs: fs, dir: dir, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
 	d.options = d.pebbleOptions(cacheBytes)
 	return d
 }

@@ -35,6 +35,7 @@ type Engine struct {
 	writes     []write // the first is running
 	destroying map[uint32]int
 	sweeps     sweeps
+	scrubber   scrubber
 	fetches    fetches
 	sequential sequentialBags
 	generation uint64 // the last one given out
@@ -147,7 +148,7 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 // go of files that compactions have replaced.
 const upkeepTicks = 50
 
-// Tick builds and drops indexes, and keeps the cache within its budget.
+// Tick builds and drops indexes, looks for damage, and keeps the cache within its budget.
 func (e *Engine) Tick() {
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
 		e.sequential.nextPeriod()
@@ -157,6 +158,9 @@ func (e *Engine) Tick() {
 		if len(e.writes) == 0 {
 			e.refreshView()
 		}
+	}
+	if e.ticks%scrubTicks == 0 {
+		e.scrub()
 	}
 	e.buildIndexes()
 	e.evict()

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDamageThatNobodyReadsIsFound(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	r.fillResults(20_000, resultsPerJob)
+	pass := func() {
+		r.now += scrubPassGap
+		for range scrubTicks {
+			r.tick()
+		}
+	}
+	pass()
+	require.NoError(t, r.engine.Err())
+	require.Empty(t, r.engine.scrubber.tables)
+
+	largest := scrubbedTable{}
+	for _, table := range r.engine.disk.listTables() {
+		if table.size > largest.size {
+			largest = table
+		}
+	}
+	file, err := r.fs.OpenReadWrite(largest.path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), largest.size/2)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	pass()
+	require.ErrorIs(t, r.engine.Err(), ErrDamaged)
+}
+
+func TestATableThatHasGoneMeanwhileIsNotDamage(t *testing.T) {
+	r := memoryRig(t, 1<<20)
+	r.engine.scrubber.tables = []scrubbedTable{{path: "store/000099.sst"}}
+	r.engine.scrub()
+	r.settle()
+	require.Empty(t, r.engine.scrubber.tables)
+	require.NoError(t, r.engine.Err())
+}
