@@ -50,7 +50,11 @@ func (m *exactIndex) search(hash uint32, f *search, visit visitor) {
 		seq := seqs[i]
 		f.budget--
 		if t := f.tupleAt(seq); t != nil {
-			f.declined = f.pattern.Matches(t) && !visit(seq, t)
+			if f.pattern.Matches(t) {
+				f.declined = !visit(seq, t)
+			} else {
+				f.missed++
+			}
 		} else if f.reader.Waiting() {
 			break
 		} else if i-dead <= maxPruneShift {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -13,6 +14,7 @@ type index struct {
 	bag      *bag
 	bound    uint64 // the fields, without the first
 	wasted   uint64
+	since    time.Duration // when wasted began to count
 	lastUsed time.Duration
 	shareAt  time.Duration
 	used     bool // since the evictor last passed
@@ -26,6 +28,7 @@ type index struct {
 
 const (
 	indexOverhead = 256
+	// A bag has up to indexesPerBag indexes with contents, and as many that only count waste.
 	indexesPerBag = 8
 	// tolerableMisses is the waste in one search that is not worth an index.
 	tolerableMisses = 8
@@ -35,16 +38,56 @@ const (
 // index must read them all on the loop, and a coarse one only their digests off it.
 func (b *bag) weight() uint64 { return b.live * b.scanCost() }
 
+func (x *index) built() bool { return x.exact != nil || x.coarse != nil }
+
+// ready reports that a search would not have to wait for much of x to be built.
+func (x *index) ready() bool {
+	return x.exact != nil || x.coarse != nil && x.coarse.covered+x.coarse.stride >= x.bag.durableEnd
+}
+
+// standIn returns a ready index on some of these fields, the more the better, unless own is ready.
+func (b *bag) standIn(own *index, bound uint64) (best *index) {
+	if own != nil && own.ready() {
+		return nil
+	}
+	for _, x := range b.indexes {
+		if x.bound&^bound == 0 && x.ready() && (best == nil || bits.OnesCount64(x.bound) > bits.OnesCount64(best.bound)) {
+			best = x
+		}
+	}
+	return best
+}
+
+// idlest returns nil if the bag has room for another index that is built, or for another that
+// is not. Otherwise it returns the one of that sort which has gone unused for longest.
+func (b *bag) idlest(built bool) (idlest *index) {
+	count := 0
+	for _, x := range b.indexes {
+		if x.built() == built {
+			if count++; idlest == nil || x.lastUsed < idlest.lastUsed {
+				idlest = x
+			}
+		}
+	}
+	if count < indexesPerBag {
+		return nil
+	}
+	return idlest
+}
+
+// dropIndex ignores nil.
+func (b *bag) dropIndex(unwanted *index) { b.dropIndexes(func(x *index) bool { return x == unwanted }) }
+
 func (b *bag) addIndex(bound uint64) *index {
 	e := b.shard().engine
-	x := &index{bag: b, bound: bound, lastUsed: e.env.Now(), used: true}
+	b.dropIndex(b.idlest(false))
+	x := &index{bag: b, bound: bound, since: e.env.Now(), lastUsed: e.env.Now(), used: true}
 	b.indexes, e.indexes = append(b.indexes, x), append(e.indexes, x)
 	x.account()
 	return x
 }
 
-// noteWaste weighs a scan that began at start and that x, which may be nil, did
-// not cover.
+// noteWaste weighs a search from start that had no help from x, the index of its own fields, which may be nil.
 func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	t := &b.shard().engine.tuning
 	small, wasted := b.weight() <= t.smallBagTuples, f.missed
@@ -54,22 +97,32 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 			return
 		}
 	}
-	if wasted <= tolerableMisses || x != nil && (x.exact != nil || x.coarse != nil) {
+	if wasted <= tolerableMisses {
 		return
 	}
 	if x == nil {
-		if len(b.indexes) == indexesPerBag {
-			return
-		}
 		x = b.addIndex(bound)
 	}
-	switch x.wasted += wasted; {
-	case x.wasted < min(2*b.live, t.smallBagTuples):
+	x.lastUsed, x.used, x.wasted = b.shard().engine.env.Now(), true, x.wasted+wasted
+	switch {
+	case x.built() || x.wasted < min(2*b.live, t.smallBagTuples) || !x.earnsPlace():
 	case small:
+		b.dropIndex(b.idlest(true))
 		x.exact = &exactIndex{seqs: map[uint32][]uint64{}}
 	default:
+		b.dropIndex(b.idlest(true))
 		x.coarse = newCoarseIndex(x, b.head, b.head)
 	}
+}
+
+// earnsPlace reports whether x may be built. To take the place of another, it must have wasted two whole
+// scans while that one went unused. Sets of fields that take turns then do not rebuild one another for ever.
+func (x *index) earnsPlace() bool {
+	rival := x.bag.idlest(true)
+	if rival != nil && rival.lastUsed > x.since {
+		x.wasted, x.since = 0, x.lastUsed
+	}
+	return rival == nil || x.wasted >= 2*x.bag.weight()
 }
 
 func (x *index) search(f *search, visit visitor) {
@@ -95,8 +148,8 @@ const shareEvery = time.Minute
 
 // share tells of an index that is in use and has caught up with its bag.
 func (x *index) share() {
-	b, c := x.bag, x.coarse
-	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && c.covered+c.stride >= b.durableEnd {
+	b := x.bag
+	if tell := b.shard().OnIndexUsed; tell != nil && x.lastUsed >= x.shareAt && x.ready() {
 		x.shareAt = x.lastUsed + shareEvery
 		tell(b.key, x.bound)
 	}
@@ -110,10 +163,10 @@ func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	}
 	x := b.index(fields)
 	if x == nil {
-		if len(b.indexes) == indexesPerBag {
-			return
-		}
 		x = b.addIndex(fields)
+	}
+	if !x.built() {
+		b.dropIndex(b.idlest(true))
 	}
 	if x.lastUsed = s.engine.env.Now(); x.coarse == nil {
 		x.exact, x.coarse = nil, newCoarseIndex(x, b.head, b.head)
