@@ -67,12 +67,15 @@ func (r *Request) fail(err error) { r.reply(errorReply(err)) }
 func (r *Request) suggestMove() { r.client.send(r.Request, &wire.Reply{Move: true}) }
 
 // reply ends the request, unless it has ended already. Claimed jobs first get their reads.
-func (r *Request) reply(reply *wire.Reply) {
+func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
+
+// replyAfter is reply, for claims that may have been announced by a notice.
+func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	switch {
 	case r.ended:
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
 		r.end()
-		r.client.run(newClaimReads(r, reply))
+		r.client.run(newClaimReads(r, reply, notice))
 	default:
 		r.client.send(r.Request, reply)
 		r.end()

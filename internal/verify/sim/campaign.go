@@ -18,6 +18,9 @@ type campaign struct {
 	loaded int
 	// runs are the finishes that were sent, by their number.
 	runs []*run
+	// accepted counts the runs that were acknowledged.
+	accepted int64
+	params
 	// parks is set if a few failures park a job.
 	parks, over bool
 }
@@ -33,6 +36,7 @@ func (s *simulation) startCampaign() {
 	s.jobs.parks = s.Chance(0.3)
 	s.actor(s.newClient(), s.load)
 	s.actor(s.newClient(), s.awaitCampaign)
+	s.actor(s.newClient(), s.changeSetting)
 	for range 2 + s.Rand.IntN(4) {
 		s.Spawn(func(t *world.Task) {
 			for !s.jobs.over {
@@ -43,6 +47,7 @@ func (s *simulation) startCampaign() {
 }
 
 func (s *simulation) load(t *world.Task, c *client) {
+	s.prepareParams(t, c)
 	if reply := c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("job", s.jobs.loaded)}); reply.Code != "" {
 		s.unexpected("the out of a job", reply)
 	}
@@ -56,6 +61,9 @@ func (s *simulation) work(t *world.Task, c *client) {
 		Op: wire.OpClaim, Space: s.space, Pattern: encode("job", world.Pick(s.World, tuple.Int, tuple.Int, tuple.Any)),
 		Lease: &wire.Lease{Millis: 1000, Tries: 1000, Shared: c.id&2 != 0},
 	}
+	if s.Chance(0.7) {
+		claim.Reads = jobReads
+	}
 	if s.jobs.parks {
 		claim.Lease.Tries = 2
 	}
@@ -64,12 +72,20 @@ func (s *simulation) work(t *world.Task, c *client) {
 			s.counts["workers killed"]++
 			s.After(s.somePatience(), c.die)
 		}
-		claim.Max = world.Pick[uint32](s.World, 0, 0, 2)
+		claim.Max = world.Pick[uint32](s.World, 0, 0, 2, 4)
+		before := s.known()
 		call := c.start(claim, world.Pick(s.World, s.somePatience(), 3*time.Second))
 		call.rightlyBlocked = func() bool { return true } // the campaign's end shows whether claims wake
-		for held := s.claimed(call.wait(t)); len(held) > 0; {
+		for held := s.claimed(&claim, before, call.wait(t)); len(held) > 0; {
 			t.Sleep(0, s.pace)
-			held = append(held[1:], s.settle(t, c, held[0], &claim)...)
+			switch {
+			case s.Chance(0.3):
+				held = s.settleInGroups(t, c, held, &claim)
+			case s.Chance(0.5):
+				held = s.settleInOneTurn(t, c, held, &claim)
+			default:
+				held = append(held[1:], s.settle(t, c, held[0], &claim)...)
+			}
 		}
 	}
 }
@@ -79,7 +95,8 @@ type heldJob struct {
 	number int64
 }
 
-func (s *simulation) claimed(reply *wire.Reply) (held []heldJob) {
+// claimed checks a reply that may have jobs. before is what was known when its request began.
+func (s *simulation) claimed(request *wire.Request, before knowledge, reply *wire.Reply) (held []heldJob) {
 	jobs := decodeAll(reply.Tuples)
 	if reply.Code != "" && reply.Code != codeDied && reply.Code != string(errcode.Timeout) || len(jobs) != len(reply.Claims) {
 		s.unexpected("a claim", reply)
@@ -88,12 +105,15 @@ func (s *simulation) claimed(reply *wire.Reply) (held []heldJob) {
 	for i, job := range jobs {
 		held = append(held, heldJob{reply.Claims[i], job[1].(int64)})
 	}
+	if len(request.Reads) > 0 {
+		s.checkReads(held, before, reply.Reads)
+	}
 	return held
 }
 
 // settle ends a claim one way or another, and returns the next job if it claimed one.
 func (s *simulation) settle(t *world.Task, c *client, job heldJob, next *wire.Request) []heldJob {
-	defer func() { c.claims = slices.DeleteFunc(c.claims, func(id wire.ClaimID) bool { return id == job.claim }) }()
+	defer c.forget(job)
 	request := wire.Request{Op: world.Pick(s.World, wire.OpRelease, wire.OpFail), Space: s.space, Claim: &job.claim}
 	if !s.paused && s.Chance(0.1) {
 		if reply := c.do(t, request); reply.Code != "" && reply.Code != codeDied && reply.Code != string(errcode.ClaimLost) {
@@ -105,33 +125,51 @@ func (s *simulation) settle(t *world.Task, c *client, job heldJob, next *wire.Re
 		c.offlineUntil = s.Now() + s.Between(500*time.Millisecond, 2*time.Second)
 		c.hangUp()
 	}
-	r := &run{job: job.number}
 	request.Op = wire.OpFinish
-	for part := range parts {
-		request.Tuples = append(request.Tuples, encode("result", job.number, len(s.jobs.runs), part)...)
-	}
-	request.Updates = []wire.Update{
-		{Kind: wire.Add, Pattern: encode("total", tuple.Int), Field: 1, Operand: encode(1), Initial: encode("total", 0)},
-		{Kind: wire.KeepMax, Pattern: encode("best", tuple.Int), Field: 1, Operand: encode("best", job.number), Initial: encode("best", -1)},
-	}
+	r := s.addRun(&request, job.number)
 	if s.Chance(0.4) {
-		request.Pattern, request.Lease = next.Pattern, next.Lease
+		request.Pattern, request.Lease, request.Reads = next.Pattern, next.Lease, next.Reads
 	} else if s.Chance(0.3) {
 		request.Name = s.newName()
 	}
-	result := encode("result", job.number, len(s.jobs.runs), parts-1)
-	s.jobs.runs = append(s.jobs.runs, r)
+	result, before := encode("result", job.number, len(s.jobs.runs)-1, parts-1), s.known()
 	reply := c.insist(t, request)
-	if r.accepted, r.refused = reply.Code == "", reply.Code == string(errcode.ClaimLost); r.refused {
+	s.endRun(r, reply.Code, &before)
+	if r.refused {
 		return nil
 	}
-	held := s.claimed(reply)
+	held := s.claimed(&request, before, reply)
 	if r.accepted && s.Chance(0.3) {
 		if read := c.do(t, wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: result}); read.Count != 1 && read.Code != codeDied {
 			s.unexpected("a read of a finished job's result", read)
 		}
 	}
 	return held
+}
+
+func (c *client) forget(job heldJob) {
+	c.claims = slices.DeleteFunc(c.claims, func(id wire.ClaimID) bool { return id == job.claim })
+}
+
+// addRun appends a job's effects to a request.
+func (s *simulation) addRun(request *wire.Request, job int64) *run {
+	for part := range parts {
+		request.Tuples = append(request.Tuples, encode("result", job, len(s.jobs.runs), part)...)
+	}
+	request.Updates = append(request.Updates,
+		wire.Update{Kind: wire.Add, Pattern: encode("total", tuple.Int), Field: 1, Operand: encode(1), Initial: encode("total", 0)},
+		wire.Update{Kind: wire.KeepMax, Pattern: encode("best", tuple.Int), Field: 1, Operand: encode("best", job), Initial: encode("best", -1)})
+	s.jobs.runs = append(s.jobs.runs, &run{job: job})
+	return s.jobs.runs[len(s.jobs.runs)-1]
+}
+
+// endRun notes how a run was answered. The same request's reads must see one that was accepted.
+func (s *simulation) endRun(r *run, code string, before *knowledge) {
+	r.accepted, r.refused = code == "", code == string(errcode.ClaimLost) || code == string(errcode.Invalid)
+	if r.accepted {
+		s.jobs.accepted++
+		before.total++
+	}
 }
 
 // awaitCampaign checks that a wait does not end before the results are in.

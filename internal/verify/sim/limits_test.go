@@ -164,6 +164,18 @@ func (e *extremist) finish(claim wire.ClaimID, next []byte) wire.Request {
 	return finish
 }
 
+// settle finishes one claim with the largest effects, fails the others, and claims again with the most reads.
+func (e *extremist) settle(claims []wire.ClaimID, next []byte) wire.Request {
+	settle := wire.Request{Op: wire.OpSettle, Shard: claims[0].Shard, Tuples: e.results(limits.RequestBytes), Pattern: next}
+	settle.Max = uint32(e.near(limits.BatchClaims))
+	settle.Reads = slices.Repeat([][]byte{wire.AppendJobField(wire.AppendJobField([]byte{0x92}, 0), 1)}, e.near(limits.Reads))
+	settle.Groups = []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{claims[0].Secret}, TupleBytes: uint32(len(settle.Tuples))}}
+	for _, claim := range claims[1:] {
+		settle.Groups = append(settle.Groups, wire.Group{Ending: wire.EndFail, Claims: []uint64{claim.Secret}, Error: strings.Repeat("e", 512)})
+	}
+	return settle
+}
+
 func (e *extremist) play() {
 	w := e.s.World
 	job, patterns := e.job(world.Pick(w, 1000, limits.TupleBytes/2, limits.TupleBytes-8, limits.TupleBytes))
@@ -171,12 +183,14 @@ func (e *extremist) play() {
 	e.send(wire.Request{Op: wire.OpOut, Tuples: bytes.Repeat(job, min(limits.RequestBytes/len(job), 2*limits.BatchClaims))})
 	e.send(wire.Request{Op: wire.OpOut, Tuples: e.results(limits.RequestBytes)})
 	lease := &wire.Lease{Millis: uint64(limits.MaxLease.Milliseconds()), Tries: 1}
-	for _, op := range []wire.Op{wire.OpFinish, wire.OpFail} {
+	for _, op := range []wire.Op{wire.OpFinish, wire.OpSettle, wire.OpFail} {
 		claims := e.send(wire.Request{Op: wire.OpClaim, Pattern: pattern(), Max: uint32(e.near(limits.BatchClaims)), Lease: lease}).Claims
 		switch {
 		case len(claims) == 0:
 		case op == wire.OpFinish:
 			e.send(e.finish(claims[0], pattern()))
+		case op == wire.OpSettle:
+			e.send(e.settle(claims, pattern()))
 		default:
 			e.send(wire.Request{Op: wire.OpFail, Claim: &claims[0], Error: strings.Repeat("e", e.near(limits.ErrorBytes))})
 		}
@@ -195,8 +209,9 @@ func FuzzFrames(f *testing.F) {
 	job, jobs := encode("job", 1, 0.5), encode("job", tuple.Int, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: jobs, Field: 2, Operand: job, Initial: job}
 	attempt := &wire.Attempt{Number: math.MaxUint32, Shard: 1}
-	for op := wire.OpOut; op <= wire.OpAcknowledge; op++ {
+	for op := wire.OpOut; op <= wire.OpSettle; op++ {
 		plain := wire.Request{Op: op, Pattern: jobs, Tuples: job, Updates: []wire.Update{best}, Claim: &wire.ClaimID{}}
+		plain.Reads, plain.Groups = jobReads, []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{0, 0}, TupleBytes: uint32(len(job)), Updates: 1}}
 		odd := wire.Request{
 			Op: op, Name: "a", Pattern: encode(tuple.Any, 1, tuple.Any), Max: 2, Attempt: attempt, Split: true,
 			Lease: &wire.Lease{Millis: 1000}, Updates: []wire.Update{addTo(1, 1)}, Claim: &wire.ClaimID{},
@@ -217,7 +232,12 @@ func FuzzFrames(f *testing.F) {
 			var calls []*call
 			for _, r := range requests {
 				if r.Space ^= s.space; r.Claim != nil && r.Claim.Secret == 0 {
-					r.Claim = &claim
+					r.Claim, r.Shard = &claim, r.Shard^claim.Shard
+					for _, g := range r.Groups {
+						for i := range g.Claims {
+							g.Claims[i] ^= claim.Secret
+						}
+					}
 				}
 				calls = append(calls, c.start(r, time.Second))
 			}

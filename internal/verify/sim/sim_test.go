@@ -56,7 +56,10 @@ func TestSimulation(t *testing.T) {
 		t.Logf("%10d %s", counts[name], name)
 	}
 	if *seeds >= 60 {
-		for _, rare := range []string{"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full"} {
+		for _, rare := range []string{
+			"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
+			"reads checked", "groups refused: claim_lost", "groups refused: invalid",
+		} {
 			require.Positive(t, counts[rare], "no run reached: %s", rare)
 		}
 	}

@@ -70,6 +70,8 @@ type Answer struct {
 	Body       []byte   `msg:"b,omitempty,zerocopy"`
 	// Moved are the Claims and Orphans of a Hold whose workers another gateway has taken over.
 	Moved []uint64 `msg:"moved,omitempty"`
+	// Noticed says that a Settle's last Dry notice was sent after these outcomes had committed.
+	Noticed bool `msg:"n,omitempty"`
 	// Others are the outcomes of a Settle's requests after the first.
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.

@@ -24,6 +24,8 @@ type Settle struct {
 	Lease   wire.Lease
 	// WantStock asks for Answer.Stock.
 	WantStock bool
+	// WantNotice asks for a Dry notice if the answer must wait for other shards. See Answer.Noticed.
+	WantNotice bool
 }
 
 // Settlement is one request of a Settle.

@@ -96,6 +96,10 @@ func (l *leader) awaitDelivery(c *call, outcome *command.Outcome, others []comma
 	for _, receipt := range finish.receipts {
 		l.markDue(l.courier(receipt.Shard))
 	}
+	if len(finish.receipts) > 0 && c.settle().WantNotice {
+		finish.answer.Noticed = true
+		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}})
+	}
 	l.followReceipts(finish)
 }
 

@@ -18,6 +18,7 @@ var Bugs = slices.Concat(
 	consensusBugs,
 	exporterBugs,
 	gatewayBugs,
+	readBugs,
 	httpapiBugs,
 	leaderBugs,
 	machineBugs,

@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A finish claims the next job when it commits, but is answered only when its effects have reached other
+// shards. The next job's reads need not wait for that, unless they are on one of those shards. So the leader
+// sends a notice when the command has committed, and the gateway checks the versions of the bags that will be
+// read while the effects are on their way. The answer then usually finds the copies confirmed.
+
+// noticeLife bounds how much older than its reply a read can be, if the effects are slow to arrive.
+const noticeLife = 100 * time.Millisecond
+
+// commitNotice is when a gateway heard that a Settle had committed.
+type commitNotice struct {
+	turn    uint64
+	heardAt time.Duration
+	// letters are the effects that had yet to arrive.
+	letters []command.Letter
+}
+
+// hear takes the notice of a command for r, whose templates are likely to be those of its other requests too.
+func (n *commitNotice) hear(r *Request) {
+	rs := &r.gateway.reads
+	n.turn, n.heardAt = rs.turn, r.gateway.env.Now()
+	for _, template := range r.Reads {
+		// With the claim's pattern for the job, a template covers all that it can be filled in to.
+		rs.pattern = wire.FillTemplate(rs.pattern[:0], template, r.pattern.Fields)
+		if l := rs.lookups.find(command.Query{Space: r.Space, Pattern: rs.pattern}, &r.placement); l != nil && l.bag != nil {
+			rs.checkSoon(l.bag)
+		}
+	}
+}
+
+// earliestTurn returns the turn after which a claim's read on a shard may take effect. n may be nil.
+func (n *commitNotice) earliestTurn(shard uint32, current uint64) uint64 {
+	if n == nil || slices.ContainsFunc(n.letters, func(l command.Letter) bool { return l.Shard == shard }) {
+		return current
+	}
+	return n.turn
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// reserveOne answers one of a pool's asks with a reservation, and leaves the others waiting.
+func reserveOne(r *rig, token uint64) (shard uint32) {
+	_, call := expectCall[*command.Reserve](r)
+	r.calls = nil
+	call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: token})
+	return call.shard
+}
+
+func TestACancelEndsAnOpenTakeOnlyWhileNoAttemptIsUndecided(t *testing.T) {
+	open := wire.Request{Op: wire.OpIn, Pattern: encode("job", tuple.Any)}
+	t.Run("offered", func(t *testing.T) {
+		r := newRig(t, wire.Version2)
+		w := r.connect(1)
+		w.send(open)
+		reserveOne(r, 5)
+		require.NotNil(t, w.expectReply().Offer)
+		w.cancel()
+		require.Equal(t, "timeout", w.expectReply().Code)
+		decline, _ := expectCall[*command.Decline](r)
+		require.EqualValues(t, 5, decline.Token)
+	})
+	t.Run("undecided", func(t *testing.T) {
+		r := newRig(t, wire.Version2)
+		w := r.connect(1)
+		w.send(open)
+		reserveOne(r, 5)
+		offer := w.expectReply().Offer
+		w.repeat(func(request *wire.Request) { request.Attempt = offer })
+		_, take := expectCall[*command.Take](r)
+		w.cancel()
+		w.expectNoReply()
+		take.answer(status(command.Missed))
+		require.Equal(t, "timeout", w.expectReply().Code)
+	})
+}
+
+func TestANamedTakeThatLosesTheCompareAndSetFollowsTheWinner(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any)})
+	_, home := expectCall[*command.Home](r)
+	home.answer(status(command.Done))
+	wanted := reserveOne(r, 5)
+
+	_, home = expectCall[*command.Advance](r)
+	home.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 1, Shard: (wanted + 1) % 64}})
+	expectCall[*command.Decline](r)
+	take, call := expectCall[*command.Take](r)
+	require.Equal(t, (wanted+1)%64, call.shard)
+	require.Zero(t, take.Token)
+	call.answer(command.Answer{Outcome: granted(0, encode("job", 7))})
+	require.Equal(t, encode("job", 7), w.expectReply().Tuples)
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+var anyBest = encode("best", tuple.Int)
+
+func keepBest(score int) wire.Update {
+	return wire.Update{Kind: wire.KeepMax, Pattern: anyBest, Field: 1, Operand: encode("best", score), Initial: encode("best", 0)}
+}
+
+// settleScores returns a settle with one group for each update.
+func settleScores(r *rig, updates ...wire.Update) wire.Request {
+	request := wire.Request{Op: wire.OpSettle, Shard: r.shardOf(anyJob), Updates: updates}
+	for i := range updates {
+		request.Groups = append(request.Groups, wire.Group{Ending: wire.EndFinish, Claims: []uint64{uint64(i)}, Updates: 1})
+	}
+	return request
+}
+
+func sentUpdates(t *testing.T, c *command.Settle) (updates []wire.Update) {
+	for _, parcel := range allParcels(t, c) {
+		updates = append(updates, parcel.Updates...)
+	}
+	return updates
+}
+
+func TestThePrecheckLeavesOutOnlyLeadingLosers(t *testing.T) {
+	lower := wire.Update{Kind: wire.Add, Pattern: anyBest, Field: 1, Operand: encode(-50), Initial: encode("best", 0)}
+	for name, c := range map[string]struct{ asked, sent []wire.Update }{
+		"all lose":                       {[]wire.Update{keepBest(1), keepBest(50)}, nil},
+		"winners are never merged":       {[]wire.Update{keepBest(1), keepBest(60), keepBest(70)}, []wire.Update{keepBest(60), keepBest(70)}},
+		"a loser may meet another match": {[]wire.Update{keepBest(60), keepBest(1)}, []wire.Update{keepBest(60), keepBest(1)}},
+		"a loser follows another update": {[]wire.Update{keepBest(1), lower, keepBest(2)}, []wire.Update{lower, keepBest(2)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.Version2)
+			r.connect(1).send(settleScores(r, c.asked...))
+			_, read := expectCall[*command.Read](r)
+			r.expectNoCall()
+			read.answer(found(encode("best", 50), 1))
+			settle, _ := expectCall[*command.Settle](r)
+			require.Len(t, settle.Groups, len(c.asked))
+			require.Equal(t, c.sent, sentUpdates(t, settle), "the wrong keep-bests were sent")
+		})
+	}
+}
+
+func TestAFinishGoesOnWholeIfThePrecheckIsSlow(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	r.connect(1).send(settleScores(r, keepBest(1)))
+	expectCall[*command.Read](r)
+	r.pass(readPatience)
+	settle, _ := expectCall[*command.Settle](r)
+	require.Equal(t, []wire.Update{keepBest(1)}, sentUpdates(t, settle))
+}
+
+func TestGroupsAreRefusedOneByOne(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	shard, result, wildcard := r.shardOf(anyJob), encode("result", 1), encode("result", tuple.Int)
+	w := &worker{rig: r}
+	hello := wire.Hello{Version: wire.Version, Client: 1}
+	for secret := range uint64(6) {
+		hello.Claims = append(hello.Claims, wire.ClaimID{Shard: shard, Secret: secret})
+	}
+	w.client, _ = r.gateway.Connect(w, &hello)
+	w.send(wire.Request{Op: wire.OpSettle, Shard: shard, Tuples: slices.Concat(wildcard, result, result), Groups: []wire.Group{
+		{Ending: wire.EndFinish, Claims: []uint64{0}, TupleBytes: uint32(len(wildcard))},
+		{Ending: wire.EndFinish, Claims: []uint64{1, 2}, TupleBytes: uint32(len(result))},
+		{Ending: wire.EndRelease, Claims: []uint64{3}, TupleBytes: uint32(len(result))},
+		{Ending: wire.EndFail, Claims: []uint64{4}},
+		{Ending: wire.EndReturn, Claims: []uint64{5}},
+	}})
+	settle, call := expectCall[*command.Settle](r)
+	require.Equal(t, []uint64{1, 2, 4, 5}, settle.Claims)
+	call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, LostGroups: []uint32{0}, ParkedGroups: []uint32{1}}})
+
+	reply := w.expectReply()
+	var codes []string
+	for i, refusal := range reply.Refusals {
+		require.EqualValues(t, i, refusal.Index, "a refusal names the wrong group")
+		codes = append(codes, refusal.Code)
+	}
+	require.Equal(t, []string{"invalid", "claim_lost", "invalid"}, codes)
+	require.Equal(t, []uint32{3}, reply.ParkedGroups)
+	for secret, held := range []bool{true, true, true, true, false, false} {
+		_, isHeld := r.gateway.holds.claims[wire.ClaimID{Shard: shard, Secret: uint64(secret)}]
+		require.Equal(t, held, isHeld, "the hold of claim %d", secret)
+	}
+}
+
+// finishTogether has one worker for each batch of results finish and claim, in one turn.
+func finishTogether(r *rig, results ...[]byte) (workers []*worker) {
+	for i, tuples := range results {
+		w := r.connect(uint64(i + 1))
+		w.send(wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: r.shardOf(anyJob), Secret: uint64(i)}, Tuples: tuples, Pattern: anyJob})
+		workers = append(workers, w)
+	}
+	return workers
+}
+
+func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	workers := finishTogether(r, encode("result", 1), encode("elsewhere"), encode("result", 2), encode("result", 3))
+	merged, call := expectCall[*command.Settle](r)
+	require.Equal(t, []uint64{0, 2, 3}, merged.Claims, "the wrong finishes were merged")
+	require.Len(t, merged.Letters, 1)
+	expectCall[*command.Settle](r)
+
+	call.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{command.ClaimLost(), {}}})
+	require.Equal(t, encode("job", 7), workers[0].expectReply().Tuples)
+	require.Equal(t, "claim_lost", workers[2].expectReply().Code)
+	again, _ := expectCall[*command.Settle](r)
+	require.Equal(t, []uint64{3}, again.Claims, "a request that was not run is sent alone")
+}
+
+func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	workers := finishTogether(r, encode("result", 1), encode("result", 2))
+	_, merged := expectCall[*command.Settle](r)
+	workers[0].client.Close()
+	rest, call := expectCall[*command.Settle](r)
+	require.True(t, merged.withdrawn, "the leader would keep the dead worker's job")
+	require.Equal(t, []uint64{1}, rest.Claims)
+
+	merged.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{granted(80, encode("job", 8))}})
+	workers[1].expectNoReply()
+	orphan := r.gateway.holds.claims[wire.ClaimID{Shard: call.shard, Secret: 70}]
+	require.True(t, orphan.client != nil && !orphan.connected())
+	call.answer(command.Answer{Outcome: granted(80, encode("job", 8))})
+	require.Len(t, workers[1].expectReply().Claims, 1)
+}
+
+func TestVersion1GetsOnlyTheReleasedCommands(t *testing.T) {
+	r := newRig(t, wire.Version1)
+	workers := finishTogether(r, encode("result", 1), encode("result", 2))
+	for range workers {
+		settle, _ := expectCall[*command.Settle](r)
+		require.EqualValues(t, wire.Version1, command.Needs(settle))
+	}
+	w := r.connect(9)
+	w.send(settleScores(r, keepBest(1)))
+	require.Equal(t, "version", w.expectReply().Code)
+	r.expectNoCall()
+}

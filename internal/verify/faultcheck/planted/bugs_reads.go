@@ -1,0 +1,62 @@
+package planted
+
+const (
+	gatewayPackage = "./internal/core/gateway"
+	gatewayDir     = "internal/core/gateway/"
+)
+
+var staleInTheSimulation = goTest{"./internal/verify/sim", "TestSimulation", "got a stale read"}
+
+// readBugs are in the gateway's shortcuts for a job: copies, reads in a claim, the precheck and merged finishes.
+var readBugs = []Bug{
+	{
+		Name:  "copy-outlives-its-version",
+		edits: []edit{{gatewayDir + "reads.go", "case r.copy.version == r.lookup.bag.version:", "case true:"}},
+		test:  staleInTheSimulation,
+	},
+	{
+		Name:  "claim-reads-an-unchecked-copy",
+		edits: []edit{{gatewayDir + "reads.go", " && l.bag.confirmedAfter >= turn:", ":"}},
+		test:  staleInTheSimulation,
+	},
+	{
+		Name:  "read-passes-its-own-finish",
+		edits: []edit{{gatewayDir + "notice.go", "return l.Shard == shard", "return false"}},
+		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
+	},
+	{
+		Name:  "former-notice-believed",
+		edits: []edit{{gatewayDir + "merge.go", "!a.Noticed || ", ""}},
+		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
+	},
+	{
+		Name:  "slow-read-holds-up-its-claim",
+		edits: []edit{{gatewayDir + "claimreads.go", "optional: true", "optional: false"}},
+		test:  goTest{gatewayPackage, "TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt", "a reply is due"},
+	},
+	{
+		Name:  "precheck-passes-another-update",
+		edits: []edit{{gatewayDir + "precheck.go", "!isLoneKeepBest(&g.effects[at]) {\n\t\t\treturn", "!isLoneKeepBest(&g.effects[at]) {\ncontinue"}},
+		test:  goTest{gatewayPackage, "TestThePrecheckLeavesOutOnlyLeadingLosers", "the wrong keep-bests were sent"},
+	},
+	{
+		Name:  "refusal-names-another-group",
+		edits: []edit{{gatewayDir + "settle.go", "wire.Refusal{Index: o.groups[i].index,", "wire.Refusal{Index: uint32(i),"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "of a settle was answered with"},
+	},
+	{
+		Name:  "merged-finishes-share-an-outcome",
+		edits: []edit{{gatewayDir + "merge.go", "outcome := a.OutcomeOf(i);", "outcome := a.OutcomeOf(0 * i);"}},
+		test:  goTest{gatewayPackage, "TestATurnsFinishesShareACommandIfTheirResultsShareAShard", "claim_lost"},
+	},
+	{
+		Name:  "finish-waits-for-an-unneeded-shard",
+		edits: []edit{{gatewayDir + "merge.go", "free[0], free = shard+1, free[1:]", "free = free[1:]"}},
+		test:  goTest{gatewayPackage, "TestATurnsFinishesShareACommandIfTheirResultsShareAShard", "the wrong finishes were merged"},
+	},
+	{
+		Name:  "dead-worker-stays-in-a-merged-command",
+		edits: []edit{{gatewayDir + "settle.go", "o.command.breakUp()", ""}},
+		test:  goTest{gatewayPackage, "TestAWorkerThatDiesInAMergedCommandLosesItsNextJob", "no call was made"},
+	},
+}
