@@ -87,7 +87,8 @@ type Mark struct {
 	Token uint64
 }
 
-// Acknowledge drops the tuples from the record of a named take, whose caller has them.
+// Acknowledge drops the tuples from the record of a take, whose caller has them. From version 2
+// on, the take need not be named.
 type Acknowledge struct{ Request }
 
 // Index has the other replicas keep an index that the leader uses, so that the next leader has it.

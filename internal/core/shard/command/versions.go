@@ -23,6 +23,8 @@ func Needs(command Command) uint32 {
 		later = len(c.Orphans) > 0
 	case *Read:
 		later = c.WantVersion
+	case *Acknowledge:
+		later = c.Name == ""
 	case *BagVersions:
 		later = true
 	}

@@ -90,3 +90,21 @@ func TestALeaderThatMayHaveMissedAnAcknowledgementRepeatsNoTuples(t *testing.T) 
 	r.settle()
 	require.EqualValues(t, 1, retry.Outcome.Count)
 }
+
+func TestAnAcknowledgedSlotKeepsNoTuplesAndStillRunsOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(3, 0)
+	first := r.request(takeJob()).(*command.Take)
+	second := *first
+	second.Seq++
+	r.do(first)
+	r.checkpoint()
+	r.do(&command.Acknowledge{Request: first.Request})
+	r.checkpoint()
+	r.restart()
+	require.EqualValues(t, errcode.OutcomeUnknown, r.do(first).Outcome.Code)
+
+	r.do(&second)
+	r.do(&command.Acknowledge{Request: first.Request})
+	require.Equal(t, jobs(1), itemsOf(r.do(&second)), "a late acknowledgement is not for the slot's next take")
+}

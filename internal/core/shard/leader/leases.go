@@ -31,7 +31,7 @@ type leases struct {
 	delayed []*call
 }
 
-// secrets are those of the claims that one request made.
+// secrets are those of the claims that one command made.
 type secrets struct{ first, count uint64 }
 
 // timer is the leader's view of when a claim ends.
@@ -99,7 +99,9 @@ func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command
 }
 
 func (s *leases) noteFresh(outcome *command.Outcome) {
-	if outcome.Count > 0 {
+	if last := len(s.fresh) - 1; last >= 0 && s.fresh[last].first+s.fresh[last].count == outcome.Secret {
+		s.fresh[last].count += outcome.Count
+	} else if outcome.Count > 0 {
 		s.fresh = append(s.fresh, secrets{outcome.Secret, outcome.Count})
 	}
 }

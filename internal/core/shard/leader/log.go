@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/consensus"
@@ -116,10 +117,18 @@ func (l *leader) flushLog() (proposed bool) {
 		}
 		l.host.returnBuffer(g.unsent[0].data)
 		g.inFlight = append(g.inFlight, entry{calls: g.unsent[0].calls})
-		g.unsent[0] = entry{}
-		g.unsent, proposed = g.unsent[1:], true
+		g.unsent, proposed = dropFirst(g.unsent), true
 	}
 	return proposed
+}
+
+// dropFirst keeps the memory of a short queue, which would otherwise be made anew for nearly every item.
+func dropFirst[T any](queue []T) []T {
+	if len(queue) <= openEntries {
+		return slices.Delete(queue, 0, 1)
+	}
+	clear(queue[:1])
+	return queue[1:]
 }
 
 // A node keeps this many entries' buffers, up to this size, for reuse.
@@ -140,8 +149,7 @@ func (h *Host) returnBuffer(buffer []byte) {
 
 func (l *leader) apply(data []byte) {
 	calls := l.log.inFlight[0].calls
-	l.log.inFlight[0] = entry{}
-	l.log.inFlight = l.log.inFlight[1:]
+	l.log.inFlight = dropFirst(l.log.inFlight)
 	l.confirmedUntil = l.now() + justCommitted
 	l.host.Stats.Entries++
 	l.host.Stats.Commands += uint64(len(calls))
@@ -197,8 +205,7 @@ func (l *leader) confirmed(ticket uint64) {
 	b := &l.barrier
 	for len(b.inFlight) > 0 && l.lastTicket-uint64(len(b.inFlight)) < ticket {
 		calls := b.inFlight[0]
-		b.inFlight[0] = nil
-		b.inFlight = b.inFlight[1:]
+		b.inFlight = dropFirst(b.inFlight)
 		l.host.Stats.Reads += uint64(len(calls))
 		for _, c := range calls {
 			l.serveConfirmed(c)

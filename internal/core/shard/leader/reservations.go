@@ -32,6 +32,9 @@ type reservation struct {
 	group *group
 	bag   store.BagKey
 	spans []command.Span
+	// lone and pick save the usual reservation, which has one span, two allocations.
+	lone  [1]command.Span
+	pick  command.Pick
 	count int
 	bytes int
 	// tail is the bag's end when the tuples were found.
@@ -96,7 +99,7 @@ func (l *leader) reserve(g *group, held *reservation, want int, budget *int) *re
 				g.users++
 			}
 			if len(held.spans) == 0 {
-				held.fallback = at.from
+				held.spans, held.fallback = held.lone[:0], at.from
 			}
 			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
 			others := l.reservations.bags[at.bag]

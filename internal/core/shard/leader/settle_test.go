@@ -196,6 +196,32 @@ func TestMergedFinishesAreEachRunOnceHoweverTheyAreRetried(t *testing.T) {
 	require.Equal(t, jobs(7, 8), itemsOf(r.claim(10)))
 }
 
+func TestEachMergedFinishGetsItsOwnNextJobAndNote(t *testing.T) {
+	for _, padding := range []int{0, 20_000} {
+		r := newRig(t, 1)
+		r.startCampaign(0, 0)
+		pattern, job := encode("job", tuple.Int, tuple.Bytes), func(n int) []byte { return encode("job", n, make([]byte, padding+n)) }
+		for n := range 7 {
+			r.do(r.request(outOfOne("job", n, make([]byte, padding+n))))
+		}
+		first := r.do(r.request(&command.Take{Pattern: pattern, Max: 5, Lease: &wire.Lease{}})).Outcome.Secret
+		r.do(pack(nil, r.batch(0, endOf(wire.EndReturn, first+3), endOf(wire.EndFail, first+4))))
+		merged := pack(pattern, r.lone(endOf(wire.EndFinish, first)), r.lone(endOf(wire.EndFinish, first+1)), r.lone(endOf(wire.EndFinish, first+2)))
+		r.do(merged)
+		r.checkpoint()
+		r.restart()
+
+		answer := r.do(merged)
+		for i, notes := range [][]wire.Note{nil, {{Failures: 1}}, nil} {
+			next := answer.OutcomeOf(i)
+			require.Equal(t, job(3+i), next.Tuples)
+			require.Equal(t, notes, next.Notes)
+			r.do(r.request(settleOne(wire.EndReturn, next.Secret)))
+			require.Equal(t, job(3+i), r.do(r.request(&command.Take{Pattern: pattern})).Outcome.Tuples)
+		}
+	}
+}
+
 func TestABatchSurvivesALeaderThatFailsAtAnyStep(t *testing.T) {
 	for name, interrupt := range map[string]func(*rig){
 		"before the commit":   func(r *rig) { r.failOver(false) },

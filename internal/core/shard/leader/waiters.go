@@ -37,6 +37,8 @@ type group struct {
 	present search
 	// firstTwo finds the oldest match, for updates.
 	firstTwo firstTwo
+	// signature is that of the latest pick.
+	signature tuple.Signature
 	// census counts matches, for claims ahead. It is nil until there is one.
 	census *census
 	// undecided are the calls that have yet to learn that there is no match.

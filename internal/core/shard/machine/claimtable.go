@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// The jobs that one request claims have consecutive secrets, one bag and one lease. They share one
+// The jobs that one command claims have consecutive secrets, one bag and one lease. They share one
 // record, a run, which is found by the high bits of any of its secrets. So a batch costs the
 // table one insert and one delete, however its jobs end.
 

@@ -112,7 +112,9 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	m.sightings = indexSightings(logged.Sightings)
 	switch c := logged.Command.(type) {
 	case *command.Settle:
-		m.prefetch(c)
+		if len(c.Requests) > 1 {
+			m.prefetch(c)
+		}
 		outcomes := m.settle(c, &logged.Decision)
 		return outcomes[0], outcomes[1:]
 	case *command.Deliver:

@@ -25,7 +25,7 @@ func (id slotID) hash() uint64         { return scramble(scramble(id.client) + u
 
 // Decided returns the outcome that c has without being run, which is Undecided if
 // there is none. Any other outcome is final, even on a replica that lags, except that an
-// Acknowledge may replace a named take's tuples.
+// Acknowledge may replace a take's tuples.
 func (m *Machine) Decided(c *command.Request) command.Outcome {
 	outcome, _ := m.decided(c)
 	return outcome
@@ -77,15 +77,17 @@ func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 	return outcome
 }
 
-// record keeps an outcome for retries. slot is the record that decided returned.
-func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.Outcome) {
+// record keeps an outcome for retries. slot is the record that decided returned. It returns the
+// slot's record, if the outcome went there.
+func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.Outcome) *slotRecord {
 	switch {
 	case c.Name != "" && closesName(outcome):
 		outcome.Attempt = c.Attempt
 		m.putNamed(namePrefix, c, outcome)
 	case c.Client != 0:
-		m.recordSlot(c, slot, outcome)
+		return m.recordSlot(c, slot, outcome)
 	}
+	return nil
 }
 
 func closesName(outcome *command.Outcome) bool {
@@ -94,13 +96,14 @@ func closesName(outcome *command.Outcome) bool {
 		code != errcode.DiskFull && code != errcode.Overloaded
 }
 
-func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) {
+func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) *slotRecord {
 	if record == nil || !record.unsaved {
 		record = m.newSlotRecord(slotOf(c), record)
 	}
 	record.Seq, record.Attempt, record.Space, record.Outcome = c.Seq, c.Attempt, c.Space, *outcome
 	record.Stamp = max(record.Stamp, c.Stamp)
 	record.Seen = max(record.Stamp, m.stamp)
+	return record
 }
 
 // Crowded reports whether the slots that the shard remembers take too much memory.
@@ -166,14 +169,30 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 	if m.Dropped(c.Space) {
 		return command.SpaceDropped()
 	}
+	if c.Name == "" {
+		m.acknowledgeSlot(c)
+		return command.Outcome{Status: command.Done}
+	}
 	switch named := m.named(namePrefix, c); {
 	case errcode.Code(named.Code) == errcode.IDMismatch:
 		return named
 	case len(named.Tuples) > 0:
-		refusal := command.Refuse(errcode.New(errcode.OutcomeUnknown, "the take was acknowledged"))
+		refusal := acknowledged()
 		m.store.Shrink(c.Space, namePrefix+c.Name, m.encode(&namedRecord{c.Digest, refusal}))
 	}
 	return command.Outcome{Status: command.Done}
+}
+
+// acknowledgeSlot is for a client that has gone on to its slot's next request.
+func (m *Machine) acknowledgeSlot(c *command.Request) {
+	if record := m.slots.get(slotOf(c)); record != nil && record.Seq == c.Seq && len(record.Outcome.Tuples) > 0 {
+		take := command.Request{Space: record.Space, Client: c.Client, Slot: c.Slot, Seq: c.Seq, Attempt: record.Attempt}
+		m.recordSlot(&take, record, new(acknowledged()))
+	}
+}
+
+func acknowledged() command.Outcome {
+	return command.Refuse(errcode.New(errcode.OutcomeUnknown, "the take was acknowledged"))
 }
 
 func (m *Machine) named(prefix string, c *command.Request) command.Outcome {

@@ -1,10 +1,7 @@
 package machine
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -21,7 +18,6 @@ import (
 type settling struct {
 	*command.Settle
 	decision *command.Decision
-	picked   picked
 	// group and claim are the first of the next request's.
 	group, claim uint32
 	// leftOut has a place for each group, and accepted counts the others.
@@ -30,7 +26,15 @@ type settling struct {
 	// finished are the claims whose jobs have been finished, and receipts name their letters.
 	finished []*Claim
 	receipts []command.Receipt
+	// outcomes and runs have a place for each request.
 	outcomes []command.Outcome
+	runs     []requestRun
+}
+
+// requestRun says whether a request was run by this Settle, and has its slot's record if it has one.
+type requestRun struct {
+	ran    bool
+	record *slotRecord
 }
 
 // settle returns an outcome for each request. The slice is valid until the next call.
@@ -38,26 +42,23 @@ func (m *Machine) settle(c *command.Settle, d *command.Decision) []command.Outco
 	s := &m.settling
 	clear(s.finished)
 	clear(s.outcomes)
-	*s = settling{Settle: c, decision: d, leftOut: s.leftOut[:0], finished: s.finished[:0], outcomes: s.outcomes[:0]}
-	if d.Pick != nil {
-		s.picked = m.openPick(c.Space(), wire.Waiting, c.Pattern, d.Pick, len(c.Requests) > 1)
-	}
+	clear(s.runs)
+	*s = settling{Settle: c, decision: d, leftOut: s.leftOut[:0], finished: s.finished[:0], outcomes: s.outcomes[:0], runs: s.runs[:0]}
 	for i := range c.Requests {
 		r := &c.Requests[i]
 		outcome, record := m.decided(&r.Request)
-		runs := outcome.Status == command.Undecided && i < len(c.Requests)-int(d.Deferred)
-		if runs {
+		run := requestRun{ran: outcome.Status == command.Undecided && i < len(c.Requests)-int(d.Deferred)}
+		if run.ran {
+			// It is recorded at once, since a copy of it may follow in this Settle.
 			outcome = m.endGroups(s, r)
+			run.record = m.record(&r.Request, record, &outcome)
 		}
 		s.passGroups(r)
-		if i == len(c.Requests)-1 {
-			m.storeEffects(s) // before the last claim, as version 1 has it for a lone finish
-		}
-		if runs {
-			m.claimNext(s, i, &outcome)
-			m.record(&r.Request, record, &outcome)
-		}
-		s.outcomes = append(s.outcomes, outcome)
+		s.outcomes, s.runs = append(s.outcomes, outcome), append(s.runs, run)
+	}
+	m.storeEffects(s)
+	if d.Pick != nil && !m.hasMostClaims() {
+		m.claimNext(s)
 	}
 	return s.outcomes
 }
@@ -217,22 +218,4 @@ func (p *postedLetter) hasJob(pattern *tuple.Pattern) bool {
 		}
 	}
 	return slices.ContainsFunc(p.Bags, func(bag string) bool { return pattern.Admits(store.BagKey(bag).Signature()) })
-}
-
-// claimNext adds the i'th request's next jobs to its outcome.
-func (m *Machine) claimNext(s *settling, i int, outcome *command.Outcome) {
-	most, pick := s.Requests[i].Max, s.decision.Pick
-	if pick == nil || most == 0 || outcome.Status != command.Done || m.hasMostClaims() {
-		return
-	}
-	m.takePicked(&s.picked, int(most), outcome)
-	if outcome.Count == 0 {
-		return
-	}
-	outcome.Secret = pick.Secret
-	if i > 0 { // a slip in one client's secret must not name another client's claim
-		var seed [8]byte
-		outcome.Secret = xxhash.Sum64(binary.BigEndian.AppendUint64(seed[:0], pick.Secret+uint64(i)))
-	}
-	m.addClaims(s.picked.bag, &s.Lease, outcome)
 }

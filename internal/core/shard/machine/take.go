@@ -19,9 +19,8 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	haul, picked := command.Outcome{Status: command.Done}, m.openPick(c.Space, c.Area, c.Pattern, pick, false)
-	m.takePicked(&picked, 0, &haul)
-	bag := picked.bag
+	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area, pick.Signature)
+	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
 	switch {
 	case haul.Count == 0 && c.Patience == command.Once:
 		return command.Outcome{Status: command.Missed}
@@ -39,56 +38,27 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 	return haul
 }
 
-// picked is what is left of a leader's pick.
-type picked struct {
-	*command.Pick
-	bag     store.BagKey
-	pattern []byte
-	// shared is set if several requests take from the pick in turn. They have had the spans before
-	// number `span`, and that one's tuples before `next`.
-	shared, opened bool
-	span           int
-	next           uint64
-}
+const allPicked = math.MaxInt
 
-func (m *Machine) openPick(space uint64, area wire.Area, pattern []byte, pick *command.Pick, shared bool) picked {
-	return picked{Pick: pick, bag: m.bag(space, area, pick.Signature), pattern: pattern, shared: shared}
-}
-
-// takePicked moves a pick's tuples to haul: all of them, or if the pick is shared, the next `most`.
-// If all are gone, the first request gets the match that the pick names in their place.
-func (m *Machine) takePicked(p *picked, most int, haul *command.Outcome) {
-	m.comebacks = m.comebacks[:0]
-	first := !p.opened
-	p.opened = true
-	if p.shared {
-		m.takeShare(p, most, haul)
-	} else {
-		haul.Tuples = slices.Grow(haul.Tuples, int(p.Bytes))
-		for _, span := range p.Spans {
-			m.remove(p.bag, span, haul)
+// takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the
+// match that the pick names in their place.
+func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
+	m.comebacks, haul.Tuples = m.comebacks[:0], slices.Grow(haul.Tuples, int(pick.Bytes))
+	for _, span := range pick.Spans {
+		if most != allPicked {
+			_, end, _, _ := m.store.Span(bag, span.First, most-int(haul.Count), math.MaxInt32)
+			span.End = min(span.End, end)
+		}
+		m.remove(bag, span, haul)
+		if int(haul.Count) == most {
+			return
 		}
 	}
-	if haul.Count > 0 || !first {
+	if haul.Count > 0 {
 		return
 	}
-	if seq, ok := m.firstMatch(p.bag, m.target(p.bag.Space(), p.pattern).pattern, p.From); ok {
-		m.remove(p.bag, command.Span{First: seq, End: seq + 1}, haul)
-	}
-}
-
-func (m *Machine) takeShare(p *picked, most int, haul *command.Outcome) {
-	for p.span < len(p.Spans) && int(haul.Count) < most {
-		span := p.Spans[p.span]
-		first, end, count, _ := m.store.Span(p.bag, max(span.First, p.next), most-int(haul.Count), math.MaxInt32)
-		p.next = span.End
-		if count > 0 && first < span.End {
-			p.next = min(end, span.End)
-			m.remove(p.bag, command.Span{First: first, End: p.next}, haul)
-		}
-		if p.next == span.End {
-			p.span, p.next = p.span+1, 0
-		}
+	if seq, ok := m.firstMatch(bag, m.target(bag.Space(), pattern).pattern, pick.From); ok {
+		m.remove(bag, command.Span{First: seq, End: seq + 1}, haul)
 	}
 }
 
