@@ -1,6 +1,10 @@
 package gateway
 
-import "github.com/shardline/shardline/internal/core/shard/command"
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // acknowledge goes to the shard that decided a named take: for an open one, that of its last attempt.
 type acknowledge struct{ Request }
@@ -20,4 +24,33 @@ func (o *acknowledge) start() {
 			o.conclude(0, home)
 		}
 	})
+}
+
+// A shard keeps a slot's answer until that slot's next request comes there. A collector's next take
+// may go to any shard, so it would leave a large answer on each. Its gateway therefore acknowledges
+// such an answer once the client has gone on to the slot's next request.
+
+var largeHaulBytes = threshold.Of(16<<10, 16)
+
+// haul is a take whose shard keeps a large answer.
+type haul struct {
+	shard uint32
+	take  command.Request
+}
+
+func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
+	if len(outcome.Tuples) < largeHaulBytes || r.Name != "" || r.gateway.clusterVersion() < wire.Version2 {
+		return
+	}
+	if r.client.hauls == nil {
+		r.client.hauls = map[uint32]haul{}
+	}
+	r.client.hauls[r.Slot] = haul{shard, r.identity()}
+}
+
+func (c *Client) acknowledgeHaul(next *Request) {
+	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
+		delete(c.hauls, next.Slot)
+		c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
+	}
 }

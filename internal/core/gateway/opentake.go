@@ -178,6 +178,7 @@ func (t *openTake) commit(attempt wire.Attempt) {
 			t.listen()
 			return
 		}
+		t.noteHaul(attempt.Shard, &a.Outcome)
 		reply := t.replyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
 		reply.Hint = t.hint(attempt.Shard, a.Stock)
 		t.reply(reply)
