@@ -99,7 +99,7 @@ func (d *Decoder) Next(c *Logged, encoded []byte) (rest []byte, err error) {
 		c.Decision = Decision{}
 		return rest[1:], nil
 	}
-	return c.Decision.UnmarshalMsg(rest)
+	return c.UnmarshalMsg(rest)
 }
 
 // forgetOptions clears the parts of c that are maps, since decoding leaves absent keys as they were.

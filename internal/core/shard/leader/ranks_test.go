@@ -84,6 +84,35 @@ func TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes(t *testing.T) 
 	}
 }
 
+func TestTheStockCountsFreeJobsOfBothRanksEvenIfNoneIsGrantedAhead(t *testing.T) {
+	r := newRig(t, 1)
+	claims := r.startCampaign(8, 6)
+	r.do(r.request(settleOne(wire.EndReturn, claims[0])))
+	ahead := pack(anyJob.pattern(), r.batch(1))
+	ahead.Lease.Ahead, ahead.WantStock = true, true
+	answer := r.do(ahead)
+	require.Zero(t, answer.Outcome.Count)
+	require.EqualValues(t, 3, answer.Stock)
+}
+
+func TestARenewalKeepsAClaimWithoutAnEntryButNeedsAMajority(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(1, 0)
+	claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Lease: &wire.Lease{Millis: 1000, Detached: true}}))
+	renew, entries := &command.Renew{Claim: claim.Outcome.Secret}, len(r.log)
+	for range 5 {
+		r.pass(900*time.Millisecond, env.TickInterval)
+		require.Equal(t, command.Done, r.do(r.request(renew)).Outcome.Status)
+	}
+	require.Len(t, r.log, entries)
+
+	r.outvoted = true
+	require.Equal(t, command.Undecided, r.do(r.request(renew)).Outcome.Status)
+	r.outvoted = false
+	r.pass(1300*time.Millisecond, env.TickInterval)
+	require.EqualValues(t, errcode.ClaimLost, r.do(r.request(renew)).Outcome.Code)
+}
+
 func TestABagsVersionChangesWithItsTuplesAndNeverRepeats(t *testing.T) {
 	r := newRig(t, 1)
 	pattern := query{"a", 1}.pattern()
