@@ -73,8 +73,8 @@ func FuzzRequest(f *testing.F) {
 
 func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
 	parcels := slices.Clone(c.Parcels)
-	for i := range c.Letters {
-		parcel, err := new(command.Opener).Open(&c.Letters[i])
+	for i := range c.Messages {
+		parcel, err := new(command.Opener).Open(&c.Messages[i])
 		require.NoError(t, err)
 		parcels = append(parcels, *parcel)
 	}

@@ -20,8 +20,8 @@ const noticeLife = 100 * time.Millisecond
 type commitNotice struct {
 	turn    uint64
 	heardAt time.Duration
-	// letters are the effects that had yet to arrive.
-	letters []command.Letter
+	// messages are the effects that had yet to arrive.
+	messages []command.Message
 }
 
 // hear takes the notice of a command for r, whose templates are likely to be those of its other requests too.
@@ -39,7 +39,7 @@ func (n *commitNotice) hear(r *Request) {
 
 // earliestTurn returns the turn after which a claim's read on a shard may take effect. n may be nil.
 func (n *commitNotice) earliestTurn(shard uint32, current uint64) uint64 {
-	if n == nil || slices.ContainsFunc(n.letters, func(l command.Letter) bool { return l.Shard == shard }) {
+	if n == nil || slices.ContainsFunc(n.messages, func(l command.Message) bool { return l.Shard == shard }) {
 		return current
 	}
 	return n.turn

@@ -112,7 +112,7 @@ func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
 	workers := finishTogether(r, encode("result", 1), encode("elsewhere"), encode("result", 2), encode("result", 3))
 	merged, call := expectCall[*command.Settle](r)
 	require.Equal(t, []uint64{0, 2, 3}, merged.Claims, "the wrong finishes were merged")
-	require.Len(t, merged.Letters, 1)
+	require.Len(t, merged.Messages, 1)
 	expectCall[*command.Settle](r)
 
 	call.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{command.ClaimLost(), {}}})

@@ -104,6 +104,14 @@ func Decode(b []byte) (values []any, rest []byte, err error) {
 	return values, rest, nil
 }
 
+// FieldAt decodes one field of a tuple that has already been checked.
+func FieldAt(encoded []byte, index int) (field Field) {
+	_, at := Header(encoded)
+	_, err := field.read(encoded[SkipFields(encoded, at, index):])
+	mustBeChecked(err)
+	return field
+}
+
 // Fields decodes the first tuple of a batch that has already been checked.
 func Fields(batch []byte, scratch []Field) []Field {
 	fields, _, err := Read(batch, scratch)

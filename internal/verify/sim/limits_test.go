@@ -56,7 +56,7 @@ func updateBytes(updates []wire.Update) (size int) {
 	return size
 }
 
-// The leader adds to this finish a sighting for each update, and the next job's signature.
+// The leader adds to this finish a search hint for each update, and the next job's signature.
 func TestTheLargestFinishFitsTheLog(t *testing.T) {
 	t.Parallel()
 	playOnSmallCluster(t, 1, 3, 1, func(s *simulation, task *world.Task, c *client) {

@@ -36,7 +36,7 @@ type Outcome struct {
 	Notes   []wire.Note `msg:"o,omitempty"`
 	Code    string      `msg:"e,omitempty"`
 	Message string      `msg:"m,omitempty"`
-	// Receipts are the letters that must arrive before a Settle is answered.
+	// Receipts are the messages that must arrive before a Settle is answered.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.
 	Attempt uint32 `msg:"a,omitempty"`
@@ -47,7 +47,7 @@ type Outcome struct {
 	ParkedGroups []uint32 `msg:"parked,omitempty"`
 }
 
-// Receipt names a letter in an outbox.
+// Receipt names a message in an outbox.
 type Receipt struct {
 	Shard    uint32
 	Position uint64

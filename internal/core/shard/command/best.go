@@ -10,8 +10,7 @@ import (
 // Replaces reports whether a keep-best's tuple is strictly better than holder, which
 // matches its pattern. Any number beats NaN.
 func Replaces(u *wire.Update, holder []byte) bool {
-	var scratch [2][8]tuple.Field
-	ours, theirs := &tuple.Fields(u.Operand, scratch[0][:])[u.Field], &tuple.Fields(holder, scratch[1][:])[u.Field]
+	ours, theirs := tuple.FieldAt(u.Operand, int(u.Field)), tuple.FieldAt(holder, int(u.Field))
 	higher := u.Kind == wire.KeepMax
 	if theirs.Kind == tuple.Int {
 		a, b := int64(ours.Bits), int64(theirs.Bits)

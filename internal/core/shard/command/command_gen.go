@@ -711,11 +711,11 @@ func (z *Decision) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.DiskFull)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
-	for za0001 := range z.Sightings {
-		o, err = z.Sightings[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SearchHints)))
+	for za0001 := range z.SearchHints {
+		o, err = z.SearchHints[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Sightings", za0001)
+			err = msgp.WrapError(err, "SearchHints", za0001)
 			return
 		}
 	}
@@ -759,18 +759,18 @@ func (z *Decision) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Sightings")
+		err = msgp.WrapError(err, "SearchHints")
 		return
 	}
-	if cap(z.Sightings) >= int(zb0002) {
-		z.Sightings = (z.Sightings)[:zb0002]
+	if cap(z.SearchHints) >= int(zb0002) {
+		z.SearchHints = (z.SearchHints)[:zb0002]
 	} else {
-		z.Sightings = make([]Sighting, zb0002)
+		z.SearchHints = make([]SearchHint, zb0002)
 	}
-	for za0001 := range z.Sightings {
-		bts, err = z.Sightings[za0001].UnmarshalMsg(bts)
+	for za0001 := range z.SearchHints {
+		bts, err = z.SearchHints[za0001].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sightings", za0001)
+			err = msgp.WrapError(err, "SearchHints", za0001)
 			return
 		}
 	}
@@ -792,8 +792,8 @@ func (z *Decision) Msgsize() (s int) {
 		s += z.Pick.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Sightings {
-		s += z.Sightings[za0001].Msgsize()
+	for za0001 := range z.SearchHints {
+		s += z.SearchHints[za0001].Msgsize()
 	}
 	s += msgp.Uint32Size
 	return
@@ -842,13 +842,13 @@ func (z *Deliver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.From)
 	o = msgp.AppendUint64(o, z.First)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Letters)))
-	for za0001 := range z.Letters {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
+	for za0001 := range z.Messages {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, z.Letters[za0001].Shard)
-		o = msgp.AppendUint64(o, z.Letters[za0001].Space)
-		o = msgp.AppendBytes(o, z.Letters[za0001].Parcel)
+		o = msgp.AppendUint32(o, z.Messages[za0001].Shard)
+		o = msgp.AppendUint64(o, z.Messages[za0001].Space)
+		o = msgp.AppendBytes(o, z.Messages[za0001].Parcel)
 	}
 	return
 }
@@ -878,38 +878,38 @@ func (z *Deliver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Letters")
+		err = msgp.WrapError(err, "Messages")
 		return
 	}
-	if cap(z.Letters) >= int(zb0002) {
-		z.Letters = (z.Letters)[:zb0002]
+	if cap(z.Messages) >= int(zb0002) {
+		z.Messages = (z.Messages)[:zb0002]
 	} else {
-		z.Letters = make([]Letter, zb0002)
+		z.Messages = make([]Message, zb0002)
 	}
-	for za0001 := range z.Letters {
+	for za0001 := range z.Messages {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001)
+			err = msgp.WrapError(err, "Messages", za0001)
 			return
 		}
 		if zb0003 != 3 {
 			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
 			return
 		}
-		z.Letters[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		z.Messages[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "Shard")
+			err = msgp.WrapError(err, "Messages", za0001, "Shard")
 			return
 		}
-		z.Letters[za0001].Space, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Messages[za0001].Space, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "Space")
+			err = msgp.WrapError(err, "Messages", za0001, "Space")
 			return
 		}
-		z.Letters[za0001].Parcel, bts, err = msgp.ReadBytesZC(bts)
+		z.Messages[za0001].Parcel, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0001, "Parcel")
+			err = msgp.WrapError(err, "Messages", za0001, "Parcel")
 			return
 		}
 	}
@@ -920,8 +920,8 @@ func (z *Deliver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Deliver) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Letters {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Letters[za0001].Parcel)
+	for za0001 := range z.Messages {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Messages[za0001].Parcel)
 	}
 	return
 }
@@ -1443,54 +1443,6 @@ func (z Kind) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Letter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, z.Shard)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendBytes(o, z.Parcel)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Letter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Shard")
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Parcel, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Parcel")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Letter) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Parcel)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Mark) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1557,6 +1509,54 @@ func (z *Mark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Mark) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + z.Query.Area.Msgsize() + msgp.BytesPrefixSize + len(z.Query.Pattern) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.Shard)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Parcel)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Parcel, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Parcel")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Message) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Parcel)
 	return
 }
 
@@ -2727,6 +2727,60 @@ func (z *Scan) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *SearchHint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SearchHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SearchHint) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Settle) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
@@ -2763,22 +2817,15 @@ func (z *Settle) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Letters)))
-	for za0005 := range z.Letters {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
+	for za0005 := range z.Messages {
 		// array header, size 3
 		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, z.Letters[za0005].Shard)
-		o = msgp.AppendUint64(o, z.Letters[za0005].Space)
-		o = msgp.AppendBytes(o, z.Letters[za0005].Parcel)
+		o = msgp.AppendUint32(o, z.Messages[za0005].Shard)
+		o = msgp.AppendUint64(o, z.Messages[za0005].Space)
+		o = msgp.AppendBytes(o, z.Messages[za0005].Parcel)
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Shares)))
-	for za0006 := range z.Shares {
-		o, err = z.Shares[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Shares", za0006)
-			return
-		}
-	}
+	o = msgp.AppendBytes(o, z.Shares)
 	o = msgp.AppendBytes(o, z.Pattern)
 	o, err = z.Lease.MarshalMsg(o)
 	if err != nil {
@@ -2897,58 +2944,45 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0007 uint32
 	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Letters")
+		err = msgp.WrapError(err, "Messages")
 		return
 	}
-	if cap(z.Letters) >= int(zb0007) {
-		z.Letters = (z.Letters)[:zb0007]
+	if cap(z.Messages) >= int(zb0007) {
+		z.Messages = (z.Messages)[:zb0007]
 	} else {
-		z.Letters = make([]Letter, zb0007)
+		z.Messages = make([]Message, zb0007)
 	}
-	for za0005 := range z.Letters {
+	for za0005 := range z.Messages {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0005)
+			err = msgp.WrapError(err, "Messages", za0005)
 			return
 		}
 		if zb0008 != 3 {
 			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
 			return
 		}
-		z.Letters[za0005].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		z.Messages[za0005].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0005, "Shard")
+			err = msgp.WrapError(err, "Messages", za0005, "Shard")
 			return
 		}
-		z.Letters[za0005].Space, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Messages[za0005].Space, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0005, "Space")
+			err = msgp.WrapError(err, "Messages", za0005, "Space")
 			return
 		}
-		z.Letters[za0005].Parcel, bts, err = msgp.ReadBytesZC(bts)
+		z.Messages[za0005].Parcel, bts, err = msgp.ReadBytesZC(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Letters", za0005, "Parcel")
+			err = msgp.WrapError(err, "Messages", za0005, "Parcel")
 			return
 		}
 	}
-	var zb0009 uint32
-	zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	z.Shares, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Shares")
 		return
-	}
-	if cap(z.Shares) >= int(zb0009) {
-		z.Shares = (z.Shares)[:zb0009]
-	} else {
-		z.Shares = make([]Share, zb0009)
-	}
-	for za0006 := range z.Shares {
-		bts, err = z.Shares[za0006].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Shares", za0006)
-			return
-		}
 	}
 	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
@@ -2989,14 +3023,10 @@ func (z *Settle) Msgsize() (s int) {
 		s += z.Parcels[za0004].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Letters {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Letters[za0005].Parcel)
+	for za0005 := range z.Messages {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Messages[za0005].Parcel)
 	}
-	s += msgp.ArrayHeaderSize
-	for za0006 := range z.Shares {
-		s += z.Shares[za0006].Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Pattern) + z.Lease.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BytesPrefixSize + len(z.Shares) + msgp.BytesPrefixSize + len(z.Pattern) + z.Lease.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -3055,120 +3085,6 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
 	s = 1 + z.Request.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint32(o, z.Group)
-	o = msgp.AppendUint32(o, z.Parcel)
-	o = msgp.AppendBool(o, z.Local)
-	o = msgp.AppendUint32(o, z.Tuples)
-	o = msgp.AppendUint32(o, z.Updates)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Group, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
-	z.Parcel, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Parcel")
-		return
-	}
-	z.Local, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Local")
-		return
-	}
-	z.Tuples, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tuples")
-		return
-	}
-	z.Updates, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Updates")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Share) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Sighting) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendBytes(o, z.Pattern)
-	o = msgp.AppendUint64(o, z.First)
-	o = msgp.AppendUint64(o, z.Next)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Sighting) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Pattern")
-		return
-	}
-	z.First, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Next")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Sighting) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3574,7 +3490,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Letters == nil {
+	if z.Messages == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
@@ -3646,7 +3562,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Sightings == nil {
+	if z.SearchHints == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
@@ -3735,13 +3651,13 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "x"
 			o = append(o, 0xa1, 0x78)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Letters)))
-			for za0002 := range z.Letters {
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
+			for za0002 := range z.Messages {
 				// array header, size 3
 				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Letters[za0002].Shard)
-				o = msgp.AppendUint64(o, z.Letters[za0002].Space)
-				o = msgp.AppendBytes(o, z.Letters[za0002].Parcel)
+				o = msgp.AppendUint32(o, z.Messages[za0002].Shard)
+				o = msgp.AppendUint64(o, z.Messages[za0002].Space)
+				o = msgp.AppendBytes(o, z.Messages[za0002].Parcel)
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
@@ -3854,11 +3770,11 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "G"
 			o = append(o, 0xa1, 0x47)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Sightings)))
-			for za0005 := range z.Sightings {
-				o, err = z.Sightings[za0005].MarshalMsg(o)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.SearchHints)))
+			for za0005 := range z.SearchHints {
+				o, err = z.SearchHints[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Sightings", za0005)
+					err = msgp.WrapError(err, "SearchHints", za0005)
 					return
 				}
 			}
@@ -3998,38 +3914,38 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Letters")
+				err = msgp.WrapError(err, "Messages")
 				return
 			}
-			if cap(z.Letters) >= int(zb0006) {
-				z.Letters = (z.Letters)[:zb0006]
+			if cap(z.Messages) >= int(zb0006) {
+				z.Messages = (z.Messages)[:zb0006]
 			} else {
-				z.Letters = make([]Letter, zb0006)
+				z.Messages = make([]Message, zb0006)
 			}
-			for za0002 := range z.Letters {
+			for za0002 := range z.Messages {
 				var zb0007 uint32
 				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Letters", za0002)
+					err = msgp.WrapError(err, "Messages", za0002)
 					return
 				}
 				if zb0007 != 3 {
 					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
 					return
 				}
-				z.Letters[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Messages[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Letters", za0002, "Shard")
+					err = msgp.WrapError(err, "Messages", za0002, "Shard")
 					return
 				}
-				z.Letters[za0002].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Messages[za0002].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Letters", za0002, "Space")
+					err = msgp.WrapError(err, "Messages", za0002, "Space")
 					return
 				}
-				z.Letters[za0002].Parcel, bts, err = msgp.ReadBytesZC(bts)
+				z.Messages[za0002].Parcel, bts, err = msgp.ReadBytesZC(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Letters", za0002, "Parcel")
+					err = msgp.WrapError(err, "Messages", za0002, "Parcel")
 					return
 				}
 			}
@@ -4187,18 +4103,18 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Sightings")
+				err = msgp.WrapError(err, "SearchHints")
 				return
 			}
-			if cap(z.Sightings) >= int(zb0010) {
-				z.Sightings = (z.Sightings)[:zb0010]
+			if cap(z.SearchHints) >= int(zb0010) {
+				z.SearchHints = (z.SearchHints)[:zb0010]
 			} else {
-				z.Sightings = make([]Sighting, zb0010)
+				z.SearchHints = make([]SearchHint, zb0010)
 			}
-			for za0005 := range z.Sightings {
-				bts, err = z.Sightings[za0005].UnmarshalMsg(bts)
+			for za0005 := range z.SearchHints {
+				bts, err = z.SearchHints[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Sightings", za0005)
+					err = msgp.WrapError(err, "SearchHints", za0005)
 					return
 				}
 			}
@@ -4221,8 +4137,8 @@ func (z *v1) Msgsize() (s int) {
 		s += z.Parcels[za0001].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize
-	for za0002 := range z.Letters {
-		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Letters[za0002].Parcel)
+	for za0002 := range z.Messages {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Messages[za0002].Parcel)
 	}
 	s += 2
 	if z.Lease == nil {
@@ -4237,8 +4153,8 @@ func (z *v1) Msgsize() (s int) {
 		s += z.Pick.Msgsize()
 	}
 	s += 2 + msgp.BoolSize + 2 + msgp.ArrayHeaderSize
-	for za0005 := range z.Sightings {
-		s += z.Sightings[za0005].Msgsize()
+	for za0005 := range z.SearchHints {
+		s += z.SearchHints[za0005].Msgsize()
 	}
 	return
 }

@@ -1,6 +1,6 @@
 package command
 
-//msgp:tuple Decision Pick Sighting Span
+//msgp:tuple Decision Pick SearchHint Span
 //msgp:ignore Logged
 
 // Logged is a command as a log entry holds it.
@@ -13,14 +13,14 @@ type Logged struct {
 type Decision struct {
 	Pick *Pick
 	// DiskFull refuses the requests that would store something.
-	DiskFull  bool
-	Sightings []Sighting
+	DiskFull    bool
+	SearchHints []SearchHint
 	// Deferred is how many of a Settle's last requests stay undecided, because the Pick has no
 	// job for them although one may be free.
 	Deferred uint32
 }
 
-func (d *Decision) isEmpty() bool { return d.Pick == nil && !d.DiskFull && len(d.Sightings) == 0 }
+func (d *Decision) isEmpty() bool { return d.Pick == nil && !d.DiskFull && len(d.SearchHints) == 0 }
 
 // Pick names the tuples that the leader found for a Take, Settle or Update. If all of them are gone
 // when it is applied, the first match at or after From is taken instead.
@@ -34,10 +34,10 @@ type Pick struct {
 	Secret uint64
 }
 
-// Sighting is what the leader saw of the matches of an update in a Settle or Deliver: before
+// SearchHint is what the leader saw of the matches of an update in a Settle or Deliver: before
 // number Next there is only First, or none if that is 0. Tuples never change, so this stays
 // true, and only shortens the search.
-type Sighting struct {
+type SearchHint struct {
 	Space       uint64
 	Pattern     []byte `msg:",zerocopy"`
 	First, Next uint64

@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-//msgp:tuple Parcel Letter Run
+//msgp:tuple Parcel Message Run
 
 // Parcel is the tuples and updates of one request that belong on one shard.
 type Parcel struct {
@@ -11,8 +11,8 @@ type Parcel struct {
 	Updates []wire.Update
 }
 
-// Letter is an encoded Parcel for another shard. Only that shard opens it.
-type Letter struct {
+// Message is an encoded Parcel for another shard. Only that shard opens it.
+type Message struct {
 	Shard  uint32
 	Space  uint64
 	Parcel []byte `msg:",zerocopy"`
@@ -43,8 +43,8 @@ func WriteBytes(c Command) (size int) {
 		for i := range c.Parcels {
 			size += c.Parcels[i].tupleBytes()
 		}
-		for i := range c.Letters {
-			size += c.Letters[i].Size()
+		for i := range c.Messages {
+			size += c.Messages[i].Size()
 		}
 	}
 	return size

@@ -12,14 +12,14 @@ func oneOfEachInVersion1() []Command {
 	request := Request{1, 2, 3, 4, 5, 6, "name", 7}
 	query, bytes := Query{8, wire.Parked, []byte{9}}, []byte{10, 11}
 	update := wire.Update{Kind: wire.Add, Pattern: bytes, Field: 1, Operand: bytes}
-	parcel, letters := Parcel{12, []Run{{13, bytes}}, []wire.Update{update}}, []Letter{{14, 15, bytes}}
+	parcel, messages := Parcel{12, []Run{{13, bytes}}, []wire.Update{update}}, []Message{{14, 15, bytes}}
 	finish := SettleOne(request, wire.EndFinish, 16, "")
-	finish.Parcels, finish.Letters, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Parcel{parcel}, letters, bytes, 17, true
+	finish.Parcels, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Parcel{parcel}, messages, bytes, 17, true
 	finish.Requests[0].Max = 1
 	return []Command{
 		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20},
 		&Update{request, update}, finish, SettleOne(request, wire.EndRelease, 21, ""), SettleOne(request, wire.EndFail, 22, "why"),
-		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, Cancelled}, &Deliver{25, 26, letters},
+		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, Cancelled}, &Deliver{25, 26, messages},
 		&Delivered{27, 28}, &Expire{Charged: []uint64{29}}, &Keep{request}, &Forget{30}, &Drop{31}, &Mark{query, 32},
 		&Acknowledge{request}, &Index{33, wire.Parked, bytes, 34}, &Version{2},
 		&Read{query, Probe, false}, &Watch{query, true, false}, &Watch{query, false, true}, &Recheck{35, 36}, &Reserve{query},
@@ -28,7 +28,7 @@ func oneOfEachInVersion1() []Command {
 }
 
 func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
-	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6}, DiskFull: true, Sightings: []Sighting{{7, []byte{8}, 9, 10}}}
+	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10}}}
 	for _, c := range oneOfEachInVersion1() {
 		for _, version := range []uint32{wire.Version1, wire.Version2} {
 			call := Append(nil, c, version)
@@ -44,7 +44,8 @@ func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
 			rest, err = new(Decoder).Next(&logged, AppendLogged(nil, &Logged{c, decision}, call, version))
 			require.NoError(t, err)
 			require.Empty(t, rest)
-			require.Equal(t, Logged{decoded, decision}, logged)
+			require.Equal(t, Append(nil, c, wire.Version2), Append(nil, logged.Command, wire.Version2))
+			require.Equal(t, decision, logged.Decision)
 		}
 	}
 }

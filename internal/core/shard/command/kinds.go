@@ -54,7 +54,7 @@ var makers = [128]func() Command{
 	KindAcknowledge: func() Command { return new(Acknowledge) },
 	KindIndex:       func() Command { return new(Index) },
 	KindVersion:     func() Command { return new(Version) },
-	KindSettle:      func() Command { return new(Settle) },
+	KindSettle:      func() Command { return newSettle() },
 	KindRead:        func() Command { return new(Read) },
 	KindWatch:       func() Command { return new(Watch) },
 	KindRecheck:     func() Command { return new(Recheck) },

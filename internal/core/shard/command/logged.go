@@ -55,14 +55,14 @@ type Advance struct {
 	Ending Status
 }
 
-// Deliver stores letters from the outbox of shard From. They are numbered from First.
+// Deliver stores messages from the outbox of shard From. They are numbered from First.
 type Deliver struct {
-	From    uint32
-	First   uint64
-	Letters []Letter
+	From     uint32
+	First    uint64
+	Messages []Message
 }
 
-// Delivered drops the letters up to number Through from the outbox for shard To.
+// Delivered drops the messages up to number Through from the outbox for shard To.
 type Delivered struct {
 	To      uint32
 	Through uint64

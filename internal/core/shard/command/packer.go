@@ -17,6 +17,7 @@ type Packer struct {
 	settle  *Settle
 	shard   uint32
 	parcels []packing
+	shares  []byte
 	// open finds the parcel that a shard's next effects join.
 	open      map[uint32]int
 	fields    []tuple.Field
@@ -26,7 +27,7 @@ type Packer struct {
 // packing is a parcel that is being filled.
 type packing struct {
 	Parcel
-	// index is the parcel's place in the Settle's Parcels or Letters.
+	// index is the parcel's place in the Settle's Parcels or Messages.
 	index uint32
 	// tuples holds the runs end to end, and last is the signature of the last run.
 	tuples []byte
@@ -37,8 +38,9 @@ type packing struct {
 
 // Begin starts a Settle for a shard, with room for about this many groups.
 func (p *Packer) Begin(shard uint32, groups int) {
-	p.settle = &Settle{Groups: make([]Group, 0, groups), Claims: make([]uint64, 0, groups), Shares: make([]Share, 0, groups)}
-	p.shard, p.parcels = shard, p.parcels[:0]
+	c := newSettle()
+	c.Groups, c.Claims = slices.Grow(c.Groups, groups), slices.Grow(c.Claims, groups)
+	p.settle, p.shard, p.parcels, p.shares = c, shard, p.parcels[:0], p.shares[:0]
 	if p.open == nil {
 		p.open = map[uint32]int{}
 	}
@@ -47,6 +49,9 @@ func (p *Packer) Begin(shard uint32, groups int) {
 
 // AddRequest starts a request that claims up to `next` jobs. For whole, see Settlement.
 func (p *Packer) AddRequest(r Request, next uint32, whole bool) {
+	if len(p.settle.Requests) == 1 { // several requests have one group each
+		p.settle.Requests = slices.Grow(p.settle.Requests, cap(p.settle.Groups))
+	}
 	p.settle.Requests = append(p.settle.Requests, Settlement{Request: r, Max: next, Whole: whole})
 }
 
@@ -64,7 +69,7 @@ func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, ef
 		for u := range own.Updates {
 			joint.addUpdate(&own.Updates[u], p.signatureOf(own.Updates[u].Initial))
 		}
-		c.Shares = append(c.Shares, share)
+		p.shares = share.append(p.shares)
 	}
 	c.Groups, c.Claims = append(c.Groups, Group{ending, uint32(len(claims)), reason}), append(c.Claims, claims...)
 	c.Requests[len(c.Requests)-1].Groups++
@@ -79,13 +84,13 @@ func (p *Packer) Settle() *Settle {
 			c.Parcels[joint.index] = Parcel{joint.Shard, layRuns(slices.Clone(joint.Runs), bytes.Clone(joint.tuples)), slices.Clone(joint.Updates)}
 		} else {
 			layRuns(joint.Runs, joint.tuples)
-			c.Letters[joint.index] = Seal(c.Space(), &joint.Parcel)
+			c.Messages[joint.index] = Seal(c.Space(), &joint.Parcel)
 		}
 		clear(joint.Runs)
 		clear(joint.Updates)
 	}
-	if len(c.Groups) == 1 {
-		c.Shares = nil
+	if len(c.Groups) > 1 {
+		c.Shares = bytes.Clone(p.shares)
 	}
 	p.settle = nil
 	return c
@@ -104,7 +109,7 @@ func (p *Packer) parcelFor(own *Parcel) *packing {
 	if own.Shard == p.shard {
 		joint.index, c.Parcels = uint32(len(c.Parcels)), append(c.Parcels, Parcel{})
 	} else {
-		joint.index, c.Letters = uint32(len(c.Letters)), append(c.Letters, Letter{})
+		joint.index, c.Messages = uint32(len(c.Messages)), append(c.Messages, Message{})
 	}
 	return joint
 }

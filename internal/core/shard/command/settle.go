@@ -1,8 +1,13 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
+import (
+	"encoding/binary"
 
-//msgp:tuple Settle Settlement Group Share
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//msgp:tuple Settle Settlement Group
+//msgp:ignore Share settleMemory
 
 // Settle ends claims, stores the effects of those that finish, and claims the next jobs. It
 // holds one request with any groups, or several requests that are each Whole. A Packer builds it.
@@ -14,11 +19,11 @@ type Settle struct {
 	Requests []Settlement
 	Groups   []Group
 	Claims   []uint64
-	// Parcels are the effects on this shard, and Letters those on others.
-	Parcels []Parcel
-	Letters []Letter
-	// Shares say whose the effects are, in the order of the groups. A lone group needs none.
-	Shares []Share
+	// Parcels are the effects on this shard, and Messages those on others.
+	Parcels  []Parcel
+	Messages []Message
+	// Shares are encoded, since they are read only when a group is refused. See EachShare.
+	Shares []byte `msg:",zerocopy"`
 	// The next jobs match Pattern, and are claimed under Lease.
 	Pattern []byte `msg:",zerocopy"`
 	Lease   wire.Lease
@@ -52,26 +57,63 @@ type Group struct {
 // Share gives a group the next tuples and updates of one parcel.
 type Share struct {
 	Group uint32
-	// Parcel is an index in the Settle's Parcels if Local is set, and in its Letters if not.
+	// Parcel is an index in the Settle's Parcels if Local is set, and in its Messages if not.
 	Parcel          uint32
 	Local           bool
 	Tuples, Updates uint32
 }
 
+// append encodes a share as four varints.
+func (s Share) append(dst []byte) []byte {
+	place := s.Parcel << 1
+	if s.Local {
+		place |= 1
+	}
+	for _, n := range [...]uint32{s.Group, place, s.Tuples, s.Updates} {
+		dst = binary.AppendUvarint(dst, uint64(n))
+	}
+	return dst
+}
+
+// EachShare yields whose the effects are, in the order of the groups. A lone group has them all, and no share.
+func (c *Settle) EachShare(yield func(Share) bool) {
+	for rest := c.Shares; len(rest) > 0; {
+		var numbers [4]uint32
+		for i := range numbers {
+			n, size := binary.Uvarint(rest)
+			numbers[i], rest = uint32(n), rest[size:]
+		}
+		if !yield(Share{numbers[0], numbers[1] >> 1, numbers[1]&1 != 0, numbers[2], numbers[3]}) {
+			return
+		}
+	}
+}
+
+// settleMemory lets the Settle of one finish make do with one allocation.
+type settleMemory struct {
+	settle   Settle
+	requests [1]Settlement
+	groups   [1]Group
+	claims   [1]uint64
+	messages [1]Message
+}
+
+func newSettle() *Settle {
+	m := new(settleMemory)
+	m.settle = Settle{Requests: m.requests[:0], Groups: m.groups[:0], Claims: m.claims[:0], Messages: m.messages[:0]}
+	return &m.settle
+}
+
 // SettleOne returns the Settle of a request that ends one claim.
 func SettleOne(r Request, ending wire.Ending, claim uint64, reason string) *Settle {
-	one := &struct {
-		Settle
-		requests [1]Settlement
-		groups   [1]Group
-		claims   [1]uint64
-	}{requests: [1]Settlement{{Request: r, Groups: 1, Whole: true}}, groups: [1]Group{{ending, 1, reason}}, claims: [1]uint64{claim}}
-	one.Requests, one.Groups, one.Claims = one.requests[:], one.groups[:], one.claims[:]
-	return &one.Settle
+	c := newSettle()
+	c.Requests = append(c.Requests, Settlement{Request: r, Groups: 1, Whole: true})
+	c.Groups, c.Claims = append(c.Groups, Group{ending, 1, reason}), append(c.Claims, claim)
+	return c
 }
 
 // Space is that of all the requests.
 func (c *Settle) Space() uint64 { return c.Requests[0].Space }
 
 // HasEffects reports whether any group stores or updates a tuple.
-func (c *Settle) HasEffects() bool { return len(c.Parcels)+len(c.Letters) > 0 }
+func (c *Settle) HasEffects() bool { return len(c.Parcels)+len(c.Messages) > 0 }

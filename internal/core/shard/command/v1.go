@@ -39,7 +39,7 @@ type v1 struct {
 
 	Pattern    []byte      `msg:"p,omitempty,zerocopy"`
 	Parcels    []Parcel    `msg:"o,omitempty"`
-	Letters    []Letter    `msg:"x,omitempty"`
+	Messages   []Message   `msg:"x,omitempty"`
 	Lease      *wire.Lease `msg:"L,omitempty"`
 	Max        uint32      `msg:"m,omitempty"`
 	Shard      uint32      `msg:"h,omitempty"`
@@ -57,13 +57,13 @@ type v1 struct {
 	Moved      bool        `msg:"moved,omitempty"`
 
 	// Set by the leader before it logs the command.
-	Pick      *Pick      `msg:"K,omitempty"`
-	DiskFull  bool       `msg:"F,omitempty"`
-	Sightings []Sighting `msg:"G,omitempty"`
+	Pick        *Pick        `msg:"K,omitempty"`
+	DiskFull    bool         `msg:"F,omitempty"`
+	SearchHints []SearchHint `msg:"G,omitempty"`
 }
 
 func (v *v1) translate() (Logged, error) {
-	logged := Logged{v.command(), Decision{Pick: v.Pick, DiskFull: v.DiskFull, Sightings: v.Sightings}}
+	logged := Logged{v.command(), Decision{Pick: v.Pick, DiskFull: v.DiskFull, SearchHints: v.SearchHints}}
 	if logged.Command == nil {
 		return logged, fmt.Errorf("unknown command %d", v.Kind)
 	}
@@ -82,7 +82,7 @@ func (v *v1) command() Command {
 		return &Update{request, v.Parcels[0].Updates[0]}
 	case v1Finish, v1Release, v1Fail:
 		c := SettleOne(request, v1Endings[v.Kind], v.Claim, v.Error)
-		c.Parcels, c.Letters = v.Parcels, v.Letters
+		c.Parcels, c.Messages = v.Parcels, v.Messages
 		if len(v.Pattern) > 0 {
 			c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, v.Pattern, *v.Lease, v.Patience == Once
 		}
@@ -94,7 +94,7 @@ func (v *v1) command() Command {
 	case KindAdvance:
 		return &Advance{request, v.Shard, v.Ending}
 	case KindDeliver:
-		return &Deliver{v.Shard, v.Position, v.Letters}
+		return &Deliver{v.Shard, v.Position, v.Messages}
 	case KindDelivered:
 		return &Delivered{v.Shard, v.Position}
 	case KindExpire:
@@ -143,7 +143,7 @@ func (v *v1) command() Command {
 
 // appendV1 encodes a command that needs no later version.
 func appendV1(dst []byte, command Command, d *Decision) []byte {
-	v := v1{Kind: command.Kind(), Pick: d.Pick, DiskFull: d.DiskFull, Sightings: d.Sightings}
+	v := v1{Kind: command.Kind(), Pick: d.Pick, DiskFull: d.DiskFull, SearchHints: d.SearchHints}
 	if r := RequestOf(command); r != nil {
 		v.setRequest(r)
 	}
@@ -166,7 +166,7 @@ func appendV1(dst []byte, command Command, d *Decision) []byte {
 	case *Advance:
 		v.Shard, v.Ending = c.Shard, c.Ending
 	case *Deliver:
-		v.Shard, v.Position, v.Letters = c.From, c.First, c.Letters
+		v.Shard, v.Position, v.Messages = c.From, c.First, c.Messages
 	case *Delivered:
 		v.Shard, v.Position = c.To, c.Through
 	case *Expire:
@@ -208,7 +208,7 @@ func (v *v1) setRequest(r *Request) {
 
 func (v *v1) setSettle(c *Settle) {
 	v.setRequest(&c.Requests[0].Request)
-	v.Kind, v.Claim, v.Error, v.Parcels, v.Letters = v1Kinds[c.Groups[0].Ending], c.Claims[0], c.Groups[0].Error, c.Parcels, c.Letters
+	v.Kind, v.Claim, v.Error, v.Parcels, v.Messages = v1Kinds[c.Groups[0].Ending], c.Claims[0], c.Groups[0].Error, c.Parcels, c.Messages
 	if c.Requests[0].Max > 0 {
 		v.Pattern, v.Lease = c.Pattern, &c.Lease
 	}

@@ -108,8 +108,8 @@ func TestEffectsOnALargeBagAreNotSearchedForAtApply(t *testing.T) {
 		return r.request(settleOne(wire.EndFinish, claim.Outcome.Secret, add(key)))
 	}
 	deliver := func(position uint64, parcel command.Parcel) command.Command {
-		letter := command.Letter{Space: space, Parcel: wire.Append(nil, &parcel)}
-		return &command.Deliver{From: 7, First: position, Letters: []command.Letter{letter}}
+		message := command.Message{Space: space, Parcel: wire.Append(nil, &parcel)}
+		return &command.Deliver{From: 7, First: position, Messages: []command.Message{message}}
 	}
 	const present, absent = deepTuples - 50_000, deepTuples + 1
 	for _, c := range []command.Command{finish(present), finish(present), finish(absent), finish(absent), deliver(1, add(present+1))} {
@@ -117,7 +117,7 @@ func TestEffectsOnALargeBagAreNotSearchedForAtApply(t *testing.T) {
 	}
 	second := r.send(deliver(2, parcels(item{"b", 0, 0})[0]))
 	r.settle()
-	require.EqualValues(t, 2, second.Outcome.Count, "letters stay in order")
+	require.EqualValues(t, 2, second.Outcome.Count, "messages stay in order")
 
 	// A replica that replays this log has no index, and reads only the block of the matches.
 	log := r.log

@@ -31,7 +31,7 @@ const usualEntryBytes = 64 << 10
 const commandBytes = consensus.MaxEntryBytes - usualEntryBytes - 1
 
 // The largest legal command is a finish. It has its effects, the framing of a run for each tuple
-// and of a letter for each shard, and the next job's pattern and signature. This fails to compile
+// and of a message for each shard, and the next job's pattern and signature. This fails to compile
 // if a change of the limits lets that outgrow an entry.
 const _ = uint(commandBytes - limits.RequestBytes - 6*limits.RequestTuples - 64*limits.Shards - 2*limits.TupleBytes - 64<<10)
 
@@ -61,9 +61,9 @@ func (l *leader) propose(c *call) {
 	last := &g.unsent[len(g.unsent)-1]
 	start := len(last.data)
 	last.data = command.AppendLogged(last.data, &c.Logged, c.encoded, version)
-	// Sightings only shorten the replicas' searches, so a command can do without them.
-	for len(last.data)-start > commandBytes && len(c.Sightings) > 0 {
-		c.Sightings = c.Sightings[:len(c.Sightings)/2]
+	// Search hints only shorten the replicas' searches, so a command can do without them.
+	for len(last.data)-start > commandBytes && len(c.SearchHints) > 0 {
+		c.SearchHints = c.SearchHints[:len(c.SearchHints)/2]
 		last.data = command.AppendLogged(last.data[:start], &c.Logged, c.encoded, version)
 	}
 	if size := len(last.data) - start; size > commandBytes {
@@ -99,7 +99,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):
 		return true
 	}
-	return c.isNamed() || len(c.Sightings) > 0 || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
+	return c.isNamed() || len(c.SearchHints) > 0 || c.Kind == command.KindOut && l.store.HasColdBags(c.Space)
 }
 
 // proposeOwn logs a command that no caller waits for.

@@ -26,12 +26,12 @@ func (l *leader) pauseLeases(secrets ...uint64) {
 // pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
 // the job that it has done, nor on the next one, which it has not seen yet.
 func (l *leader) pauseLeasesOfFinishes() {
-	l.leases.delayed = slices.DeleteFunc(l.leases.delayed, func(c *call) bool { return c.scouts == 0 && c.place == nil })
+	l.leases.delayed = slices.DeleteFunc(l.leases.delayed, func(c *call) bool { return c.preSearches == 0 && c.place == nil })
 	for _, c := range l.leases.delayed {
 		l.pauseLeases(c.settle().Claims...)
 	}
-	for _, courier := range l.couriers.active {
-		for _, finish := range courier.finishes {
+	for _, sender := range l.senders.active {
+		for _, finish := range sender.finishes {
 			l.holdNextJobs(finish)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 const farShard = 1
 
-// far is the shard that the rig's letters go to. It stores each letter once, unless it is down.
+// far is the shard that the rig's messages go to. It stores each message once, unless it is down.
 type far struct {
 	down bool
 	// discards is for benchmarks.
@@ -34,7 +34,7 @@ func (f *far) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]
 		return nil, err
 	}
 	delivery := c.(*command.Deliver)
-	for i := range delivery.Letters {
+	for i := range delivery.Messages {
 		if f.down || delivery.First+uint64(i) != f.received+1 {
 			continue
 		}
@@ -42,7 +42,7 @@ func (f *far) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]
 		if f.discards {
 			continue
 		}
-		parcel, err := new(command.Opener).Open(&delivery.Letters[i])
+		parcel, err := new(command.Opener).Open(&delivery.Messages[i])
 		if err != nil {
 			return nil, err
 		}

@@ -24,7 +24,7 @@ func (c *call) requestID() requestID {
 	return requestID{client: r.Client, slot: r.Slot}
 }
 
-// mayHaveTwin leaves out a Settle, which never blocks, and whose answer must wait for its letters.
+// mayHaveTwin leaves out a Settle, which never blocks, and whose answer must wait for its messages.
 func (c *call) mayHaveTwin() bool { return c.Kind == command.KindTake || c.Kind == command.KindUpdate }
 
 func (l *leader) rememberTwin(c *call) {

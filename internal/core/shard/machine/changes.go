@@ -7,12 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Slots, claims and letters change with every job, so they live in memory and reach the store only
+// Slots, claims and messages change with every job, so they live in memory and reach the store only
 // if they last until a checkpoint. Save holds the loop just long enough to collect pointers to them,
 // and the checkpoint encodes them later. So a slot record that has been through a Save never changes:
 // a new one takes its place.
 
-// changes is what has happened to the slots, claims and letters since the last Save.
+// changes is what has happened to the slots, claims and messages since the last Save.
 type changes struct {
 	// slots are the new records, among them those that have been forgotten again.
 	slots []*slotRecord
@@ -28,11 +28,11 @@ type changes struct {
 // batch is what one checkpoint writes.
 type batch struct {
 	// whole says that the batch is the entire state, and not just what has changed.
-	whole   bool
-	ended   endedRecords
-	slots   []*slotRecord
-	claims  []capturedClaim
-	letters []numberedLetter
+	whole    bool
+	ended    endedRecords
+	slots    []*slotRecord
+	claims   []capturedClaim
+	messages []numberedMessage
 }
 
 // capturedClaim has a copy of the one thing that may change in a claim's record.
@@ -41,17 +41,17 @@ type capturedClaim struct {
 	alone bool
 }
 
-type numberedLetter struct {
-	postedLetter
+type numberedMessage struct {
+	postedMessage
 	position uint64
 }
 
 // recordOverhead is about the size of a stored record without its tuples.
 const recordOverhead = 64
 
-func (r *slotRecord) weight() int   { return recordOverhead + len(r.Outcome.Tuples) }
-func (c *Claim) weight() int        { return recordOverhead + len(c.Tuple) }
-func (p *postedLetter) weight() int { return recordOverhead + len(p.Letter.Parcel) + len(p.Jobs) }
+func (r *slotRecord) weight() int    { return recordOverhead + len(r.Outcome.Tuples) }
+func (c *Claim) weight() int         { return recordOverhead + len(c.Tuple) }
+func (p *postedMessage) weight() int { return recordOverhead + len(p.Message.Parcel) + len(p.Jobs) }
 
 // newSlotRecord returns an unsaved record for a slot, in the place of saved, which may be nil.
 func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
@@ -84,11 +84,11 @@ func (m *Machine) unsave(claim *Claim) {
 	}
 }
 
-// noteLetterDropped is for a letter that has been saved. The ledger says which letters of a pack have been dropped.
-func (m *Machine) noteLetterDropped(letter numberedLetter) {
-	m.changes.obsoleteBytes += letter.weight()
+// noteMessageDropped is for a message that has been saved. The ledger says which messages of a pack have been dropped.
+func (m *Machine) noteMessageDropped(message numberedMessage) {
+	m.changes.obsoleteBytes += message.weight()
 	if m.changes.singles {
-		m.store.Delete(noSpace, letter.key())
+		m.store.Delete(noSpace, message.key())
 	}
 }
 
@@ -131,12 +131,12 @@ func (m *Machine) collectBatch(whole bool) *batch {
 		}
 	}
 	for _, box := range m.outboxes {
-		for i, letter := range box.letters {
+		for i, message := range box.messages {
 			if position := box.delivered + 1 + uint64(i); whole || position > box.saved {
-				b.letters = append(b.letters, numberedLetter{letter, position})
+				b.messages = append(b.messages, numberedMessage{message, position})
 			}
 		}
-		box.saved = box.delivered + uint64(len(box.letters))
+		box.saved = box.delivered + uint64(len(box.messages))
 	}
 	return b
 }
@@ -151,8 +151,8 @@ func (b *batch) sort() {
 		return cmp.Or(cmp.Compare(x.Client, y.Client), cmp.Compare(x.Slot, y.Slot))
 	})
 	slices.SortFunc(b.claims, func(x, y capturedClaim) int { return cmp.Compare(x.claim.Secret(), y.claim.Secret()) })
-	slices.SortFunc(b.letters, func(x, y numberedLetter) int {
-		return cmp.Or(cmp.Compare(x.Letter.Shard, y.Letter.Shard), cmp.Compare(x.position, y.position))
+	slices.SortFunc(b.messages, func(x, y numberedMessage) int {
+		return cmp.Or(cmp.Compare(x.Message.Shard, y.Message.Shard), cmp.Compare(x.position, y.position))
 	})
 }
 

@@ -106,7 +106,7 @@ func (r *savingRig) claim(client, count uint64, size int) {
 
 func (r *savingRig) postTo(job []byte, shards ...uint32) {
 	for _, shard := range shards {
-		r.posted(r.post(command.Letter{Shard: shard, Space: 1, Parcel: r.newJob(0)})).Jobs = job
+		r.posted(r.post(command.Message{Shard: shard, Space: 1, Parcel: r.newJob(0)})).Jobs = job
 	}
 }
 
@@ -136,7 +136,7 @@ func (r *savingRig) change(random *rand.Rand) {
 	}
 }
 
-// state describes every slot, claim and letter.
+// state describes every slot, claim and message.
 func (r *savingRig) state() (lines []string) {
 	for record := range r.slots.values() {
 		lines = append(lines, string(wire.Append(nil, record)))
@@ -145,8 +145,8 @@ func (r *savingRig) state() (lines []string) {
 		lines = append(lines, string(wire.Append(nil, new(capturedClaim{claim, claim.alone}.record()))))
 	}
 	for shard, box := range r.outboxes {
-		for i := range box.letters {
-			lines = append(lines, fmt.Sprint(shard, box.delivered+uint64(i))+string(wire.Append(nil, &box.letters[i])))
+		for i := range box.messages {
+			lines = append(lines, fmt.Sprint(shard, box.delivered+uint64(i))+string(wire.Append(nil, &box.messages[i])))
 		}
 	}
 	slices.Sort(lines)
@@ -194,7 +194,7 @@ func TestARestartFindsTheStateAsItWasAtTheLastCheckpoint(t *testing.T) {
 func (r *savingRig) requireLayout() {
 	absent := []string{packPrefix}
 	if r.Version() >= wire.Version2 {
-		absent = []string{slotPrefix, claimPrefix, letterPrefix}
+		absent = []string{slotPrefix, claimPrefix, messagePrefix}
 	}
 	for _, prefix := range absent {
 		sizes, _ := r.stored(prefix)
@@ -226,7 +226,7 @@ func TestACheckpointAddsOnlyWhatChangedUntilHalfIsObsolete(t *testing.T) {
 	require.Less(t, total, 3000, slices.Collect(maps.Keys(after)))
 }
 
-func TestTheLettersOfOneFinishStoreItsJobOnce(t *testing.T) {
+func TestTheMessagesOfOneFinishStoreItsJobOnce(t *testing.T) {
 	r := newSavingRig(t, wire.Version2)
 	const jobBytes = 500_000
 	r.postTo(r.newJob(jobBytes), 1, 2, 3, 4, 5)

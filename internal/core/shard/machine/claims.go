@@ -66,8 +66,8 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 		return true
 	}
 	for _, box := range m.outboxes {
-		for i := range box.letters {
-			if posted := &box.letters[i]; posted.Letter.Space == space && posted.hasJob(pattern) {
+		for i := range box.messages {
+			if posted := &box.messages[i]; posted.Message.Space == space && posted.hasJob(pattern) {
 				return true
 			}
 		}

@@ -69,7 +69,7 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 		}
 	}
 	needName(command.RequestOf(logged.Command))
-	for _, seen := range logged.Sightings {
+	for _, seen := range logged.SearchHints {
 		if seen.First != 0 {
 			needs.Tuples(m.target(seen.Space, seen.Pattern).bag, seen.First, seen.First+1)
 		}

@@ -35,10 +35,10 @@ type Machine struct {
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
 	// lastBag saves making the same key again, and prefetched keeps prefetch's reads alive.
-	lastBag    store.BagKey
-	prefetched uint64
-	unbeaten   unbeaten
-	sightings  sightings
+	lastBag     store.BagKey
+	prefetched  uint64
+	unbeaten    unbeaten
+	searchHints searchHints
 	// comebacks are those of the latest haul.
 	comebacks []comeback
 	settling  settling
@@ -109,7 +109,7 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		panic("machine: the log holds a command ahead of its version")
 	}
 	outcome.Status = command.Done
-	m.sightings = indexSightings(logged.Sightings)
+	m.searchHints = indexHints(logged.SearchHints)
 	switch c := logged.Command.(type) {
 	case *command.Settle:
 		if len(c.Requests) > 1 {

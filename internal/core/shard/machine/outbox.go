@@ -10,14 +10,14 @@ import (
 
 // A finish's effects on other shards happen exactly once because they enter an
 // outbox in the finish's own entry, numbered per pair of shards. The receiver stores
-// only the next number, and the sender drops a letter only after it has arrived.
+// only the next number, and the sender drops a message only after it has arrived.
 
 type outbox struct {
-	// delivered is the number of the last letter dropped. letters follow it.
+	// delivered is the number of the last message dropped. messages follow it.
 	delivered uint64
-	// saved is the number of the last letter in the store.
-	saved   uint64
-	letters []postedLetter
+	// saved is the number of the last message in the store.
+	saved    uint64
+	messages []postedMessage
 }
 
 func (m *Machine) outbox(shard uint32) *outbox {
@@ -29,27 +29,27 @@ func (m *Machine) outbox(shard uint32) *outbox {
 	return box
 }
 
-func (m *Machine) post(letter command.Letter) command.Receipt {
-	box := m.outbox(letter.Shard)
-	box.letters = append(box.letters, postedLetter{Letter: letter})
-	return command.Receipt{Shard: letter.Shard, Position: box.delivered + uint64(len(box.letters))}
+func (m *Machine) post(message command.Message) command.Receipt {
+	box := m.outbox(message.Shard)
+	box.messages = append(box.messages, postedMessage{Message: message})
+	return command.Receipt{Shard: message.Shard, Position: box.delivered + uint64(len(box.messages))}
 }
 
-func (m *Machine) posted(receipt command.Receipt) *postedLetter {
+func (m *Machine) posted(receipt command.Receipt) *postedMessage {
 	box := m.outboxes[receipt.Shard]
-	return &box.letters[receipt.Position-box.delivered-1]
+	return &box.messages[receipt.Position-box.delivered-1]
 }
 
-// deliver returns the number of the last letter stored from c's sender.
+// deliver returns the number of the last message stored from c's sender.
 func (m *Machine) deliver(c *command.Deliver) uint64 {
 	received := m.ledger.received[c.From]
-	for i := range c.Letters {
+	for i := range c.Messages {
 		if c.First+uint64(i) != received+1 {
 			continue
 		}
 		received++
-		if letter := &c.Letters[i]; !m.Dropped(letter.Space) {
-			m.storeParcel(letter.Space, wire.Waiting, m.open(letter))
+		if message := &c.Messages[i]; !m.Dropped(message.Space) {
+			m.storeParcel(message.Space, wire.Waiting, m.open(message))
 		}
 	}
 	m.ledger.received[c.From] = received
@@ -57,8 +57,8 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 }
 
 // open returns a parcel that is valid until the next call.
-func (m *Machine) open(letter *command.Letter) *command.Parcel {
-	parcel, err := m.opener.Open(letter)
+func (m *Machine) open(message *command.Message) *command.Parcel {
+	parcel, err := m.opener.Open(message)
 	mustDecode(err)
 	return parcel
 }
@@ -69,38 +69,38 @@ func (m *Machine) trimOutbox(shard uint32, through uint64) {
 		return
 	}
 	for position := box.delivered + 1; position <= min(through, box.saved); position++ {
-		m.noteLetterDropped(numberedLetter{box.letters[position-box.delivered-1], position})
+		m.noteMessageDropped(numberedMessage{box.messages[position-box.delivered-1], position})
 	}
-	box.letters, box.delivered = slices.Delete(box.letters, 0, int(through-box.delivered)), through
+	box.messages, box.delivered = slices.Delete(box.messages, 0, int(through-box.delivered)), through
 }
 
-// Destinations returns, in order, the shards that letters were ever posted to.
+// Destinations returns, in order, the shards that messages were ever posted to.
 func (m *Machine) Destinations() []uint32 { return slices.Sorted(maps.Keys(m.outboxes)) }
 
-// Outbox returns the numbers of the last letter dropped and the last one posted
+// Outbox returns the numbers of the last message dropped and the last one posted
 // for a shard.
 func (m *Machine) Outbox(shard uint32) (delivered, posted uint64) {
 	box := m.outboxes[shard]
 	if box == nil {
 		return 0, 0
 	}
-	return box.delivered, box.delivered + uint64(len(box.letters))
+	return box.delivered, box.delivered + uint64(len(box.messages))
 }
 
-// Letters returns the letters for a shard after number `after`, up to about maxBytes.
-func (m *Machine) Letters(shard uint32, after uint64, maxBytes int) []command.Letter {
+// Messages returns the messages for a shard after number `after`, up to about maxBytes.
+func (m *Machine) Messages(shard uint32, after uint64, maxBytes int) []command.Message {
 	box := m.outboxes[shard]
-	unsent := box.letters[after-box.delivered:]
+	unsent := box.messages[after-box.delivered:]
 	count := 0
 	for count < len(unsent) {
-		if maxBytes -= unsent[count].Letter.Size(); maxBytes < 0 && count > 0 {
+		if maxBytes -= unsent[count].Message.Size(); maxBytes < 0 && count > 0 {
 			break
 		}
 		count++
 	}
-	letters := make([]command.Letter, count)
-	for i := range letters {
-		letters[i] = unsent[i].Letter
+	messages := make([]command.Message, count)
+	for i := range messages {
+		messages[i] = unsent[i].Message
 	}
-	return letters
+	return messages
 }

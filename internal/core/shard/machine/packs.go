@@ -10,17 +10,17 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// From cluster version 2 on, slots, claims and letters are stored in packs: large records with the
+// From cluster version 2 on, slots, claims and messages are stored in packs: large records with the
 // numbers from zero up. Each checkpoint adds packs with what has changed, or replaces them all with
 // the whole state. Read in order, they give the state of the last checkpoint.
 //
 // A pack is entries laid end to end. An entry is one byte for its kind, and a MessagePack value.
 const (
-	endedEntry  = 1 // endedRecords
-	slotEntry   = 2 // a slotRecord, which replaces any earlier one of its slot
-	claimEntry  = 3 // a claimRecord, for one claim or several
-	jobsEntry   = 4 // the jobs of some later letters, as bytes
-	letterEntry = 5 // a packedLetter
+	endedEntry   = 1 // endedRecords
+	slotEntry    = 2 // a slotRecord, which replaces any earlier one of its slot
+	claimEntry   = 3 // a claimRecord, for one claim or several
+	jobsEntry    = 4 // the jobs of some later messages, as bytes
+	messageEntry = 5 // a packedMessage
 )
 
 // A pack ends with the entry that takes it to packBytes.
@@ -29,7 +29,7 @@ var packBytes = threshold.Of(128<<10, 256)
 // packs describes what the store holds.
 type packs struct {
 	count uint64
-	// weight is the sum over every slot record, claim and letter in them.
+	// weight is the sum over every slot record, claim and message in them.
 	weight int
 }
 
@@ -53,7 +53,7 @@ func (p *packs) write(b *batch, put putFunc) {
 		w.add(slotEntry, record, record.weight())
 	}
 	w.addClaims(b.claims)
-	w.addLetters(b.letters)
+	w.addMessages(b.messages)
 	w.endPack()
 	for number := p.count; number < earlier; number++ {
 		put(numberedKey(packPrefix, number), nil)
@@ -74,25 +74,25 @@ func (w *packWriter) addClaims(claims []capturedClaim) {
 	}
 }
 
-// addLetters stores the jobs of one finish once, however many letters it posted.
-func (w *packWriter) addLetters(letters []numberedLetter) {
+// addMessages stores the jobs of one finish once, however many messages it posted.
+func (w *packWriter) addMessages(messages []numberedMessage) {
 	type identity struct {
 		start *byte
 		size  int
 	}
 	stored := map[identity]int{} // how many jobs entries came before each
-	for i := range letters {
-		letter := &letters[i]
-		packed := packedLetter{Letter: letter.Letter, Position: letter.position, Bags: letter.Bags}
-		if len(letter.Jobs) > 0 {
-			jobs := identity{&letter.Jobs[0], len(letter.Jobs)}
+	for i := range messages {
+		message := &messages[i]
+		packed := packedMessage{Message: message.Message, Position: message.position, Bags: message.Bags}
+		if len(message.Jobs) > 0 {
+			jobs := identity{&message.Jobs[0], len(message.Jobs)}
 			if _, known := stored[jobs]; !known {
 				stored[jobs] = len(stored)
-				w.pack = msgp.AppendBytes(append(w.pack, jobsEntry), letter.Jobs)
+				w.pack = msgp.AppendBytes(append(w.pack, jobsEntry), message.Jobs)
 			}
 			packed.JobsBack = len(stored) - stored[jobs]
 		}
-		w.add(letterEntry, &packed, letter.weight())
+		w.add(messageEntry, &packed, message.weight())
 	}
 }
 
@@ -159,8 +159,8 @@ func (r *packReader) loadEntry() (weight int) {
 		mustDecode(err)
 		r.jobs, r.rest = append(r.jobs, slices.Clip(jobs)), rest
 		return 0
-	case letterEntry:
-		return r.loadPackedLetter()
+	case messageEntry:
+		return r.loadPackedMessage()
 	default:
 		panic("machine: a pack holds an entry of an unknown kind")
 	}
@@ -186,15 +186,15 @@ func (r *packReader) unloadClaim(secret uint64) {
 	}
 }
 
-func (r *packReader) loadPackedLetter() (weight int) {
-	var packed packedLetter
+func (r *packReader) loadPackedMessage() (weight int) {
+	var packed packedMessage
 	r.decode(&packed)
-	posted := postedLetter{Letter: packed.Letter, Bags: packed.Bags}
+	posted := postedMessage{Message: packed.Message, Bags: packed.Bags}
 	if packed.JobsBack > 0 {
 		posted.Jobs = r.jobs[len(r.jobs)-packed.JobsBack]
 	}
-	if packed.Position > r.outbox(posted.Letter.Shard).delivered {
-		r.loadLetter(posted)
+	if packed.Position > r.outbox(posted.Message.Shard).delivered {
+		r.loadMessage(posted)
 	} else {
 		r.changes.obsoleteBytes += posted.weight()
 	}

@@ -14,15 +14,15 @@ import (
 
 // Record keys. Names, homes and notes belong to their space and go when it is dropped.
 const (
-	noSpace      = 0
-	ledgerKey    = "L"
-	slotPrefix   = "s"
-	claimPrefix  = "c"
-	letterPrefix = "p"
-	packPrefix   = "w"
-	namePrefix   = "n"
-	homePrefix   = "h"
-	notePrefix   = "f"
+	noSpace       = 0
+	ledgerKey     = "L"
+	slotPrefix    = "s"
+	claimPrefix   = "c"
+	messagePrefix = "p"
+	packPrefix    = "w"
+	namePrefix    = "n"
+	homePrefix    = "h"
+	notePrefix    = "f"
 )
 
 // ledger is the state that is small enough to save whole.
@@ -80,11 +80,11 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 	return weight
 }
 
-// loadLetter takes the letters of each outbox in their order.
-func (m *Machine) loadLetter(posted postedLetter) {
-	box := m.outbox(posted.Letter.Shard)
-	box.letters = append(box.letters, posted)
-	box.saved = box.delivered + uint64(len(box.letters))
+// loadMessage takes the messages of each outbox in their order.
+func (m *Machine) loadMessage(posted postedMessage) {
+	box := m.outbox(posted.Message.Shard)
+	box.messages = append(box.messages, posted)
+	box.saved = box.delivered + uint64(len(box.messages))
 }
 
 func (m *Machine) loadLedger() {

@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedLetter endedRecords slotID
+//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -42,18 +42,18 @@ type claimRecord struct {
 	More int `msg:"m,omitempty"`
 }
 
-// postedLetter is a letter in an outbox, with the jobs whose finishes posted it: their tuples end
+// postedMessage is a message in an outbox, with the jobs whose finishes posted it: their tuples end
 // to end, or if those are too large, the keys of their bags.
-type postedLetter struct {
-	Letter command.Letter `msg:"l"`
-	Jobs   []byte         `msg:"j"`
-	Bags   []string       `msg:"b,omitempty"`
+type postedMessage struct {
+	Message command.Message `msg:"l"`
+	Jobs    []byte          `msg:"j"`
+	Bags    []string        `msg:"b,omitempty"`
 }
 
-// packedLetter is a postedLetter in a pack. Its jobs are in the pack entry of that kind which lies
+// packedMessage is a postedMessage in a pack. Its jobs are in the pack entry of that kind which lies
 // JobsBack such entries before it, or in none if that is zero.
-type packedLetter struct {
-	Letter   command.Letter
+type packedMessage struct {
+	Message  command.Message
 	Position uint64
 	JobsBack int
 	Bags     []string

@@ -951,13 +951,13 @@ func (z noteCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *packedLetter) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *packedMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	o, err = z.Letter.MarshalMsg(o)
+	o, err = z.Message.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Letter")
+		err = msgp.WrapError(err, "Message")
 		return
 	}
 	o = msgp.AppendUint64(o, z.Position)
@@ -970,7 +970,7 @@ func (z *packedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *packedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *packedMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -981,9 +981,9 @@ func (z *packedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
-	bts, err = z.Letter.UnmarshalMsg(bts)
+	bts, err = z.Message.UnmarshalMsg(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Letter")
+		err = msgp.WrapError(err, "Message")
 		return
 	}
 	z.Position, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1019,8 +1019,8 @@ func (z *packedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *packedLetter) Msgsize() (s int) {
-	s = 1 + z.Letter.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+func (z *packedMessage) Msgsize() (s int) {
+	s = 1 + z.Message.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}
@@ -1028,7 +1028,7 @@ func (z *packedLetter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *postedMessage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
 	zb0001Len := uint32(3)
@@ -1045,9 +1045,9 @@ func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 	if zb0001Len != 0 {
 		// string "l"
 		o = append(o, 0xa1, 0x6c)
-		o, err = z.Letter.MarshalMsg(o)
+		o, err = z.Message.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Letter")
+			err = msgp.WrapError(err, "Message")
 			return
 		}
 		// string "j"
@@ -1066,7 +1066,7 @@ func (z *postedLetter) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *postedMessage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var field []byte
 	_ = field
 	var zb0001 uint32
@@ -1084,9 +1084,9 @@ func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		}
 		switch msgp.UnsafeString(field) {
 		case "l":
-			bts, err = z.Letter.UnmarshalMsg(bts)
+			bts, err = z.Message.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Letter")
+				err = msgp.WrapError(err, "Message")
 				return
 			}
 		case "j":
@@ -1127,8 +1127,8 @@ func (z *postedLetter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *postedLetter) Msgsize() (s int) {
-	s = 1 + 2 + z.Letter.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Jobs) + 2 + msgp.ArrayHeaderSize
+func (z *postedMessage) Msgsize() (s int) {
+	s = 1 + 2 + z.Message.Msgsize() + 2 + msgp.BytesPrefixSize + len(z.Jobs) + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}

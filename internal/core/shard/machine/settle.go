@@ -23,7 +23,7 @@ type settling struct {
 	// leftOut has a place for each group, and accepted counts the others.
 	leftOut  []bool
 	accepted int
-	// finished are the claims whose jobs have been finished, and receipts name their letters.
+	// finished are the claims whose jobs have been finished, and receipts name their messages.
 	finished []*Claim
 	receipts []command.Receipt
 	// outcomes and runs have a place for each request.
@@ -75,8 +75,12 @@ func (s *settling) passGroups(r *command.Settlement) {
 }
 
 func (s *settling) hasEffects(r *command.Settlement) bool {
-	owns := func(share command.Share) bool { return s.group <= share.Group && share.Group < s.group+r.Groups }
-	return len(s.Groups) == 1 && s.HasEffects() || slices.ContainsFunc(s.Shares, owns)
+	for share := range s.EachShare {
+		if s.group <= share.Group && share.Group < s.group+r.Groups {
+			return true
+		}
+	}
+	return len(s.Groups) == 1 && s.HasEffects()
 }
 
 func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome {
@@ -98,7 +102,7 @@ func (m *Machine) endGroups(s *settling, r *command.Settlement) command.Outcome 
 		case parked:
 			outcome.ParkedGroups = append(outcome.ParkedGroups, i)
 		case group.Ending == wire.EndFinish:
-			outcome.Receipts = m.postLetters(s)
+			outcome.Receipts = m.postMessages(s)
 		}
 	}
 	return outcome
@@ -127,12 +131,12 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 	return true, parked
 }
 
-// postLetters gives the letters their numbers, once. storeEffects completes them.
-func (m *Machine) postLetters(s *settling) []command.Receipt {
-	if s.receipts == nil && len(s.Letters) > 0 {
-		s.receipts = make([]command.Receipt, len(s.Letters))
-		for i, letter := range s.Letters {
-			s.receipts[i] = m.post(letter)
+// postMessages gives the messages their numbers, once. storeEffects completes them.
+func (m *Machine) postMessages(s *settling) []command.Receipt {
+	if s.receipts == nil && len(s.Messages) > 0 {
+		s.receipts = make([]command.Receipt, len(s.Messages))
+		for i, message := range s.Messages {
+			s.receipts[i] = m.post(message)
 		}
 	}
 	return s.receipts
@@ -159,12 +163,12 @@ func (m *Machine) storeEffects(s *settling) {
 	}
 }
 
-// cutEffects takes the effects of the groups that were left out from the posted letters, and
-// returns the local parcels without them. Such a letter is not compressed again, so that its bytes
+// cutEffects takes the effects of the groups that were left out from the posted messages, and
+// returns the local parcels without them. Such a message is not compressed again, so that its bytes
 // do not depend on a replica's build.
 func (m *Machine) cutEffects(s *settling) []command.Parcel {
-	local, remote := make([][]command.Share, len(s.Parcels)), make([][]command.Share, len(s.Letters))
-	for _, share := range s.Shares {
+	local, remote := make([][]command.Share, len(s.Parcels)), make([][]command.Share, len(s.Messages))
+	for share := range s.EachShare {
 		if share.Local {
 			local[share.Parcel] = append(local[share.Parcel], share)
 		} else {
@@ -173,8 +177,8 @@ func (m *Machine) cutEffects(s *settling) []command.Parcel {
 	}
 	for i, receipt := range s.receipts {
 		if slices.ContainsFunc(remote[i], func(share command.Share) bool { return s.leftOut[share.Group] }) {
-			kept := m.open(&s.Letters[i]).Without(remote[i], s.leftOut)
-			m.posted(receipt).Letter.Parcel = m.encode(&kept)
+			kept := m.open(&s.Messages[i]).Without(remote[i], s.leftOut)
+			m.posted(receipt).Message.Parcel = m.encode(&kept)
 		}
 	}
 	parcels := make([]command.Parcel, len(s.Parcels))
@@ -184,7 +188,7 @@ func (m *Machine) cutEffects(s *settling) []command.Parcel {
 	return parcels
 }
 
-// listedJobBytes bounds the jobs that each letter of a batch carries.
+// listedJobBytes bounds the jobs that each message of a batch carries.
 const listedJobBytes = 64 << 10
 
 // listJobs returns the claims' tuples end to end, or their bags if the tuples are too large for that.
@@ -210,8 +214,8 @@ func listJobs(claims []*Claim) (jobs []byte, bags []string) {
 	return jobs, nil
 }
 
-// hasJob reports whether a match may be among the jobs whose effects the letter holds.
-func (p *postedLetter) hasJob(pattern *tuple.Pattern) bool {
+// hasJob reports whether a match may be among the jobs whose effects the message holds.
+func (p *postedMessage) hasJob(pattern *tuple.Pattern) bool {
 	for rest := p.Jobs; len(rest) > 0; _, rest = tuple.Cut(rest) {
 		if pattern.Matches(rest) {
 			return true

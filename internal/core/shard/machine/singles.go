@@ -6,14 +6,14 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// At cluster version 1, each slot, claim and letter is a single record of the store, as release 0.1 reads it.
+// At cluster version 1, each slot, claim and message is a single record of the store, as release 0.1 reads it.
 
 func (id slotID) key() string {
 	return numberedKey(slotPrefix, id.client) + string(binary.BigEndian.AppendUint32(nil, id.slot))
 }
 
-func (l *numberedLetter) key() string {
-	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(letterPrefix), l.Letter.Shard)), l.position)
+func (l *numberedMessage) key() string {
+	return numberedKey(string(binary.BigEndian.AppendUint32([]byte(messagePrefix), l.Message.Shard)), l.position)
 }
 
 // writeSingles runs off the loop.
@@ -25,8 +25,8 @@ func (b *batch) writeSingles(put putFunc) {
 	for _, c := range b.claims {
 		put(numberedKey(claimPrefix, c.claim.Secret()), wire.Append(nil, new(c.record())))
 	}
-	for i := range b.letters {
-		put(b.letters[i].key(), wire.Append(nil, &b.letters[i].postedLetter))
+	for i := range b.messages {
+		put(b.messages[i].key(), wire.Append(nil, &b.messages[i].postedMessage))
 	}
 }
 
@@ -39,8 +39,8 @@ func (b *batch) deleteSingles(put putFunc) {
 	for _, c := range b.claims {
 		put(numberedKey(claimPrefix, c.claim.Secret()), nil)
 	}
-	for i := range b.letters {
-		put(b.letters[i].key(), nil)
+	for i := range b.messages {
+		put(b.messages[i].key(), nil)
 	}
 }
 
@@ -71,9 +71,9 @@ func (m *Machine) loadSingles() {
 		decode(value, &record)
 		m.loadClaims(&record)
 	})
-	each(letterPrefix, func(_ string, value []byte) {
-		var posted postedLetter
+	each(messagePrefix, func(_ string, value []byte) {
+		var posted postedMessage
 		decode(value, &posted)
-		m.loadLetter(posted)
+		m.loadMessage(posted)
 	})
 }

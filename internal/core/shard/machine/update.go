@@ -91,7 +91,7 @@ func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 		!command.Replaces(u, last.holder) {
 		return
 	}
-	if outcome := m.update(space, u, m.sighted(space, u), clampOverflow); !outcome.Changed {
+	if outcome := m.update(space, u, m.hinted(space, u), clampOverflow); !outcome.Changed {
 		*last = unbeaten{space, *u, outcome.Tuples}
 	}
 }

@@ -20,17 +20,17 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "finish-acknowledged-before-delivery",
-		edits:  []edit{{"internal/core/shard/leader/couriers.go", "c.arrived < finish.receipts[0].Position {", "false {"}},
+		edits:  []edit{{"internal/core/shard/leader/senders.go", "c.arrived < finish.receipts[0].Position {", "false {"}},
 		faults: "", breaks: []verdict.Promise{verdict.Linearizable, verdict.OneResult},
 	},
 	{
 		// The claim stands when the finish is proposed, but a release may be ahead of it in the log.
 		Name: "results-sent-before-the-finish-commits",
 		edits: []edit{{"internal/core/shard/leader/settle.go", "func (l *leader) proposeSettle(c *call) {", `func (l *leader) proposeSettle(c *call) {
-			for s := c.settle(); len(s.Letters) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring; s.Letters = s.Letters[1:] {
-				opened, _ := new(command.Opener).Open(&s.Letters[0])
+			for s := c.settle(); len(s.Messages) > 0 && l.machine.Claim(s.Claims[0]) != nil && !l.timerOf(s.Claims[0]).expiring; s.Messages = s.Messages[1:] {
+				opened, _ := new(command.Opener).Open(&s.Messages[0])
 				request := command.Request{Space: c.Space, Client: l.host.env.Random() | 1, Seq: 1, Stamp: s.Requests[0].Stamp}
-				l.host.links.Call(s.Letters[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
+				l.host.links.Call(s.Messages[0].Shard, &command.Out{Request: request, Parcel: *opened}, func(*command.Answer) {})
 				c.encoded, s.Shares = nil, nil
 			}`}},
 		faults: "", breaks: []verdict.Promise{verdict.OneResult},

@@ -9,7 +9,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "refused-group-posts-its-results",
-		edits: []edit{{"internal/core/shard/machine/settle.go", "m.posted(receipt).Letter.Parcel = m.encode(&kept)", "_, _ = receipt, kept"}},
+		edits: []edit{{"internal/core/shard/machine/settle.go", "m.posted(receipt).Message.Parcel = m.encode(&kept)", "_, _ = receipt, kept"}},
 		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
 	},
 	{
@@ -19,7 +19,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "merged-answer-waits-for-the-first-request-only",
-		edits: []edit{{"internal/core/shard/leader/couriers.go", "for i := range 1 + len(others) {", "for i := range 1 {"}},
+		edits: []edit{{"internal/core/shard/leader/senders.go", "for i := range 1 + len(others) {", "for i := range 1 {"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAMergedAnswerWaitsForTheResultsOfEveryRequest", "Not equal"},
 	},
 	{

@@ -6,27 +6,27 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// sightings are those of the command that is being run, by what they looked for.
-type sightings map[sought]*command.Sighting
+// searchHints are those of the command that is being run, by what they looked for.
+type searchHints map[sought]*command.SearchHint
 
 type sought struct {
 	space   uint64
 	pattern string
 }
 
-func indexSightings(list []command.Sighting) sightings {
+func indexHints(list []command.SearchHint) searchHints {
 	if len(list) == 0 {
 		return nil
 	}
-	index := make(sightings, len(list))
+	index := make(searchHints, len(list))
 	for i := range list {
 		index[sought{list[i].Space, string(list[i].Pattern)}] = &list[i]
 	}
 	return index
 }
 
-// Unsighted visits the updates among a Settle's or Deliver's effects here that NeedsPick.
-func (m *Machine) Unsighted(effects command.Command, visit func(space uint64, pattern []byte)) {
+// UpdatesToSearch visits the updates among a Settle's or Deliver's effects here that NeedsPick.
+func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint64, pattern []byte)) {
 	check := func(space uint64, parcel *command.Parcel) {
 		for i := range parcel.Updates {
 			if u := &parcel.Updates[i]; m.NeedsPick(space, u) {
@@ -40,20 +40,20 @@ func (m *Machine) Unsighted(effects command.Command, visit func(space uint64, pa
 			check(c.Space(), &c.Parcels[i])
 		}
 	case *command.Deliver:
-		for i := range c.Letters {
-			if letter := &c.Letters[i]; !letter.IsPacked() {
-				check(letter.Space, m.open(letter))
+		for i := range c.Messages {
+			if message := &c.Messages[i]; !message.IsPacked() {
+				check(message.Space, m.open(message))
 			}
 		}
 	}
 }
 
-// sighted returns where to start searching for an effect's match, or nil for the whole bag.
-func (m *Machine) sighted(space uint64, u *wire.Update) *command.Pick {
-	if m.sightings == nil {
+// hinted returns where to start searching for an effect's match, or nil for the whole bag.
+func (m *Machine) hinted(space uint64, u *wire.Update) *command.Pick {
+	if m.searchHints == nil {
 		return nil
 	}
-	seen := m.sightings[sought{space, string(u.Pattern)}]
+	seen := m.searchHints[sought{space, string(u.Pattern)}]
 	if seen == nil {
 		return nil
 	}

@@ -1,0 +1,93 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// The updates of a finish cannot fail or be tried again, so each replica finds their matches
+// as it applies them. In a large bag the leader searches first, a little in each turn, and
+// logs what it saw. Only that finish waits.
+
+// preSearch searches one bag for the first two matches of one pattern.
+type preSearch struct {
+	query
+	firstTwo
+	call *call
+}
+
+type preSearches struct {
+	awake []*preSearch
+	// deliveries have pre-searches out, or came after one from the same shard that has.
+	deliveries []*call
+}
+
+// proposeEffects logs a Settle or Deliver, once it has the search hints that it needs.
+func (l *leader) proposeEffects(c *call) {
+	l.machine.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
+		s := &preSearch{query: newQuery(space, wire.Waiting, pattern), call: c}
+		c.preSearches++
+		l.wakePreSearch(s)
+	})
+	switch {
+	case c.Kind == command.KindDeliver && (c.preSearches > 0 || len(l.preSearches.deliveries) > 0):
+		l.preSearches.deliveries = append(l.preSearches.deliveries, c)
+		l.proposeDeliveries()
+	case c.Kind == command.KindDeliver:
+		l.propose(c)
+	case c.preSearches > 0:
+		l.delaySettle(c)
+	default:
+		l.proposeSettle(c)
+	}
+}
+
+func (l *leader) wakePreSearch(s *preSearch) {
+	l.preSearches.awake = append(l.preSearches.awake, s)
+	l.markDirty()
+}
+
+func (l *leader) servePreSearches() {
+	for budget := 2 * searchBudget; budget > 0 && len(l.preSearches.awake) > 0; {
+		s := l.preSearches.awake[0]
+		l.preSearches.awake[0], l.preSearches.awake = nil, l.preSearches.awake[1:]
+		switch unfinished := s.search(&s.query, l.store, &budget); {
+		case unfinished == nil:
+			l.preSearchEnded(s)
+		case unfinished.Waiting():
+			unfinished.Then(func() { l.wakePreSearch(s) })
+		default:
+			l.wakePreSearch(s)
+		}
+	}
+	if len(l.preSearches.awake) > 0 {
+		l.markDirty()
+	}
+}
+
+func (l *leader) preSearchEnded(s *preSearch) {
+	c := s.call
+	c.SearchHints = append(c.SearchHints, command.SearchHint{Space: s.space, Pattern: s.pattern.Encoded, First: s.first, Next: s.next})
+	switch c.preSearches--; {
+	case c.preSearches > 0:
+	case c.Kind == command.KindDeliver:
+		l.proposeDeliveries()
+	default:
+		l.proposeSettle(c)
+	}
+}
+
+// proposeDeliveries keeps each shard's messages in order, or they would be turned away.
+func (l *leader) proposeDeliveries() {
+	var held []uint32
+	l.preSearches.deliveries = slices.DeleteFunc(l.preSearches.deliveries, func(c *call) bool {
+		if from := c.Command.(*command.Deliver).From; c.preSearches > 0 || slices.Contains(held, from) {
+			held = append(held, from)
+			return false
+		}
+		l.propose(c)
+		return true
+	})
+}
