@@ -37,7 +37,7 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 		return nil, err
 	}
 	for i := range updates {
-		to, err := r.preparer.checkUpdate(&updates[i], r.placement)
+		to, err := r.preparer.checkEffect(&updates[i], r.placement)
 		if err != nil {
 			return nil, err
 		}
@@ -79,7 +79,7 @@ func (r *router) routeTuples(batch []byte) error {
 			r.addRun(runShard, last, run)
 			run, runShard, runStart = command.Run{}, shard, start
 		}
-		if run.Count > 0 {
+		if run.Count > 0 || index == 0 && len(rest) > 0 { // in other places, the next tuple is seldom alike
 			var alike int
 			alike, rest = tuple.SkipAlike(batch[start:], r.placement.KeyField(fields), rest, limits.RequestTuples-1-index)
 			index, run.Count = index+alike, run.Count+uint32(alike)

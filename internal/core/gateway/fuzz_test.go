@@ -42,8 +42,13 @@ func FuzzRequest(f *testing.F) {
 		if wire.Decode(frame, &asked) != nil {
 			return
 		}
-		p := new(preparer)
-		r, err := p.prepare(&asked, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}})
+		p, placement := new(preparer), tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}
+		_, freshErr := p.prepare(new(asked), placement)
+		// What a preparer remembers of earlier requests must change no verdict.
+		_, err := p.prepare(&wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads}, placement)
+		require.NoError(t, err)
+		r, err := p.prepare(&asked, placement)
+		require.Equal(t, freshErr, err)
 		if err != nil {
 			return
 		}

@@ -80,7 +80,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	g := &Gateway{
 		env: e, links: links, cluster: c, maxStuckBytes: memory / 4,
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
-		merger: merger{open: map[mergeKey]*settleCall{}}, holds: newHolds(), timers: map[uint64][]func(){},
+		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 	}
 	g.reads = newReads(g, memory/64)
 	return g

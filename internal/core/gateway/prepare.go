@@ -40,7 +40,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	p := preparers.Get().(*preparer)
 	defer preparers.Put(p)
 	if p.view != view {
-		p.view, p.routes = view, routes{}
+		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
 	}
 	prepared, err := p.prepare(r, tuple.Placement{Space: space.ID, Shards: view.Shards, Keys: space.Keys})
 	if err != nil {
@@ -57,10 +57,12 @@ func bind(o operation, from *wire.Request) *Request {
 
 // preparer is the memory that one goroutine at a time reuses to check requests.
 type preparer struct {
-	// routes are right in view.
+	// routes and lastKeepBest are right in view.
 	routes
-	view   *topology.View
-	packer command.Packer
+	lastKeepBest  checkedUpdate
+	lastTemplates checkedTemplates
+	view          *topology.View
+	packer        command.Packer
 }
 
 var preparers = sync.Pool{New: func() any { return new(preparer) }}
@@ -77,7 +79,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := r.checkOptions(); err != nil {
 		return nil, err
 	}
-	if err := r.checkReads(); err != nil {
+	if err := p.checkReads(r); err != nil {
 		return nil, err
 	}
 	if r.Name != "" {

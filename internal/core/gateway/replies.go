@@ -39,11 +39,11 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 	if outcome.Count == 0 {
 		return nil
 	}
-	claims, now := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now()
+	claims, now, lease := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now(), r.lease()
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}
-		if r.Lease == nil || !r.Lease.Detached {
-			r.gateway.holds.add(claims[i], r.client, now)
+		if !lease.Detached {
+			r.gateway.holds.add(claims[i], r.client, now, lease.Millis)
 		}
 	}
 	return claims

@@ -30,6 +30,8 @@ type rig struct {
 	gateway   *Gateway
 	// calls have reached a leader and have not been expected yet.
 	calls []*leaderCall
+	// holds are the reports on claims, which are kept apart and never answered.
+	holds []*command.Hold
 }
 
 func newRig(t testing.TB, clusterVersion uint32) *rig {
@@ -67,7 +69,9 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte
 	c, rest, err := command.Decode(encoded)
 	call := &leaderCall{command: c, shard: l.shard, ticket: ticket}
 	ticket.Await(call)
-	if _, isHold := c.(*command.Hold); !isHold {
+	if hold, ok := c.(*command.Hold); ok {
+		l.rig.holds = append(l.rig.holds, hold)
+	} else {
 		l.rig.calls = append(l.rig.calls, call)
 	}
 	return rest, err

@@ -92,7 +92,7 @@ func TestGroupsAreRefusedOneByOne(t *testing.T) {
 	require.Equal(t, []string{"invalid", "claim_lost", "invalid"}, codes)
 	require.Equal(t, []uint32{3}, reply.ParkedGroups)
 	for secret, held := range []bool{true, true, true, true, false, false} {
-		_, isHeld := r.gateway.holds.claims[wire.ClaimID{Shard: shard, Secret: uint64(secret)}]
+		_, isHeld := r.gateway.holds.on(shard)[uint64(secret)]
 		require.Equal(t, held, isHeld, "the hold of claim %d", secret)
 	}
 }
@@ -133,7 +133,7 @@ func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
 
 	merged.answer(command.Answer{Outcome: granted(70, encode("job", 7)), Others: []command.Outcome{granted(80, encode("job", 8))}})
 	workers[1].expectNoReply()
-	orphan := r.gateway.holds.claims[wire.ClaimID{Shard: call.shard, Secret: 70}]
+	orphan := r.gateway.holds.on(call.shard)[70]
 	require.True(t, orphan.client != nil && !orphan.connected())
 	call.answer(command.Answer{Outcome: granted(80, encode("job", 8))})
 	require.Len(t, workers[1].expectReply().Claims, 1)

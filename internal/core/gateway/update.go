@@ -25,6 +25,32 @@ func (o *update) check(p *preparer) (err error) {
 
 func (o *update) start() { o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]}) }
 
+// checkedUpdate is a finish's update that has passed the check, without its operand.
+type checkedUpdate struct {
+	space uint64
+	wire.Update
+	route *route
+}
+
+// checkEffect is checkUpdate for a finish. Job after job sends the same keep-best with another operand,
+// and an operand that is like the initial tuple needs no further look.
+func (p *preparer) checkEffect(u *wire.Update, placement *tuple.Placement) (*route, error) {
+	last := &p.lastKeepBest
+	if last.route != nil && last.space == placement.Space && last.Kind == u.Kind && last.Field == u.Field &&
+		last.route.text == string(u.Pattern) && bytes.Equal(last.Initial, u.Initial) {
+		if alike, rest := tuple.SkipAlike(u.Initial, last.route.keyField, u.Operand, 1); alike == 1 && len(rest) == 0 {
+			return last.route, nil
+		}
+	}
+	to, err := p.checkUpdate(u, placement)
+	if err == nil && isKeepBest(u) && len(u.Pattern)+len(u.Initial) <= keptPatternBytes {
+		*last = checkedUpdate{placement.Space, wire.Update{Kind: u.Kind, Field: u.Field, Initial: append(last.Initial[:0], u.Initial...)}, to}
+	}
+	return to, err
+}
+
+func isKeepBest(u *wire.Update) bool { return u.Kind == wire.KeepMax || u.Kind == wire.KeepMin }
+
 // checkUpdate returns the route of an update's pattern, once it is sure that the update cannot
 // change a tuple's signature or move it to another shard.
 func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*route, error) {

@@ -65,10 +65,14 @@ func ReadFrame(r *bufio.Reader, limit int) ([]byte, error) {
 
 // Decode reads a frame's body from an untrusted sender into msg.
 func Decode(body []byte, msg msgp.Unmarshaler) error {
-	// Skip proves that every array is as long as it says, before any is allocated.
-	rest, err := msgp.Skip(body)
+	var rest []byte
+	var err error
+	// Skip proves that every array is as long as it says, before any is allocated. A Request limits its own.
+	if _, isLimited := msg.(*Request); !isLimited {
+		_, err = msgp.Skip(body)
+	}
 	if err == nil {
-		_, err = msg.UnmarshalMsg(body)
+		rest, err = msg.UnmarshalMsg(body)
 	}
 	switch {
 	case err != nil:

@@ -114,8 +114,8 @@ type Request struct {
 	Error   string   `msg:"error,omitempty"`
 	Cursor  []byte   `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte   `msg:"body,omitempty,zerocopy"`
-	// Reads are templates of the reads that each claimed job brings. See reads.go.
-	Reads [][]byte `msg:"reads,omitempty,limit=1024"`
+	// Reads are templates of the reads that each claimed job brings. See reads.go and templates.go.
+	Reads Templates `msg:"reads,omitempty,omitzero"`
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`

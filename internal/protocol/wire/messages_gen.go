@@ -1519,7 +1519,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Reads == nil {
+	if z.Reads.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
@@ -1655,9 +1655,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
-			for za0002 := range z.Reads {
-				o = msgp.AppendBytes(o, z.Reads[za0002])
+			o, err = z.Reads.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Reads")
+				return
 			}
 		}
 		if (zb0001Mask & 0x20000) == 0 { // if not omitted
@@ -1669,10 +1670,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "groups"
 			o = append(o, 0xa6, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
-			for za0003 := range z.Groups {
-				o, err = z.Groups[za0003].MarshalMsg(o)
+			for za0002 := range z.Groups {
+				o, err = z.Groups[za0002].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Groups", za0003)
+					err = msgp.WrapError(err, "Groups", za0002)
 					return
 				}
 			}
@@ -1891,43 +1892,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "reads":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Reads.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reads")
 				return
-			}
-			if zb0006 > 1024 {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Reads) >= int(zb0006) {
-				z.Reads = (z.Reads)[:zb0006]
-			} else {
-				z.Reads = make([][]byte, zb0006)
-			}
-			for za0002 := range z.Reads {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Reads", za0002)
-					return
-				}
-				if zb0007 > 1024 {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if z.Reads[za0002] == nil || uint32(cap(z.Reads[za0002])) < zb0007 {
-					z.Reads[za0002] = make([]byte, zb0007)
-				} else {
-					z.Reads[za0002] = z.Reads[za0002][:zb0007]
-				}
-				if uint32(len(bts)) < zb0007 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				copy(z.Reads[za0002], bts[:zb0007])
-				bts = bts[zb0007:]
 			}
 		case "shard":
 			z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1936,25 +1904,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "groups":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups")
 				return
 			}
-			if zb0008 > 1024 {
+			if zb0006 > 1024 {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Groups) >= int(zb0008) {
-				z.Groups = (z.Groups)[:zb0008]
+			if cap(z.Groups) >= int(zb0006) {
+				z.Groups = (z.Groups)[:zb0006]
 			} else {
-				z.Groups = make([]Group, zb0008)
+				z.Groups = make([]Group, zb0006)
 			}
-			for za0003 := range z.Groups {
-				bts, err = z.Groups[za0003].UnmarshalMsg(bts)
+			for za0002 := range z.Groups {
+				bts, err = z.Groups[za0002].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Groups", za0003)
+					err = msgp.WrapError(err, "Groups", za0002)
 					return
 				}
 			}
@@ -1981,14 +1949,14 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Attempt == nil {
 					z.Attempt = new(Attempt)
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0007 uint32
+				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Attempt")
 					return
 				}
-				if zb0009 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+				if zb0007 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0007}
 					return
 				}
 				z.Attempt.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -2049,13 +2017,9 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Reads {
-		s += msgp.BytesPrefixSize + len(z.Reads[za0002])
-	}
-	s += 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
-	for za0003 := range z.Groups {
-		s += z.Groups[za0003].Msgsize()
+	s += 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + z.Reads.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize
+	for za0002 := range z.Groups {
+		s += z.Groups[za0002].Msgsize()
 	}
 	s += 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Attempt == nil {

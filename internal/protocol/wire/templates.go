@@ -7,6 +7,47 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
+// Templates are a request's reads. They have their own decoder, because a generated one would
+// apply the limit on their number to the size of each too.
+type Templates [][]byte
+
+// decodedTemplates bounds what a frame can make a node allocate. The gateway applies the real limit.
+const decodedTemplates = 1024
+
+// IsZero reports whether there are none.
+func (t Templates) IsZero() bool { return len(t) == 0 }
+
+// Msgsize is an upper bound on the size of the encoding.
+func (t Templates) Msgsize() int {
+	size := msgp.ArrayHeaderSize
+	for _, template := range t {
+		size += msgp.BytesPrefixSize + len(template)
+	}
+	return size
+}
+
+// MarshalMsg appends an array of bin values.
+func (t Templates) MarshalMsg(dst []byte) ([]byte, error) {
+	dst = msgp.AppendArrayHeader(dst, uint32(len(t)))
+	for _, template := range t {
+		dst = msgp.AppendBytes(dst, template)
+	}
+	return dst, nil
+}
+
+// UnmarshalMsg leaves the templates pointing into encoded.
+func (t *Templates) UnmarshalMsg(encoded []byte) (rest []byte, err error) {
+	count, rest, err := msgp.ReadArrayHeaderBytes(encoded)
+	if count > decodedTemplates {
+		return nil, msgp.ErrLimitExceeded
+	}
+	*t = make(Templates, count)
+	for i := 0; i < len(*t) && err == nil; i++ {
+		(*t)[i], rest, err = msgp.ReadBytesZC(rest)
+	}
+	return rest, err
+}
+
 // CheckTemplate refuses a read's template unless jobs with this many fields turn it into a pattern.
 func CheckTemplate(template []byte, jobFields int) error {
 	var buffer [64]byte

@@ -12,7 +12,7 @@ func TestAClaimBringsEveryKindOfRead(t *testing.T) {
 	a := startNode(t)
 	large := `["large","` + strings.Repeat("x", 100_000) + `"]`
 	a.ok("out", `{"tuples":[["job",1],["job",2],["job",1],["param",1,"one"],["open",5],`+large+`]}`)
-	body := `{` + anyJob + `,"max":3,"id":"c","reads":[["param",{"field":1},{"any":"string"}],[{"any":"string"},5],["large",{"any":"string"}]]}`
+	body := `{` + anyJob + `,"max":3,"id":"c","reads":[["param",{"field":1},{"any":"string"}],[{"any":"string"},5],` + large + `]}`
 	expect := func(params ...string) {
 		claims := decode[struct{ Claims []job }](t, a.ok("claim", body)).Claims
 		require.Len(t, claims, len(params))

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestACrowdedGatewayStillReportsShortLeasesAndDeadWorkersPromptly(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	claim := func(secret, count, leaseMillis uint64) *worker {
+		w := r.connect(secret)
+		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Lease: &wire.Lease{Millis: leaseMillis}})
+		_, call := expectCall[*command.Take](r)
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Secret: secret, Count: count}})
+		w.expectReply()
+		return w
+	}
+	const short, dead, crowd = 1, 2, 3
+	claim(short, 1, 1000)
+	claim(dead, 1, 0).client.Close()
+	claim(crowd, uint64(time.Second/holdSpacing), 0)
+
+	r.pass(3 * time.Second)
+	reports := map[uint64]int{}
+	for _, hold := range r.holds {
+		for _, secret := range append(hold.Claims, hold.Orphans...) {
+			reports[secret]++
+		}
+	}
+	require.GreaterOrEqual(t, reports[short], 11)
+	require.GreaterOrEqual(t, reports[dead], 11)
+	require.Equal(t, 2, reports[crowd])
+}
