@@ -25,6 +25,7 @@ RADIUS = 2
 HITS = 20
 
 MOLECULE = ("molecule", int, str)  # NCI number, SMILES
+PARAMETERS = ("parameters", str, int)  # query, radius
 SCORE = ("score", int, str, float)
 BEST = ("best", float)
 
@@ -57,20 +58,31 @@ def load() -> None:
         space.out("parameters", QUERY, RADIUS, id="screen-parameters")
 
 
+def score_molecule(job: shardline.WorkJob) -> None:
+    _, number, smiles = job.tuple
+    _, query, radius = job.reads[0]
+    score = similarity(smiles, query, radius)
+    job.out("score", number, smiles, score)
+    job.update(shardline.keep_max(BEST, 1, ("best", score), initial=("best", 0.0)))
+
+
 def work() -> None:
     with shardline.connect() as space:
-        _, query, radius = space.read("parameters", str, int)
-        for job in space.jobs(*MOLECULE, until_done=True, keep_going=True, lease=2):
-            with job:
-                _, number, smiles = job.tuple
-                score = similarity(smiles, query, radius)
-                job.out("score", number, smiles, score)
-                job.update(shardline.keep_max(BEST, 1, ("best", score), initial=("best", 0.0)))
+        space.read(*PARAMETERS)
+        space.work(
+            score_molecule,
+            *MOLECULE,
+            reads=[PARAMETERS],
+            time_limit=60,
+            tries=2,
+            lease=2,
+            until_done=True,
+        )
 
 
 def report() -> None:
     with shardline.connect() as space:
-        space.read("parameters", str, int)
+        space.read(*PARAMETERS)
         space.wait(*MOLECULE)
         scores = [row[1:] for row in space.scan(*SCORE)]
         rejected = [job.tuple[1:] for job in space.parked(*MOLECULE)]

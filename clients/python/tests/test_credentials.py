@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
+from shardline import _dial
 from support import eventually
 
 
@@ -83,3 +84,20 @@ def test_a_revoked_token_stops_working_in_the_library_and_over_http(secured, pro
         manage("revoke", "reader")
         assert isinstance(blocked.exception(30), shardline.Unauthorized)
     eventually(lambda: {http_status("rdp", saved["token"]) for _ in range(8)} == {401})
+
+
+def test_a_certificate_that_runs_out_is_an_outage_for_a_client_that_has_connected(secured):
+    def expired(*_args, **_options):
+        error = ssl.SSLCertVerificationError("certificate has expired")
+        error.verify_code, error.verify_message = 10, "certificate has expired"
+        raise error
+
+    address, folder = secured
+    target = _dial.find_target(address, None, folder / "worker.json")
+    new, used = _dial.Dialer(target), _dial.Dialer(target)
+    hello = {"version": 1, "client": 1}
+    used.open(address, hello)[0].close()
+    for dialer, outcome in (new, shardline.Unauthorized), (used, OSError):
+        dialer._tls.wrap_socket = expired
+        with pytest.raises(outcome, match="expired"):
+            dialer.open(address, hello)

@@ -250,6 +250,16 @@ def test_slow_pings_fall_on_the_calendars_beat(script):
     assert beats[-4:] == pytest.approx([round(beat) for beat in beats[-4:]], abs=0.001)
 
 
+def test_a_node_is_kept_while_it_is_still_taking_a_large_request(script):
+    script.take()
+    script.until_pinged()
+    for _ in range(100):
+        script.run_for(0.3)
+        script.engine.stream.note_drained(0)
+    assert not script.engine.stream.broken
+    assert script.until_left() < 2
+
+
 def test_the_clients_own_pause_is_not_the_nodes_silence(script):
     script.take()
     script.run_for(0.3)

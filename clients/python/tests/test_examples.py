@@ -12,7 +12,7 @@ import pytest
 from support import ROOT, eventually
 
 EXAMPLES = ROOT / "examples/python"
-MANUAL = (ROOT / "docs/python.md").read_text()
+MANUAL = (ROOT / "docs/python.md").read_text() + (ROOT / "README.md").read_text()
 SNIPPETS = re.findall(r"^```python\n(.*?)^```", MANUAL, re.MULTILINE | re.DOTALL)
 
 
@@ -80,7 +80,8 @@ def test_the_screen_equals_a_single_process_run_despite_kills(trio):
         assert [process.wait() for process in (report, alone, *workers)] == [0] * 4
         parked = list(space.parked(*screen["MOLECULE"]))
         assert parked
-        assert {job.error for job in parked} == {"ValueError: RDKit cannot read this SMILES"}
+        causes = {job.error.splitlines()[0] for job in parked}
+        assert causes == {"ValueError: RDKit cannot read this SMILES"}
         rejected = {job.tuple[1] for job in parked}
         assert sorted(space.scan(*screen["SCORE"])) == sorted(
             ("score", number, smiles, screen["similarity"](smiles, screen["QUERY"], 2))

@@ -78,3 +78,29 @@ def test_importing_loads_nothing_heavy():
     code = "import sys, shardline; print(*sys.modules)"
     loaded = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert not {"asyncio", "json", "logging", "numpy", "ssl", "subprocess"} & set(loaded)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        ("a", 1, 1.5, True, b"b", "é", -(1 << 63), (1 << 63) - 1),
+        ("a", 1 << 63),
+        ("a", -(1 << 63) - 1),
+        ("a", None),
+        ("a", "\ud800"),
+        ("a" * (1 << 20),),
+        (1,) * 64,
+        (1,) * 65,
+        (),
+    ],
+    ids=range(9),
+)
+def test_a_work_job_s_shortcut_encodes_and_refuses_as_any_out_does(fields):
+    def outcome(results):
+        try:
+            results.out(*fields)
+        except shardline.Refused as refusal:
+            return repr(refusal)
+        return results._tuples, results._tuple_count
+
+    assert outcome(shardline.WorkJob((), (), 0)) == outcome(shardline._results.Results())

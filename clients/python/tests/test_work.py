@@ -356,3 +356,46 @@ def test_a_terminal_gets_a_progress_bar(script):
     reader.join()
     os.close(screen)
     assert b"50/50" in b"".join(shown)
+
+
+def test_a_process_that_one_job_has_broken_is_replaced(space):
+    def dock(job):
+        nonlocal is_broken
+        is_broken |= job.tuple[1] == 100 and not job.failures
+        return raises() if is_broken else double(job)
+
+    is_broken = False
+    load(space, 1000)
+    space.work(dock, "job", int, processes=2, tries=3, until_done=True)
+    assert results(space) == list(range(0, 2000, 2))
+
+
+def test_a_stop_event_lets_the_running_job_finish(space):
+    def dock(job):
+        if job.tuple[1] == 100:
+            stop.set()
+            eventually(lambda: space.count("job", int).claimed == 1)
+        double(job)
+
+    stop = multiprocessing.get_context("fork").Event()
+    load(space, 100_000)
+    space.work(dock, "job", int, stop_event=stop)
+    stored = results(space)
+    assert 200 in stored
+    assert space.count("job", int) == (100_000 - len(stored), 0, 0)
+
+
+def test_on_finish_hears_of_stored_and_lost_results(space):
+    def dock(job):
+        if job.tuple[1] == 1 and not job.failures:
+            eventually(lambda: space.count("job", int).claimed == 0)
+        double(job)
+
+    heard = []
+    load(space, 2)
+    space.work(dock, "job", int, max_age=1, on_finish=heard.append, until_done=True)
+    assert [(each.results, type(each.error)) for each in heard] == [
+        ([("result", 0)], type(None)),
+        ([("result", 2)], shardline.ClaimLost),
+        ([("result", 2)], type(None)),
+    ]

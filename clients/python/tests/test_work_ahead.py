@@ -103,12 +103,12 @@ def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
             ctypes.PyDLL(None).sleep(600)
         note(job)
 
-    load(space, 15_000)
+    load(space, 16_000)
     with working(space, dock):
         eventually(lambda: space.count("result", int).waiting == 10_000)
-        eventually(lambda: space.count(*JOB) == (4999, 1, 0))
-        returned = space.claim_many(*JOB, limit=10)
-        assert [job.tuple[1] for job in returned] == list(range(10_001, 10_011))
+        eventually(lambda: space.count(*JOB) == (5999, 1, 0))
+        returned = [job for _ in range(3) for job in space.claim_many(*JOB, limit=1000)]
+        assert sorted(job.tuple[1] for job in returned) == list(range(10_001, 13_001))
         assert not any(job.failures or job._claimed.losses for job in returned)
 
 
@@ -190,13 +190,14 @@ def test_a_job_may_take_the_one_behind_it(space):
 
 def test_a_job_s_own_calls_see_what_earlier_jobs_wrote(space):
     def dock(job):
-        number = job.tuple[1]
-        if number % 50 == 49:
-            seen = space.try_read("result", number - 1), space.try_read("sum", int)
-            job.out("seen", seen == (("result", number - 1), ("sum", number)))
+        if len(earlier) % 50 == 49:
+            seen = space.try_read("result", earlier[-1]), space.try_read("sum", int)
+            job.out("seen", seen == (("result", earlier[-1]), ("sum", len(earlier))))
+        earlier.append(job.tuple[1])
         note(job)
         job.update(shardline.add(("sum", int), 1, 1, initial=("sum", 0)))
 
+    earlier = []
     load(space, 1000)
     space.work(dock, *JOB, until_done=True)
     assert space.count("seen", True).waiting == 20

@@ -4,22 +4,25 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
-from ._call import Steps, seconds
+from ._call import Call, Steps, T, ignore, seconds
 from ._claims import Claimed
-from ._fields import encode_pattern
+from ._fields import as_fields, encode_pattern
 from ._log import warn
 from ._operations import Counts, Fields, new_call
 from ._reads import Reads
 from ._wire import Message
-from .errors import JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout
+from .errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout
 
 FIRST_JOB_SECONDS = 30.0
 COUNT_SECONDS = 5.0
 _LOOK_AGAIN_SECONDS = 1.0
+
+Stages = Fields | Sequence[Fields]
+"""The pattern of an earlier stage, or several, first stage first."""
 
 
 class Options(NamedTuple):
@@ -30,6 +33,8 @@ class Options(NamedTuple):
     limit: float
     idle_timeout: float | None
     until_done: bool
+    # The patterns of earlier stages, in order.
+    after: list[bytes]
 
 
 def check_options(
@@ -40,7 +45,10 @@ def check_options(
     limit: int | None,
     idle_timeout: float | None,
     until_done: bool,
+    after: Stages,
 ) -> Options:
+    if after and not until_done:
+        raise Invalid("after= says when the loop is done, so it needs until_done=True")
     return Options(
         space,
         encode_pattern(pattern),
@@ -49,7 +57,45 @@ def check_options(
         math.inf if limit is None else _operations.positive("limit", limit, 1 << 63),
         None if idle_timeout is None else seconds("idle_timeout", idle_timeout),
         until_done,
+        _encode_stages(after),
     )
+
+
+def wait(space: str, pattern: Fields, after: Stages, timeout: float | None) -> Steps[None]:
+    """Return once no match is left, and no earlier stage could make one."""
+    stages, own = _encode_stages(after), encode_pattern(pattern)
+    deadline = None if timeout is None else time.monotonic() + seconds("timeout", timeout)
+
+    def bounded(call: Call[T]) -> Call[T]:
+        call.timeout = None if deadline is None else max(0.0, deadline - time.monotonic())
+        return call
+
+    is_done = False
+    while not is_done:
+        for stage in *stages, own:
+            yield bounded(new_call(space, {"op": _wire.WAIT, "pattern": stage}, ignore))
+        is_done = yield from _are_idle(space, stages, bounded)
+
+
+def _are_idle(
+    space: str, stages: list[bytes], bounded: Callable[[Call[Counts]], Call[Counts]] = lambda c: c
+) -> Steps[bool]:
+    """Check that stages which were done have not been given more jobs since."""
+    for stage in stages:
+        counts = yield bounded(_count(space, stage))
+        if counts.waiting or counts.claimed:
+            return False
+    return True
+
+
+def _count(space: str, pattern: bytes) -> Call[Counts]:
+    return new_call(space, {"op": _wire.COUNT, "pattern": pattern}, _operations.counts)
+
+
+def _encode_stages(after: Stages) -> list[bytes]:
+    given = as_fields(after)
+    is_one = bool(given) and not isinstance(given[0], (tuple, list))
+    return [encode_pattern(stage) for stage in ([given] if is_one else given)]
 
 
 class Campaign:
@@ -66,12 +112,8 @@ class Campaign:
         idle_timeout = options.idle_timeout
         idle_at = time.monotonic() + (math.inf if idle_timeout is None else idle_timeout)
         while True:
-            call = _claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
-            call.until_done = options.until_done
-            if idle_timeout is not None:
-                call.timeout = max(0.0, idle_at - time.monotonic())
             try:
-                granted: list[Claimed] = yield call
+                granted = yield from self._claim_until_done(most, terms, idle_at)
             except Timeout:
                 return []
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
@@ -84,6 +126,25 @@ class Campaign:
             # The first jobs may have come since that answer, so a loop that finds them asks again.
             self._has_had_job = yield from self._await_first_job()
 
+    def _claim_until_done(
+        self, most: int, terms: Callable[[], Message], idle_at: float
+    ) -> Steps[list[Claimed]]:
+        """Keep a claim waiting while each stage in turn, and last this loop's own, runs out."""
+        options, is_done = self.options, False
+        while not is_done:
+            for stage in *options.after, options.pattern:
+                call = _claims.claim(
+                    options.space, options.pattern, most, terms(), None, options.reads
+                )
+                call.until_done = stage if options.until_done else None
+                if idle_at < math.inf:
+                    call.timeout = max(0.0, idle_at - time.monotonic())
+                granted: list[Claimed] = yield call
+                if granted:
+                    return granted
+            is_done = yield from _are_idle(options.space, options.after)
+        return []
+
     def check_end(self) -> Steps[Counts | None]:
         """Raise if the campaign is not really done, and log how many jobs are parked."""
         yield from self._refuse_twins()
@@ -95,8 +156,7 @@ class Campaign:
 
     def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""
-        request = {"op": _wire.COUNT, "pattern": self.options.pattern}
-        call = new_call(self.options.space, request, _operations.counts)
+        call = _count(self.options.space, self.options.pattern)
         call.timeout = timeout
         try:
             counts: Counts = yield call
@@ -106,7 +166,8 @@ class Campaign:
 
     def _await_first_job(self) -> Steps[bool]:
         """Return whether the campaign has begun, or must be taken to have. If not, pause."""
-        has_had_job = yield from _survey.has_had_job(self.options.space, self.options.pattern)
+        patterns = [*self.options.after, self.options.pattern]
+        has_had_job = yield from _survey.has_had_job(self.options.space, patterns)
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
         if has_had_job or (expired and has_had_job is None):
             return True

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import enum
 import math
 import os
 import struct
@@ -11,8 +12,9 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
-from . import _blame, _operations, _reads, _wire
+from . import _blame, _client, _operations, _reads, _wire
 from ._call import Call, Steps, T, ignore, seconds
+from ._client import Client
 from ._fields import Tuple, encode_pattern
 from ._health import Verdict
 from ._log import warn
@@ -22,12 +24,11 @@ from ._results import Results
 from ._wire import ClaimID, Message
 from .errors import (
     ClaimLost,
-    Closed,
     Invalid,
-    LoopError,
     OutcomeUnknown,
     Refused,
     ShardlineError,
+    Timeout,
     Unavailable,
     from_code,
 )
@@ -44,6 +45,14 @@ _LATE_READ_SECONDS = 1.0
 _CLAIM_ID_LAYOUT = ">QIQ"
 
 
+class _Way(enum.Enum):
+    """How a job came to fail."""
+
+    TOLD = "by `job.fail`"
+    CAUGHT = "by an exception that its loop logs"
+    RAISED = "by an exception that goes on, and may end the program"
+
+
 class Claimed(NamedTuple):
     """A claim as the node granted it."""
 
@@ -54,6 +63,8 @@ class Claimed(NamedTuple):
     losses: int = 0
     # Empty if the node made none.
     reads: tuple[Answer, ...] = ()
+    # The lease in seconds, or 0 if the claim is detached or named, and so can outlive its job.
+    lease: float = 0
 
     @property
     def is_suspect(self) -> bool:
@@ -119,10 +130,10 @@ def granted(reply: Message) -> list[Claimed]:
     claims = reply.get("claims")
     if not claims:
         return []
-    space, count = reply["space"], len(claims)
+    space, lease, count = reply["space"], reply.get("lease", 0), len(claims)
     reads = _reads.decode(reply["reads"], count) if "reads" in reply else [()] * count
     jobs = [
-        Claimed(space, claim_id, fields, 0, 0, answers)
+        Claimed(space, claim_id, fields, 0, 0, answers, lease)
         for claim_id, fields, answers in zip(claims, _operations.many(reply), reads, strict=True)
     ]
     for note in reply.get("notes", ()):
@@ -182,12 +193,6 @@ def parse_claim_id(text: str) -> Claimed:
     return Claimed(space, (shard, secret))
 
 
-def _is_jobs_fault(error: BaseException | None) -> bool:
-    """Ctrl-C, exit, cancellation and the cluster's own troubles must not park a good job."""
-    troubles = (Closed, LoopError, *_blame.TROUBLES)
-    return isinstance(error, Exception) and not isinstance(error, troubles)
-
-
 class BaseJob(Results):
     """A claimed tuple, and the results that are written when it is finished."""
 
@@ -198,7 +203,13 @@ class BaseJob(Results):
     reads: Tuple
     """A tuple for each pattern of `reads=`. Outside a loop, it is None if nothing matched."""
 
-    def __init__(self, claimed: Claimed, loop: JobLoop | None = None, runner: int = 0) -> None:
+    def __init__(
+        self,
+        claimed: Claimed,
+        loop: JobLoop | None = None,
+        runner: int = 0,
+        client: Client | None = None,
+    ) -> None:
         super().__init__()
         self.tuple = claimed.fields
         self.reads = claimed.reads
@@ -211,6 +222,22 @@ class BaseJob(Results):
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
         self._ended = False
+        self._client = client
+        # Someone else may end the job once it has been pickled, forked or asked for its ID.
+        self._is_handed_on = self._is_copy = False
+        self._forks_before = _client.forks
+
+    def __getstate__(self) -> dict[str, object]:
+        self._is_handed_on = True
+        return self.__dict__ | {"_is_copy": True, "_is_handed_on": False}
+
+    def __del__(self) -> None:
+        if self._ended or self._is_handed_on or self._client is None:
+            return
+        if self._is_copy and (self._tuples or self._updates):
+            warn(f"a copy of job {self.tuple!r:.200} was dropped unfinished, with its results")
+        elif self._claimed.lease and not self._is_copy and self._forks_before == _client.forks:
+            self._client.note_dropped(self._claimed.claim, self._claimed.lease, repr(self.tuple))
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__} {self.tuple!r}>"
@@ -218,6 +245,7 @@ class BaseJob(Results):
     @property
     def id(self) -> str:
         """The claim's ID, with which any client can end it. Keep it secret."""
+        self._is_handed_on = True
         return format_claim_id(self._claimed)
 
     @property
@@ -227,7 +255,7 @@ class BaseJob(Results):
     def _check_open(self) -> None:
         if self._ended:
             raise ClaimLost("the job has already ended")
-        if self._block_pid not in (None, os.getpid()):
+        if self._block_pid is not None and self._block_pid != os.getpid():
             raise Invalid(
                 "another process is inside `with job:`, and would not see this result; "
                 "return it to that process, or move `with job:` into this one"
@@ -270,19 +298,18 @@ class BaseJob(Results):
         return new_call(None, self._request(_wire.RENEW), ignore)
 
     def _fail_or_pass_over(
-        self, reason: object, name: str | None, timeout: float | None, in_block: bool = False
+        self, reason: object, name: str | None, timeout: float | None, way: _Way = _Way.TOLD
     ) -> Steps[bool]:
         """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
         call, loop = self._fail(reason, name), self._loop
         # A name must be repeated with the same request.
         if loop is not None and name is None and not self._ended:
-            may_end_loop = in_block and not loop.keep_going
             verdict = yield from self._releasing_on_error(
-                loop.judge(self, str(reason), may_end_loop)
+                loop.judge(self, str(reason), may_end_loop=way is _Way.RAISED)
             )
             if verdict is not Verdict.CHARGE:
                 call = self._release(None)
-            elif in_block:
+            elif way is _Way.CAUGHT:
                 loop.back_off(self, call)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         parked: bool = yield call
@@ -314,24 +341,31 @@ class BaseJob(Results):
 
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
-        keep_going = self._loop is not None and self._loop.keep_going
+        goes_on = self._loop is not None and self._loop.keep_going and _blame.is_jobs_error(error)
         # A forked child that leaves its parent's block must not end the job.
         ends_here = not self._ended and self._block_pid == os.getpid()
         try:
             if ends_here and error is None:
                 yield from self._finish_block()
-            elif ends_here and not _is_jobs_fault(error):
-                yield from self._hand_back()
-            elif ends_here:
-                reason = f"{type(error).__name__}: {error}"
-                with suppress(Refused, OutcomeUnknown, Unavailable):
-                    yield from self._fail_or_pass_over(reason, None, None, in_block=True)
+            elif ends_here and error is not None:
+                yield from self._fail_block(error, goes_on)
         finally:
             self._leave_loop()
-        if not (keep_going and _is_jobs_fault(error)):
-            return False
-        warn(f"job {self.tuple!r:.200} failed", error)
-        return True
+        if goes_on:
+            warn(f"job {self.tuple!r:.200} failed", error)
+        return goes_on
+
+    def _fail_block(self, error: BaseException, goes_on: bool) -> Steps[None]:
+        timeout = None
+        if not _blame.is_jobs_error(error):
+            timeout = _HAND_BACK_SECONDS
+            is_failure = _blame.note_interruption(error, (self._claimed.space, repr(self.tuple)))
+            if not is_failure:
+                yield from self._hand_back()
+                return
+        way = _Way.CAUGHT if goes_on else _Way.RAISED
+        with suppress(Refused, OutcomeUnknown, Timeout, Unavailable):
+            yield from self._fail_or_pass_over(_blame.describe(error), None, timeout, way)
 
     def _finish_block(self) -> Steps[None]:
         try:

@@ -10,14 +10,18 @@ from collections.abc import Callable
 from typing import Any
 
 from ._dial import Target
-from ._link import Link
+from ._link import Link, is_on_link_thread
 from ._sigterm import Sigterm
-from .errors import Closed
+from ._wire import ClaimID
+from .errors import Closed, Invalid
 
 _links: weakref.WeakSet[Link] = weakref.WeakSet()
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 _unpickled: dict[Target, Client] = {}
+_copies: weakref.WeakSet[_Copy] = weakref.WeakSet()
 _lock = threading.RLock()
+# How often this process and those that it came from have forked.
+forks = 0
 # What must run while its client still works, such as stopping a `space.work`.
 before_closing: dict[Callable[[], object], Client] = {}
 
@@ -31,7 +35,16 @@ class Client:
         self._link: Link | None = None
 
     def link(self) -> Link:
+        if is_on_link_thread():
+            raise Invalid(
+                "a finalizer such as __del__ was run on the connection's own thread, "
+                "where a call could never be answered"
+            )
         return self._link or self._open()
+
+    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
+        if self._link is not None:
+            self._link.note_dropped(claim, lease, job)
 
     def _open(self) -> Link:
         with _lock:
@@ -48,7 +61,7 @@ class Client:
 
     def close(self) -> None:
         for action, client in list(before_closing.items()):
-            if client is self:
+            if client is self and not is_on_link_thread():
                 action()
         with _lock:
             self.closed = True
@@ -60,13 +73,37 @@ class Client:
         return _unpickle, (self.target,)
 
 
+class _Copy(Client):
+    """An unpickled client. Copies share one connection, so a pool's tasks need not each connect."""
+
+    def __init__(self, shared: Client) -> None:
+        super().__init__(shared.target)
+        self._shared = shared
+        _copies.add(self)
+
+    def link(self) -> Link:
+        if self.closed:
+            raise Closed("the client is closed")
+        return self._shared.link()
+
+    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
+        self._shared.note_dropped(claim, lease, job)
+
+    def close(self) -> None:
+        super().close()
+        with _lock:
+            is_last = not any(copy._shared is self._shared and not copy.closed for copy in _copies)
+            self._shared.closed |= is_last
+        if is_last:
+            self._shared.close()
+
+
 def _unpickle(target: Target) -> Client:
-    """Share one client, so that a pool's worker does not connect anew for every task."""
     with _lock:
-        client = _unpickled.get(target)
-        if client is None or client.closed:
-            client = _unpickled[target] = Client(target)
-        return client
+        shared = _unpickled.get(target)
+        if shared is None or shared.closed:
+            shared = _unpickled[target] = Client(target)
+        return _Copy(shared)
 
 
 @atexit.register
@@ -83,6 +120,12 @@ def close_all() -> None:
 _sigterm = Sigterm(close_all)
 
 
+def _before_fork() -> None:
+    global forks
+    forks += 1
+    _sigterm.before_fork()
+
+
 def _after_fork_in_child() -> None:
     """Let go of the parent's connections, which would otherwise outlive it here."""
     global _lock
@@ -97,7 +140,7 @@ def _after_fork_in_child() -> None:
 
 
 os.register_at_fork(
-    before=_sigterm.before_fork,
+    before=_before_fork,
     after_in_parent=_sigterm.after_fork,
     after_in_child=_after_fork_in_child,
 )

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 DEFAULT_ADDRESS = "127.0.0.1:7400"
 # Every node's certificate carries this name, whatever its address.
 _CERTIFICATE_NAME = "shardline"
+_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
 _REDIRECT_TRIES = 4
 # A node gets this long for each step of connecting, doubling with each one that fails to.
 _LEAST_WAIT = 0.5
@@ -93,8 +94,12 @@ class Dialer:
         self._wait = _LEAST_WAIT
 
     def candidates(self) -> list[str]:
-        """Shuffle the nodes, so that clients spread out, and put the one just left last."""
-        return sorted(self.addresses, key=lambda address: (address == self._last, os.urandom(4)))
+        """Shuffle the nodes, so that clients spread out, and do not start with the one just left.
+
+        After the first come those that the user gave, since a firewall may hide all the others.
+        """
+        first, *rest = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
+        return [first, *sorted(rest, key=lambda each: each not in self._target.addresses)]
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
@@ -129,7 +134,9 @@ class Dialer:
             self._accept(welcome)
         except Exception as error:
             sock.close()
-            if reason := getattr(error, "verify_message", None):
+            # A certificate that runs out is an outage, which its renewal will end.
+            is_outage = self._cluster is not None and getattr(error, "verify_code", 0) == _EXPIRED
+            if not is_outage and (reason := getattr(error, "verify_message", None)):
                 message = f"{address}: {reason}; is the connection file this cluster's?"
                 raise errors.Unauthorized(message) from None
             raise

@@ -45,7 +45,7 @@ class Engine:
         # The highest that any node has told this client.
         self.cluster_version = 1
         self._close_by = math.inf
-        self._trouble = "no node has answered yet"
+        self.trouble = "no node has answered yet"
         self._can_move = False
         self._patience = Patience(clock)
         self._stamp_at_zero = 0.0
@@ -106,6 +106,10 @@ class Engine:
             self.holdings.release(claim, self.holdings.claims[claim])
 
     @property
+    def has_calls(self) -> bool:
+        return bool(self._calls)
+
+    @property
     def closed(self) -> bool:
         if not self.closing:
             return False
@@ -135,7 +139,7 @@ class Engine:
 
     def disconnected(self, trouble: str) -> None:
         self.stream = None
-        self._trouble = trouble
+        self.trouble = trouble
         self._hints.clear()
 
     def received(self, data: bytes) -> None:
@@ -351,7 +355,7 @@ class Engine:
         elif call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         elif self.stream is None and not call.sent:
-            self._end(call, errors.Unavailable(f"no node could be reached: {self._trouble}"))
+            self._end(call, errors.Unavailable(f"no node could be reached: {self.trouble}"))
         else:
             self._end(call, errors.Timeout("timed out; nothing changed"))
 
@@ -364,7 +368,7 @@ class Engine:
                 claim.if_cancelled = wait.error or {}
                 self._cancel(claim)
 
-        wait = Call({"op": _wire.WAIT, "pattern": claim.request["pattern"]}, ignore)
+        wait = Call({"op": _wire.WAIT, "pattern": claim.until_done}, ignore)
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)

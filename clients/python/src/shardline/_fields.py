@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Any
 
 import msgpack
@@ -26,6 +27,7 @@ _WILDCARDS: dict[type, tuple[int]] = {
 }
 WILDCARD_TYPES = {encoded: kind for kind, encoded in _WILDCARDS.items()}
 _ALWAYS_FITS = frozenset({float, str, bytes, bool})
+INT_BITS = 64
 _MIN_INT, _MAX_INT = -(1 << 63), (1 << 63) - 1
 
 
@@ -35,12 +37,18 @@ def encode_tuple(fields: Sequence[object]) -> bytes:
     value: Any
     for value in fields:
         kind = type(value)
-        if not (_MIN_INT <= value <= _MAX_INT if kind is int else kind in _ALWAYS_FITS):
+        if not (value.bit_length() < INT_BITS if kind is int else kind in _ALWAYS_FITS):
             return _pack([_value(position, field) for position, field in enumerate(fields)])
     return _pack(fields)
 
 
 def encode_pattern(fields: Sequence[object]) -> bytes:
+    if type(fields) is tuple and _NAMES_AND_TYPES.issuperset(map(type, fields)):
+        return _encode_usual_pattern(fields)
+    return _encode_pattern(fields)
+
+
+def _encode_pattern(fields: Sequence[object]) -> bytes:
     return _pack(
         [
             _wildcard(position, field)
@@ -51,9 +59,21 @@ def encode_pattern(fields: Sequence[object]) -> bytes:
     )
 
 
+# Only these are cached, because equal numbers of different types must be encoded differently.
+_NAMES_AND_TYPES = frozenset({str, type})
+_encode_usual_pattern = lru_cache(maxsize=16)(_encode_pattern)
+
+
 def decode_tuples(reply: _wire.Message, count: int) -> list[Tuple]:
     array_header = b"\xdd" + count.to_bytes(4, "big")
     return list(msgpack.unpackb(array_header + reply.get("tuples", b""), use_list=False))
+
+
+def decode_all(encoded: bytes) -> list[Any]:
+    """Decode MessagePack values that are laid end to end."""
+    unpacker = msgpack.Unpacker(use_list=False)
+    unpacker.feed(encoded)
+    return list(unpacker)
 
 
 def as_fields(fields: Any) -> Tuple:

@@ -7,6 +7,7 @@ from functools import partial
 from typing import Any
 
 from . import _wire, errors
+from ._blame import with_host
 from ._call import Call, ignore
 from ._clock import Clock
 from ._fields import decode_tuples
@@ -41,6 +42,8 @@ class Holdings:
             reply["space"] = request["space"]
             if not request["lease"].get("detached"):
                 self.claims.update(dict.fromkeys(reply["claims"], request["space"]))
+                if "name" not in request:
+                    reply["lease"] = _wire.lease_seconds(request["lease"])
 
     def _note_settled(self, request: Message, reply: Message) -> None:
         if reply.get("code") not in (None, "no_space"):
@@ -61,6 +64,18 @@ class Holdings:
     def fail_later(self, request: Message, delay: float) -> None:
         self._delayed_fails[request["claim"]] = request
         self._clock.after(delay, partial(self._fail_now, request["claim"]))
+
+    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
+        """Nothing can end this claim any more, so it runs out as if its worker had died."""
+
+        def run_out() -> None:
+            if claim in self.claims:
+                reason = "the job was dropped without being finished, failed or released"
+                warn(f"{job:.200}: {reason}")
+                request = {"op": _wire.FAIL, "space": self.claims[claim], "claim": claim}
+                self._start(request | {"error": with_host(reason)}, ignore)
+
+        self._clock.after(lease, run_out)
 
     def fail_all_now(self) -> None:
         for claim in list(self._delayed_fails):

@@ -33,6 +33,26 @@ _LONGEST_BACKOFF = 2.0
 # A token that once worked may be refused for a moment by a node that is catching up.
 _REFUSALS_TOLERATED = 5
 
+_LOG_OUTAGE_AFTER = 5.0
+# Little more than this waits in the kernel, so a write that succeeds shows that the link works.
+_UNSENT_BYTES = 1 << 17
+
+# The threads that every call depends on. The garbage collector runs finalizers on them too.
+_link_threads: set[int] = set()
+os.register_at_fork(after_in_child=_link_threads.clear)
+
+
+def is_on_link_thread() -> bool:
+    return threading.get_ident() in _link_threads
+
+
+def _as_link_thread(target: Callable[[], object]) -> None:
+    _link_threads.add(threading.get_ident())
+    try:
+        target()
+    finally:
+        _link_threads.discard(threading.get_ident())
+
 
 class Link:
     """One client identity and its connection, in one process."""
@@ -59,10 +79,12 @@ class Link:
         self._stalled_write = 0  # TLS needs a write that would block repeated exactly
         self._backoff = 0.0
         self._refusals_left = 0
+        self._lost_at: float | None = None
+        self._is_outage_logged = False
         self._asleep = False
         self.ended = False
         self._joiners: list[threading.Lock] = []
-        start_thread(self._run)
+        start_thread(partial(_as_link_thread, self._run))
 
     # For any thread, and for signal handlers.
 
@@ -78,6 +100,9 @@ class Link:
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))
 
+    def note_dropped(self, claim: _wire.ClaimID, lease: float, job: str) -> None:
+        self._post(partial(self._engine.holdings.note_dropped, claim, lease, job))
+
     def begin_close(self) -> None:
         if self.pid == os.getpid():
             self._post(self._engine.close)
@@ -87,7 +112,7 @@ class Link:
         woken = threading.Lock()
         woken.acquire()
         self._joiners.append(woken)
-        if not self.ended:
+        if not self.ended and not is_on_link_thread():
             woken.acquire()
 
     def disown(self) -> None:
@@ -169,6 +194,7 @@ class Link:
                 self._drop(str(error))
                 return
             if self._stalled_write:
+                stream.note_drained(_UNSENT_BYTES)
                 self._stalled_write = 0
                 self._poll.modify(sock, select.POLLIN)
 
@@ -193,6 +219,7 @@ class Link:
         self._poll.unregister(self._socket)
         self._socket.close()
         self._socket, self._stalled_write = None, 0
+        self._lost_at = self._engine.clock.now
         self._engine.disconnected(trouble)
         self._redial()
 
@@ -205,7 +232,9 @@ class Link:
             hello["claims"] = list(self._engine.holdings.claims)
         dial = partial(self._dial, self._backoff * jitter, hello)
         self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
-        threading.Thread(target=dial, name="shardline dial", daemon=True).start()
+        threading.Thread(
+            target=_as_link_thread, args=[dial], name="shardline dial", daemon=True
+        ).start()
 
     def _connected(self, sock: socket.socket, welcome: _wire.Message) -> None:
         if self.ended:
@@ -213,6 +242,11 @@ class Link:
             return
         self._socket, self._refusals_left = sock, _REFUSALS_TOLERATED
         self._poll.register(sock, select.POLLIN)
+        with suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        if self._is_outage_logged:
+            warn("the cluster can be reached again")
+        self._lost_at, self._is_outage_logged = None, False
         self._engine.connected(welcome, can_move=len(self._dialer.addresses) > 1)
 
     def _not_connected(self, refusal: errors.ShardlineError | None) -> None:
@@ -221,7 +255,14 @@ class Link:
                 self._refusals_left -= 1
             elif refusal is not None:
                 self._engine.fail_all(refusal)
+            self._log_outage()
             self._redial()
+
+    def _log_outage(self) -> None:
+        lasted = 0 if self._lost_at is None else self._engine.clock.now - self._lost_at
+        if lasted >= _LOG_OUTAGE_AFTER and self._engine.has_calls and not self._is_outage_logged:
+            self._is_outage_logged = True
+            warn(f"no node has answered for {lasted:.0f} s, still trying: {self._engine.trouble}")
 
     # A thread of its own, since name lookups and handshakes block.
 

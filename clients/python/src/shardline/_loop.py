@@ -162,7 +162,7 @@ class JobLoop:
 
     def back_off(self, job: BaseJob, fail: Call[Any]) -> None:
         """Have the engine keep a failed job for a while, and count its try in the background."""
-        if self.keep_going and self._pid == os.getpid():
+        if self._pid == os.getpid():
             fail.delay = self._judge.back_off_seconds(job._claimed)
             self._backing_off = self._still_backing_off()
             if fail.delay:

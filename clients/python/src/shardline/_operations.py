@@ -131,10 +131,6 @@ def counts(reply: Message) -> Counts:
     return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
 
 
-def wait(space: str, pattern: Fields) -> Call[None]:
-    return new_call(space, {"op": _wire.WAIT, "pattern": encode_pattern(pattern)}, ignore)
-
-
 def requeue(space: str, pattern: Fields) -> Call[int]:
     """Put back one batch of parked jobs."""
     request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern)}

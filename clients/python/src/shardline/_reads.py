@@ -12,7 +12,7 @@ import msgpack
 
 from . import _operations, _wire
 from ._call import Steps
-from ._fields import Tuple, as_fields, encode_pattern
+from ._fields import Tuple, as_fields, decode_all, encode_pattern
 from ._operations import Fields
 from .errors import Invalid, TooLarge
 
@@ -93,10 +93,8 @@ class Reads:
 
 def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:
     """Return each job's answers from a reply's `reads`."""
-    unpacker = msgpack.Unpacker(use_list=False)
-    unpacker.feed(encoded)
     answers: list[Answer] = []
-    for value in unpacker:
+    for value in decode_all(encoded):
         answers.append(answers[value] if type(value) is int else value)
     each = len(answers) // jobs
     return [tuple(answers[job * each : (job + 1) * each]) for job in range(jobs)]

@@ -26,6 +26,10 @@ class Stream:
         self.outgoing += frame
         self._watchdog.sent(len(frame))
 
+    def note_drained(self, left_in_kernel: int) -> None:
+        """Note that the node's side has made room for more, after a write had to wait."""
+        self._watchdog.drained(left_in_kernel + len(self.outgoing))
+
     def feed(self, data: bytes) -> list[_wire.Message]:
         """Return the frames that data completes. Raises ConnectionError on nonsense."""
         self._watchdog.heard()

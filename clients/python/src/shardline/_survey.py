@@ -39,14 +39,14 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     return None
 
 
-def has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
+def has_had_job(space: str, patterns: list[bytes]) -> Steps[bool | None]:
     """Look in the cluster's list of bags. Return None if it shows none but is incomplete."""
     space_id, listing = yield from _list_bags(space)
-    wanted = _decode(pattern)
     found = any(
         bag["space"] == space_id
         and any(bag.get(state) for state in _JOB_STATES)
         and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
+        for wanted in map(_decode, patterns)
         for bag in listing["bags"]
     )
     return None if not found and (listing.get("cut") or listing.get("missing")) else found

@@ -15,8 +15,12 @@ _LEAST_PATIENCE = 0.4
 _MOST_PATIENCE = 12.0
 # This outlasts the gap between pings, so that each slow pong renews the patience.
 _PATIENCE_LASTS = 2 * _BUSY_PING_EVERY
+# A node gives up on a frame that takes longer.
+_LONGEST_SEND = 30.0
 _LAST_CHANCE = 0.02
 _SLOW_LINK_BYTES_PER_SECOND = 1e6
+# What the buffers of a slow link may hold.
+_IN_TRANSIT_BYTES = 1 << 20
 
 
 class Due(enum.Enum):
@@ -82,6 +86,12 @@ class Watchdog:
                 self._patience.note_pong(self._clock.now - self._pinged_at)
             self._pinging, self._pinged_at, self._leave_at = False, None, None
 
+    def drained(self, bytes_left: int) -> None:
+        """A ping that is behind a large request is not late while that is still being taken."""
+        if self._pinging:
+            self._pinged_at, self._leave_at = None, None
+            self._bytes_ahead = bytes_left + _IN_TRANSIT_BYTES
+
     def check(self, waiting: bool, holding: bool, unwritten: int) -> tuple[Due, float]:
         """Return what to do now, and when to check again."""
         now = self._clock.now
@@ -95,7 +105,10 @@ class Watchdog:
             self._pinged_at = now
         if self._leave_at is None:
             patience = self._patience.seconds if waiting or holding else _MOST_PATIENCE
-            pong_by = self._pinged_at + patience + self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
+            # The link is taken to be slower after each silence, so that a resend ends at last.
+            slowness = patience / _LEAST_PATIENCE if waiting else 1
+            sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
+            pong_by = self._pinged_at + patience + min(sending, _LONGEST_SEND)
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.

@@ -50,6 +50,8 @@ MAX_FIELDS = 64
 MAX_TUPLE_BYTES = 1 << 20
 MAX_REQUEST_BYTES = 4 << 20
 MAX_REQUEST_TUPLES = 1 << 18
+# No tuple is under two bytes, so this many bytes of tuples are within all three limits.
+SAFE_BYTES = 2 * MAX_REQUEST_TUPLES
 MAX_REPLY_BYTES = 96 << 20
 MAX_NAME_BYTES = 256
 MAX_ERROR_BYTES = 4096
@@ -60,7 +62,7 @@ MAX_SETTLE_UPDATES = 1024
 MAX_BATCH_TUPLES = 65536
 MAX_BATCH_CLAIMS = 1024
 DEFAULT_TRIES = 5
-DEFAULT_LEASE_MS, LEAST_LEASE_MS = 10_000, 1000
+_DEFAULT_LEASE_MS, _LEAST_LEASE_MS = 10_000, 1000
 MAX_SLOTS = 16384
 HINT_SECONDS = 0.1
 
@@ -73,6 +75,10 @@ class _PerThread(threading.local):
 
 
 packer = _PerThread()
+
+
+def lease_seconds(terms: Message) -> float:
+    return float(max(terms.get("ms", _DEFAULT_LEASE_MS), _LEAST_LEASE_MS) / 1000)
 
 
 def named_claims(request: Message) -> list[ClaimID]:

@@ -8,9 +8,9 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
-from . import _claims, _operations, _wire
+from . import _campaign, _claims, _operations, _wire
 from ._call import Call, Steps, ignore, seconds
-from ._campaign import check_options
+from ._campaign import Stages, check_options
 from ._claims import BaseJob, Claimed
 from ._client import Client
 from ._dial import Addresses, Path, find_space, find_target
@@ -24,6 +24,7 @@ from .updates import Update
 
 if TYPE_CHECKING:
     from ._work.child import WorkJob
+    from ._work.supervisor import Event, Finish
 
 T = TypeVar("T")
 
@@ -160,6 +161,7 @@ class Space:
         self,
         *pattern: object,
         until_done: bool = False,
+        after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
         keep_going: bool = False,
@@ -169,7 +171,9 @@ class Space:
         tries: int | None = None,
     ) -> AsyncGenerator[Job, None]:
         terms = lease_terms(lease, max_age, tries)
-        options = check_options(self.name, pattern, terms, reads, limit, idle_timeout, until_done)
+        options = check_options(
+            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after
+        )
         loop = JobLoop(options, keep_going)
         try:
             while job := await self._drive(loop.next_job(partial(Job, self))):
@@ -185,7 +189,10 @@ class Space:
         time_limit: float | None = None,
         ahead: int | None = None,
         progress: bool | None = None,
+        on_finish: Callable[[Finish], object] | None = None,
+        stop_event: Event | None = None,
         until_done: bool = False,
+        after: Stages = (),
         idle_timeout: float | None = None,
         limit: int | None = None,
         keep_going: bool = True,
@@ -197,11 +204,21 @@ class Space:
         from ._work.run import Run, check_settings
 
         terms = lease_terms(lease, max_age, tries)
-        options = check_options(self.name, pattern, terms, reads, limit, idle_timeout, until_done)
-        run = Run(
-            self._client,
-            check_settings(function, options, processes, time_limit, ahead, progress, keep_going),
+        options = check_options(
+            self.name, pattern, terms, reads, limit, idle_timeout, until_done, after
         )
+        settings = check_settings(
+            function,
+            options,
+            processes,
+            time_limit,
+            ahead,
+            progress,
+            keep_going,
+            on_finish,
+            stop_event,
+        )
+        run = Run(self._client, settings)
         try:
             await asyncio.wrap_future(run.ended)
         finally:
@@ -237,8 +254,10 @@ class Space:
                 moved.count += batch
         return moved.count
 
-    async def wait(self, *pattern: object, timeout: float | None = None) -> None:
-        await self._run(_operations.wait(self.name, pattern), timeout)
+    async def wait(
+        self, *pattern: object, after: Stages = (), timeout: float | None = None
+    ) -> None:
+        await self._drive(_campaign.wait(self.name, pattern, after, timeout))
 
     def space(self, name: str) -> Space:
         return Space(self._client, name)
@@ -309,7 +328,7 @@ class Job(BaseJob):
     """A claimed tuple. `async with job:` finishes it, or fails it if the block raises."""
 
     def __init__(self, space: Space, claimed: Claimed, loop: JobLoop | None = None) -> None:
-        super().__init__(claimed, loop, id(asyncio.current_task()) if loop else 0)
+        super().__init__(claimed, loop, id(asyncio.current_task()) if loop else 0, space._client)
         self._run, self._drive = space._run, space._drive
 
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:

@@ -66,5 +66,5 @@ def _update(
     if expected is not None:
         message["expected"] = encode_tuple(expected)
     if initial is not None:
-        message["initial"] = encode_tuple(initial)
+        message["initial"] = message["operand"] if initial is operand else encode_tuple(initial)
     return Update(message)

@@ -12,8 +12,6 @@ from ..errors import DiskFull, Overloaded
 from .held import Held, Place
 
 _FIRST_RETRY_SECONDS, _LONGEST_RETRY_SECONDS = 0.05, 2.0
-# No tuple is under two bytes, so a batch of this size has neither too many bytes nor tuples.
-_BATCH_BYTES = 2 * _wire.MAX_REQUEST_TUPLES
 # A generous guess at the bytes that a finish takes beside its results.
 _FINISH_BYTES = 256
 
@@ -30,7 +28,7 @@ def batches(jobs: list[Held]) -> Iterator[list[Held]]:
     first = size = updates = 0
     for index, job in enumerate(jobs):
         size, updates = size + job.size, updates + len(job.updates)
-        is_full = size > _BATCH_BYTES or updates > _wire.MAX_SETTLE_UPDATES
+        is_full = size > _wire.SAFE_BYTES or updates > _wire.MAX_SETTLE_UPDATES
         if index > first and (is_full or index - first == _wire.MAX_SETTLE_GROUPS):
             yield jobs[first:index]
             first, size, updates = index, job.size, len(job.updates)

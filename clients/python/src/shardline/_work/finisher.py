@@ -42,11 +42,16 @@ class Finisher:
         self._source: Place = 0, 0
         self._gathered: dict[Place, list[Held]] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._is_urgent = False
+        self._is_urgent = self._is_claiming_ahead = False
 
     @property
     def has_settle(self) -> bool:
         return self._link.cluster_version >= _wire.SETTLE_VERSION
+
+    def may_claim_ahead(self, processes: int) -> bool:
+        """Requests overtake each other, and the jobs of a single process must stay in order."""
+        is_claiming = self._is_claiming_ahead if processes > 1 else self.asked
+        return self.has_settle and not is_claiming and not self.returning
 
     def hold(self, claims: list[Claimed]) -> list[Held]:
         """Take charge of claims. Each must be finished, ended, handed back or forgotten."""
@@ -109,6 +114,7 @@ class Finisher:
                 most = wanted if place == self._source else 0
                 wanted -= most
                 self.asked += most
+                self._is_claiming_ahead |= most > 0
                 self._tasks.spawn(self._finish_batch(place, batch, most))
 
     async def _finish_batch(self, place: Place, jobs: list[Held], most: int) -> None:
@@ -121,6 +127,7 @@ class Finisher:
             reply, refused = {}, set(range(len(jobs)))
         finally:
             self.asked -= most
+            self._is_claiming_ahead &= most == 0
         claims, now = _claims.granted(reply), time.monotonic()
         if jobs:
             self._depth.note_reply(now - sent_at, len(claims), now)
@@ -179,7 +186,7 @@ class Finisher:
     def _settle(self, jobs: list[Held]) -> None:
         """Note that nobody need wait for these jobs' results any longer."""
         for job in jobs:
-            job.is_settled, job.tuples = True, b""
+            job.is_settled = True
             self.unstored_bytes -= job.size
         for child in {job.child for job in jobs}:
             assert child is not None

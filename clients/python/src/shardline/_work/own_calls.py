@@ -43,7 +43,8 @@ class OwnCalls:
         with self._lock:
             self._reporter.send(kind, serial, seconds, tuples, updates)
             self._recent.append((tuples, updates))
-            while self._forgotten < self._seat.settled:
+            settled = self._seat.settled
+            while self._forgotten < settled:
                 self._recent.popleft()
                 self._forgotten += 1
             return self._forgotten + len(self._recent)

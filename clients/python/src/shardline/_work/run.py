@@ -6,6 +6,7 @@ import asyncio
 import inspect
 import math
 import sys
+import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
@@ -18,7 +19,7 @@ from .._threads import start_thread
 from ..errors import Closed, Invalid
 from . import pool
 from .child import WorkJob
-from .supervisor import Settings, Supervisor
+from .supervisor import Event, Finish, Settings, Supervisor
 
 _MOST_PROCESSES = 1024
 
@@ -31,6 +32,8 @@ def check_settings(
     ahead: int | None,
     progress: bool | None,
     keep_going: bool,
+    on_finish: Callable[[Finish], object] | None,
+    stop_event: Event | None,
 ) -> Settings:
     if not callable(function):
         raise Invalid(f"work takes a function first, and then the pattern, not {function!r}")
@@ -52,7 +55,9 @@ def check_settings(
         options = options._replace(terms=options.terms | {"shared": True})
     if progress is None:
         progress = sys.stderr is not None and sys.stderr.isatty()
-    return Settings(function, options, processes, limit, most_ahead, progress)
+    return Settings(
+        function, options, processes, limit, most_ahead, progress, on_finish, stop_event
+    )
 
 
 class Run:
@@ -63,6 +68,7 @@ class Run:
         self.ended.set_running_or_notify_cancel()
         self._client, self._settings = client, settings
         self._is_stopped = False
+        self._thread: int | None = None
         self._stop_supervisor: Callable[[], object] = lambda: None
         client.link()  # only the main thread can take over SIGTERM
         _client.before_closing[self.stop] = client
@@ -73,9 +79,11 @@ class Run:
         self._is_stopped = True
         with suppress(RuntimeError):  # its event loop has closed
             self._stop_supervisor()
-        self.ended.exception()
+        if threading.get_ident() != self._thread:  # on_finish may close the space
+            self.ended.exception()
 
     def _run(self) -> None:
+        self._thread = threading.get_ident()
         try:
             asyncio.run(self._supervise())
         except BaseException as error:

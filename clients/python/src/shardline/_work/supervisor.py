@@ -12,12 +12,13 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from types import SimpleNamespace
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, Protocol
 
 from .. import _blame, _wire
 from .._campaign import Campaign, Options
 from .._claims import Claimed
 from .._client import Client
+from .._fields import Tuple, decode_all
 from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
@@ -48,6 +49,19 @@ _SIGTERM_SPREAD_SECONDS = 0.5
 _WIND_DOWN_SECONDS = 12.0
 
 
+class Event(Protocol):
+    def is_set(self) -> bool: ...
+
+
+class Finish(NamedTuple):
+    """The answer to the finish of a job of `space.work`."""
+
+    tuple: Tuple
+    results: list[Tuple]
+    error: ShardlineError | None
+    """Why the results were not stored, or None if they were."""
+
+
 class Settings(NamedTuple):
     function: Callable[[WorkJob], object]
     options: Options
@@ -55,6 +69,8 @@ class Settings(NamedTuple):
     time_limit: float
     most_ahead: float
     progress: bool
+    on_finish: Callable[[Finish], object] | None
+    stop_event: Event | None
 
 
 class Supervisor:
@@ -71,8 +87,7 @@ class Supervisor:
         task = Task(settings.function, options.space, options.pattern)
         self._pool = Pool(task, self._queue, self._on_reports, self._on_death)
         self._bar: Bar | None = None
-        lease = max(options.terms.get("ms", _wire.DEFAULT_LEASE_MS), _wire.LEAST_LEASE_MS) / 1000
-        self._starts_within = min(_LATEST_START_SECONDS, lease)
+        self._starts_within = min(_LATEST_START_SECONDS, _wire.lease_seconds(options.terms))
 
         # The jobs that are queued or running, by serial.
         self._active: dict[int, Held] = {}
@@ -83,6 +98,9 @@ class Supervisor:
         self._preparing = 0  # jobs that wait for their reads
         self._granted = self._started = self._stored = 0
         self._last_start = self._aside_until = -math.inf
+        self._is_draining = False
+        # Whether the last job for an idle child came with a finish, so that more may be free.
+        self._has_surplus = False
         # While the cluster refuses results, a job counts as finished only once they are stored.
         self._results_refused = False
 
@@ -91,6 +109,7 @@ class Supervisor:
     async def run(self) -> None:
         tasks = self._tasks
         try:
+            self._note_stop_event()
             for seat in range(self._settings.processes):
                 self._pool.start(seat)
             tasks.spawn(self._watch())
@@ -122,6 +141,7 @@ class Supervisor:
         idle_tick = max(_TICK_SECONDS, min(_IDLE_TICK_SECONDS, limit))
         while await self._tasks.sleep(_TICK_SECONDS if self._active else idle_tick):
             self._pool.reap()
+            self._note_stop_event()
             for child, serial, began in self._running():
                 if time.monotonic() - began > limit and child.overran is None:
                     reported_at = child.reported_at
@@ -129,6 +149,10 @@ class Supervisor:
                     if child.reported_at == reported_at:
                         self._pool.stop_overrun(child, serial)
             self._tasks.wake()
+
+    def _note_stop_event(self) -> None:
+        event = self._settings.stop_event
+        self._is_draining |= event is not None and event.is_set()
 
     async def _show_progress(self) -> None:
         from .bar import Bar
@@ -158,14 +182,18 @@ class Supervisor:
             self._take_back()
         if self._started >= self._options.limit and not finisher.held:
             self._tasks.stop()
-        elif self._judge.must_stop and not self._active and not finisher.unstored_bytes:
-            self._tasks.stop(self._judge.failing())
+        elif not self._active and not finisher.unstored_bytes:
+            if self._judge.must_stop:
+                self._tasks.stop(self._judge.failing())
+            elif self._is_draining:
+                self._tasks.stop()
 
         if not self._awaited and (idle := self._allowed(-self._stock)):
             self._awaited = idle
             self._tasks.spawn(self._claim())
         depth = self._target_depth()
-        finisher.send_if_due(depth, self._allowed(depth - max(0, self._stock)))
+        may_claim = finisher.may_claim_ahead(self._settings.processes)
+        finisher.send_if_due(depth, self._allowed(depth - max(0, self._stock)) if may_claim else 0)
         if len(self._active) - self._ready >= _DEEP:
             time.sleep(_NAP_SECONDS)
 
@@ -184,6 +212,7 @@ class Supervisor:
         """Whether no job may start, except a suspect."""
         return (
             self._tasks.is_stopping
+            or self._is_draining
             or self._suspect is not None
             or self._judge.must_stop
             or self._finisher.unstored_bytes >= _MOST_UNSTORED_BYTES
@@ -198,7 +227,7 @@ class Supervisor:
 
     def _target_depth(self) -> int:
         now = time.monotonic()
-        if self._awaited or now < self._aside_until or not self._finisher.has_settle:
+        if self._awaited or not self._has_surplus or now < self._aside_until:
             return 0
         depth = self._depth.target(self._last_start, now)
         if depth and self._depth.has_long_jobs:
@@ -223,6 +252,7 @@ class Supervisor:
             steps = self._campaign.claim(self._awaited, self._options.terms.copy)
             claims = await tasks.unless_stopping(steps)
             self.on_granted(claims, time.monotonic(), is_ahead=False)
+            self._has_surplus = False
             # The idle time, or the campaign's end, counts only if this worker had no job meanwhile.
             if had_none and self._granted == granted_before:
                 await tasks.unless_stopping(self._judge.check_end())
@@ -244,7 +274,7 @@ class Supervisor:
             self._finisher.hand_back(jobs)
             return
         if not is_ahead:
-            self._last_start = now
+            self._last_start, self._has_surplus = now, True
         ready, reads = [], self._options.reads
         for job in jobs:
             if job.claimed.is_suspect and self._suspect is None:
@@ -372,11 +402,13 @@ class Supervisor:
 
     def on_stored(self, jobs: list[Held]) -> None:
         self._stored += len(jobs)
+        self._announce(jobs, None)
         if jobs and self._results_refused:
             self._results_refused = False
             self._judge.note_finish(jobs[0].seconds)
 
     def on_not_stored(self, job: Held, error: ShardlineError) -> None:
+        self._announce([job], error)
         if isinstance(error, LOST):
             self._warn(job, f"was not finished: {error}")
             self._finisher.forget(job)
@@ -384,6 +416,15 @@ class Supervisor:
         else:
             self._results_refused = True
             self._failures.fail(job, _blame.with_host(f"its results were refused: {error}"))
+
+    def _announce(self, jobs: list[Held], error: ShardlineError | None) -> None:
+        if (on_finish := self._settings.on_finish) is None:
+            return
+        try:
+            for job in jobs:
+                on_finish(Finish(job.claimed.fields, decode_all(job.tuples), error))
+        except BaseException as raised:
+            self._tasks.stop(raised)
 
     def _on_own_call(self, child: Child, could_match_jobs: bool) -> None:
         """The child waits for this report and its earlier ones to be settled."""
@@ -421,7 +462,7 @@ class Supervisor:
             else:
                 self._failures.fail(job, reason)
         if child.is_ready:
-            tasks.spawn(self._replace(child, delay=_TICK_SECONDS if job is None else 0))
+            tasks.spawn(self._replace(child, delay=_TICK_SECONDS if code and job is None else 0))
         elif not tasks.is_stopping:
             tasks.stop(WorkerFailing(f"before any job, {pool.describe_exit(code)}"))
 
