@@ -19,8 +19,8 @@ Chunk = tuple[NDArray[np.int64], list[int]]
 
 
 def read(flags: list[str]) -> Iterator[Chunk]:
-    """Yield the waiting jobs' numbers a chunk at a time, with those whose molecule is wrong."""
-    command = [find_program(), "export", '("job", ?int, ?string)', *flags]
+    """Yield the waiting jobs' numbers a chunk at a time, with those whose fields are wrong."""
+    command = [find_program(), "export", '("job", ?int, ?string, ?int)', *flags]
     with (
         multiprocessing.get_context("fork").Pool() as pool,
         subprocess.Popen(command, stdout=subprocess.PIPE) as export,
@@ -34,8 +34,11 @@ def read(flags: list[str]) -> Iterator[Chunk]:
 
 def _parse(rows: bytes) -> Chunk:
     cells = rows.replace(b"\n", b",").split(b",")
-    jobs = np.fromiter(map(int, cells[1::3]), np.int64)
-    found, right = cells[2::3], _MOLECULES[jobs % len(_MOLECULES)].tolist()
-    if found == right:
-        return jobs, []
-    return jobs, [job for job, a, b in zip(jobs.tolist(), found, right, strict=True) if a != b]
+    jobs = np.fromiter(map(int, cells[1::4]), np.int64)
+    found, right = cells[2::4], _MOLECULES[jobs % len(_MOLECULES)].tolist()
+    wrong = jobs[
+        np.fromiter(map(int, cells[3::4]), np.int64) != jobs % campaign.PARAMETERS
+    ].tolist()
+    if found != right:
+        wrong += [job for job, a, b in zip(jobs.tolist(), found, right, strict=True) if a != b]
+    return jobs, wrong

@@ -8,7 +8,7 @@ from typing import Any, BinaryIO, NamedTuple
 
 import shardline
 
-JOB = ("job", int, str)
+JOB = ("job", int, str, int)  # its number, its molecule and its parameter's key
 PARAMETERS = 1000
 RESULT = ("result", int, int, float)
 RESULTS_PER_JOB = 22
@@ -53,10 +53,12 @@ def score(job: Any, pose: Any) -> Any:
 
 
 def write_jobs(file: BinaryIO, jobs: int) -> None:
-    file.write(b"id,smiles\n")
+    file.write(b"id,smiles,key\n")
     for first in range(0, jobs, len(MOLECULES)):
         rows = zip(range(first, jobs), MOLECULES, strict=False)
-        file.write("".join([f"{job},{smiles}\n" for job, smiles in rows]).encode())
+        file.write(
+            "".join([f"{job},{smiles},{job % PARAMETERS}\n" for job, smiles in rows]).encode()
+        )
 
 
 def begin(space: shardline.Space, duration: float) -> Schedule:

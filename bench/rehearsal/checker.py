@@ -37,6 +37,11 @@ class Checker:
         doomed = claims[np.isin(claims["worker"], self._killed)]
         last = dict(zip(doomed["worker"].tolist(), doomed["value"].tolist(), strict=True))
         self._interrupted = np.array(list(last.values()), np.int64)
+        # The finishes of its earlier jobs may still have been on their way.
+        finishes = log[np.isin(log["kind"], (Kind.FINISH, Kind.STORED))]
+        self._finished = finishes["value"]
+        answered = finishes["value"][np.isin(finishes["worker"], self._killed)]
+        self._unanswered = np.union1d(self._interrupted, np.setdiff1d(doomed["value"], answered))
 
     def check(self, results: Path, machines: int, flags: list[str]) -> None:
         """flags lead the `shardline` program to the same space."""
@@ -77,14 +82,14 @@ class Checker:
         return done
 
     def _check_finishes(self, done: Array) -> None:
-        finished, again = self._values(Kind.FINISH), _repeats(self._started)
+        finished, again = self._finished, _repeats(self._started)
         print(f"{len(self._started)} starts, {len(finished)} finishes, {len(again)} jobs run again")
         self._none("jobs finished twice", _repeats(finished))
         self._none("finished jobs with no results", finished[~done[finished]])
         unexplained = done.copy()
-        unexplained[finished] = unexplained[self._interrupted] = False
+        unexplained[finished] = unexplained[self._unanswered] = False
         self._none("results that nobody finished", np.flatnonzero(unexplained))
-        self._none("jobs run again with no kill", np.setdiff1d(again, self._interrupted))
+        self._none("jobs run again with no kill", np.setdiff1d(again, self._unanswered))
 
     def _check_counter(self) -> None:
         counters = [count for _, count in self._space.scan(*campaign.COUNTER)]

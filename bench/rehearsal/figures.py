@@ -7,7 +7,7 @@ import numpy as np
 from checker import Array
 from records import Kind
 
-_UNTIMED = (Kind.WRONG, Kind.KILLED)
+_UNTIMED = (Kind.STORED, Kind.WRONG, Kind.KILLED)
 _MAIN = (Kind.CLAIM, Kind.NEXT, Kind.READ, Kind.FINISH)
 _STEP = 10
 
@@ -16,8 +16,8 @@ def report(log: Array, duration: float, faults: list[tuple[float, float]]) -> No
     """A request belongs to a fault if it began in that fault's span of seconds."""
     alive = np.zeros(log["worker"].max() + 1)
     np.maximum.at(alive, log["worker"], (log["at"] + log["wait"]).astype(float))
+    finishes = log[np.isin(log["kind"], (Kind.FINISH, Kind.STORED))]
     log = log[~np.isin(log["kind"], _UNTIMED)]
-    finishes = log[log["kind"] == Kind.FINISH]
     finished_at = finishes["at"] + finishes["wait"]
     rate = np.sum(finished_at < duration) / duration
     print(f"{rate:.0f} jobs/s, {rate * campaign.OPERATIONS_PER_JOB:.0f} tuple operations/s")

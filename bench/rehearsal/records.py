@@ -20,10 +20,11 @@ _TUPLE_BYTES = _LAYOUT.size * 40_000
 
 class Kind(enum.IntEnum):
     CONNECT = enum.auto()
-    CLAIM = enum.auto()  # the value is the job, as for the next four
-    NEXT = enum.auto()  # a turn of a `jobs` loop, whose last finish has usually claimed already
+    CLAIM = enum.auto()  # the value is the job, as for the next five
+    NEXT = enum.auto()  # a job's start under `space.work`; its wait runs from the last job's end
     READ = enum.auto()
     FINISH = enum.auto()
+    STORED = enum.auto()  # a finish that `space.work` made in the background
     LOST = enum.auto()  # a finish was refused, because the claim had run out
     COUNTER_TAKE = enum.auto()  # the value is the count, as for the next
     COUNTER_PUT = enum.auto()

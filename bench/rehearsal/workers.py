@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import multiprocessing
 import random
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import campaign
 import records
@@ -14,14 +16,15 @@ from campaign import Schedule
 from records import Kind, Recorder
 
 import shardline
+from shardline import Finish, WorkJob  # loaded once here, and not by each worker as the run starts
 
 Connect = Callable[[], shardline.Space]
 
 # Job lengths are log-normal, and cut off at this many times their mean.
 LONGEST_JOB = 15
 KILL_EVERY = 10
-# One worker in so many claims in a request of its own, so that claims can be timed.
-CLAIMER_EVERY = 19
+# One worker in so many makes a call for each step, so that claims and finishes can be timed.
+CALLER_EVERY = 19
 
 
 class Worker:
@@ -31,28 +34,48 @@ class Worker:
         self._notes = 0
 
     def run(self, end: float) -> None:
-        loop = self._space.jobs(*campaign.JOB)
-        looping = self._number % CLAIMER_EVERY != 0
-        while time.time() < end:
-            self._log.begin()
-            job = next(loop) if looping else self._space.claim(*campaign.JOB)
-            self._log.record(Kind.NEXT if looping else Kind.CLAIM, job.tuple[1])
-            try:
-                with job:
-                    scores = self._do(job)
-                    self._log.begin()
-                    _add_results(job, scores)
-            except shardline.ClaimLost:
-                self._log.record(Kind.LOST, job.tuple[1])
-            else:
-                self._log.record(Kind.FINISH, job.tuple[1])
-        loop.close()
+        if self._number % CALLER_EVERY == 0:
+            while time.time() < end:
+                self._do_with_calls()
+            return
+        over = threading.Event()
+        threading.Timer(end - time.time(), over.set).start()
+        self._log.begin()
+        self._space.work(
+            self._do_in_loop,
+            *campaign.JOB,
+            reads=[("parameter", shardline.field(3), float)],
+            progress=False,
+            on_finish=self._note_finish,
+            stop_event=over,
+        )
 
-    def _do(self, job: shardline.Job) -> list[float]:
-        _, number, smiles = job.tuple
+    def _do_in_loop(self, job: WorkJob) -> None:
+        self._log.record(Kind.NEXT, job.tuple[1])
+        _add_results(job, self._do(job.tuple, job.reads[0]))
+
+    def _note_finish(self, finish: Finish) -> None:
+        self._log.begin()
+        self._log.record(Kind.LOST if finish.error else Kind.STORED, finish.tuple[1])
+
+    def _do_with_calls(self) -> None:
+        self._log.begin()
+        job = self._space.claim(*campaign.JOB)
+        self._log.record(Kind.CLAIM, job.tuple[1])
+        try:
+            with job:
+                parameter = self._space.read("parameter", job.tuple[3], float)
+                self._log.record(Kind.READ, job.tuple[1])
+                _add_results(job, self._do(job.tuple, parameter))
+        except shardline.ClaimLost:
+            self._log.record(Kind.LOST, job.tuple[1])
+        else:
+            self._log.record(Kind.FINISH, job.tuple[1])
+
+    def _do(self, fields: tuple[Any, ...], parameter: tuple[Any, ...]) -> list[float]:
+        """Do the job's work. All the time from its end to the next job's start counts as lost."""
+        _, number, smiles, _ = fields
         key = number % campaign.PARAMETERS
-        parameter = self._space.read("parameter", key, float)
-        self._log.record(Kind.READ, number)
         self._expect(parameter[2] == key / 8 and smiles == campaign.molecule(number), number)
         if number % campaign.COUNTER_EVERY == 0:
             self._count()
@@ -60,7 +83,9 @@ class Worker:
             self._swap_notes(number)
 
         time.sleep(self._job_time * min(self._random.lognormvariate(-0.5, 1), LONGEST_JOB))
-        return [campaign.score(number, pose) for pose in range(campaign.RESULTS_PER_JOB)]
+        scores = [campaign.score(number, pose) for pose in range(campaign.RESULTS_PER_JOB)]
+        self._log.begin()
+        return scores
 
     def _count(self) -> None:
         """Take the counter and put it back, under a claim because this worker may be killed."""
@@ -90,13 +115,14 @@ class Worker:
             self._log.record(Kind.WRONG, job)
 
 
-def _add_results(job: shardline.Job, scores: list[float]) -> None:
+def _add_results(job: shardline.Job | WorkJob, scores: list[float]) -> None:
     number, best = job.tuple[1], ("best", min(scores))
     job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
     job.update(shardline.keep_min(campaign.BEST, 1, best, initial=best))
 
 
 def _work(connect: Connect, number: int, folder: Path, schedule: Schedule, job_time: float) -> None:
+    multiprocessing.set_start_method("fork", force=True)
     campaign.sleep_until(schedule.start)
     log = Recorder(folder, number, schedule.start)
     with connect() as space:

@@ -1,5 +1,9 @@
-"""A worker process for the fault check: the twin of Work in workers.go."""
+"""A worker process for the fault check: the twin of Work in workers.go.
 
+It runs either `jobs` or `work`. Any line that it prints besides its outcomes is a violation.
+"""
+
+import multiprocessing
 import random
 import sys
 import time
@@ -7,23 +11,65 @@ import time
 import shardline
 
 LEASE_SECONDS = 2.0
+TERMS = {"lease": LEASE_SECONDS, "max_age": LEASE_SECONDS, "tries": 1000}
+# The count of finished jobs only rises, so an older value shows a stale read.
+DONE = ("done", int)
+FRESH_SECONDS = 2.0
 
 
-def work(space: shardline.Space) -> None:
-    for job in space.jobs("job", int, lease=LEASE_SECONDS, max_age=LEASE_SECONDS, tries=1000):
-        number, token = job.tuple[1], random.randrange(1, 2**31)
-        best = ("best", float(number * 7919 % 1_000_003))
+def say(*words: object) -> None:
+    sys.stdout.write(" ".join(map(str, words)) + "\n")
+    sys.stdout.flush()
+
+
+def do(job: shardline.Job | shardline.WorkJob) -> int:
+    """Add the job's effects, and return the token that marks this run of it."""
+    number, token = job.tuple[1], random.randrange(1, 2**31)
+    best = ("best", float(number * 7919 % 1_000_003))
+    time.sleep(random.random() / random.choice((10, 1000)))
+    job.out("result", number, token)
+    job.update(shardline.add(DONE, 1, 1, initial=("done", 0)))
+    job.update(shardline.keep_max(("best", float), 1, best, initial=("best", 0.0)))
+    return token
+
+
+def loop(space: shardline.Space) -> None:
+    least = 0
+    for job in space.jobs("job", int, reads=[DONE], **TERMS):
+        done = job.reads[0][1]
+        if done < least:
+            say("a claim read", job.reads[0], "after its worker had made that at least", least)
         try:
             with job:
-                time.sleep(random.random() / 10)
-                job.out("result", number, token)
-                job.update(shardline.add(("done", int), 1, 1, initial=("done", 0)))
-                job.update(shardline.keep_max(("best", float), 1, best, initial=("best", 0.0)))
-            outcome = "finished"
+                token = do(job)
+            say("finished", job.tuple[1], token)
+            least = done + 1
         except shardline.ClaimLost:
-            outcome = "lost"
-        sys.stdout.write(f"{outcome} {number} {token}\n")
-        sys.stdout.flush()
+            say("lost", job.tuple[1], token)
 
 
-work(shardline.connect(space=sys.argv[1]))
+def supervise(space: shardline.Space) -> None:
+    # In each child: when its earlier jobs ended, and the count that each of them read.
+    seen: list[tuple[float, int]] = []
+
+    def check_and_do(job: shardline.WorkJob) -> None:
+        done = job.reads[0][1]
+        least = max((count for at, count in seen if at < seen[-1][0] - FRESH_SECONDS), default=0)
+        if done < least:
+            say("a job started with", job.reads[0], "though it had long been", least)
+        if random.random() < 0.1:
+            done = space.read(*DONE)[1]
+            if done < job.reads[0][1]:
+                say("a job's own call read", done, "after its claim had read", job.reads[0])
+        do(job)
+        seen.append((time.monotonic(), done))
+
+    def report(finish: shardline.Finish) -> None:
+        say("lost" if finish.error else "finished", *finish.results[0][1:])
+
+    multiprocessing.set_start_method("fork")
+    options = {"processes": random.choice((1, 3)), "ahead": 16, "on_finish": report, **TERMS}
+    space.work(check_and_do, "job", int, reads=[DONE], **options)
+
+
+random.choice((loop, supervise))(shardline.connect(space=sys.argv[1]))
