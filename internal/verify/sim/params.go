@@ -11,11 +11,11 @@ import (
 )
 
 // params is the ledger of what jobs read. ("setting", n) rises now and then. An even job has a
-// ("param", number) of its own, which is written before it, and an odd one has none.
+// ("param", number) of its own, which is written before it, and an odd one has none. Nor has one that a test loads in bulk.
 type params struct {
 	// setting is the highest that was acknowledged, and settingOf what that was when each job was written.
 	setting   int64
-	settingOf []int64
+	settingOf map[int64]int64
 }
 
 // jobReads are the setting, the job's own parameter, and the total that every finish adds to.
@@ -52,7 +52,10 @@ func (s *simulation) prepareParams(t *world.Task, c *client) {
 			s.unexpected("the out of a parameter", reply)
 		}
 	}
-	s.jobs.settingOf = append(s.jobs.settingOf, s.jobs.setting)
+	if s.jobs.settingOf == nil {
+		s.jobs.settingOf = map[int64]int64{}
+	}
+	s.jobs.settingOf[int64(s.jobs.loaded)] = s.jobs.setting
 }
 
 // checkReads holds a reply's reads to what was known before its request, and before each job.
@@ -81,8 +84,9 @@ func (s *simulation) checkReads(jobs []heldJob, before knowledge, encoded []byte
 	}
 	for i, job := range jobs {
 		setting, own, total := values[3*i], values[3*i+1], values[3*i+2]
-		least, wanted := max(before.setting, s.jobs.settingOf[job.number]), job.number
-		if job.number%2 == 1 {
+		settingOfJob, isPrepared := s.jobs.settingOf[job.number]
+		least, wanted := max(before.setting, settingOfJob), job.number
+		if job.number%2 == 1 || !isPrepared {
 			wanted = noMatch
 		}
 		switch {
