@@ -71,7 +71,7 @@ func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 	shards, numbers := make([]scriptedShard, 2*fanWidth), []uint32{}
 	for i := range shards {
 		numbers = append(numbers, uint32(i))
-		links.OpenDesk(uint32(i), &shards[i])
+		links.OpenServer(uint32(i), &shards[i])
 	}
 	var status command.Status
 	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, queryKey{}, numbers, probeOnce, func(o *command.Outcome) { status = o.Status })

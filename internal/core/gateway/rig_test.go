@@ -43,7 +43,7 @@ func newRig(t testing.TB, clusterVersion uint32) *rig {
 	r.links = link.New(r, rigRouter{loneRouter{}, r})
 	r.gateway = New(r, r.links, r, 0)
 	for shard := range r.placement.Shards {
-		r.links.OpenDesk(shard, rigLeader{r, shard})
+		r.links.OpenServer(shard, rigLeader{r, shard})
 	}
 	return r
 }

@@ -37,7 +37,7 @@ type Links struct {
 	Clock *Clock
 
 	callers
-	desks    map[uint32]*Desk
+	servers  map[uint32]*Server
 	early    map[uint32][]greeting
 	sessions []*session // those with something to send
 	// local holds batches that this node has sent to itself.
@@ -46,7 +46,7 @@ type Links struct {
 
 // New returns the links of a node's shard leaders.
 func New(e env.Env, router Router) *Links {
-	return &Links{env: e, router: router, Clock: newClock(e), desks: map[uint32]*Desk{}, early: map[uint32][]greeting{}}
+	return &Links{env: e, router: router, Clock: newClock(e), servers: map[uint32]*Server{}, early: map[uint32][]greeting{}}
 }
 
 // NewForGateway returns the links of a node's gateway, which only makes calls. What

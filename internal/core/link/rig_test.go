@@ -102,8 +102,8 @@ func (n *network) pass(d time.Duration) {
 		n.now += env.TickInterval
 		for _, node := range n.nodes() {
 			node.Tick()
-			if node.desk != nil {
-				node.desk.DropSilent()
+			if node.server != nil {
+				node.server.DropSilent()
 			}
 		}
 	}
@@ -131,7 +131,7 @@ type node struct {
 	leader    topology.NodeID
 	refreshes int
 
-	desk *Desk
+	server *Server
 	// served and withdrawn name the calls that came and that were given up, in order.
 	served, withdrawn []string
 	tickets           map[string]Ticket
@@ -159,11 +159,11 @@ func (n *node) learnLeader(leader *node) {
 	n.LeaderChanged(shard)
 }
 
-func (n *node) lead() { n.desk = n.OpenDesk(shard, n) }
+func (n *node) lead() { n.server = n.OpenServer(shard, n) }
 
 func (n *node) resign() {
-	n.desk.Close()
-	n.desk = nil
+	n.server.Close()
+	n.server = nil
 }
 
 type waiterFunc func()

@@ -137,7 +137,7 @@ func TestARepeatedGreetingCannotHideThatTheWaitersAreGone(t *testing.T) {
 		greeting.deliver()
 		for range lost {
 			n.takeOne()
-			n.b.desk.sessions[party{node: n.a.id}].markDirty() // as a ping would
+			n.b.server.sessions[party{node: n.a.id}].markDirty() // as a ping would
 		}
 		n.run()
 		require.Equal(t, []string{"parked", "parked"}, n.b.served)

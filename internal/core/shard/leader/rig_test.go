@@ -97,7 +97,7 @@ func (r *rig) open() {
 	r.shard, err = r.engine.Shard(0)
 	require.NoError(r.t, err)
 	r.links = link.New(r, selfRouter{})
-	r.links.OpenDesk(farShard, &r.far)
+	r.links.OpenServer(farShard, &r.far)
 	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull })
 	r.replica = r.host.Open(0, r.shard, r)
 	for _, entry := range r.log {

@@ -26,7 +26,7 @@ func (l *leader) tickUpkeep() {
 	now := l.now()
 	if now >= l.leases.nextCheck {
 		l.checkLeases()
-		l.desk.DropSilent()
+		l.server.DropSilent()
 	}
 	if now >= l.upkeep.forgetAt {
 		l.forgetRecords()

@@ -19,10 +19,10 @@ import (
 // sessionTimeout is the silence after which a node's waiters are dropped.
 const sessionTimeout = 5 * lastPing / 2
 
-// Server is a shard's leader, as a Desk sees it.
-type Server interface {
+// Service is a shard's leader, as a Server sees it.
+type Service interface {
 	// Serve takes the call whose command starts encoded, and returns what follows that.
-	// It may keep the bytes, and must answer unless the desk closes first.
+	// It may keep the bytes, and must answer unless the server closes first.
 	// witness was made after the call began.
 	Serve(ticket Ticket, witness consensus.Witness, encoded []byte) (rest []byte, err error)
 }
@@ -30,16 +30,16 @@ type Server interface {
 // Waiter is a call that can be withdrawn.
 type Waiter interface{ Withdraw() }
 
-// Desk is the leader's end of one shard's streams.
-type Desk struct {
+// Server is the leader's end of one shard's streams.
+type Server struct {
 	links    *Links
 	shard    uint32
-	server   Server
+	service  Service
 	sessions map[party]*session
 }
 
 type session struct {
-	desk        *Desk
+	server      *Server
 	caller      route
 	epoch, id   uint64
 	sent, heard uint64
@@ -58,45 +58,45 @@ type Ticket struct {
 }
 
 // greeting is a stream's first batch, which holds no call. One that comes between this
-// node's election and its first commit waits for the desk, since a caller that is turned
+// node's election and its first commit waits for the server, since a caller that is turned
 // away tries again only at its next tick.
 type greeting struct {
 	from   route
 	header header
 }
 
-// maxEarly bounds the greetings that wait for one desk.
+// maxEarly bounds the greetings that wait for one server.
 var maxEarly = threshold.Of(256, 2)
 
-// OpenDesk passes a shard's calls to server until the desk is closed.
-func (l *Links) OpenDesk(shard uint32, server Server) *Desk {
-	d := &Desk{links: l, shard: shard, server: server, sessions: map[party]*session{}}
-	l.desks[shard] = d
+// OpenServer passes a shard's calls to service until the server is closed.
+func (l *Links) OpenServer(shard uint32, service Service) *Server {
+	srv := &Server{links: l, shard: shard, service: service, sessions: map[party]*session{}}
+	l.servers[shard] = srv
 	for _, early := range l.early[shard] {
 		l.receiveCalls(early.from, &early.header, nil)
 	}
 	delete(l.early, shard)
-	return d
+	return srv
 }
 
 // Close sends the answers given so far and tells all callers to look elsewhere. No
-// waiter is withdrawn: the server is expected to go too.
-func (d *Desk) Close() {
-	delete(d.links.desks, d.shard)
-	for _, s := range inOrder(slices.Collect(maps.Values(d.sessions))) {
+// waiter is withdrawn: the service is expected to go too.
+func (srv *Server) Close() {
+	delete(srv.links.servers, srv.shard)
+	for _, s := range inOrder(slices.Collect(maps.Values(srv.sessions))) {
 		if len(s.out) > 0 {
 			s.flush()
 		}
 		s.closed = true
-		d.links.reset(s.caller, d.shard, s.epoch)
+		srv.links.reset(s.caller, srv.shard, s.epoch)
 	}
 }
 
 // DropSilent withdraws the waiters of nodes that have stopped pinging.
-func (d *Desk) DropSilent() {
+func (srv *Server) DropSilent() {
 	var silent []*session
-	for _, s := range d.sessions {
-		if len(s.waiters) > 0 && d.links.env.Now()-s.heardAt > sessionTimeout*d.links.patience() {
+	for _, s := range srv.sessions {
+		if len(s.waiters) > 0 && srv.links.env.Now()-s.heardAt > sessionTimeout*srv.links.patience() {
 			silent = append(silent, s)
 		}
 	}
@@ -115,8 +115,8 @@ func (l *Links) reset(to route, shard uint32, epoch uint64) {
 }
 
 func (l *Links) receiveCalls(from route, h *header, items []byte) {
-	d := l.desks[h.Shard]
-	if d == nil {
+	srv := l.servers[h.Shard]
+	if srv == nil {
 		if leader, _ := l.router.Leader(h.Shard); leader == l.router.Self() && h.Seq == 1 && len(l.early[h.Shard]) < maxEarly {
 			l.early[h.Shard] = append(l.early[h.Shard], greeting{from, *h})
 		} else {
@@ -124,13 +124,13 @@ func (l *Links) receiveCalls(from route, h *header, items []byte) {
 		}
 		return
 	}
-	s := d.sessions[from.party]
+	s := srv.sessions[from.party]
 	if h.Seq == 1 && (s == nil || s.epoch != h.Epoch) {
 		if s != nil {
 			s.close()
 		}
-		s = &session{desk: d, caller: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
-		d.sessions[from.party] = s
+		s = &session{server: srv, caller: from, epoch: h.Epoch, id: l.env.Random() | 1, waiters: map[uint64]Waiter{}}
+		srv.sessions[from.party] = s
 	}
 	switch {
 	case s == nil || s.epoch != h.Epoch || h.Seq > s.heard+1:
@@ -159,7 +159,7 @@ func (s *session) serve(witness consensus.Witness, items []byte) error {
 			}
 			continue
 		}
-		if items, err = s.desk.server.Serve(Ticket{s, call}, witness, rest); err != nil {
+		if items, err = s.server.service.Serve(Ticket{s, call}, witness, rest); err != nil {
 			return err
 		}
 	}
@@ -168,7 +168,7 @@ func (s *session) serve(witness consensus.Witness, items []byte) error {
 
 func (s *session) close() {
 	s.closed = true
-	delete(s.desk.sessions, s.caller.party)
+	delete(s.server.sessions, s.caller.party)
 	for _, call := range slices.Sorted(maps.Keys(s.waiters)) {
 		if waiter := s.waiters[call]; waiter != nil {
 			waiter.Withdraw()
@@ -179,14 +179,14 @@ func (s *session) close() {
 func (s *session) markDirty() {
 	if !s.isDirty {
 		s.isDirty = true
-		s.desk.links.sessions = append(s.desk.links.sessions, s)
+		s.server.links.sessions = append(s.server.links.sessions, s)
 	}
 }
 
 func (s *session) flush() {
 	s.sent++
-	h := header{Flags: isAnswer, Shard: s.desk.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
-	s.out = s.desk.links.send(s.caller, h, s.out)
+	h := header{Flags: isAnswer, Shard: s.server.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
+	s.out = s.server.links.send(s.caller, h, s.out)
 }
 
 func (l *Links) flushAnswers() {
