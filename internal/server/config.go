@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/node"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/sys/quota"
 )
 
 // Bounds on Config.MemoryBytes.
@@ -53,7 +54,7 @@ func (c *Config) complete() error {
 	}
 	c.Node.MemoryBytes, c.Node.Cores, c.Node.PID = c.MemoryBytes/2, runtime.GOMAXPROCS(0), os.Getpid()
 	c.Node.Log = cmp.Or(c.Node.Log, slog.New(slog.DiscardHandler))
-	c.Disk = cmp.Or(c.Disk, vfs.Default)
+	c.Disk = cmp.Or[vfs.FS](c.Disk, quota.FS{FS: vfs.Default})
 	if c.Wall == nil {
 		c.Wall = time.Now
 	}

@@ -60,7 +60,11 @@ func (c *Cluster) setAsideIsSpare() bool {
 }
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
+	if c.host.RefusedRoom() { // as by a quota that the file system does not report
+		usage.AvailBytes = 0
+	}
 	c.disk.freeBytes = usage.AvailBytes
+	c.engine.NoteDiskUsage(usage)
 	reserve := store.DiskReserve(usage.TotalBytes)
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:

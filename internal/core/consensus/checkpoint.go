@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/shardline/shardline/internal/core/store"
 )
@@ -10,7 +12,8 @@ import (
 const (
 	headerVersion = 1
 	// checkpointTicks is the longest that applied entries go without a checkpoint.
-	checkpointTicks = 750
+	checkpointTicks  = 750
+	shortOfRoomTicks = 100
 	// wantedGapTicks lets checkpoints that are asked for, as for snapshots, gather.
 	wantedGapTicks       = 2
 	checkpointRetryTicks = 25
@@ -37,6 +40,8 @@ func parseHeader(b []byte) (header, error) {
 
 type checkpoints struct {
 	running, failing bool
+	// noRoom says that the last one failed because the disk or a quota was full.
+	noRoom bool
 	// wanted asks for one soon. unsaved is set since tick unsavedSince.
 	wanted, unsaved bool
 	unsavedSince    int
@@ -54,6 +59,25 @@ func (c *checkpoints) noteApplied(tick int) {
 	}
 }
 
+// RefusedRoom reports that checkpoints fail because the disk or a quota is full.
+func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom }
+
+// logLimit is how much log calls for a checkpoint. Until then the log cannot be released, so it must fit on the disk.
+func (h *Host) logLimit() int64 {
+	const least = 8 << 20
+	if t := &h.retention; t.freeKnown {
+		return min(h.config.CheckpointBytes, max(t.freeBytes/retainedShare, least))
+	}
+	return h.config.CheckpointBytes
+}
+
+func (h *Host) tickLimit() int {
+	if h.engine.ShortOfRoom() {
+		return shortOfRoomTicks
+	}
+	return checkpointTicks
+}
+
 func (h *Host) checkpointDue() bool {
 	c := &h.checkpoints
 	switch {
@@ -66,7 +90,7 @@ func (h *Host) checkpointDue() bool {
 	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):
 		return true
 	default:
-		limit, ticks := h.config.CheckpointBytes/100*int64(100-c.early), checkpointTicks*(100-c.early)/100
+		limit, ticks := h.logLimit()/100*int64(100-c.early), h.tickLimit()*(100-c.early)/100
 		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.config.UnsavedBytes ||
 			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= ticks)
 	}
@@ -97,15 +121,16 @@ func (h *Host) checkpointIfDue() {
 	c.wanted, c.unsaved, c.logBytes = false, false, h.log.Stats().SyncedBytes
 	c.early = int(h.env.Random() % 40)
 	if len(replicas) == 0 {
-		c.failing = false
+		c.failing, c.noRoom = false, false
 		return
 	}
 	c.running = true
 	h.engine.Checkpoint(shards, encoded, func(err error) {
 		if err != nil && !c.failing {
-			h.config.Log.Error("cannot write a checkpoint; trying again until it works", "error", err)
+			h.config.Log.Error("cannot write a checkpoint; trying again until it works", "error", err.Error())
 		}
 		c.running, c.failing, c.ended = false, err != nil, h.ticks
+		c.noRoom = errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 		if err == nil {
 			h.stats.Checkpoints++
 			for i, r := range replicas {

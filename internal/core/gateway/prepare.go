@@ -83,7 +83,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 		return nil, err
 	}
 	if r.Name != "" {
-		r.digest = r.computeDigest()
+		r.digest = r.computeDigest(r.Op)
 	}
 	return r, r.operation.check(p)
 }
@@ -140,8 +140,7 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 }
 
 // computeDigest covers the arguments that a named request must repeat.
-func (r *Request) computeDigest() uint64 {
-	op := r.Op
+func (r *Request) computeDigest(op wire.Op) uint64 {
 	if op == wire.OpAcknowledge {
 		op = wire.OpInp
 	}

@@ -14,7 +14,7 @@ func (e *Engine) buildIndexes() {
 	e.buildTurn++
 	for i := range e.coarseIndexes {
 		c := e.coarseIndexes[(e.buildTurn+i)%len(e.coarseIndexes)]
-		if !c.spilling && e.ticks >= c.retryAfter {
+		if !c.spilling && e.ticks >= c.retryAfter && !e.room.short() {
 			c.spill()
 		}
 		c.extend()

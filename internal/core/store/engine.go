@@ -35,19 +35,21 @@ type Engine struct {
 	writes     []write // the first is running
 	destroying map[uint32]int
 	sweeps     sweeps
+	room       room
 	scrubber   scrubber
 	fetches    fetches
 	sequential sequentialBags
 	generation uint64 // the last one given out
 
-	residents    list.List // of *bag, in the order of eviction
-	emptied      []*bag    // were empty when saved, and leave memory unless refilled
-	spare        []packed  // empty buffers for new blocks
-	cachedBytes  int64
-	unsavedBytes int64
-	savingBytes  int64
-	dirtyBags    int64
-	admitted     int // bags that came into memory since the last eviction
+	residents        list.List // of *bag, in the order of eviction
+	emptied          []*bag    // were empty when saved, and leave memory unless refilled
+	spare            []packed  // empty buffers for new blocks
+	cachedBytes      int64
+	unsavedBytes     int64
+	savingBytes      int64
+	dirtyBags        int64
+	admitted         int // bags that came into memory since the last eviction
+	checkpointFailed bool
 	// overfull says that the last eviction left the cache over its budget.
 	overfull bool
 
@@ -77,7 +79,8 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 	}
 	return &Engine{
 		env: e, disk: d, tuning: t, view: d.newView(),
-		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, fetches: fetches{values: map[string][]byte{}},
+		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
+		fetches:    fetches{values: map[string][]byte{}},
 		sequential: sequentialBags{period: firstPeriod},
 	}, nil
 }
@@ -136,7 +139,7 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 	}
 	e.destroying[group]++
 	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
-		e.sweepLater(edits)
+		e.sweepLater(edits, soon)
 		if e.destroying[group]--; e.destroying[group] == 0 {
 			delete(e.destroying, group)
 		}

@@ -36,7 +36,7 @@ func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		if err != nil {
 			return nil, err
 		}
-		return &bufferedFile{File: file}, nil
+		return &bufferedFile{File: &compactedFile{File: file, disk: g.disk}}, nil
 	}
 	if err != nil {
 		g.disk.stop(err)

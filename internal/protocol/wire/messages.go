@@ -66,7 +66,7 @@ const (
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
-	OpAcknowledge               // a named OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
+	OpAcknowledge               // a named OpIn's or OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 )
 

@@ -48,7 +48,8 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 		}
 		cmd.SetContext(holdEndingSignals(cmd.Context()))
 		return flags.withCaller(cmd, flags.deadlineOf(op), func(ctx context.Context, call caller) error {
-			reply, err := call(ctx, wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id})
+			take := wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id}
+			reply, err := call(ctx, take)
 			switch {
 			case errors.Is(err, shardline.ErrOutcomeUnknown) && *id != "":
 				return fmt.Errorf("%w; to get any tuple that it took, repeat it with --id %s", err, *id)
@@ -57,12 +58,16 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 			case len(reply.Tuples) == 0:
 				return errNoMatch
 			}
-			if err = flags.printTuples(cmd, reply.Tuples); err == nil {
+			err = flags.printTuples(cmd, reply.Tuples)
+			ctx, cancel := flags.bounded(context.WithoutCancel(ctx))
+			defer cancel()
+			if err == nil {
+				if !named && *id != "" && len(reply.Tuples) > acknowledgedBytes {
+					acknowledge(ctx, call, take)
+				}
 				return nil
 			}
 			if !named {
-				ctx, cancel := flags.bounded(context.WithoutCancel(ctx))
-				defer cancel()
 				if _, outErr := call(ctx, wire.Request{Op: wire.OpOut, Tuples: reply.Tuples}); outErr == nil {
 					return fmt.Errorf("%w; what was taken has been put back", err)
 				}
@@ -72,6 +77,18 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 			return exitError{exitFailed, fmt.Errorf("%w; what was taken is shown above", err)}
 		})
 	})
+}
+
+// acknowledgedBytes is about the size of the record that an acknowledged take leaves. Smaller tuples may as well stay.
+const acknowledgedBytes = 64
+
+// acknowledge frees the cluster's copy of tuples that have been printed. If it fails, that costs only disk.
+func acknowledge(ctx context.Context, call caller, take wire.Request) {
+	const patience = time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	take.Op = wire.OpAcknowledge
+	_, _ = call(ctx, take)
 }
 
 // signalGrace is how long after a signal further ones are ignored. A closing terminal and

@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w, request := r.connect(1), wire.Request{Op: wire.OpIn, Name: "n", Pattern: encode("job", 1)}
+	w.send(request)
+	take, call := expectCall[*command.Take](r)
+	digest := take.Digest
+	call.answer(found(encode("job", 1), 0))
+	w.expectReply()
+
+	mismatch := command.Answer{Outcome: command.Refuse(errcode.New(errcode.IDMismatch, "other arguments"))}
+	for code, last := range map[string]command.Answer{"": status(command.Done), "id_mismatch": mismatch} {
+		request.Op = wire.OpAcknowledge
+		w.send(request)
+		_, call = expectCall[*command.Acknowledge](r)
+		call.answer(mismatch)
+		second, call := expectCall[*command.Acknowledge](r)
+		require.Equal(t, digest, second.Digest)
+		call.answer(last)
+		require.Equal(t, code, w.expectReply().Code)
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func usageWith(freeMiB uint64) vfs.DiskUsage {
+	return vfs.DiskUsage{AvailBytes: freeMiB << 20, TotalBytes: 4 << 30}
+}
+
+func (r *rig) tableBytes() uint64 { return r.engine.disk.db.Metrics().Table.Local.LiveSize }
+
+func (r *rig) pass(ticks int) {
+	for range ticks {
+		r.tick()
+	}
+}
+
+// drainMost leaves a table of 4 MiB, most of which has been taken.
+func (r *rig) drainMost() {
+	const jobs = 20_000
+	r.shard.Append(resultKey, jobs*resultsPerJob, appendResults(nil, 1, jobs*resultsPerJob))
+	r.checkpoint()
+	r.engine.tuning.ownTableBytes = 1 << 30
+	r.takeHead(resultKey, jobs*resultsPerJob*9/10, nil)
+	r.checkpoint()
+}
+
+func TestAPartlyDrainedBagFreesItsDiskWhenIdleOrShortOfRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		freeMiB uint64
+		ticks   int
+	}{"idle": {2000, onceIdle + upkeepTicks}, "short of room": {300, upkeepTicks}} {
+		t.Run(name, func(t *testing.T) {
+			r := memoryRig(t, 64<<20)
+			r.drainMost()
+			r.engine.NoteDiskUsage(usageWith(c.freeMiB))
+			r.pass(c.ticks)
+			require.Less(t, r.tableBytes(), uint64(1<<20))
+		})
+	}
+}
+
+func TestIndexesLeaveTheReserveAloneAndGoOnWhenThereIsRoom(t *testing.T) {
+	r := memoryRig(t, 2<<20)
+	r.fillResults(10_000, resultsPerJob)
+	r.engine.NoteDiskUsage(usageWith(300))
+	r.buildIndex()
+	require.Zero(t, r.storedKeys(kindPosting))
+	seqs, _ := r.find(resultKey, moleculePattern(9_999))
+	require.Len(t, seqs, resultsPerJob)
+
+	r.engine.NoteDiskUsage(usageWith(400))
+	r.buildIndex()
+	require.Positive(t, r.storedKeys(kindPosting))
+}
+
+func TestACheckpointComesWhileItStillFitsOnTheDisk(t *testing.T) {
+	r := memoryRig(t, DefaultMemoryBytes)
+	r.shard.Put(1, "a named take", make([]byte, 30<<20))
+	require.False(t, r.engine.Backlogged())
+	r.engine.NoteDiskUsage(usageWith(100))
+	require.True(t, r.engine.Backlogged())
+	require.False(t, r.shard.OutOfRoom())
+}
+
+// fillingFS reports the free space that the test sets.
+type fillingFS struct {
+	vfs.FS
+	freeMiB atomic.Uint64
+}
+
+func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return usageWith(f.freeMiB.Load()), nil
+}
+
+func TestCompactionsLeaveTheLastOfTheDiskToCheckpoints(t *testing.T) {
+	fs := &fillingFS{FS: vfs.NewMem()}
+	fs.freeMiB.Store(50)
+	r := newRig(t, fs, "store", newTuning(64<<20))
+	for _, key := range []string{"a", "b"} {
+		r.shard.Put(1, key, appendResults(nil, 1, 300_000))
+		r.shard.Put(1, "c", []byte(key))
+		r.checkpoint()
+	}
+	compact := func() error { return r.engine.disk.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false) }
+	require.ErrorIs(t, compact(), syscall.ENOSPC)
+	require.NoError(t, r.engine.Err())
+	fs.freeMiB.Store(100)
+	require.NoError(t, compact())
+}
