@@ -84,6 +84,18 @@ func TestJobsAheadAreGrantedOnlyWhileFreeJobsOutnumberClaimedOnes(t *testing.T) 
 	}
 }
 
+func TestAFailedJobDoesNotSendEveryTakeToTheDisk(t *testing.T) {
+	r := newRig(t, 1)
+	claims := r.startCampaign(200, 1)
+	r.do(r.request(settleOne(wire.EndFail, claims[0])))
+	r.do(r.request(settleOne(wire.EndRelease, r.claim(1).Outcome.Secret)))
+	r.checkpoint()
+	r.loopReads.Store(0)
+	require.Empty(t, r.claim(199).Outcome.Notes)
+	require.Zero(t, r.loopReads.Load())
+	require.Equal(t, []wire.Note{{Failures: 1}}, r.claim(1).Outcome.Notes)
+}
+
 func TestTheStockCountsFreeJobsOfBothRanksEvenIfNoneIsGrantedAhead(t *testing.T) {
 	r := newRig(t, 1)
 	claims := r.startCampaign(8, 6)

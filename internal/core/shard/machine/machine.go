@@ -31,6 +31,7 @@ type Machine struct {
 	changes  changes
 	marks    []mark // oldest first
 	returned returned
+	notes    noteIndex
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
@@ -236,7 +237,7 @@ func (m *Machine) drop(space uint64) {
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
-	maps.DeleteFunc(m.ledger.noted, func(bucket noteBucket, _ uint64) bool { return bucket.space == space })
+	m.dropNotes(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

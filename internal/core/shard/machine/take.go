@@ -75,7 +75,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 // remove moves a span's tuples, and the notes on them, to haul.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.unbeaten.update.Pattern = nil
-	m.visitNotes(bag, span, haul, func(key string) { m.deleteNote(bag, key) })
+	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq) })
 	var count int
 	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
 	if times := m.returned.remove(bag, span); times > 0 {
@@ -86,7 +86,7 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 
 // Copy adds a span's tuples, and the notes on them, to page.
 func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcome) {
-	m.visitNotes(bag, span, page, func(string) {})
+	m.visitNotes(bag, span, page, func(uint64) {})
 	var count int
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
