@@ -1,22 +1,28 @@
-"""A throwaway cluster for tests. The pytest fixture `shardline_space` is built on it."""
+"""A throwaway cluster. `shardline.local` and the pytest fixture `shardline_space` use it."""
 
 from __future__ import annotations
 
 import contextlib
+import importlib.metadata
 import os
 import re
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from .blocking import Space, connect
+from ._dial import Target
+from .blocking import Space, open_space
 from .errors import Unavailable
 
 _START_SECONDS = 60.0
+# The cluster has a process group of its own, so that it outlasts Ctrl-C or a notebook's interrupt.
+# This ends the group when its input closes, so that it does not outlast a killed program.
+_RUN_UNTIL_INPUT_ENDS = 'exec 3<&0; (read -r _ <&3; kill 0) >/dev/null 2>&1 & exec "$@"'
 
 
 class Cluster:
@@ -31,7 +37,7 @@ class Cluster:
             self._pids = {node["addr"]: node["pid"] for node in space.status()["nodes"]}
 
     def connect(self, space: str = "default") -> Space:
-        return connect(self.nodes, space=space)
+        return _connect(self.nodes, space)
 
     def signal(self, address: str, number: int) -> None:
         """Send a signal to a node, such as SIGSTOP to freeze it."""
@@ -52,19 +58,35 @@ class Cluster:
                 [self._program, "serve", "--data", data], stdout=log, stderr=log
             )
         self._restarted[address], self._pids[address] = process, process.pid
-        connect(address, space="default", timeout=_START_SECONDS).close()
+        _connect([address], "default").close()
 
     def _stop_restarted(self) -> None:
         for address in list(self._restarted):
             self.kill(address)
 
 
+def _connect(addresses: list[str], name: str) -> Space:
+    """Take nothing from the environment, whose credentials are another cluster's."""
+    return open_space(Target(tuple(addresses), "", ""), name, _START_SECONDS)
+
+
 def find_program() -> str:
-    """Return $SHARDLINE_BIN, or the `shardline` program on PATH."""
-    program = shutil.which(os.environ.get("SHARDLINE_BIN") or "shardline")
+    """Return $SHARDLINE_BIN, the program that came in this package's wheel, or the one on PATH."""
+    program = shutil.which(os.environ.get("SHARDLINE_BIN") or _installed_program() or "shardline")
     if program is None:
-        raise FileNotFoundError("put the shardline program on PATH, or its path in SHARDLINE_BIN")
+        raise FileNotFoundError(
+            "no shardline program was found: install a wheel that contains it, "
+            "or put it on PATH, or its path in SHARDLINE_BIN"
+        )
     return program
+
+
+def _installed_program() -> str | None:
+    for package in importlib.metadata.distributions(name="shardline"):
+        for file in package.files or ():
+            if file.parts[-2:] == ("bin", "shardline"):
+                return str(file.locate())
+    return None
 
 
 @contextlib.contextmanager
@@ -73,12 +95,21 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
     program = find_program()
     with tempfile.TemporaryDirectory(prefix="shardline-") as folder:
         command = [program, "dev", f"--nodes={nodes}", f"--shards={shards}", "--port=0"]
+        command.append(f"--data={folder}")
+        if sys.platform != "linux":  # where a node cannot tell which user is calling
+            command += ["--", "--trust-local-users"]
         log = Path(folder, "dev.log")
         with open(log, "wb") as errors:
             dev = subprocess.Popen(
-                [*command, f"--data={folder}"], stdout=subprocess.PIPE, stderr=errors, text=True
+                ["/bin/sh", "-c", _RUN_UNTIL_INPUT_ENDS, "shardline", *command],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=errors,
+                text=True,
+                start_new_session=True,
             )
         with dev, contextlib.ExitStack() as stack:
+            stack.callback(dev.wait)
             stack.callback(dev.terminate)
             addresses = _await_ready(dev)
             if not addresses:
@@ -86,6 +117,13 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
             started = Cluster(program, Path(folder), addresses)
             stack.callback(started._stop_restarted)
             yield started
+
+
+@contextlib.contextmanager
+def local(*, nodes: int = 1, shards: int = 8) -> Iterator[Space]:
+    """Run a cluster on this machine for the length of the block, and give its default space."""
+    with cluster(nodes=nodes, shards=shards) as started, started.connect() as space:
+        yield space
 
 
 def _await_ready(dev: subprocess.Popen[str]) -> list[str]:
