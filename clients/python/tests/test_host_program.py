@@ -2,11 +2,12 @@
 
 import asyncio
 import gc
+import multiprocessing
 import pickle
 import socket
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
@@ -115,11 +116,21 @@ def test_a_dropped_job_comes_back_unless_it_was_handed_on(space, caplog):
     space.claim("job", 2, lease=1, id="named").finish()
 
 
-def test_results_that_are_dropped_with_a_copy_are_reported(space, caplog):
+def add_a_result(job):
+    job.out("result", 1)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_result_for_a_copy_outside_its_own_block_is_refused(space, method):
     space.out("job", 1)
     job = space.claim("job", int)
-    pickle.loads(pickle.dumps(job)).out("result", 1)
-    assert "dropped unfinished" in caplog.text
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context(method))
+    with pool, pytest.raises(shardline.Invalid, match="copy of the job"):
+        pool.submit(add_a_result, job).result()
+    heir = multiprocessing.get_context("fork").Process(target=add_a_result, args=[job])
+    heir.start()
+    heir.join()
+    assert heir.exitcode == 1
 
 
 def test_an_outage_is_logged_once_with_its_end(behind_proxy, proxy, monkeypatch, caplog):

@@ -3,14 +3,14 @@
 import json
 import multiprocessing
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import suppress
 from urllib.request import urlopen
 
 import pytest
 
 import shardline
-from shardline import ANY, _campaign, _health, _judge, _survey
+from shardline import ANY, _campaign, _comebacks, _health, _judge, _survey
 from support import eventually
 
 
@@ -67,6 +67,28 @@ def test_a_broken_machine_stops_when_its_jobs_run_in_a_pool(space):
         with pytest.raises(shardline.WorkerFailing):
             for_each(space, lambda job: pool.apply(raising, [job]), keep_going=True)
         assert tries_used(space) == 3
+
+
+def test_a_loop_stops_when_it_feeds_a_broken_pool_and_never_checks(space, monkeypatch):
+    monkeypatch.setattr(_comebacks, "STALL_SECONDS", 0.2)
+    space.out_many(("job", i) for i in range(30))
+    pool = ProcessPoolExecutor(2, multiprocessing.get_context("fork"))
+    with pool, pytest.raises(shardline.WorkerFailing, match="comes back undone"):
+        for_each(space, lambda job: pool.submit(raising, job))
+    assert space.count("job", int) == (30, 0, 0)
+
+
+def writing_itself_again(job):
+    with job:
+        job.out(*job.tuple)
+
+
+def test_a_pool_whose_jobs_renew_themselves_is_not_broken(space, monkeypatch):
+    monkeypatch.setattr(_comebacks, "STALL_SECONDS", 0)
+    space.out("job", 1)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+        for_each(space, lambda job: pool.submit(writing_itself_again, job), limit=20)
+    assert space.count("job", int) == (1, 0, 0)
 
 
 def test_a_worker_whose_failed_jobs_others_finish_ends_with_an_error(either_api, space):

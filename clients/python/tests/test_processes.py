@@ -162,7 +162,10 @@ def test_jobs_can_be_passed_to_a_process_pool(space, method):
 def test_a_result_that_a_child_would_lose_is_refused(space):
     space.out("job", 1)
     with multiprocessing.get_context("spawn").Pool(1) as pool:
-        with pytest.raises(shardline.Invalid, match="another"), space.claim("job", int) as job:
+        with (
+            pytest.raises(shardline.Invalid, match="copy of the job"),
+            space.claim("job", int) as job,
+        ):
             pool.apply(job.out, ("result", 1))
         assert space.count("job", int) == (1, 0, 0)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import fcntl
 import multiprocessing
 import os
 import pty
@@ -399,3 +400,41 @@ def test_on_finish_hears_of_stored_and_lost_results(space):
         ([("result", 2)], shardline.ClaimLost),
         ([("result", 2)], type(None)),
     ]
+
+
+def test_one_dead_device_among_several_parks_nothing(space, tmp_path):
+    def take_a_device():
+        """A process keeps the first free one, so a replacement gets its forerunner's."""
+        for number in range(2):
+            lock = os.open(tmp_path / f"gpu{number}", os.O_CREAT)
+            with suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return number
+
+    def dock(job):
+        if not device:
+            device.append(take_a_device())
+        time.sleep(0.01)
+        job.out("tries used", job.failures)
+        return raises() if device == [1] else double(job)
+
+    device = []
+    load(space, 60)
+    with suppress(shardline.WorkerFailing):
+        space.work(dock, "job", int, processes=2, until_done=True)
+    assert space.count("job", int).parked == 0
+    assert sum(failures for _, failures in space.scan("tries used", int)) <= 8
+    assert len(results(space)) + space.count("job", int).waiting == 60
+
+
+def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
+    slots = _health.Slots(2)
+    assert not any(slots.note_failure(1, 0.1, job) for job in range(8))
+    slots.note_success(0, 0.1, 0)
+    assert slots.note_failure(1, 0.1, 8)[0] is _health.Verdict.PASS_OVER
+    assert slots.note_failure(1, 5.0, 9) is None
+    for job in range(1, 8):
+        slots.note_success(0, 0.1, job)
+    assert slots.note_failure(1, 0.1, 10)[0] is _health.Verdict.STOP
+    slots.note_success(1, 0.1, 11)
+    assert slots.note_failure(1, 0.1, 12) is None

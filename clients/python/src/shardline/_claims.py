@@ -5,7 +5,6 @@ from __future__ import annotations
 import base64
 import enum
 import math
-import os
 import struct
 import time
 from collections.abc import Iterable
@@ -65,6 +64,11 @@ class Claimed(NamedTuple):
     reads: tuple[Answer, ...] = ()
     # The lease in seconds, or 0 if the claim is detached or named, and so can outlive its job.
     lease: float = 0
+
+    @property
+    def identity(self) -> int:
+        """The same for equal tuples, and different for 1, 1.0 and True."""
+        return hash((self.space, repr(self.fields)))
 
     @property
     def is_suspect(self) -> bool:
@@ -221,22 +225,22 @@ class BaseJob(Results):
         self._runner = runner
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
+        # The process that may add results. A copy has none until it enters a block.
+        self._results_pid: int | None = _client.pid
         self._ended = False
         self._client = client
         # Someone else may end the job once it has been pickled, forked or asked for its ID.
-        self._is_handed_on = self._is_copy = False
+        self._is_handed_on = False
         self._forks_before = _client.forks
 
     def __getstate__(self) -> dict[str, object]:
         self._is_handed_on = True
-        return self.__dict__ | {"_is_copy": True, "_is_handed_on": False}
+        return self.__dict__ | {"_results_pid": None}
 
     def __del__(self) -> None:
         if self._ended or self._is_handed_on or self._client is None:
             return
-        if self._is_copy and (self._tuples or self._updates):
-            warn(f"a copy of job {self.tuple!r:.200} was dropped unfinished, with its results")
-        elif self._claimed.lease and not self._is_copy and self._forks_before == _client.forks:
+        if self._claimed.lease and self._forks_before == _client.forks:
             self._client.note_dropped(self._claimed.claim, self._claimed.lease, repr(self.tuple))
 
     def __repr__(self) -> str:
@@ -255,10 +259,10 @@ class BaseJob(Results):
     def _check_open(self) -> None:
         if self._ended:
             raise ClaimLost("the job has already ended")
-        if self._block_pid is not None and self._block_pid != os.getpid():
+        if self._results_pid != _client.pid:
             raise Invalid(
-                "another process is inside `with job:`, and would not see this result; "
-                "return it to that process, or move `with job:` into this one"
+                "this is a copy of the job, and its results would not reach the original; "
+                "return them to the process that claimed it, or use `with job:` in this one"
             )
 
     def _request(self, op: int) -> Message:
@@ -337,13 +341,14 @@ class BaseJob(Results):
     # The `with` block.
 
     def _enter_block(self, runner: int) -> None:
-        self._block_pid, self._runner = os.getpid(), runner
+        self._block_pid = self._results_pid = _client.pid
+        self._runner = runner
 
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
         goes_on = self._loop is not None and self._loop.keep_going and _blame.is_jobs_error(error)
         # A forked child that leaves its parent's block must not end the job.
-        ends_here = not self._ended and self._block_pid == os.getpid()
+        ends_here = not self._ended and self._block_pid == _client.pid
         try:
             if ends_here and error is None:
                 yield from self._finish_block()
@@ -359,7 +364,7 @@ class BaseJob(Results):
         timeout = None
         if not _blame.is_jobs_error(error):
             timeout = _HAND_BACK_SECONDS
-            is_failure = _blame.note_interruption(error, (self._claimed.space, repr(self.tuple)))
+            is_failure = _blame.note_interruption(error, self._claimed.identity)
             if not is_failure:
                 yield from self._hand_back()
                 return

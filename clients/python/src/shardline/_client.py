@@ -22,6 +22,8 @@ _copies: weakref.WeakSet[_Copy] = weakref.WeakSet()
 _lock = threading.RLock()
 # How often this process and those that it came from have forked.
 forks = 0
+# This process's ID, without a system call.
+pid = os.getpid()
 # What must run while its client still works, such as stopping a `space.work`.
 before_closing: dict[Callable[[], object], Client] = {}
 
@@ -128,8 +130,8 @@ def _before_fork() -> None:
 
 def _after_fork_in_child() -> None:
     """Let go of the parent's connections, which would otherwise outlive it here."""
-    global _lock
-    _lock = threading.RLock()
+    global _lock, pid
+    _lock, pid = threading.RLock(), os.getpid()
     for link in list(_links):
         link.disown()
     _links.clear()

@@ -20,6 +20,7 @@ _DISPROOFS = 8
 _FIRST_ALLOWANCE, _BASE_ALLOWANCE, _ALLOWANCE_PER_RUN = 7, 100, 10
 _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
+_QUICK_SECONDS = 1.0
 _PAUSE_SECONDS, _REPEAT_PAUSE_SECONDS = 0.025, 1.0
 
 
@@ -146,3 +147,53 @@ class Health:
         if not self._has_finished:
             return _FIRST_ALLOWANCE
         return _BASE_ALLOWANCE + _ALLOWANCE_PER_RUN * self._runs_at_last_finish
+
+
+class _SlotStreak:
+    """What has happened since one slot's last success."""
+
+    def __init__(self) -> None:
+        # Each job that it has failed, and whether no other slot has done that job yet.
+        self.jobs: dict[Hashable, bool] = {}
+        # The longest run for which the slot is doubted: a slower one takes few jobs.
+        self.quick_seconds = 0.0
+        # Another slot has succeeded since the last failure. `rounds` counts such failures.
+        self.is_outdone = False
+        self.rounds = self.disproofs = 0
+
+
+class Slots:
+    """Finds a slot that fails every job while the worker's others succeed, as with a dead GPU.
+
+    `Health` cannot, because each success ends its streak. The slot that succeeded last is never
+    doubted, so bad jobs are still parked.
+    """
+
+    def __init__(self, count: int) -> None:
+        self._count = count
+        self.streaks: dict[int, _SlotStreak] = {}
+
+    def note_success(self, slot: int, seconds: float, job: Hashable) -> None:
+        self.streaks.pop(slot, None)
+        for streak in self.streaks.values():
+            if len(streak.jobs) >= _TRUSTED_FAILURES:
+                streak.is_outdone = True
+                streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
+                if streak.jobs.get(job):
+                    streak.jobs[job] = False
+                    streak.disproofs += 1
+
+    def note_failure(
+        self, slot: int, seconds: float, job: Hashable
+    ) -> tuple[Verdict, float] | None:
+        """If the slot is doubted, return the verdict and pause that replace those of `Health`."""
+        streak = self.streaks.setdefault(slot, _SlotStreak())
+        pause = _REPEAT_PAUSE_SECONDS if job in streak.jobs else _PAUSE_SECONDS * self._count
+        if len(streak.jobs) < _MOST_PASSED_OVER:
+            streak.jobs[job] = True
+        streak.rounds += streak.is_outdone
+        streak.is_outdone = False
+        if not streak.quick_seconds or seconds > streak.quick_seconds:
+            return None
+        is_broken = streak.disproofs >= _DISPROOFS or streak.rounds >= _MOST_PASSED_OVER
+        return Verdict.STOP if is_broken else Verdict.PASS_OVER, pause

@@ -36,7 +36,7 @@ class Judge:
         """Return None if the failure costs a try, and otherwise a doubt for `weigh`."""
         self._last_reason = reason
         is_last_try = job.failures + 1 >= self._tries
-        failure = Failure(hash(repr(job.fields)), seconds, job.failures == 0, is_last_try)
+        failure = Failure(job.identity, seconds, job.failures == 0, is_last_try)
         return self._health.note_failure(failure)
 
     def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:

@@ -9,15 +9,16 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from . import _claims
+from . import _claims, _client
 from ._call import Call, Steps, ignore
 from ._campaign import Campaign, Options
 from ._claims import BaseJob, Claimed
+from ._comebacks import Comebacks
 from ._health import Verdict
 from ._judge import Judge
 from ._neighbours import neighbours
 from ._wire import Message
-from .errors import ClaimLost, ShardlineError, Timeout
+from .errors import ClaimLost, ShardlineError, Timeout, WorkerFailing
 
 Job = TypeVar("Job", bound=BaseJob)
 
@@ -46,8 +47,11 @@ class JobLoop:
         self._campaign = Campaign(options)
         self._judge = Judge(self._campaign)
         self._id = os.urandom(8)
-        self._pid: int | None = os.getpid()
+        self._pid: int | None = _client.pid
         self._started = 0
+        # Jobs may be running in other processes, once one is pickled or this process forks.
+        self._is_passed_on, self._forks_before = False, _client.forks
+        self._comebacks = Comebacks(self._campaign)
         self._was_crowded = False
         self._current: Claimed | None = None
         self._job_ended_at = -math.inf
@@ -58,6 +62,7 @@ class JobLoop:
         self._backing_off: list[tuple[float, Message]] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
+        self._is_passed_on = True
         return _unpickle, (self._id, self.options, self.keep_going)
 
     # Getting jobs.
@@ -95,7 +100,7 @@ class JobLoop:
             yield from BaseJob(claimed)._hand_back()
 
     def claim_next_with(self, claimed: Claimed, finish: Call[Any]) -> None:
-        in_loop = claimed is self._current and self._pid == os.getpid()
+        in_loop = claimed is self._current and self._pid == _client.pid
         if self._prompt and in_loop and self._started < self.options.limit:
             self._current = None  # a finish that is tried again must not claim a second job
             options = self.options
@@ -115,8 +120,8 @@ class JobLoop:
         """Note that the loop wants a job, and return the one that a finish claimed, if any."""
         self._prompt = time.monotonic() - self._job_ended_at < _PROMPT_SECONDS
         self._current, self._job_ended_at = None, -math.inf
-        if self._pid != os.getpid():
-            self._pid, self._spare = os.getpid(), []
+        if self._pid != _client.pid:
+            self._pid, self._spare = _client.pid, []
         try:
             return _claims.granted(self._spare.pop())
         except IndexError:
@@ -124,6 +129,8 @@ class JobLoop:
 
     def _prepare(self, job: BaseJob, gives_way_until: float) -> Steps[None]:
         """Wait while a suspect runs, or as a suspect until alone, and then for the job's reads."""
+        if self._is_passed_on or self._forks_before != _client.forks:
+            yield from self._refuse_broken_pool(job)
         claimed_at = time.monotonic()
         while not neighbours.try_start(job, regardless=time.monotonic() > gives_way_until):
             if time.monotonic() > claimed_at + TURN_SECONDS:
@@ -136,9 +143,18 @@ class JobLoop:
                 self.options.space, job.tuple, job._claimed.reads, claimed_at
             )
 
+    def _refuse_broken_pool(self, job: BaseJob) -> Steps[None]:
+        is_stuck = yield from self._comebacks.note_grant(job._claimed)
+        if is_stuck:
+            raise WorkerFailing(
+                "every job that this loop passes to other processes comes back undone, so their "
+                "machine or program may be broken; their results have the errors"
+            )
+
     # How jobs end.
 
     def note_end(self, job: BaseJob) -> None:
+        self._comebacks.note_own_end(job._claimed)
         if neighbours.leave(job):
             self._job_ended_at = time.monotonic()
 
@@ -162,7 +178,7 @@ class JobLoop:
 
     def back_off(self, job: BaseJob, fail: Call[Any]) -> None:
         """Have the engine keep a failed job for a while, and count its try in the background."""
-        if self._pid == os.getpid():
+        if self._pid == _client.pid:
             fail.delay = self._judge.back_off_seconds(job._claimed)
             self._backing_off = self._still_backing_off()
             if fail.delay:
@@ -175,7 +191,7 @@ class JobLoop:
     def _end_back_offs(self) -> Steps[bool]:
         """Count those tries now, and return whether there were any."""
         pending, self._backing_off = self._still_backing_off(), []
-        for _, request in pending if self._pid == os.getpid() else ():
+        for _, request in pending if self._pid == _client.pid else ():
             call = Call(request, ignore)
             call.timeout = _FAIL_SECONDS
             with suppress(ShardlineError):
@@ -184,7 +200,7 @@ class JobLoop:
 
     def after_failure(self) -> Steps[None]:
         """A process that was only passed the job has no next turn at which to pause or stop."""
-        if self._pid != os.getpid():
+        if self._pid != _client.pid:
             yield from self._rest()
 
     def _count_held(self) -> int:

@@ -42,14 +42,21 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
 def has_had_job(space: str, patterns: list[bytes]) -> Steps[bool | None]:
     """Look in the cluster's list of bags. Return None if it shows none but is incomplete."""
     space_id, listing = yield from _list_bags(space)
-    found = any(
-        bag["space"] == space_id
-        and any(bag.get(state) for state in _JOB_STATES)
-        and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
-        for wanted in map(_decode, patterns)
-        for bag in listing["bags"]
-    )
+    bags = _bags_of(space_id, patterns, listing)
+    found = any(bag.get(state) for bag in bags for state in _JOB_STATES)
     return None if not found and (listing.get("cut") or listing.get("missing")) else found
+
+
+def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]:
+    """Return how many jobs of the pattern's bags are finished or parked, if that is known."""
+    try:
+        space_id, listing = yield from _list_bags(space, timeout)
+    except ShardlineError:
+        return None
+    if listing.get("cut") or listing.get("missing"):
+        return None
+    bags = _bags_of(space_id, [pattern], listing)
+    return sum(bag.get("done", 0) + bag.get("parked", 0) for bag in bags)
 
 
 def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
@@ -62,6 +69,15 @@ def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
         row["space"] == space_id and base64.b64decode(row["pattern"]) == pattern
         for row in listing["blocked"]
     )
+
+
+def _bags_of(space_id: int, patterns: list[bytes], listing: dict[str, Any]) -> list[dict[str, Any]]:
+    return [
+        bag
+        for wanted in map(_decode, patterns)
+        for bag in listing["bags"]
+        if bag["space"] == space_id and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
+    ]
 
 
 def _list_bags(space: str, timeout: float | None = None) -> Steps[tuple[int, dict[str, Any]]]:

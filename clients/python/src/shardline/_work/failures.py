@@ -5,8 +5,9 @@ from __future__ import annotations
 from collections.abc import Callable
 
 from .. import _wire
-from .._health import Doubt, Verdict
+from .._health import Doubt, Slots, Verdict
 from .._judge import Judge
+from ..errors import WorkerFailing
 from .finisher import Finisher
 from .held import Held
 from .tasks import Tasks
@@ -18,6 +19,7 @@ class Failures:
     def __init__(
         self,
         judge: Judge,
+        slots: Slots,
         finisher: Finisher,
         tasks: Tasks,
         stand_aside: Callable[[], None],
@@ -25,11 +27,35 @@ class Failures:
     ) -> None:
         # How many children may have no job now, because of a failure.
         self.resting = 0
+        self._slots, self._broken_slot = slots, ""
         self._judge, self._finisher, self._tasks = judge, finisher, tasks
         self._stand_aside, self._warn = stand_aside, warn
 
+    @property
+    def must_stop(self) -> bool:
+        return self._judge.must_stop or bool(self._broken_slot)
+
+    def failing(self) -> WorkerFailing:
+        return WorkerFailing(self._broken_slot) if self._broken_slot else self._judge.failing()
+
+    def note_success(self, job: Held) -> None:
+        self._judge.note_finish(job.seconds)
+        if self._slots.streaks:
+            self._slots.note_success(job.seat, job.seconds, job.claimed.identity)
+
     def fail(self, job: Held, reason: str) -> None:
         self._warn(job, f"failed: {reason}")
+        against_slot = self._slots.note_failure(job.seat, job.seconds, job.claimed.identity)
+        if against_slot is not None:
+            verdict, pause = against_slot
+            if verdict is Verdict.STOP:
+                self._broken_slot = (
+                    "one of this worker's processes fails jobs that the others can do, so its "
+                    f"device may be broken; the last failure was {reason}"
+                )
+            self._rest()
+            self._tasks.spawn(self._pass_over(job, pause))
+            return
         doubt = self._judge.note_failure(job.claimed, job.seconds, reason)
         if doubt is None:
             self._tasks.spawn(self._charge(job, reason))

@@ -25,6 +25,7 @@ class Held:
 
     # Once it has run.
     seconds = 0.0
+    seat = 0
     tuples = b""
     updates: Sequence[Message] = ()
     child: Child | None = None

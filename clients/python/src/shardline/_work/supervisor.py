@@ -19,6 +19,7 @@ from .._campaign import Campaign, Options
 from .._claims import Claimed
 from .._client import Client
 from .._fields import Tuple, decode_all
+from .._health import Slots
 from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
@@ -82,7 +83,9 @@ class Supervisor:
         self._judge = Judge(self._campaign, processes)
         self._depth = Depth(processes, settings.most_ahead)
         self._finisher = Finisher(client.link(), options, self._depth, tasks, self)
-        self._failures = Failures(self._judge, self._finisher, tasks, self._stand_aside, self._warn)
+        self._failures = Failures(
+            self._judge, Slots(processes), self._finisher, tasks, self._stand_aside, self._warn
+        )
         self._queue = JobQueue(processes)
         task = Task(settings.function, options.space, options.pattern)
         self._pool = Pool(task, self._queue, self._on_reports, self._on_death)
@@ -183,8 +186,8 @@ class Supervisor:
         if self._started >= self._options.limit and not finisher.held:
             self._tasks.stop()
         elif not self._active and not finisher.unstored_bytes:
-            if self._judge.must_stop:
-                self._tasks.stop(self._judge.failing())
+            if self._failures.must_stop:
+                self._tasks.stop(self._failures.failing())
             elif self._is_draining:
                 self._tasks.stop()
 
@@ -214,7 +217,7 @@ class Supervisor:
             self._tasks.is_stopping
             or self._is_draining
             or self._suspect is not None
-            or self._judge.must_stop
+            or self._failures.must_stop
             or self._finisher.unstored_bytes >= _MOST_UNSTORED_BYTES
         )
 
@@ -378,7 +381,7 @@ class Supervisor:
                 self._ready += 1
                 continue
             job = self._active.pop(serial)
-            job.extent, job.seconds = None, seconds
+            job.extent, job.seconds, job.seat = None, seconds, child.seat
             self._started += kind != reports.EXPIRED
             if kind == reports.FINISHED:
                 self._note_finish(job, child, value, updates)
@@ -396,7 +399,7 @@ class Supervisor:
         size = endings.results_size(tuples, updates)
         self._depth.note_finish(job.seconds, job.size + size)
         if not self._results_refused:
-            self._judge.note_finish(job.seconds)
+            self._failures.note_success(job)
         job.tuples, job.updates, job.size, job.child = tuples, updates, size, child
         child.awaited.append(job)
 
@@ -405,7 +408,7 @@ class Supervisor:
         self._announce(jobs, None)
         if jobs and self._results_refused:
             self._results_refused = False
-            self._judge.note_finish(jobs[0].seconds)
+            self._failures.note_success(jobs[0])
 
     def on_not_stored(self, job: Held, error: ShardlineError) -> None:
         self._announce([job], error)
@@ -450,7 +453,7 @@ class Supervisor:
             self._finisher.hand_back([job])
         elif job is not None:
             self._started += 1
-            job.extent = None
+            job.extent, job.seat = None, child.seat
             job.seconds = time.monotonic() - max(child.reported_at, job.queued_at)
             cause = pool.describe_exit(code)
             if child.overran is not None:
