@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -132,4 +133,23 @@ func TestManyDrainsShareTheCache(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, r.engine.coldReads, 2*bags, "blocks were evicted between being read ahead and being taken")
+}
+
+func TestALargeSpanOfAColdBagIsWhole(t *testing.T) {
+	const wanted = 40_000
+	r := memoryRig(t, 64<<20)
+	r.fillResults(10_000, resultsPerJob)
+	r.reopen()
+	var reader Reader
+	for range 5 {
+		first, end, count, _ := reader.Span(r.shard, resultKey, 0, wanted, math.MaxInt)
+		for waits := 0; count == 0; waits++ {
+			require.Less(t, waits, 3)
+			r.settle()
+			first, end, count, _ = reader.Span(r.shard, resultKey, 0, wanted, math.MaxInt)
+		}
+		require.Equal(t, wanted, count)
+		r.shard.Remove(resultKey, first, end, nil)
+	}
+	require.Zero(t, r.engine.coldReads)
 }

@@ -55,7 +55,7 @@ func (b *bag) widen(lo uint64) bool {
 func (b *bag) noteColdRead(i int) {
 	inOrder := b.widen(b.blocks[i].lo)
 	if b.ahead.lastEnd = b.blocks[i].end; inOrder {
-		b.readOn(i)
+		b.readOn(i, amount{})
 	}
 }
 
@@ -65,7 +65,7 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 	if b.widen(seq) && (!a.busy || a.from == seq) {
 		r.pause(b.key, seq+1)
 		if a.waiting = append(a.waiting, r); !a.busy {
-			b.readWindow(seq, limit)
+			b.readWindow(seq, limit, r.lacking)
 		}
 		return
 	}
@@ -81,7 +81,7 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 }
 
 // readOn starts reading ahead if less than a window follows blocks[i] in memory.
-func (b *bag) readOn(i int) {
+func (b *bag) readOn(i int, lacking amount) {
 	a := &b.ahead
 	if a.lastEnd = b.blocks[i].end; a.busy {
 		return
@@ -94,11 +94,12 @@ func (b *bag) readOn(i int) {
 		}
 	}
 	if from, limit := b.blocks[next-1].end, b.holeEnd(next); from < limit {
-		b.readWindow(from, limit)
+		b.readWindow(from, limit, lacking)
 	}
 }
 
-func (b *bag) readWindow(from, limit uint64) {
+// readWindow reads a window, or what a reader lacks if that is more.
+func (b *bag) readWindow(from, limit uint64, lacking amount) {
 	a, e := &b.ahead, b.shard().engine
 	a.busy, a.from = true, from
 	blockBytes := e.tuning.blockBytes
@@ -107,7 +108,8 @@ func (b *bag) readWindow(from, limit uint64) {
 		read: b.readBlocks(from, limit, func(blk *block) bool {
 			blk.ahead = true
 			room -= max(len(blk.data), blockBytes)
-			return room > 0
+			lacking.subtract(blk.live, len(blk.data))
+			return room > 0 || lacking.remains()
 		}),
 		done: func() {
 			a.busy = false

@@ -17,6 +17,23 @@ type Reader struct {
 	walked keyRange
 	// places is what remains of the last look into an index on disk.
 	places *candidates
+	// lacking is what the large span that is being measured has yet to find, and spanned
+	// the tuples that it had found when it last had to wait.
+	lacking amount
+	spanned int
+}
+
+type amount struct{ tuples, bytes int }
+
+func (a *amount) subtract(tuples, bytes int) { a.tuples, a.bytes = a.tuples-tuples, a.bytes-bytes }
+
+func (a *amount) remains() bool { return a.tuples > 0 && a.bytes > 0 }
+
+func (r *Reader) stillLacking() amount {
+	if r == nil {
+		return amount{}
+	}
+	return r.lacking
 }
 
 // Waiting reports that the last call stopped short, and that it is too early for the next.
@@ -34,13 +51,25 @@ func (r *Reader) Find(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget 
 	return s.find(r, k, p, from, budget, visit)
 }
 
-// Span is Shard.Span. If it has to wait, the tuples are fewer, and none says nothing.
+// Span is Shard.Span. If it has to wait, the tuples are fewer, and none says nothing. A large span
+// is empty for as long as each wait brings more of it: the disk is far quicker than another request.
 func (r *Reader) Span(s *Shard, k BagKey, from uint64, maxCount, maxBytes int) (first, end uint64, count, bytes int) {
 	if !r.hasBag(s, k) {
 		return from, from, 0, 0
 	}
 	defer r.endCall()
-	return s.span(r, k, from, maxCount, maxBytes)
+	if maxCount < 2*s.engine.tuning.blockTuples {
+		return s.span(r, k, from, maxCount, maxBytes)
+	}
+	r.lacking = amount{maxCount, maxBytes}
+	first, end, count, bytes = s.span(r, k, from, maxCount, maxBytes)
+	r.lacking = amount{}
+	if r.waiting && count > r.spanned {
+		r.spanned = count
+		return from, from, 0, 0
+	}
+	r.spanned = 0
+	return first, end, count, bytes
 }
 
 func (r *Reader) hasBag(s *Shard, k BagKey) bool {
