@@ -95,12 +95,13 @@ def test_importing_loads_nothing_heavy():
     ],
     ids=range(9),
 )
-def test_a_work_job_s_shortcut_encodes_and_refuses_as_any_out_does(fields):
-    def outcome(results):
+def test_the_shortcut_in_out_encodes_and_refuses_as_out_many_does(fields):
+    def outcome(add):
+        results = shardline.WorkJob((), (), 0)
         try:
-            results.out(*fields)
+            add(results)
         except shardline.Refused as refusal:
             return repr(refusal)
         return results._tuples, results._tuple_count
 
-    assert outcome(shardline.WorkJob((), (), 0)) == outcome(shardline._results.Results())
+    assert outcome(lambda job: job.out(*fields)) == outcome(lambda job: job.out_many([fields]))

@@ -14,15 +14,15 @@ from typing import TYPE_CHECKING, NamedTuple
 from . import _blame, _client, _operations, _reads, _wire
 from ._call import Call, Steps, T, ignore, seconds
 from ._client import Client
-from ._fields import Tuple, encode_pattern
+from ._fields import Tuple, decode_tuples, encode_pattern
 from ._health import Verdict
 from ._log import warn
+from ._neighbours import neighbours
 from ._operations import Fields, new_call
 from ._reads import Answer, Reads
 from ._results import Results
 from ._wire import ClaimID, Message
 from .errors import (
-    ClaimLost,
     Invalid,
     OutcomeUnknown,
     Refused,
@@ -136,10 +136,9 @@ def granted(reply: Message) -> list[Claimed]:
         return []
     space, lease, count = reply["space"], reply.get("lease", 0), len(claims)
     reads = _reads.decode(reply["reads"], count) if "reads" in reply else [()] * count
-    jobs = [
-        Claimed(space, claim_id, fields, 0, 0, answers, lease)
-        for claim_id, fields, answers in zip(claims, _operations.many(reply), reads, strict=True)
-    ]
+    jobs = []
+    for index, fields in enumerate(decode_tuples(reply, count)):
+        jobs.append(Claimed(space, claims[index], fields, 0, 0, reads[index], lease))
     for note in reply.get("notes", ()):
         index = note.get("index", 0)
         jobs[index] = jobs[index]._replace(failures=note["failures"], losses=note.get("losses", 0))
@@ -225,9 +224,6 @@ class BaseJob(Results):
         self._runner = runner
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
-        # The process that may add results. A copy has none until it enters a block.
-        self._results_pid: int | None = _client.pid
-        self._ended = False
         self._client = client
         # Someone else may end the job once it has been pickled, forked or asked for its ID.
         self._is_handed_on = False
@@ -235,12 +231,14 @@ class BaseJob(Results):
 
     def __getstate__(self) -> dict[str, object]:
         self._is_handed_on = True
-        return self.__dict__ | {"_results_pid": None}
+        return self.__dict__ | {"_open_in": None}
 
     def __del__(self) -> None:
-        if self._ended or self._is_handed_on or self._client is None:
+        if self._ended or self._client is None:
             return
-        if self._claimed.lease and self._forks_before == _client.forks:
+        neighbours.leave(id(self))
+        is_handed_on = self._is_handed_on or self._forks_before != _client.forks
+        if self._claimed.lease and not is_handed_on:
             self._client.note_dropped(self._claimed.claim, self._claimed.lease, repr(self.tuple))
 
     def __repr__(self) -> str:
@@ -252,24 +250,11 @@ class BaseJob(Results):
         self._is_handed_on = True
         return format_claim_id(self._claimed)
 
-    @property
-    def _is_suspect(self) -> bool:
-        return self._claimed.is_suspect
-
-    def _check_open(self) -> None:
-        if self._ended:
-            raise ClaimLost("the job has already ended")
-        if self._results_pid != _client.pid:
-            raise Invalid(
-                "this is a copy of the job, and its results would not reach the original; "
-                "return them to the process that claimed it, or use `with job:` in this one"
-            )
-
     def _request(self, op: int) -> Message:
         return {"op": op, "space": self._claimed.space, "claim": self._claimed.claim}
 
     def _note_end(self, reply: Message) -> bool:
-        self._ended = True
+        self._close()
         self._leave_loop()
         return bool(reply.get("changed"))
 
@@ -341,12 +326,17 @@ class BaseJob(Results):
     # The `with` block.
 
     def _enter_block(self, runner: int) -> None:
-        self._block_pid = self._results_pid = _client.pid
-        self._runner = runner
+        self._block_pid = _client.pid
+        if not self._ended:
+            self._open_in = _client.pid
+        if runner != self._runner:
+            self._runner = runner
+            neighbours.move(id(self), runner)
 
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
-        goes_on = self._loop is not None and self._loop.keep_going and _blame.is_jobs_error(error)
+        keeps_going = error is not None and self._loop is not None and self._loop.keep_going
+        goes_on = keeps_going and _blame.is_jobs_error(error)
         # A forked child that leaves its parent's block must not end the job.
         ends_here = not self._ended and self._block_pid == _client.pid
         try:
@@ -355,7 +345,8 @@ class BaseJob(Results):
             elif ends_here and error is not None:
                 yield from self._fail_block(error, goes_on)
         finally:
-            self._leave_loop()
+            if not self._ended:
+                self._leave_loop()
         if goes_on:
             warn(f"job {self.tuple!r:.200} failed", error)
         return goes_on

@@ -70,7 +70,7 @@ class JobLoop:
     def next_job(self, new_job: Callable[[Claimed, JobLoop], Job]) -> Steps[Job | None]:
         """Return a job that may start now, or None at the loop's end."""
         if not self._started:
-            neighbours.loops.add(self)
+            neighbours.loops.add(id(self))
         if self._pause or self._judge.must_stop:
             yield from self._rest()
         gives_way_until = None
@@ -82,11 +82,12 @@ class JobLoop:
                 yield from self._judge.check_end()
                 break
             job = new_job(granted[0], self)
-            gives_way_until = gives_way_until or time.monotonic() + _GIVE_WAY_SECONDS
-            try:
-                yield from job._releasing_on_error(self._prepare(job, gives_way_until))
-            except (ClaimLost, Timeout):
-                continue
+            if not self._start_at_once(job):
+                gives_way_until = gives_way_until or time.monotonic() + _GIVE_WAY_SECONDS
+                try:
+                    yield from job._releasing_on_error(self._prepare(job, gives_way_until))
+                except (ClaimLost, Timeout):
+                    continue
             self._current, job._started_at = granted[0], time.monotonic()
             self._started += 1
             return job
@@ -94,7 +95,7 @@ class JobLoop:
 
     def stop(self) -> Steps[None]:
         """End the claims that the loop still holds in the background."""
-        neighbours.loops.discard(self)
+        neighbours.loops.discard(id(self))
         yield from self._end_back_offs()
         for claimed in self._resume():
             yield from BaseJob(claimed)._hand_back()
@@ -127,16 +128,31 @@ class JobLoop:
         except IndexError:
             return []
 
+    def _start_at_once(self, job: BaseJob) -> bool:
+        """Start the job if `_prepare` would have nothing to wait for, as is usual."""
+        claimed = job._claimed
+        if (
+            self._may_feed_pool()
+            or claimed.is_suspect
+            or not self.options.reads.all_matched(claimed.reads)
+        ):
+            return False
+        return neighbours.try_start(id(job), job._runner, id(self), False, False)
+
+    def _may_feed_pool(self) -> bool:
+        return self._is_passed_on or self._forks_before != _client.forks
+
     def _prepare(self, job: BaseJob, gives_way_until: float) -> Steps[None]:
         """Wait while a suspect runs, or as a suspect until alone, and then for the job's reads."""
-        if self._is_passed_on or self._forks_before != _client.forks:
+        if self._may_feed_pool():
             yield from self._refuse_broken_pool(job)
         claimed_at = time.monotonic()
-        while not neighbours.try_start(job, regardless=time.monotonic() > gives_way_until):
+        who = id(job), job._runner, id(self), job._claimed.is_suspect
+        while not neighbours.try_start(*who, regardless=time.monotonic() > gives_way_until):
             if time.monotonic() > claimed_at + TURN_SECONDS:
                 raise Timeout("the job's turn did not come")
             yield _TURN_POLL_SECONDS
-        if job._is_suspect:
+        if job._claimed.is_suspect:
             yield _claims.renew_alone(job._claimed)
         if self.options.reads.encoded:
             job.reads, _ = yield from self.options.reads.await_matches(
@@ -155,7 +171,7 @@ class JobLoop:
 
     def note_end(self, job: BaseJob) -> None:
         self._comebacks.note_own_end(job._claimed)
-        if neighbours.leave(job):
+        if neighbours.leave(id(job)):
             self._job_ended_at = time.monotonic()
 
     def note_finish(self, job: BaseJob) -> None:
@@ -206,7 +222,7 @@ class JobLoop:
     def _count_held(self) -> int:
         now = time.monotonic()
         failed = sum(due > now for due, _ in self._backing_off)
-        return failed + sum(job._loop is self for job in neighbours.running())
+        return failed + neighbours.count_running(id(self))
 
     def _rest(self) -> Steps[None]:
         pause, self._pause = self._pause, 0.0

@@ -4,27 +4,13 @@ from __future__ import annotations
 
 import os
 import threading
-import weakref
-from typing import Protocol
-
-
-class Neighbour(Protocol):
-    """A job that a loop has claimed."""
-
-    # The thread or task that has the job.
-    _runner: int
-
-    @property
-    def _loop(self) -> object: ...
-
-    @property
-    def _is_suspect(self) -> bool: ...
 
 
 class Neighbours:
-    """Lets a suspect run alone. A loop or job that is dropped leaves by itself.
+    """Lets a suspect run alone. It holds only the IDs of jobs and loops, so each must leave.
 
-    Nobody waits for a job of their own thread or task, which could not end meanwhile.
+    A runner is the thread or task that has a job. Nobody waits for a job of their own runner,
+    which could not end meanwhile.
     """
 
     def __init__(self) -> None:
@@ -32,44 +18,51 @@ class Neighbours:
 
     def forget_all(self) -> None:
         self._lock = threading.RLock()
-        self.loops: weakref.WeakSet[object] = weakref.WeakSet()
-        self._running: weakref.WeakSet[Neighbour] = weakref.WeakSet()
-        # The suspects that wait or run, oldest first.
-        self._suspects: weakref.WeakKeyDictionary[Neighbour, None] = weakref.WeakKeyDictionary()
+        self.loops: set[int] = set()
+        # The runner and the loop of each job that has started.
+        self._running: dict[int, tuple[int, int]] = {}
+        # The runner of each suspect that waits or runs, oldest first.
+        self._suspects: dict[int, int] = {}
 
-    def is_crowded(self, ending: int = 0) -> bool:
+    def is_crowded(self, ending: int) -> bool:
         """Return whether a new claim may run beside another job, once `ending` jobs have ended."""
         return len(self.loops) > 1 or len(self._running) > ending
 
-    def try_start(self, job: Neighbour, regardless: bool = False) -> bool:
+    def try_start(
+        self, job: int, runner: int, loop: int, is_suspect: bool, regardless: bool
+    ) -> bool:
         """Start job unless it must wait for a suspect, or is one and must wait for the others."""
         with self._lock:
-            if job._is_suspect:
-                self._suspects[job] = None
-            if self._suspects and not regardless and self._must_wait(job):
+            if is_suspect:
+                self._suspects[job] = runner
+            if self._suspects and not regardless and self._must_wait(job, runner):
                 return False
-            self._running.add(job)
+            self._running[job] = runner, loop
             return True
 
-    def leave(self, job: Neighbour) -> bool:
-        """Return whether the job had been running."""
+    def move(self, job: int, runner: int) -> None:
+        """Note that another thread or task has taken the job over."""
         with self._lock:
-            was_running = job in self._running
-            if was_running:
-                self._running.remove(job)
-            if job._is_suspect:
-                self._suspects.pop(job, None)
-            return was_running
+            if job in self._running:
+                self._running[job] = runner, self._running[job][1]
+            if job in self._suspects:
+                self._suspects[job] = runner
 
-    def running(self) -> list[Neighbour]:
-        with self._lock:
-            return list(self._running)
+    def leave(self, job: int) -> bool:
+        """Return whether the job had been running. A finalizer may call it at any point."""
+        self._suspects.pop(job, None)
+        return self._running.pop(job, None) is not None
 
-    def _must_wait(self, job: Neighbour) -> bool:
-        ahead = list(self._suspects)
-        if job._is_suspect:
-            ahead[ahead.index(job) :] = self._running
-        return any(other._runner != job._runner for other in ahead)
+    def count_running(self, loop: int) -> int:
+        return sum(its_loop == loop for _, its_loop in self._running.copy().values())
+
+    def _must_wait(self, job: int, runner: int) -> bool:
+        for suspect, its_runner in self._suspects.copy().items():
+            if suspect == job:
+                return any(other != runner for other, _ in self._running.copy().values())
+            if its_runner != runner:
+                return True
+        return False
 
 
 neighbours = Neighbours()

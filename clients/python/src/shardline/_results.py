@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
+from typing import Any
 
-from . import _operations, _wire
-from ._fields import encode_tuple
+from . import _client, _operations, _wire
+from ._fields import INT_BITS, encode_tuple
 from ._operations import Batch, Fields
-from ._wire import MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, Message
-from .errors import Invalid, TooLarge
+from ._wire import MAX_FIELDS, MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, SAFE_BYTES, Message, packer
+from .errors import ClaimLost, Invalid, TooLarge
 from .updates import Update
 
 
@@ -16,12 +17,32 @@ class Results:
     """Collects tuples and updates, and refuses any that one finish could not carry."""
 
     def __init__(self) -> None:
+        self._ended = False
+        # The process that may add results. A copy has none until it enters a `with` block.
+        self._open_in: int | None = _client.pid
         self._tuples = bytearray()
         self._tuple_count = 0
         self._updates: list[Message] = []
 
     def out(self, *fields: object) -> None:
         """Add a tuple to write when the job is finished."""
+        # Calls cost a short job more than its work does, so the usual tuple is handled here.
+        value: Any
+        for value in fields:
+            kind = type(value)
+            if not (
+                kind is float
+                or (kind is int and value.bit_length() < INT_BITS)
+                or (kind is str and value.isascii())
+            ):
+                break
+        else:
+            encoded, tuples = packer.pack(fields), self._tuples
+            fits = len(tuples) + len(encoded) <= SAFE_BYTES and 0 < len(fields) <= MAX_FIELDS
+            if fits and self._open_in == _client.pid:
+                tuples += encoded
+                self._tuple_count += 1
+                return
         self._add(encode_tuple(fields), 1)
 
     def out_many(self, tuples: Iterable[Fields]) -> None:
@@ -54,6 +75,16 @@ class Results:
 
     def _check_open(self) -> None:
         """Raise if a result that is added now would never be written."""
+        if self._ended:
+            raise ClaimLost("the job has already ended")
+        if self._open_in != _client.pid:
+            raise Invalid(
+                "this is a copy of the job, and its results would not reach the original; "
+                "return them to the process that claimed it, or use `with job:` in this one"
+            )
+
+    def _close(self) -> None:
+        self._ended, self._open_in = True, None
 
     def _put_into(self, request: Message) -> None:
         if self._tuples:
