@@ -1005,6 +1005,98 @@ func (z Drop) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Elapse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		o = msgp.AppendUint64(o, z.Claims[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Usages)))
+	for za0002 := range z.Usages {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, z.Usages[za0002].LeaseLeft)
+		o = msgp.AppendUint8(o, z.Usages[za0002].Aged)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Elapse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	if cap(z.Claims) >= int(zb0002) {
+		z.Claims = (z.Claims)[:zb0002]
+	} else {
+		z.Claims = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Claims {
+		z.Claims[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Usages")
+		return
+	}
+	if cap(z.Usages) >= int(zb0003) {
+		z.Usages = (z.Usages)[:zb0003]
+	} else {
+		z.Usages = make([]Usage, zb0003)
+	}
+	for za0002 := range z.Usages {
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usages", za0002)
+			return
+		}
+		if zb0004 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+			return
+		}
+		z.Usages[za0002].LeaseLeft, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usages", za0002, "LeaseLeft")
+			return
+		}
+		z.Usages[za0002].Aged, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Usages", za0002, "Aged")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Elapse) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Usages) * (16 + msgp.Uint8Size + msgp.Uint8Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Expire) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3131,6 +3223,42 @@ func (z Span) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Spill) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendUint64(o, z.Before)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.Before, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Spill) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -3320,6 +3448,48 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Update) Msgsize() (s int) {
 	s = 1 + z.Request.Msgsize() + z.Update.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Usage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, z.LeaseLeft)
+	o = msgp.AppendUint8(o, z.Aged)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Usage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.LeaseLeft, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "LeaseLeft")
+		return
+	}
+	z.Aged, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Aged")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Usage) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

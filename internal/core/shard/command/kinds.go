@@ -22,6 +22,8 @@ const (
 	KindIndex       Kind = 18
 	KindVersion     Kind = 19
 	KindSettle      Kind = 20
+	KindElapse      Kind = 30
+	KindSpill       Kind = 31
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -55,6 +57,8 @@ var makers = [128]func() Command{
 	KindIndex:       func() Command { return new(Index) },
 	KindVersion:     func() Command { return new(Version) },
 	KindSettle:      func() Command { return newSettle() },
+	KindElapse:      func() Command { return new(Elapse) },
+	KindSpill:       func() Command { return new(Spill) },
 	KindRead:        func() Command { return new(Read) },
 	KindWatch:       func() Command { return new(Watch) },
 	KindRecheck:     func() Command { return new(Recheck) },
@@ -87,6 +91,8 @@ func (*Acknowledge) Kind() Kind { return KindAcknowledge }
 func (*Index) Kind() Kind       { return KindIndex }
 func (*Version) Kind() Kind     { return KindVersion }
 func (*Settle) Kind() Kind      { return KindSettle }
+func (*Elapse) Kind() Kind      { return KindElapse }
+func (*Spill) Kind() Kind       { return KindSpill }
 func (*Read) Kind() Kind        { return KindRead }
 func (*Watch) Kind() Kind       { return KindWatch }
 func (*Recheck) Kind() Kind     { return KindRecheck }

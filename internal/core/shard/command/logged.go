@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 // These commands are logged. Each is encoded as an array of its fields, in this order.
 
-//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version
+//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version Elapse Usage Spill
 
 // Out stores tuples.
 type Out struct {
@@ -41,7 +41,7 @@ type Renew struct {
 }
 
 // Close decides that a request, or its attempt, ends with Ending and changes nothing,
-// unless it was decided before.
+// unless it was decided before. The Ending Refused says that the shard has no room for more claims.
 type Close struct {
 	Request
 	Ending Status
@@ -71,6 +71,26 @@ type Delivered struct {
 // Expire counts a failed try for each claim in Charged. The workers of Orphans are gone,
 // which counts as a loss if the claim is still shared, and as a failed try if not.
 type Expire struct{ Charged, Orphans []uint64 }
+
+// Elapse tells later leaders how much of their time claims have used. It changes no outcome.
+type Elapse struct {
+	Claims []uint64
+	Usages []Usage
+}
+
+// UsageSteps is into how many parts a Usage divides a lease or a maximum age.
+const UsageSteps = 40
+
+// Usage is the time that a claim has used. The zero Usage leaves it all.
+type Usage struct {
+	// LeaseLeft is how many steps of a lease remain at most, or zero if the claim has just been renewed.
+	LeaseLeft uint8
+	// Aged is how many steps of its maximum age have passed at least.
+	Aged uint8
+}
+
+// Spill moves from memory to the store the records of requests that were last seen before a stamp.
+type Spill struct{ Before uint64 }
 
 // Keep gives a blocked request a record, so that Forget does not lock it out.
 type Keep struct{ Request }

@@ -25,7 +25,9 @@ func Needs(command Command) uint32 {
 		later = c.WantVersion
 	case *Acknowledge:
 		later = c.Name == ""
-	case *BagVersions:
+	case *Close:
+		later = c.Ending == Refused
+	case *Elapse, *Spill, *BagVersions:
 		later = true
 	}
 	if later {

@@ -100,7 +100,10 @@ func (l *leader) noteGone(t *timer, gateway topology.NodeID, dead bool) {
 	}
 	if len(w.holders) == 0 && w.calledDead && !t.orphaned {
 		t.orphaned = true
-		l.restartTimer(t, l.now())
+		// An earlier leader may have heard of this end long ago.
+		if !t.inherited || t.deadline > l.now()+t.lease() {
+			l.restartTimer(t, l.now())
+		}
 	}
 }
 

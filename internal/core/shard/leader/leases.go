@@ -36,8 +36,10 @@ type secrets struct{ first, count uint64 }
 
 // timer is the leader's view of when a claim ends.
 type timer struct {
-	claim             *machine.Claim
-	started, deadline time.Duration
+	claim                        *machine.Claim
+	started, renewedAt, deadline time.Duration
+	// graceUntil is the earliest end of a claim whose time began under an earlier leader.
+	graceUntil time.Duration
 	// due is when the timer is next looked at. It is never after the claim's end.
 	due time.Duration
 	// place is the timer's index in the queue, which it leaves when its expiry is proposed.
@@ -45,6 +47,10 @@ type timer struct {
 	// A timer that is not running starts again at the next check.
 	running, orphaned, expiring bool
 	worker                      whereabouts
+	// noted is the latest usage that was proposed, and everNoted is set once any had a LeaseLeft.
+	// The deadline is inherited while it is the one that an earlier leader left.
+	noted                command.Usage
+	everNoted, inherited bool
 }
 
 // timerQueue is a heap, with the timer that is due first on top.
@@ -69,11 +75,15 @@ func (q *timerQueue) Pop() any {
 	return t
 }
 
-// startLeases restarts every lease in full.
+// startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
 	l.leases = leases{timers: map[uint64]*timer{}, nextCheck: l.now()}
 	for claim := range l.machine.Claims() {
-		l.leases.fresh = append(l.leases.fresh, secrets{claim.Secret(), 1})
+		if usage := claim.Usage(); usage != (command.Usage{}) {
+			l.resumeTimer(l.timerOf(claim.Secret()), usage)
+		} else {
+			l.leases.fresh = append(l.leases.fresh, secrets{claim.Secret(), 1})
+		}
 	}
 }
 
@@ -145,15 +155,14 @@ func (t *timer) lease() time.Duration {
 
 // tooOldAt is when the claim reaches its maximum age, if it has one.
 func (t *timer) tooOldAt() (at time.Duration, ok bool) {
-	millis := t.claim.Lease().MaxAgeMillis
-	return t.started + time.Duration(millis)*time.Millisecond, millis > 0
+	return t.started + t.maxAge(), t.maxAge() > 0
 }
 
 func (t *timer) end() time.Duration {
 	if at, ok := t.tooOldAt(); ok {
-		return min(at, t.deadline)
+		return max(min(at, t.deadline), t.graceUntil)
 	}
-	return t.deadline
+	return max(t.deadline, t.graceUntil)
 }
 
 // restartTimer gives a claim its whole time from a moment on. A connected worker's gateway
@@ -166,12 +175,16 @@ func (l *leader) restartTimer(t *timer, from time.Duration) {
 	if !t.running {
 		t.running, t.started = true, from
 	}
+	t.renewedAt = from
 	l.setDeadline(t, from+lease)
 }
 
 func (l *leader) setDeadline(t *timer, deadline time.Duration) {
-	t.deadline = deadline
+	t.deadline, t.inherited = deadline, false
 	l.lookAgainBy(t, t.end())
+	if t.noted.LeaseLeft > 0 || t.orphaned {
+		l.lookAgainBy(t, l.leases.nextCheck)
+	}
 }
 
 // lookAgainBy leaves a timer where it is if it is due sooner, so that a renewal costs no reordering.
@@ -183,14 +196,15 @@ func (l *leader) lookAgainBy(t *timer, at time.Duration) {
 }
 
 // serveRenew restarts the timer before it answers, so that an expiry cannot follow a renewal that
-// succeeded. A later leader restarts the timer too, so a renewal that changes nothing else needs no entry.
+// succeeded. A later leader restarts the timer too, unless its use has been logged, so most renewals need no entry.
 func (l *leader) serveRenew(c *call, renew *command.Renew) (mustLog bool) {
 	t := l.timerOf(renew.Claim)
 	if t == nil {
 		return true
 	}
 	l.restartTimer(t, l.now())
-	return t.expiring || renew.Alone || c.isNamed()
+	t.noted.LeaseLeft = 0
+	return t.expiring || t.everNoted || renew.Alone || c.isNamed()
 }
 
 func (l *leader) answerRenew(c *call, renew *command.Renew) {
@@ -230,6 +244,7 @@ func (l *leader) startTimers() {
 
 func (l *leader) expireClaims() {
 	var charged, orphans []uint64
+	var used command.Elapse
 	queue, now := &l.leases.queue, l.now()
 	for len(*queue) > 0 && (*queue)[0].due <= now {
 		t := (*queue)[0]
@@ -237,7 +252,8 @@ func (l *leader) expireClaims() {
 			l.restartTimer(t, now)
 		}
 		if t.end() > now {
-			t.due = t.end()
+			l.noteUsage(t, &used)
+			t.due = min(t.end(), t.nextNote(now))
 			heap.Fix(queue, t.place)
 			continue
 		}
@@ -249,6 +265,7 @@ func (l *leader) expireClaims() {
 			charged = append(charged, t.claim.Secret())
 		}
 	}
+	l.logUsages(&used)
 	slices.Sort(charged)
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))

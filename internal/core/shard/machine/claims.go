@@ -119,10 +119,19 @@ func (m *Machine) renew(c *command.Renew) command.Outcome {
 	if claim == nil {
 		return command.ClaimLost()
 	}
+	claim.usage.LeaseLeft = 0
 	if c.Alone {
 		m.unshare(claim)
 	}
 	return command.Outcome{Status: command.Done}
+}
+
+func (m *Machine) elapse(c *command.Elapse) {
+	for i, secret := range c.Claims {
+		if claim := m.claims.get(secret); claim != nil {
+			claim.usage = c.Usages[i]
+		}
+	}
 }
 
 func (m *Machine) unshare(claim *Claim) {

@@ -3,6 +3,7 @@ package machine
 import (
 	"iter"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -16,7 +17,7 @@ import (
 const runBits = 10
 
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
-// alone, ended and saved may change, because checkpoints read the rest off the loop.
+// alone, ended, saved and usage may change, because checkpoints read the rest off the loop.
 type Claim struct {
 	Tuple []byte
 	run   *claimRun
@@ -27,6 +28,8 @@ type Claim struct {
 	comebacks uint8
 	// alone is set once the claim is no longer shared.
 	alone, ended, saved bool
+	// usage is not saved. A replica that lacks it only gives the claim more time.
+	usage command.Usage
 }
 
 // Secret names the claim.
@@ -43,6 +46,9 @@ func (r *claimRun) leaseOf(alone bool) wire.Lease {
 	lease.Shared = lease.Shared && !alone
 	return lease
 }
+
+// Usage is what the log last said of the claim's time.
+func (c *Claim) Usage() command.Usage { return c.usage }
 
 // Note is what has gone wrong with the job so far.
 func (c *Claim) Note() wire.Note {

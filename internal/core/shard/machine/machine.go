@@ -124,6 +124,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		m.trimOutbox(c.To, c.Through)
 	case *command.Expire:
 		m.expire(c.Charged, c.Orphans)
+	case *command.Elapse:
+		m.elapse(c)
 	case *command.Version:
 		m.ledger.version = max(m.ledger.version, c.Number)
 	case *command.Forget:

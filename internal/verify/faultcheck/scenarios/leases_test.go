@@ -42,11 +42,15 @@ func TestClaimOutlivesItsWorkersNodeBySixLeases(t *testing.T) {
 	c.requireLasts(limits.LostGatewayLeases*limits.MinLease, before)
 }
 
-func TestRenewalAndANewLeaderEachRestartALease(t *testing.T) {
+func TestNeitherARenewalNorANewLeaderShortensALease(t *testing.T) {
 	const lease = 6 * time.Second
 	for name, restart := range map[string]func(*cluster, *shardline.Claim){
-		"renewal":    func(c *cluster, claim *shardline.Claim) { require.NoError(c.t, claim.Renew(c.inTime())) },
-		"new leader": func(c *cluster, _ *shardline.Claim) { c.At(c.status().Shards[c.shardOf("job", 1)].Leader).Kill() },
+		"renewal": func(c *cluster, claim *shardline.Claim) { require.NoError(c.t, claim.Renew(c.inTime())) },
+		"renewal and new leader": func(c *cluster, claim *shardline.Claim) {
+			leader := c.At(c.status().Shards[c.shardOf("job", 1)].Leader)
+			require.NoError(c.t, claim.Renew(c.inTime()))
+			leader.Kill()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 3)
