@@ -59,7 +59,9 @@ type Gateway struct {
 	// heardAt is when another node was last heard from.
 	heardAt atomic.Int64
 	movedAt time.Duration
-	reply   wire.Reply
+	// lastWaitPoll is when the latest of the waits that are pausing will look again.
+	lastWaitPoll time.Duration
+	reply        wire.Reply
 
 	// Stats counts what the gateway has done.
 	Stats Stats

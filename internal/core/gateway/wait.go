@@ -8,8 +8,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// waitPollEvery is how often a wait looks again while there is work.
-const waitPollEvery = 100 * time.Millisecond
+// A wait looks again after waitPollEvery while there is work, or more slowly if this node has so many
+// that they would look more often than once in waitPollGap.
+const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecond
 
 // wait ends when no match is waiting or in progress, and no load of the pattern's
 // tuples is unfinished just before or just after that.
@@ -41,6 +42,12 @@ func (o *wait) start() {
 	})
 }
 
+func (o *wait) lookAgain() {
+	g, now := o.gateway, o.gateway.env.Now()
+	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
+	o.after(g.lastWaitPoll-now, o.start)
+}
+
 // whenNone goes on with next if the query has no match, and waits anew otherwise.
 func (o *wait) whenNone(key queryKey, shards []uint32, next func()) {
 	o.gateway.probeFor(&o.seat, key, shards, probeWork, func(outcome *command.Outcome) {
@@ -48,7 +55,7 @@ func (o *wait) whenNone(key queryKey, shards []uint32, next func()) {
 		case command.None:
 			next()
 		case command.Done:
-			o.after(waitPollEvery, o.start)
+			o.lookAgain()
 		default:
 			o.conclude(0, outcome)
 		}

@@ -54,6 +54,8 @@ const (
 	DefaultTries = 5
 	// ShardClaims is how many claims one shard holds at once.
 	ShardClaims = 1_000_000
+	// SpaceClaims is how many claims a space may have even on a shard that others have filled.
+	SpaceClaims = 10_000
 )
 
 // Request records. A shard remembers a library request for RecordAge, or for

@@ -90,7 +90,11 @@ type Usage struct {
 }
 
 // Spill moves from memory to the store the records of requests that were last seen before a stamp.
-type Spill struct{ Before uint64 }
+// It divides the slots into Parts, and moves only one of those.
+type Spill struct {
+	Before      uint64
+	Part, Parts uint32
+}
 
 // Keep gives a blocked request a record, so that Forget does not lock it out.
 type Keep struct{ Request }

@@ -25,7 +25,7 @@ const (
 	inspectedQueue    = 4096
 )
 
-func (l *leader) inspect(c *call) {
+func (l *leader) inspect() command.Answer {
 	report := admin.Bags{
 		Blocked: l.inspectBlocked(), Loads: l.inspectLoads(),
 		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
@@ -36,7 +36,26 @@ func (l *leader) inspect(c *call) {
 		report.Outbox += posted - delivered
 	}
 	body, _ := json.Marshal(report) // plain data
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body})
+	return command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body}
+}
+
+// sampleBags takes a bag from each area of each space in turn, so that one with very many cannot
+// hide the others. It also reports whether it stopped short.
+func (l *leader) sampleBags() (bags []store.BagKey, cut bool) {
+	visit := func(space uint64, area wire.Area, after store.BagKey) {
+		if bag, ok := l.store.NextBag(space, area, nil, after); ok {
+			bags = append(bags, bag)
+		}
+	}
+	for _, space := range l.store.Spaces() {
+		visit(space, wire.Waiting, "")
+		visit(space, wire.Parked, "")
+	}
+	followed, most := 0, len(bags)+inspectedBags
+	for ; followed < len(bags) && len(bags) < most; followed++ {
+		visit(bags[followed].Space(), bags[followed].Area(), bags[followed])
+	}
+	return bags, followed < len(bags)
 }
 
 // inspectBags also reports whether it left any out.
@@ -48,18 +67,16 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 		}
 		return rows[bag]
 	}
-	for _, space := range l.store.Spaces() {
-		for _, area := range [...]wire.Area{wire.Waiting, wire.Parked} {
-			bag, ok := l.store.NextBag(space, area, nil, "")
-			for seen := 0; ok && seen < inspectedBags; seen++ {
-				row(store.NewBagKey(space, wire.Waiting, bag.Signature()))
-				bag, ok = l.store.NextBag(space, area, nil, bag)
-			}
-			cut = cut || ok
-		}
+	stored, cut := l.sampleBags()
+	for _, bag := range stored {
+		row(store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature()))
 	}
-	for bag := range l.machine.ClaimedBags() {
-		row(bag).Claimed = uint64(l.machine.Claimed(bag))
+	if l.machine.ClaimedBagCount() <= inspectedBags {
+		for bag := range l.machine.ClaimedBags() {
+			row(bag)
+		}
+	} else {
+		cut = true
 	}
 	for bag, done := range l.machine.Finished() {
 		row(bag).Done = done
@@ -80,6 +97,7 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 			row(bag).Removed = removed
 		}
 	}
+	l.host.bulk.spent += rowCost * len(rows)
 	var keyed []admin.Bag
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
 		if len(bag) > reportedBytes {
@@ -87,7 +105,7 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 		}
 		r := rows[bag]
 		r.Pattern = bag.Signature().Pattern()
-		r.Waiting = l.store.Bag(bag).Live
+		r.Waiting, r.Claimed = l.store.Bag(bag).Live, uint64(l.machine.Claimed(bag))
 		r.Parked = l.store.Bag(store.NewBagKey(bag.Space(), wire.Parked, bag.Signature())).Live
 		if l.isKeyed(bag) {
 			keyed = append(keyed, *r)

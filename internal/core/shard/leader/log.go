@@ -53,6 +53,9 @@ func (g *log) waiting() bool { return len(g.unsent) > 0 }
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
+	if l.host.memory.claimsFull {
+		l.withholdJobs(c)
+	}
 	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))
 	g, version := &l.log, l.logVersion()
 	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {

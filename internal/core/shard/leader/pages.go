@@ -65,7 +65,10 @@ func (p *pager) more() bool {
 
 // fillPage calls fill, again after each wait for the disk, and then answer.
 func (l *leader) fillPage(p *pager, fill, answer func()) {
-	if fill(); !p.reader.Waiting() {
+	budget := p.budget
+	fill()
+	l.host.bulk.spent += budget - p.budget
+	if !p.reader.Waiting() {
 		answer()
 		return
 	}
@@ -115,6 +118,7 @@ func (l *leader) count(c *call, cursor []byte) {
 
 // answerPage refuses a page whose space was dropped while it waited for the disk.
 func (l *leader) answerPage(c *call, answer *command.Answer) {
+	l.host.bulk.spent += len(answer.Outcome.Tuples) / bytesPerCost
 	if l.machine.Dropped(c.Space) {
 		c.answer(command.SpaceDropped())
 	} else {

@@ -41,12 +41,8 @@ func (l *leader) serveUnlogged(c *call) {
 		l.answerHold(c, asked)
 	case *command.Renew:
 		l.answerRenew(c, asked)
-	case *command.Inspect:
-		l.inspect(c)
-	case *command.Count:
-		l.count(c, asked.Cursor)
-	case *command.Scan:
-		l.scan(c, asked)
+	case *command.Inspect, *command.Count, *command.Scan:
+		l.serveBulk(c)
 	}
 }
 

@@ -68,8 +68,9 @@ func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
 func (m *Machine) removeSlotRecord(record *slotRecord) {
 	m.slots.delete(record.id())
 	m.changes.ended.Slots = append(m.changes.ended.Slots, record.id())
+	m.answerBytes -= len(record.Outcome.Tuples)
 	if record.unsaved {
-		record.unsaved = false
+		record.unsaved, record.Outcome.Tuples = false, nil
 	} else {
 		m.changes.obsoleteBytes += record.weight()
 	}

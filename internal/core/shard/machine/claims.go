@@ -102,9 +102,22 @@ func (m *Machine) dropClaims(space uint64) {
 			}
 		}
 	}
+	delete(m.claims.spaces, space)
 }
 
-func (m *Machine) hasMostClaims() bool { return m.claims.count >= limits.ShardClaims }
+// hasMostClaims reports whether a space may claim no more on this shard.
+func (m *Machine) hasMostClaims(space uint64) bool {
+	return m.claims.count >= limits.ShardClaims && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
+}
+
+// ClaimedBytes is the size of the claimed jobs.
+func (m *Machine) ClaimedBytes() int { return m.claims.bytes }
+
+// ClaimedBytesIn is the size of one space's claimed jobs.
+func (m *Machine) ClaimedBytesIn(space uint64) int { return m.claims.totalIn(space).bytes }
+
+// ClaimedBagCount is how many bags have claims in force.
+func (m *Machine) ClaimedBagCount() int { return len(m.claims.bags) }
 
 // ClaimIn returns a claim that is in force in a space, or nil.
 func (m *Machine) ClaimIn(space, secret uint64) *Claim {

@@ -73,21 +73,28 @@ type claimRun struct {
 
 // claimedBag is the claims on one bag's jobs.
 type claimedBag struct {
-	key   store.BagKey
-	runs  []*claimRun
-	count int
+	key     store.BagKey
+	runs    []*claimRun
+	count   int
+	space   *claimTotal
+	indexes []*claimIndex
 }
 
+// claimTotal counts claims and the bytes of their jobs.
+type claimTotal struct{ count, bytes int }
+
 type claimTable struct {
-	runs  table[uint64, claimRun]
-	bags  map[store.BagKey]*claimedBag
-	count int
+	runs table[uint64, claimRun]
+	bags map[store.BagKey]*claimedBag
+	claimTotal
+	// spaces has each space that has had a claim, until it is dropped.
+	spaces map[uint64]*claimTotal
 	// recent saves looking for the same bag again.
 	recent *claimedBag
 }
 
 func newClaimTable() claimTable {
-	return claimTable{runs: newTable[uint64, claimRun](scramble), bags: map[store.BagKey]*claimedBag{}}
+	return claimTable{runs: newTable[uint64, claimRun](scramble), bags: map[store.BagKey]*claimedBag{}, spaces: map[uint64]*claimTotal{}}
 }
 
 // get returns a claim in force, or nil.
@@ -112,10 +119,13 @@ func (t *claimTable) bag(key store.BagKey) *claimedBag {
 func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, count int, tuples []byte) {
 	bag := t.bag(key)
 	if bag == nil {
-		bag = &claimedBag{key: key}
+		if t.spaces[key.Space()] == nil {
+			t.spaces[key.Space()] = new(claimTotal)
+		}
+		bag = &claimedBag{key: key, space: t.spaces[key.Space()]}
 		t.bags[key] = bag
 	}
-	bag.count, t.count = bag.count+count, t.count+count
+	t.tally(bag, count, len(tuples))
 	for count > 0 {
 		size := min(count, int(1<<runBits-first%(1<<runBits)))
 		run := &claimRun{first: first, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs))}
@@ -129,6 +139,9 @@ func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, coun
 			if count--; count > 0 {
 				claim.Tuple, tuples = tuple.Cut(tuples)
 			}
+			if len(bag.indexes) > 0 {
+				bag.updateIndexes(claim.Tuple, 1)
+			}
 		}
 		run.next, bag.runs = t.runs.get(first>>runBits), append(bag.runs, run)
 		t.runs.put(first>>runBits, run)
@@ -136,11 +149,27 @@ func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, coun
 	}
 }
 
+func (t *claimTable) tally(bag *claimedBag, count, bytes int) {
+	bag.count, bag.space.count, t.count = bag.count+count, bag.space.count+count, t.count+count
+	bag.space.bytes, t.bytes = bag.space.bytes+bytes, t.bytes+bytes
+}
+
+func (t *claimTable) totalIn(space uint64) claimTotal {
+	if total := t.spaces[space]; total != nil {
+		return *total
+	}
+	return claimTotal{}
+}
+
 // remove ends a claim, which stays readable.
 func (t *claimTable) remove(claim *Claim) {
 	run, bag := claim.run, claim.run.bag
 	claim.ended = true
-	t.count, bag.count, run.inForce = t.count-1, bag.count-1, run.inForce-1
+	run.inForce--
+	t.tally(bag, -1, -len(claim.Tuple))
+	if len(bag.indexes) > 0 {
+		bag.updateIndexes(claim.Tuple, -1)
+	}
 	if run.inForce > 0 {
 		return
 	}
@@ -215,6 +244,9 @@ func (b *claimedBag) countMatches(pattern *tuple.Pattern, enough int) (count int
 		return 0
 	case !pattern.Selective():
 		return b.count
+	}
+	if index := b.indexFor(pattern); index != nil {
+		return index.count(pattern)
 	}
 	for claim := range b.all {
 		if pattern.Matches(claim.Tuple) {

@@ -33,6 +33,9 @@ type Machine struct {
 	returned returned
 	notes    noteIndex
 
+	// answerBytes is the size of the tuples in slots.
+	answerBytes int
+
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
 	// lastBag saves making the same key again, and prefetched keeps prefetch's reads alive.
@@ -124,6 +127,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		m.trimOutbox(c.To, c.Through)
 	case *command.Expire:
 		m.expire(c.Charged, c.Orphans)
+	case *command.Spill:
+		m.spill(c)
 	case *command.Elapse:
 		m.elapse(c)
 	case *command.Version:
@@ -162,6 +167,10 @@ func (m *Machine) run(logged *command.Logged) command.Outcome {
 	case *command.Renew:
 		return m.renew(c)
 	case *command.Close:
+		if c.Ending == command.Refused {
+			return command.Refuse(errcode.New(errcode.Overloaded,
+				"the claimed jobs fill their share of the memory of shard %d's node; finish some, or raise --memory", m.shard))
+		}
 		return command.Outcome{Status: c.Ending}
 	case *command.Keep:
 		return command.Outcome{}

@@ -35,6 +35,8 @@ type ledger struct {
 	finished, removed map[store.BagKey]uint64
 	// noted counts the tuples that have a note, so that most removals need not look for one.
 	noted map[noteBucket]uint64
+	// spilled are the generations of slot records in the store, oldest first.
+	spilled []generation
 }
 
 // Save puts all that is only in memory into the store.
@@ -46,6 +48,7 @@ func (m *Machine) Save() {
 		Dropped:  slices.Sorted(maps.Keys(m.ledger.dropped)),
 		Marks:    m.markRecords(),
 		Returned: m.returned.records(),
+		Spilled:  m.ledger.spilled,
 	}
 	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
 	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
@@ -64,6 +67,9 @@ func (m *Machine) load() {
 	m.loadLedger()
 	m.loadSingles()
 	m.loadPacks()
+	for record := range m.slots.values() {
+		m.answerBytes += len(record.Outcome.Tuples)
+	}
 }
 
 // loadClaims returns their weight.
@@ -95,6 +101,7 @@ func (m *Machine) loadLedger() {
 	m.ledger = ledger{
 		version:  wire.OrVersion1(record.Version),
 		floor:    record.Floor,
+		spilled:  record.Spilled,
 		dropped:  map[uint64]bool{},
 		received: map[uint32]uint64{},
 		finished: mapTallies(record.Finished),

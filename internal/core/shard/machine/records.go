@@ -9,7 +9,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -24,6 +24,15 @@ type slotRecord struct {
 	Outcome command.Outcome `msg:"o"`
 	// unsaved is set until the record is saved or forgotten. From then on, nothing else in it changes.
 	unsaved bool `msg:"-"`
+	// spilled is set on a copy that was read from a generation.
+	spilled bool `msg:"-"`
+}
+
+// generation describes the slot records that were moved to the store over some minutes.
+type generation struct {
+	// Began is the stamp at which it was started. Stamp and Seen are the latest of its records'.
+	Began, Stamp, Seen uint64
+	Records, Bytes     int
 }
 
 type namedRecord struct {
@@ -83,6 +92,7 @@ type ledgerRecord struct {
 	Removed   []bagCounter     `msg:"t,omitempty"`
 	Marks     []markRecord     `msg:"m,omitempty"`
 	Returned  []returnedRecord `msg:"a,omitempty"`
+	Spilled   []generation     `msg:"g,omitempty"`
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.

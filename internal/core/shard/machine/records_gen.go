@@ -318,11 +318,71 @@ func (z *endedRecords) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *generation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.Began)
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendUint64(o, z.Seen)
+	o = msgp.AppendInt(o, z.Records)
+	o = msgp.AppendInt(o, z.Bytes)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *generation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Began, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Began")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.Seen, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Seen")
+		return
+	}
+	z.Records, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Records")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *generation) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -339,6 +399,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Returned == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Spilled == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -434,6 +498,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].First)
 					o = msgp.AppendUint64(o, z.Returned[za0008].Spans[za0009].End)
 					o = msgp.AppendUint8(o, z.Returned[za0008].Spans[za0009].Comebacks)
+				}
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "g"
+			o = append(o, 0xa1, 0x67)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Spilled)))
+			for za0010 := range z.Spilled {
+				o, err = z.Spilled[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Spilled", za0010)
+					return
 				}
 			}
 		}
@@ -751,6 +827,25 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "g":
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spilled")
+				return
+			}
+			if cap(z.Spilled) >= int(zb0018) {
+				z.Spilled = (z.Spilled)[:zb0018]
+			} else {
+				z.Spilled = make([]generation, zb0018)
+			}
+			for za0010 := range z.Spilled {
+				bts, err = z.Spilled[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spilled", za0010)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -780,6 +875,10 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 2 + msgp.ArrayHeaderSize
 	for za0008 := range z.Returned {
 		s += 1 + msgp.StringPrefixSize + len(z.Returned[za0008].Bag) + msgp.ArrayHeaderSize + (len(z.Returned[za0008].Spans) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size))
+	}
+	s += 2 + msgp.ArrayHeaderSize
+	for za0010 := range z.Spilled {
+		s += z.Spilled[za0010].Msgsize()
 	}
 	return
 }

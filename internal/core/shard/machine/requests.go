@@ -46,6 +46,9 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 		return command.Outcome{}, nil
 	}
 	record := m.slots.get(slotOf(c))
+	if record == nil {
+		record = m.spilledRecord(c)
+	}
 	switch {
 	case record == nil && c.Name == "" && c.Stamp <= m.ledger.floor && m.ledger.floor > 0,
 		record != nil && c.Seq < record.Seq:
@@ -97,6 +100,10 @@ func closesName(outcome *command.Outcome) bool {
 }
 
 func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) *slotRecord {
+	if record != nil && !record.spilled {
+		m.answerBytes -= len(record.Outcome.Tuples)
+	}
+	m.answerBytes += len(outcome.Tuples)
 	if record == nil || !record.unsaved {
 		record = m.newSlotRecord(slotOf(c), record)
 	}
@@ -106,13 +113,16 @@ func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *co
 	return record
 }
 
-// Crowded reports whether the slots that the shard remembers take too much memory.
+// Crowded reports whether the slots that the shard remembers take too much room.
 func (m *Machine) Crowded() bool {
-	bytes := 0
+	count, bytes := m.slots.count, 0
+	for _, g := range m.ledger.spilled {
+		count, bytes = count+g.Records, bytes+g.Bytes
+	}
 	for record := range m.slots.values() {
 		bytes += record.Outcome.Msgsize()
 	}
-	return m.slots.count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
+	return count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
 }
 
 // Floor is the stamp up to which unrecorded requests are refused.
@@ -120,6 +130,9 @@ func (m *Machine) Floor() uint64 { return m.ledger.floor }
 
 // Forgets reports whether a Forget with this stamp would drop a record.
 func (m *Machine) Forgets(before uint64) bool {
+	if len(m.ledger.spilled) > 0 {
+		return m.ledger.spilled[0].Seen < before
+	}
 	for record := range m.slots.values() {
 		if record.Seen < before {
 			return true
@@ -129,6 +142,9 @@ func (m *Machine) Forgets(before uint64) bool {
 }
 
 func (m *Machine) forget(before uint64) {
+	if all := m.forgetSpilled(before); !all {
+		return
+	}
 	for _, record := range slices.Collect(m.slots.values()) {
 		if record.Seen < before {
 			m.ledger.floor = max(m.ledger.floor, record.Stamp, 1)

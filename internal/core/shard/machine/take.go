@@ -15,7 +15,7 @@ import (
 // take removes what the leader picked. With nothing left to remove, a take that
 // may wait stays undecided, and the leader tries again.
 func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
-	if c.Lease != nil && m.hasMostClaims() {
+	if c.Lease != nil && m.hasMostClaims(c.Space) {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}

@@ -1,0 +1,86 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Every replica keeps claimed jobs and the records of requests in memory, and a follower cannot
+// refuse an entry. So leaders bound both, by what all the replicas on their own node hold: past
+// its share, claims are refused and records go to the store.
+
+// The shares of Host.MemoryBytes, as divisors.
+const claimsShare, recordsShare = 3, 8
+
+// A space whose jobs on a shard take less than this part of the claims' share is never refused, so
+// that one space cannot stop the others.
+const spaceReserve = 256
+
+// One Spill moves about this much, so that applying it holds the loop only briefly.
+var spilledRecords, spilledBytes = threshold.Of(8192, 4), 16 << 20
+
+// spillAfter spares the records that their clients are about to replace.
+const spillAfter = time.Second
+
+type memoryWatch struct {
+	// replicas are all that are open on this node.
+	replicas    []*replica
+	recordBytes int
+	claimsFull  bool
+	spills      uint32
+}
+
+func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }
+
+// RecordBytes is the memory that records of requests took at the last Tick.
+func (h *Host) RecordBytes() int { return h.memory.recordBytes }
+
+func (h *Host) watchMemory() {
+	claims, records := 0, 0
+	for _, r := range h.memory.replicas {
+		claims, records = claims+r.machine.ClaimedBytes(), records+r.machine.RecordBytes()
+	}
+	h.memory.recordBytes = records
+	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
+	if records > threshold.Of(h.memoryBytes()/recordsShare, 0) && len(h.leaders) > 0 {
+		h.spillRecords(records / len(h.memory.replicas))
+	}
+}
+
+// spillRecords picks the fullest shard that may spill now, unless that holds much less than the average.
+func (h *Host) spillRecords(averageBytes int) {
+	weight := func(l *leader) int {
+		if l.now() < l.nextSpill || l.logVersion() < wire.Version2 {
+			return 0
+		}
+		return l.machine.RecordBytes()
+	}
+	l := slices.MaxFunc(h.leaders, func(a, b *leader) int { return cmp.Compare(weight(a), weight(b)) })
+	if weight(l) <= averageBytes/2 {
+		return
+	}
+	parts := uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
+	h.memory.spills++
+	l.nextSpill = l.now() + spillAfter/time.Duration(2*parts)
+	before := h.links.Clock.Now() - uint64(spillAfter.Milliseconds())
+	l.proposeOwn(&command.Spill{Before: before, Part: h.memory.spills % parts, Parts: parts})
+}
+
+// withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,
+// and a Settle only ends its claims.
+func (l *leader) withholdJobs(c *call) {
+	if c.Pick == nil || c.lease == nil || l.logVersion() < wire.Version2 ||
+		l.machine.ClaimedBytesIn(c.Space) < l.host.memoryBytes()/claimsShare/spaceReserve {
+		return
+	}
+	l.release(c.held)
+	c.held, c.Pick, c.Deferred = nil, nil, 0
+	if c.Kind == command.KindTake {
+		c.become(&command.Close{Request: *c.request(), Ending: command.Refused})
+	}
+}

@@ -1,0 +1,73 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const largeJobBytes = 100 << 10
+
+var anyLargeJob = encode("job", tuple.Int, tuple.Bytes)
+
+func (r *rig) putLargeJobs(count int) {
+	for i := range count {
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("job", i, make([]byte, largeJobBytes))}}}}))
+	}
+}
+
+func TestClaimsAreRefusedWhileTheirJobsFillTheirShareOfMemory(t *testing.T) {
+	r := newRig(t, 1)
+	r.host.MemoryBytes = 3 * 5 * largeJobBytes
+	r.putLargeJobs(8)
+	claim := func() command.Outcome {
+		r.pass(env.TickInterval, env.TickInterval)
+		return r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true}})).Outcome
+	}
+	var held []uint64
+	for range 5 {
+		held = append(held, claim().Secret)
+	}
+	require.EqualValues(t, errcode.Overloaded, claim().Code)
+	finished := r.do(r.request(finishAndClaim(held[0], anyLargeJob))).Outcome
+	require.Equal(t, command.Outcome{Status: command.Done}, finished, "the finish counts, and brings no job")
+	require.Equal(t, encode("job", 5, make([]byte, largeJobBytes)), claim().Tuples)
+}
+
+func TestAnswersLeaveMemoryAndStillAnswerRetries(t *testing.T) {
+	r := newRig(t, 1)
+	r.host.MemoryBytes = 8 * largeJobBytes
+	r.putLargeJobs(8)
+	r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true}})) // this raises the version
+	take := r.request(&command.Take{Pattern: anyLargeJob})
+	first := r.do(take).Outcome.Tuples
+	r.pass(3*time.Second, env.TickInterval)
+	again := r.do(take).Outcome.Tuples
+	require.Equal(t, first, again)
+	require.Less(t, r.host.RecordBytes(), largeJobBytes)
+}
+
+func TestAFloodOfScansIsSpreadOverTurns(t *testing.T) {
+	r := newRig(t, 1)
+	r.putLargeJobs(10)
+	var scans []*command.Answer
+	for range 50 {
+		scans = append(scans, r.send(&command.Scan{Query: queryOf(anyLargeJob), Max: 10}))
+	}
+	count := r.send(&command.Count{Query: queryOf(anyLargeJob)})
+	for count.Outcome.Status == command.Undecided {
+		r.turn()
+	}
+	require.Equal(t, command.Undecided, scans[10].Outcome.Status, "a small request does not wait for them")
+	r.settle()
+	for _, scan := range scans {
+		require.NotZero(t, scan.Outcome.Count)
+	}
+}

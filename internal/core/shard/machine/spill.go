@@ -1,0 +1,84 @@
+package machine
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+)
+
+// The records of clients that have left would fill memory long before they may be forgotten. So a
+// leader that is short of memory has them moved to the store. They are kept there in generations,
+// each under a space ID of its own that no user's space has, so that one range deletion forgets it.
+//
+// A retry carries the stamp of its first send. So a request that is newer than a generation is not
+// in it, and nearly no request reads the store.
+//
+// A slot may have older records behind its latest. None of them may outlast it, so generations are
+// forgotten oldest first, and records in memory only after them all.
+
+// slotRecordBytes is about what a record takes in memory without its tuples, with its share of the table.
+const slotRecordBytes = 320
+
+func (g *generation) space() uint64 { return 1<<63 | g.Began }
+
+// RecordBytes is about how much memory the records of requests take.
+func (m *Machine) RecordBytes() int { return m.slots.count*slotRecordBytes + m.answerBytes }
+
+// RecordCount is how many records of requests are in memory.
+func (m *Machine) RecordCount() int { return m.slots.count }
+
+func (m *Machine) spill(c *command.Spill) {
+	var leaving []*slotRecord
+	for record := range m.slots.values() {
+		// Every client's ID is odd.
+		if record.Seen < c.Before && (record.Client>>1+uint64(record.Slot))%uint64(c.Parts) == uint64(c.Part) {
+			leaving = append(leaving, record)
+		}
+	}
+	if len(leaving) == 0 {
+		return
+	}
+	g := m.openGeneration()
+	for _, record := range leaving {
+		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
+		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
+		m.store.Put(g.space(), record.id().key(), m.encode(record))
+		m.removeSlotRecord(record)
+	}
+}
+
+// openGeneration returns the newest generation, which it first starts if that is due.
+func (m *Machine) openGeneration() *generation {
+	spilled := &m.ledger.spilled
+	if n := len(*spilled); n == 0 || m.stamp >= (*spilled)[n-1].Began+uint64(limits.CrowdedRecordAge.Milliseconds()) {
+		*spilled = append(*spilled, generation{Began: m.stamp})
+	}
+	return &(*spilled)[len(*spilled)-1]
+}
+
+// spilledRecord returns the latest record of c's slot that c may be a retry of, or nil.
+func (m *Machine) spilledRecord(c *command.Request) *slotRecord {
+	for _, g := range slices.Backward(m.ledger.spilled) {
+		if c.Stamp > g.Stamp {
+			continue
+		}
+		if value, ok := m.store.Get(g.space(), slotOf(c).key()); ok {
+			record := &slotRecord{spilled: true}
+			decode(value, record)
+			return record
+		}
+	}
+	return nil
+}
+
+// forgetSpilled reports whether no generation is left.
+func (m *Machine) forgetSpilled(before uint64) (all bool) {
+	spilled := &m.ledger.spilled
+	for len(*spilled) > 0 && (*spilled)[0].Seen < before {
+		m.ledger.floor = max(m.ledger.floor, (*spilled)[0].Stamp, 1)
+		m.store.DropSpace((*spilled)[0].space())
+		*spilled = (*spilled)[1:]
+	}
+	return len(*spilled) == 0
+}

@@ -1,0 +1,92 @@
+package machine
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Whatever is spilled, forgotten or restarted, a retry gets its answer or a refusal, and never runs.
+func TestSpilledRecordsAnswerRetriesUntilTheyAreForgotten(t *testing.T) {
+	r, random := newSavingRig(t, wire.Version2), rand.New(rand.NewPCG(1, 2))
+	type answered struct {
+		request command.Request
+		tuples  []byte
+	}
+	var history []answered
+	latest, forgottenBefore := map[uint64]uint64{}, uint64(0)
+	now, age := uint64(1e9), uint64(limits.CrowdedRecordAge.Milliseconds())
+	for range 400 {
+		now += random.Uint64N(age / 10)
+		r.stamp = now
+		switch random.IntN(10) {
+		case 0, 1:
+			r.spill(&command.Spill{Before: now - random.Uint64N(age), Part: random.Uint32N(2), Parts: 2})
+		case 2:
+			forgottenBefore = max(forgottenBefore, now-random.Uint64N(4*age))
+			r.forget(forgottenBefore)
+		case 3:
+			bytes := r.RecordBytes()
+			r.checkpoint()
+			r.restart()
+			require.Equal(t, bytes, r.RecordBytes())
+		default:
+			request := command.Request{Space: 1, Client: 2*random.Uint64N(12) + 1, Seq: now, Stamp: now}
+			outcome, record := r.decided(&request)
+			require.Equal(t, command.Undecided, outcome.Status)
+			job := r.newJob(20)
+			r.record(&request, record, &command.Outcome{Status: command.Done, Count: 1, Tuples: job})
+			history, latest[request.Client] = append(history, answered{request, job}), request.Seq
+		}
+		for _, past := range history {
+			got := r.Decided(&past.request)
+			if isOwed := latest[past.request.Client] == past.request.Seq && past.request.Stamp >= forgottenBefore; isOwed || got.Status == command.Done {
+				require.Equal(t, past.tuples, got.Tuples)
+			} else {
+				require.EqualValues(t, errcode.OutcomeUnknown, got.Code)
+			}
+		}
+	}
+	r.spill(&command.Spill{Before: now + 1, Parts: 1})
+	require.Zero(t, r.RecordBytes())
+	r.forget(now + 1)
+	require.Empty(t, r.ledger.spilled)
+}
+
+func TestAnIndexOfClaimsFollowsThemAndGoesWhenUnused(t *testing.T) {
+	r := newSavingRig(t, wire.Version2)
+	matches := func(serial int) int {
+		pattern, err := tuple.Append(nil, "job", serial, tuple.Bytes)
+		require.NoError(t, err)
+		return r.ClaimedMatches(1, tuple.MustParsePattern(pattern))
+	}
+	r.claim(1, 2*indexedClaims, 0)
+	bag := r.Claim(1).run.bag
+	require.Equal(t, 1, matches(7))
+	require.Len(t, bag.indexes, 1)
+	require.Zero(t, matches(2*indexedClaims+1))
+	r.removeClaim(r.Claim(7))
+	r.claim(2, 1, 0)
+	require.Zero(t, matches(7))
+	require.Equal(t, 1, matches(2*indexedClaims+1))
+	for range 2 * indexedClaims {
+		r.claim(2, 1, 0)
+		r.removeClaim(r.Claim(r.serial))
+	}
+	require.Empty(t, bag.indexes)
+}
+
+func TestASpaceCanClaimOnAShardThatAnotherHasFilled(t *testing.T) {
+	r := newSavingRig(t, wire.Version2)
+	r.claim(1, 1, 0)
+	r.claims.tally(r.Claim(1).run.bag, limits.ShardClaims, 0)
+	require.True(t, r.hasMostClaims(1))
+	require.False(t, r.hasMostClaims(2))
+}
