@@ -77,9 +77,9 @@ func FuzzRequest(f *testing.F) {
 }
 
 func allParcels(t *testing.T, c *command.Settle) []command.Parcel {
-	parcels := slices.Clone(c.Parcels)
-	for i := range c.Messages {
-		parcel, err := new(command.Opener).Open(&c.Messages[i])
+	var parcels []command.Parcel
+	for _, message := range slices.Concat(c.Local, c.Messages) {
+		parcel, err := new(command.Opener).Open(&message)
 		require.NoError(t, err)
 		parcels = append(parcels, *parcel)
 	}

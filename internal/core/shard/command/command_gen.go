@@ -2901,13 +2901,13 @@ func (z *Settle) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Claims {
 		o = msgp.AppendUint64(o, z.Claims[za0003])
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Parcels)))
-	for za0004 := range z.Parcels {
-		o, err = z.Parcels[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Parcels", za0004)
-			return
-		}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Local)))
+	for za0004 := range z.Local {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, z.Local[za0004].Shard)
+		o = msgp.AppendUint64(o, z.Local[za0004].Space)
+		o = msgp.AppendBytes(o, z.Local[za0004].Parcel)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
 	for za0005 := range z.Messages {
@@ -3018,41 +3018,61 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0006 uint32
 	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Parcels")
+		err = msgp.WrapError(err, "Local")
 		return
 	}
-	if cap(z.Parcels) >= int(zb0006) {
-		z.Parcels = (z.Parcels)[:zb0006]
+	if cap(z.Local) >= int(zb0006) {
+		z.Local = (z.Local)[:zb0006]
 	} else {
-		z.Parcels = make([]Parcel, zb0006)
+		z.Local = make([]Message, zb0006)
 	}
-	for za0004 := range z.Parcels {
-		bts, err = z.Parcels[za0004].UnmarshalMsg(bts)
+	for za0004 := range z.Local {
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Parcels", za0004)
+			err = msgp.WrapError(err, "Local", za0004)
+			return
+		}
+		if zb0007 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+			return
+		}
+		z.Local[za0004].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Local", za0004, "Shard")
+			return
+		}
+		z.Local[za0004].Space, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Local", za0004, "Space")
+			return
+		}
+		z.Local[za0004].Parcel, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Local", za0004, "Parcel")
 			return
 		}
 	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0008 uint32
+	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Messages")
 		return
 	}
-	if cap(z.Messages) >= int(zb0007) {
-		z.Messages = (z.Messages)[:zb0007]
+	if cap(z.Messages) >= int(zb0008) {
+		z.Messages = (z.Messages)[:zb0008]
 	} else {
-		z.Messages = make([]Message, zb0007)
+		z.Messages = make([]Message, zb0008)
 	}
 	for za0005 := range z.Messages {
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Messages", za0005)
 			return
 		}
-		if zb0008 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
+		if zb0009 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0009}
 			return
 		}
 		z.Messages[za0005].Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -3111,8 +3131,8 @@ func (z *Settle) Msgsize() (s int) {
 		s += 1 + z.Groups[za0002].Ending.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Groups[za0002].Error)
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
-	for za0004 := range z.Parcels {
-		s += z.Parcels[za0004].Msgsize()
+	for za0004 := range z.Local {
+		s += 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Local[za0004].Parcel)
 	}
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.Messages {

@@ -11,7 +11,7 @@ type Parcel struct {
 	Updates []wire.Update
 }
 
-// Message is an encoded Parcel for another shard. Only that shard opens it.
+// Message is an encoded Parcel. Only the shard that it is for needs to open it.
 type Message struct {
 	Shard  uint32
 	Space  uint64
@@ -40,8 +40,8 @@ func WriteBytes(c Command) (size int) {
 	case *Out:
 		return c.Parcel.tupleBytes()
 	case *Settle:
-		for i := range c.Parcels {
-			size += c.Parcels[i].tupleBytes()
+		for i := range c.Local {
+			size += c.Local[i].Size()
 		}
 		for i := range c.Messages {
 			size += c.Messages[i].Size()

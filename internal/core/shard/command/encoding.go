@@ -115,8 +115,5 @@ func forgetOptions(command Command) {
 		c.Parcel.Reset()
 	case *Settle:
 		c.Lease = wire.Lease{}
-		for i := range c.Parcels {
-			c.Parcels[i].Reset()
-		}
 	}
 }

@@ -14,7 +14,7 @@ func oneOfEachInVersion1() []Command {
 	update := wire.Update{Kind: wire.Add, Pattern: bytes, Field: 1, Operand: bytes}
 	parcel, messages := Parcel{12, []Run{{13, bytes}}, []wire.Update{update}}, []Message{{14, 15, bytes}}
 	finish := SettleOne(request, wire.EndFinish, 16, "")
-	finish.Parcels, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Parcel{parcel}, messages, bytes, 17, true
+	finish.Local, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Message{Seal(1, &parcel)}, messages, bytes, 17, true
 	finish.Requests[0].Max = 1
 	return []Command{
 		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20},
@@ -61,9 +61,8 @@ func TestADecoderKeepsNothingOfTheCommandBefore(t *testing.T) {
 	for _, c := range []Logged{
 		{&Take{Lease: &lease}, Decision{Pick: &Pick{From: 1}, DiskFull: true, Deferred: 1}}, {Command: &Take{Lease: &wire.Lease{}}}, {Command: &Take{}},
 		{Command: &Update{Update: swap}}, {Command: &Update{Update: add}},
-		{Command: &Settle{Lease: lease, Parcels: []Parcel{{Updates: []wire.Update{swap}}, {Updates: []wire.Update{swap, swap}}}}},
-		{Command: &Settle{Parcels: []Parcel{{Updates: []wire.Update{add}}}}},
-		{Command: &Settle{Parcels: []Parcel{{}, {Updates: []wire.Update{add, add}}}}},
+		{Command: &Settle{Lease: lease}}, {Command: &Settle{}},
+		{Command: &Out{Parcel: Parcel{Updates: []wire.Update{swap}}}}, {Command: &Out{Parcel: Parcel{Updates: []wire.Update{add}}}},
 	} {
 		entry := AppendLogged(nil, &c, nil, wire.Version2)
 		_, err := decoder.Next(&decoded, entry)

@@ -27,7 +27,7 @@ type Packer struct {
 // packing is a parcel that is being filled.
 type packing struct {
 	Parcel
-	// index is the parcel's place in the Settle's Parcels or Messages.
+	// index is the parcel's place in the Settle's Local or Messages.
 	index uint32
 	// tuples holds the runs end to end, and last is the signature of the last run.
 	tuples []byte
@@ -80,12 +80,8 @@ func (p *Packer) Settle() *Settle {
 	c := p.settle
 	for i := range p.parcels {
 		joint := &p.parcels[i]
-		if joint.Shard == p.shard {
-			c.Parcels[joint.index] = Parcel{joint.Shard, layRuns(slices.Clone(joint.Runs), bytes.Clone(joint.tuples)), slices.Clone(joint.Updates)}
-		} else {
-			layRuns(joint.Runs, joint.tuples)
-			c.Messages[joint.index] = Seal(c.Space(), &joint.Parcel)
-		}
+		layRuns(joint.Runs, joint.tuples)
+		(*p.listFor(joint.Shard))[joint.index] = Seal(c.Space(), &joint.Parcel)
 		clear(joint.Runs)
 		clear(joint.Updates)
 	}
@@ -104,14 +100,17 @@ func (p *Packer) parcelFor(own *Parcel) *packing {
 	}
 	p.open[own.Shard] = len(p.parcels)
 	p.parcels = slices.Grow(p.parcels, 1)[:len(p.parcels)+1]
-	joint, c := &p.parcels[len(p.parcels)-1], p.settle
+	joint, list := &p.parcels[len(p.parcels)-1], p.listFor(own.Shard)
 	*joint = packing{Parcel: Parcel{own.Shard, joint.Runs[:0], joint.Updates[:0]}, tuples: joint.tuples[:0], last: joint.last[:0]}
-	if own.Shard == p.shard {
-		joint.index, c.Parcels = uint32(len(c.Parcels)), append(c.Parcels, Parcel{})
-	} else {
-		joint.index, c.Messages = uint32(len(c.Messages)), append(c.Messages, Message{})
-	}
+	joint.index, *list = uint32(len(*list)), append(*list, Message{})
 	return joint
+}
+
+func (p *Packer) listFor(shard uint32) *[]Message {
+	if shard == p.shard {
+		return &p.settle.Local
+	}
+	return &p.settle.Messages
 }
 
 func (p *Packer) changesAny(joint *packing, runs []Run) bool {
@@ -148,12 +147,11 @@ func (p *packing) addUpdate(u *wire.Update, signature tuple.Signature) {
 }
 
 // layRuns points runs at their places in tuples.
-func layRuns(runs []Run, tuples []byte) []Run {
+func layRuns(runs []Run, tuples []byte) {
 	for i := range runs {
 		size := len(runs[i].Tuples)
 		runs[i].Tuples, tuples = tuples[:size:size], tuples[size:]
 	}
-	return runs
 }
 
 // Without returns a parcel without the effects of the groups that were refused. shares are all

@@ -19,9 +19,8 @@ type Settle struct {
 	Requests []Settlement
 	Groups   []Group
 	Claims   []uint64
-	// Parcels are the effects on this shard, and Messages those on others.
-	Parcels  []Parcel
-	Messages []Message
+	// Local are the effects on this shard, and Messages those on others.
+	Local, Messages []Message
 	// Shares are encoded, since they are read only when a group is refused. See EachShare.
 	Shares []byte `msg:",zerocopy"`
 	// The next jobs match Pattern, and are claimed under Lease.
@@ -57,7 +56,7 @@ type Group struct {
 // Share gives a group the next tuples and updates of one parcel.
 type Share struct {
 	Group uint32
-	// Parcel is an index in the Settle's Parcels if Local is set, and in its Messages if not.
+	// Parcel is an index in the Settle's Local if Local is set, and in its Messages if not.
 	Parcel          uint32
 	Local           bool
 	Tuples, Updates uint32
@@ -91,16 +90,16 @@ func (c *Settle) EachShare(yield func(Share) bool) {
 
 // settleMemory lets the Settle of one finish make do with one allocation.
 type settleMemory struct {
-	settle   Settle
-	requests [1]Settlement
-	groups   [1]Group
-	claims   [1]uint64
-	messages [1]Message
+	settle          Settle
+	requests        [1]Settlement
+	groups          [1]Group
+	claims          [1]uint64
+	local, messages [1]Message
 }
 
 func newSettle() *Settle {
 	m := new(settleMemory)
-	m.settle = Settle{Requests: m.requests[:0], Groups: m.groups[:0], Claims: m.claims[:0], Messages: m.messages[:0]}
+	m.settle = Settle{Requests: m.requests[:0], Groups: m.groups[:0], Claims: m.claims[:0], Local: m.local[:0], Messages: m.messages[:0]}
 	return &m.settle
 }
 
@@ -116,4 +115,4 @@ func SettleOne(r Request, ending wire.Ending, claim uint64, reason string) *Sett
 func (c *Settle) Space() uint64 { return c.Requests[0].Space }
 
 // HasEffects reports whether any group stores or updates a tuple.
-func (c *Settle) HasEffects() bool { return len(c.Parcels)+len(c.Messages) > 0 }
+func (c *Settle) HasEffects() bool { return len(c.Local)+len(c.Messages) > 0 }

@@ -82,7 +82,10 @@ func (v *v1) command() Command {
 		return &Update{request, v.Parcels[0].Updates[0]}
 	case v1Finish, v1Release, v1Fail:
 		c := SettleOne(request, v1Endings[v.Kind], v.Claim, v.Error)
-		c.Parcels, c.Messages = v.Parcels, v.Messages
+		c.Messages = v.Messages
+		for i := range v.Parcels {
+			c.Local = append(c.Local, Message{v.Parcels[i].Shard, v.Space, wire.Append(nil, &v.Parcels[i])})
+		}
 		if len(v.Pattern) > 0 {
 			c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, v.Pattern, *v.Lease, v.Patience == Once
 		}
@@ -208,7 +211,14 @@ func (v *v1) setRequest(r *Request) {
 
 func (v *v1) setSettle(c *Settle) {
 	v.setRequest(&c.Requests[0].Request)
-	v.Kind, v.Claim, v.Error, v.Parcels, v.Messages = v1Kinds[c.Groups[0].Ending], c.Claims[0], c.Groups[0].Error, c.Parcels, c.Messages
+	v.Kind, v.Claim, v.Error, v.Messages = v1Kinds[c.Groups[0].Ending], c.Claims[0], c.Groups[0].Error, c.Messages
+	for i := range c.Local {
+		parcel, err := new(Opener).Open(&c.Local[i])
+		if err != nil {
+			panic(err) // a node sealed it
+		}
+		v.Parcels = append(v.Parcels, *parcel)
+	}
 	if c.Requests[0].Max > 0 {
 		v.Pattern, v.Lease = c.Pattern, &c.Lease
 	}

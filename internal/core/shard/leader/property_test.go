@@ -129,7 +129,7 @@ func (p *property) endClaim() {
 	var results []item
 	if ending == wire.EndFinish {
 		results = p.items()
-		c.Parcels = parcels(results...)
+		c = settleOne(ending, secret, parcels(results...)...)
 	}
 	p.change(c, func(a *command.Answer) []item {
 		held := p.model.end(secret, ending)

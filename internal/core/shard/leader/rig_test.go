@@ -239,7 +239,9 @@ func queryOf(pattern []byte) command.Query { return command.Query{Space: space, 
 
 func settleOne(ending wire.Ending, claim uint64, effects ...command.Parcel) *command.Settle {
 	c := command.SettleOne(command.Request{}, ending, claim, "failed")
-	c.Parcels = effects
+	for i := range effects {
+		c.Local = append(c.Local, command.Seal(space, &effects[i]))
+	}
 	return c
 }
 

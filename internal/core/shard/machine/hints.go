@@ -27,22 +27,20 @@ func indexHints(list []command.SearchHint) searchHints {
 
 // UpdatesToSearch visits the updates among a Settle's or Deliver's effects here that NeedsPick.
 func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint64, pattern []byte)) {
-	check := func(space uint64, parcel *command.Parcel) {
-		for i := range parcel.Updates {
-			if u := &parcel.Updates[i]; m.NeedsPick(space, u) {
-				visit(space, u.Pattern)
-			}
-		}
-	}
+	var messages []command.Message
 	switch c := effects.(type) {
 	case *command.Settle:
-		for i := range c.Parcels {
-			check(c.Space(), &c.Parcels[i])
-		}
+		messages = c.Local
 	case *command.Deliver:
-		for i := range c.Messages {
-			if message := &c.Messages[i]; !message.IsPacked() {
-				check(message.Space, m.open(message))
+		messages = c.Messages
+	}
+	for i := range messages {
+		if messages[i].IsPacked() {
+			continue
+		}
+		for _, u := range m.open(&messages[i]).Updates {
+			if m.NeedsPick(messages[i].Space, &u) {
+				visit(messages[i].Space, u.Pattern)
 			}
 		}
 	}

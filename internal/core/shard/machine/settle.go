@@ -147,12 +147,12 @@ func (m *Machine) storeEffects(s *settling) {
 		return
 	}
 	m.tallyFinished(s.finished)
-	parcels := s.Parcels
+	local := s.Local
 	if s.accepted < len(s.Groups) {
-		parcels = m.cutEffects(s)
+		local = m.cutEffects(s)
 	}
-	for i := range parcels {
-		m.storeParcel(s.Space(), wire.Waiting, &parcels[i])
+	for i := range local {
+		m.storeParcel(s.Space(), wire.Waiting, m.open(&local[i]))
 	}
 	if len(s.receipts) > 0 {
 		jobs, bags := listJobs(s.finished)
@@ -164,28 +164,31 @@ func (m *Machine) storeEffects(s *settling) {
 }
 
 // cutEffects takes the effects of the groups that were left out from the posted messages, and
-// returns the local parcels without them. Such a message is not compressed again, so that its bytes
-// do not depend on a replica's build.
-func (m *Machine) cutEffects(s *settling) []command.Parcel {
-	local, remote := make([][]command.Share, len(s.Parcels)), make([][]command.Share, len(s.Messages))
+// returns the local ones without them.
+func (m *Machine) cutEffects(s *settling) []command.Message {
+	localShares, postedShares := make([][]command.Share, len(s.Local)), make([][]command.Share, len(s.Messages))
 	for share := range s.EachShare {
 		if share.Local {
-			local[share.Parcel] = append(local[share.Parcel], share)
+			localShares[share.Parcel] = append(localShares[share.Parcel], share)
 		} else {
-			remote[share.Parcel] = append(remote[share.Parcel], share)
+			postedShares[share.Parcel] = append(postedShares[share.Parcel], share)
 		}
 	}
 	for i, receipt := range s.receipts {
-		if slices.ContainsFunc(remote[i], func(share command.Share) bool { return s.leftOut[share.Group] }) {
-			kept := m.open(&s.Messages[i]).Without(remote[i], s.leftOut)
-			m.posted(receipt).Message.Parcel = m.encode(&kept)
-		}
+		m.cut(&m.posted(receipt).Message, postedShares[i], s.leftOut)
 	}
-	parcels := make([]command.Parcel, len(s.Parcels))
-	for i := range parcels {
-		parcels[i] = s.Parcels[i].Without(local[i], s.leftOut)
+	local := slices.Clone(s.Local)
+	for i := range local {
+		m.cut(&local[i], localShares[i], s.leftOut)
 	}
-	return parcels
+	return local
+}
+
+// cut does not compress a message again, so that its bytes do not depend on a replica's build.
+func (m *Machine) cut(message *command.Message, shares []command.Share, leftOut []bool) {
+	if slices.ContainsFunc(shares, func(share command.Share) bool { return leftOut[share.Group] }) {
+		message.Parcel = m.encode(new(m.open(message).Without(shares, leftOut)))
+	}
 }
 
 // listedJobBytes bounds the jobs that each message of a batch carries.

@@ -9,7 +9,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "refused-group-posts-its-results",
-		edits: []edit{{"internal/core/shard/machine/settle.go", "m.posted(receipt).Message.Parcel = m.encode(&kept)", "_, _ = receipt, kept"}},
+		edits: []edit{{"internal/core/shard/machine/settle.go", "m.cut(&m.posted(receipt).Message, postedShares[i], s.leftOut)", "_, _ = i, receipt"}},
 		test:  goTest{"./internal/core/shard/leader", "TestARefusalInTheMiddleOfABatchCutsOutOnlyItsOwnEffects", "Not equal"},
 	},
 	{
