@@ -209,7 +209,7 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 // concludeInBackground accounts for an ending whose request returned err. An error is the loop's.
 func (l *loop) concludeInBackground(e ending, err error) error {
 	if e.kind == wire.EndReturn {
-		if l.hold(-1); claimIsGone(err) {
+		if l.letGo(e.claim, err); claimIsGone(err) {
 			return nil
 		}
 		return err

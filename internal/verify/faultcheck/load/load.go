@@ -49,6 +49,7 @@ type workload func(*Run) (audit func())
 
 var workloads = map[string]workload{
 	"histories":  startHistories,
+	"ahead":      startAhead,
 	"bags":       startBags,
 	"campaign":   startCampaigns,
 	"relay":      startRelay,

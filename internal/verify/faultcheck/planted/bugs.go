@@ -21,6 +21,7 @@ var Bugs = slices.Concat(
 	readBugs,
 	httpapiBugs,
 	leaderBugs,
+	libraryBugs,
 	machineBugs,
 	memberBugs,
 	startBugs,
