@@ -150,13 +150,13 @@ func TestClaimsEndOnlyByTheirTerms(t *testing.T) {
 	lease := sl.WithLease(limits.MinLease)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(4)))
 	live := s.claim(sl.Pattern(job(0)), lease)
-	dying := s.another()
+	dying, line := s.mortal()
 	lost := []*sl.Claim{
 		dying.claim(sl.Pattern(job(1)), lease),
 		s.claim(sl.Pattern(job(2)), lease, sl.Detached()),
 		s.claim(sl.Pattern(job(3)), lease, sl.WithMaxAge(3*limits.MinLease)),
 	}
-	require.NoError(t, dying.Close())
+	line.cut()
 	for _, claim := range lost {
 		require.Equal(t, 1, s.claim(sl.Pattern(claim.Tuple)).Failures)
 		late, err := s.ResumeClaim(claim.ID())
@@ -165,6 +165,20 @@ func TestClaimsEndOnlyByTheirTerms(t *testing.T) {
 	}
 	require.NoError(t, live.Finish(s.ctx, effectsOf(live.Tuple)), "a connected worker outlasts three leases")
 	s.requireDoneOnce(1)
+}
+
+func TestClosingReleasesClaimsThatWereNotHandedOn(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(3)))
+	closing, lease := s.another(), sl.WithLease(time.Hour)
+	closing.claim(intJobs, lease)
+	closing.claim(intJobs, lease, sl.Detached())
+	handedOn, err := s.ResumeClaim(closing.claim(intJobs, lease).ID())
+	require.NoError(t, err)
+	require.NoError(t, closing.Close())
+	s.requireCounts(intJobs, sl.Counts{Waiting: 1, Claimed: 2})
+	require.Zero(t, s.claim(sl.Pattern(job(0))).Failures)
+	require.NoError(t, handedOn.Finish(s.ctx, sl.Effects{}))
 }
 
 func TestAnotherClientFinishesADetachedClaim(t *testing.T) {

@@ -28,42 +28,56 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	deadline := time.Now().Add(firstJobWait)
 	for {
 		// Only a wait that starts after the campaign has begun can tell its end from its beginning.
-		begun, sure := l.hasBegun(ctx)
+		unbegun, sure := l.stageNotBegun(ctx)
+		begun := unbegun == nil
 		expired := time.Now().After(deadline)
-		if err := l.client.Wait(ctx, l.pattern); l.spaceWasEmptied(err) {
+		if err := l.client.waitForStages(ctx, l.stages); l.spaceWasEmptied(err) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if !begun && l.unclaimed.Err() != nil {
+		if unbegun == l.jobs && l.unclaimed.Err() != nil {
 			continue
 		}
 		switch err := l.client.CheckNoneLeft(ctx, l.pattern); {
 		case err != nil || begun || expired && !sure:
 			return err
 		case expired:
-			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(l.jobs.Encoded), firstJobWait)
+			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		}
-		pace.Sleep(l.unclaimed, firstJobPoll)
+		if unbegun == l.jobs {
+			pace.Sleep(l.unclaimed, firstJobPoll)
+		} else {
+			pace.Sleep(ctx, firstJobPoll)
+		}
 	}
 }
 
-// hasBegun reports whether the pattern has ever had a job. A no is not sure if part of the cluster's list of bags is missing.
-func (l *loop) hasBegun(ctx context.Context) (begun, sure bool) {
+// stageNotBegun returns a stage that has never had a job, or nil. A stage is not sure if part of the cluster's list of bags is missing.
+func (l *loop) stageNotBegun(ctx context.Context) (stage *tuple.Pattern, sure bool) {
 	// Most loops get a job at once, and need not trouble every shard for its bags.
+	unknown := l.stages
 	if !pace.Sleep(l.unclaimed, firstClaimWait) {
-		return true, true
+		unknown = unknown[:len(unknown)-1]
+	}
+	if len(unknown) == 0 {
+		return nil, true
 	}
 	ctx, cancel := context.WithTimeout(ctx, censusWait)
 	defer cancel()
-	bags, space, err := l.listBags(ctx)
-	return mismatch.Served(bags, space, l.jobs), err == nil && !bags.Cut && len(bags.Missing) == 0
+	bags, space, err := l.client.listBags(ctx)
+	for _, stage := range unknown {
+		if !mismatch.Served(bags, space, stage) {
+			return stage, err == nil && !bags.Cut && len(bags.Missing) == 0
+		}
+	}
+	return nil, true
 }
 
-// listBags returns the bags of all spaces, and the ID of the loop's space.
-func (l *loop) listBags(ctx context.Context) (bags Bags, space uint64, err error) {
-	if space, err = l.client.session.SpaceID(ctx, l.client.space); err == nil {
-		bags, err = l.client.Bags(ctx)
+// listBags returns the bags of all spaces, and the ID of c's space.
+func (c *Client) listBags(ctx context.Context) (bags Bags, space uint64, err error) {
+	if space, err = c.session.SpaceID(ctx, c.space); err == nil {
+		bags, err = c.Bags(ctx)
 	}
 	return bags, space, err
 }

@@ -108,7 +108,7 @@ func (l *loop) census() *health.Census {
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.
 func (l *loop) othersWait(ctx context.Context) bool {
 	own := l.blocked.Load()
-	bags, space, _ := l.listBags(ctx) // without an answer, nobody is known to wait
+	bags, space, _ := l.client.listBags(ctx) // without an answer, nobody is known to wait
 	var waiters uint64
 	for _, blocked := range bags.Blocked {
 		if blocked.Space == space && bytes.Equal(blocked.Pattern, l.jobs.Encoded) {

@@ -121,13 +121,6 @@ func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
 	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked)}, err
 }
 
-// Wait blocks until no match is waiting or claimed, and the effects of the finished
-// ones are stored. Parked jobs do not hold it up.
-func (c *Client) Wait(ctx context.Context, p Pattern) error {
-	_, err := c.match(ctx, &wire.Request{Op: wire.OpWait}, p, nil)
-	return err
-}
-
 // Requeue puts the parked jobs that match back in the bag with a clean record, and
 // returns how many it moved. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {

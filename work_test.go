@@ -94,12 +94,13 @@ func TestASuspectRunsAloneAndItsNeighboursKeepTheirTries(t *testing.T) {
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(slots)))
 	options := []sl.Option{sl.WithSlots(slots), sl.WithLease(time.Second), sl.WithTries(1), sl.UntilDone()}
 	for range 2 {
-		doomed := s.another()
+		doomed, line := s.mortal()
 		var started sync.WaitGroup
 		started.Add(slots)
 		err := doomed.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
 			started.Done()
 			started.Wait()
+			line.cut()
 			_ = doomed.Close()
 			return sl.Effects{}, errPoison
 		}, options...)
@@ -157,4 +158,27 @@ func TestConnectUsesTheEnvironmentsSpace(t *testing.T) {
 	defer client.Close()
 	require.NoError(t, client.Out(s.ctx, job(0)))
 	s.requireCounts(intJobs, sl.Counts{Waiting: 1})
+}
+
+func TestAStageOutlastsTheStagesThatFeedIt(t *testing.T) {
+	s := newSpace(t, nil)
+	stage := func(name string) sl.Pattern { return sl.Pattern{name, sl.Int} }
+	passTo := func(name string, step int64) sl.Handler {
+		return func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+			if job.Int(1) == 0 {
+				return sl.Effects{Outs: []sl.Tuple{{"job", 0}}}, nil
+			}
+			return sl.Effects{Outs: []sl.Tuple{{name, job.Int(1) - step}}}, nil
+		}
+	}
+	s.out("ping", 100) // it goes round in a circle before it becomes a job
+	s.another().startWorker(stage("ping"), passTo("pong", 0))
+	s.another().startWorker(stage("pong"), passTo("ping", 1))
+	after := sl.After(stage("pong"), stage("ping"))
+	require.ErrorIs(t, s.Work(s.ctx, intJobs, succeed, after), sl.ErrInvalid)
+	var waiter errgroup.Group
+	waiter.Go(func() error { return s.another().Work(s.ctx, intJobs, succeed, sl.UntilDone(), after) })
+	require.NoError(t, s.Wait(s.ctx, intJobs, after))
+	s.requireDoneOnce(1)
+	require.NoError(t, waiter.Wait())
 }

@@ -64,10 +64,19 @@ func TestTheDepthDoesNotDrift(t *testing.T) {
 	require.InDelta(t, settled, load(100), 40)
 }
 
+func TestLoopsThatStartTogetherDoNotDeepenTheirOwnQueue(t *testing.T) {
+	g := New(1, Most)
+	for i := range time.Duration(100) {
+		g.Job(time.Microsecond, 500)
+		g.Reply(200*time.Millisecond, i*200*time.Millisecond)
+	}
+	require.Equal(t, leastWindow, g.Depth())
+}
+
 func TestADistantClusterGetsADeeperWindow(t *testing.T) {
 	g := trained(1, Most, time.Microsecond, 500)
-	for i := range time.Duration(200) {
-		g.Reply(100*time.Millisecond, i*100*time.Millisecond)
+	for i := range time.Duration(400) {
+		g.Reply(60*time.Millisecond, i*60*time.Millisecond)
 	}
 	require.Equal(t, Most, g.Depth())
 }

@@ -164,6 +164,7 @@ func (s *Session) send(c *call) {
 	at := now()
 	if !c.sent {
 		c.sent = true
+		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
 		if c.request.Attempt == nil {
 			c.request.Attempt = s.hint.use(&c.request, at)

@@ -27,8 +27,12 @@ type Config struct {
 	InProcess bool
 	// FixedAddrs ignores the addresses that nodes suggest.
 	FixedAddrs bool
+	// Log, if set, hears of outages that last. It may be called from any goroutine.
+	Log func(message string)
 	// NoEnvironment makes Resolve ignore the environment.
 	NoEnvironment bool
+	// addrsFile is the connection file that Addrs came from, if they did.
+	addrsFile string
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -38,6 +42,9 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	file := &connfile.File{}
 	var err error
 	if path := cmp.Or(credentials, c.getenv("SHARDLINE_CREDENTIALS")); path != "" {
+		if len(c.Addrs) == 0 && len(SplitAddrs(c.getenv("SHARDLINE_ADDR"))) == 0 {
+			c.addrsFile = path
+		}
 		if file, err = connfile.Read(path); err != nil {
 			return c, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -29,12 +31,16 @@ const (
 	learnedAddrs = 16
 	// redirectTries is how many of the nodes that a redirect names are tried.
 	redirectTries = 4
-	// unauthorizedRounds is how often a token that once worked is refused before the
-	// session ends. One refusal may come from a node that is still catching up.
-	unauthorizedRounds = 5
+	// refusedRounds is how often a session that once had a node is refused before it ends. One
+	// refusal may come from a node that is still catching up, or from a stray behind a balancer.
+	refusedRounds = 5
 )
 
-var errRedirected = errors.New("the node named others to use")
+var (
+	errRedirected = errors.New("the node named others to use")
+	errUntrusted  = errors.New("is the connection file this cluster's?")
+	errExpired    = errors.New("renew the nodes' certificate, or set this machine's clock")
+)
 
 // connect tries the nodes in turn until one accepts, with a growing pause between
 // rounds. It gives up when ctx ends or trying again cannot help. It follows one
@@ -43,12 +49,12 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 	handshake, pause := minHandshake, time.Duration(0)
 	var last error
 	mayRedirect := !s.config.FixedAddrs
-	for round := 0; ctx.Err() == nil; round++ {
+	for hopeless := 0; ctx.Err() == nil; {
 		s.mu.Lock()
 		nodes, first := len(s.addrs), s.stop == nil
 		s.mu.Unlock()
 		var refusal error
-		refusals := 0
+		refusals, tokenRefused := 0, false
 		for i := 0; i < nodes && ctx.Err() == nil; i++ {
 			conn, err := s.tryNext(ctx, handshake, mayRedirect)
 			if errors.Is(err, errRedirected) {
@@ -58,9 +64,11 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			switch {
 			case err == nil:
 				return conn, nil
+			case errors.Is(err, errExpired) && !first: // an outage, until the operator renews it
 			case refused(err):
 				refusal = err
 				refusals++
+				tokenRefused = tokenRefused || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized}) && !errors.Is(err, errUntrusted)
 			case errors.Is(err, context.DeadlineExceeded):
 				handshake = min(2*handshake, maxHandshake)
 			}
@@ -68,14 +76,31 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 				last = err
 			}
 		}
-		if refusals == nodes || refusal != nil && first ||
-			round >= unauthorizedRounds && errors.Is(refusal, &errcode.Error{Code: errcode.Unauthorized}) {
+		if refusals == nodes || tokenRefused {
+			hopeless++
+		}
+		if refusal != nil && first || hopeless > refusedRounds {
 			return nil, refusal
 		}
 		pause = nextBackoff(pause)
 		pace.Sleep(ctx, jitter(pause))
+		s.rereadAddrs()
 	}
 	return nil, notConnected(ctx.Err(), last)
+}
+
+// rereadAddrs follows a cluster that has come back on other hosts, and said so in its connection file.
+func (s *Session) rereadAddrs() {
+	if s.config.addrsFile == "" {
+		return
+	}
+	file, err := connfile.Read(s.config.addrsFile)
+	if err != nil {
+		return // it may be in the middle of being replaced
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.learn(file.Addrs)
 }
 
 // refused reports whether a node will answer the same way next time.
@@ -90,7 +115,10 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	s.mu.Lock()
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
-	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims)), ClusterVersion: s.version}
+	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims))}
+	if s.bound {
+		hello.ClusterVersion = s.version
+	}
 	s.mu.Unlock()
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token
@@ -109,11 +137,12 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		if err != nil {
 			_ = conn.raw.Close()
 		}
-	} else if welcome != nil && !s.config.FixedAddrs && (s.cluster == 0 || s.cluster == welcome.Cluster) {
+	} else if welcome != nil && !s.config.FixedAddrs && (!s.bound || s.cluster == welcome.Cluster) {
 		s.learn(welcome.Addrs) // a full node names others
 	}
 	if err != nil {
 		s.unreachable = fmt.Errorf("%s: %w", addr, err)
+		s.noteTrouble(s.unreachable)
 		return nil, s.unreachable
 	}
 	return conn, nil
@@ -159,7 +188,11 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 	if _, err := c.socket.Write(wire.AppendFrame([]byte(wire.ClientPreamble), hello)); err != nil {
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
-			return nil, errcode.New(errcode.Unauthorized, "%v; is the connection file this cluster's?", err)
+			advice := errUntrusted
+			if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+				advice = errExpired
+			}
+			return nil, fmt.Errorf("%w; %w", errcode.New(errcode.Unauthorized, "%v", err), advice)
 		}
 		return nil, err
 	}
@@ -179,12 +212,15 @@ func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 
 // adopt makes conn the session's connection, or follows its redirect.
 func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect bool) error {
-	if s.cluster != 0 && welcome.Cluster != s.cluster {
+	if s.bound && welcome.Cluster != s.cluster {
 		return errcode.New(errcode.Invalid, "the node belongs to cluster %x, but this client began with cluster %x", welcome.Cluster, s.cluster)
 	}
 	if welcome.Redirect && mayRedirect {
 		s.prefer(welcome.Addrs)
 		return errRedirected
+	}
+	if welcome.Cluster != s.cluster {
+		s.version, s.stamps = 0, stamps{}
 	}
 	at := now()
 	s.conn, s.cluster, s.unreachable = conn, welcome.Cluster, nil

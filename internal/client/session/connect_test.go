@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,6 +191,63 @@ func TestNeverMovesToAnotherCluster(t *testing.T) {
 		n.crash()
 		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
 		require.ErrorContains(t, (<-begin(t.Context(), s, out)).err, "belongs to cluster 8")
+	})
+}
+
+func TestLeavesAStrayNodeThatHasServedNothing(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+		s.mu.Lock()
+		s.cluster = testCluster + 1 // as if the first node were the stray
+		s.mu.Unlock()
+		done := begin(t.Context(), s, wire.Request{Op: wire.OpSpace, Name: "default"})
+		n.reply(n.expect(wire.OpSpace), wire.Reply{Move: true})
+		n = <-all.accepted
+		n.reply(n.expect(wire.OpSpace), wire.Reply{Space: 1})
+		require.NoError(t, (<-done).err)
+	})
+}
+
+func TestFollowsAConnectionFileToNewAddresses(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "connection.json")
+	write := func(addr string) {
+		require.NoError(t, os.WriteFile(path, (&connfile.File{Addrs: []string{addr}}).Encode(), 0o600))
+	}
+	write("old:1")
+	config, err := Config{NoEnvironment: true}.Resolve(path)
+	require.NoError(t, err)
+	script(t, config, func(t *testing.T, all *nodes, _ *Session, n *node) {
+		all.answer(func(addr string) *wire.Welcome {
+			return map[string]*wire.Welcome{"new:1": {Cluster: testCluster}}[addr]
+		})
+		n.crash()
+		synctest.Wait()
+		write("new:1")
+		require.Equal(t, "new:1", (<-all.accepted).addr)
+	})
+}
+
+func TestALongOutageIsLogged(t *testing.T) {
+	var mu sync.Mutex
+	var log []string
+	config := Config{Addrs: twoNodes.Addrs, Log: func(message string) {
+		mu.Lock()
+		defer mu.Unlock()
+		log = append(log, message)
+	}}
+	script(t, config, func(t *testing.T, all *nodes, s *Session, n *node) {
+		for _, outage := range []time.Duration{time.Second, 100 * time.Second} {
+			all.goDown()
+			n.crash()
+			synctest.Wait()
+			done := begin(t.Context(), s, out)
+			time.Sleep(outage)
+			all.comeUp()
+			n = <-all.accepted
+			n.reply(n.expect(wire.OpOut), wire.Reply{})
+			require.NoError(t, (<-done).err)
+		}
+		synctest.Wait()
+		require.Regexp(t, `^the cluster has been out of reach for \ds, .*\n.* for 1m\d+s, .*\nthe cluster is back after 1m4\ds$`, strings.Join(log, "\n"))
 	})
 }
 

@@ -43,6 +43,9 @@ func (s *Session) receive(reply *wire.Reply) {
 	if reply.Seq == pingSeq {
 		if reply.Code == "" { // otherwise it is the node's reason for hanging up
 			s.slack.observe(s.conn.pingedAt, now())
+			if now()-s.moves.heardAt > quietOutage { // a blocked request gets no other sign of health
+				s.noteServed()
+			}
 		}
 		return
 	}
@@ -53,8 +56,11 @@ func (s *Session) receive(reply *wire.Reply) {
 	switch c := s.slots[reply.Slot]; {
 	case !c.busy || c.seq != reply.Seq:
 	case reply.Final():
+		s.bound = true
+		s.noteServed()
 		s.conclude(c, reply)
 	case reply.Move:
+		s.noteTrouble(errMoved)
 		s.move(c)
 	case !c.request.Cancel:
 		c.request.Attempt, c.request.Stamp = reply.Offer, s.stamps.next(now())
@@ -86,7 +92,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		return
 	case !detached:
 		for _, claim := range reply.Claims {
-			s.claims[claim] = struct{}{}
+			s.claims[claim] = heldClaim{space: request.Space}
 		}
 	}
 	c.reply = *reply
@@ -94,28 +100,6 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		s.end(c, TimedOut(c.cause))
 	} else {
 		s.end(c, reply.Err())
-	}
-}
-
-// forgetSettled stops keeping the claims that a settle has ended or found lost.
-func (s *Session) forgetSettled(request *wire.Request, reply *wire.Reply) {
-	if code := errcode.Code(reply.Code); code != "" && code != errcode.NoSpace {
-		return
-	}
-	stillHeld := map[uint32]bool{}
-	for _, refusal := range reply.Refusals {
-		if i := refusal.Index; int(i) < len(request.Groups) {
-			// Of several claims, only one need be lost.
-			stillHeld[i] = errcode.Code(refusal.Code) != errcode.ClaimLost || len(request.Groups[i].Claims) > 1
-		}
-	}
-	for i := range request.Groups {
-		if stillHeld[uint32(i)] {
-			continue
-		}
-		for _, secret := range request.Groups[i].Claims {
-			delete(s.claims, wire.ClaimID{Shard: request.Shard, Secret: secret})
-		}
 	}
 }
 
@@ -140,23 +124,6 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 		}
 	}
 	s.signalIfSettled()
-}
-
-// Abandon releases claims that their caller will never get. It does not wait.
-func (s *Session) Abandon(space uint64, claims []wire.ClaimID) {
-	s.mu.Lock()
-	defer s.unlockAndFlushLater()
-	for _, claim := range claims {
-		if s.err == nil {
-			s.releaseLater(space, claim)
-		}
-	}
-}
-
-func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
-	if len(s.free) > 0 || len(s.slots) < limits.Slots {
-		s.start(&wire.Request{Op: wire.OpRelease, Space: space, Claim: &claim}, true)
-	}
 }
 
 // sendAnew repeats a refused call as a new request, after a pause.

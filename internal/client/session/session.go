@@ -45,18 +45,22 @@ type Session struct {
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last
 	cluster uint64
+	// bound is set once the cluster has answered a request or may have been changed by one. Until
+	// then the session may leave it, since a stray node of another cluster can serve nothing.
+	bound bool
 	// version is the highest cluster version that any node has named.
 	version uint32
 	slots   []*call
 	free    []*call
 	// outstanding counts the slots that await a final reply.
 	outstanding int
-	claims      map[wire.ClaimID]struct{}
+	claims      map[wire.ClaimID]heldClaim
 	spaces      map[string]uint64
 	hint        hint
 	stamps      stamps
 	slack       slack
 	moves       moves
+	outage      outage
 	// unreachable is why the last try to connect failed.
 	unreachable error
 	// err is set once the session accepts no more requests.
@@ -82,7 +86,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 		config: config,
 		id:     binary.BigEndian.Uint64(random[:]) | 1,
 		addrs:  slices.Compact(slices.Sorted(slices.Values(config.Addrs))),
-		claims: map[wire.ClaimID]struct{}{},
+		claims: map[wire.ClaimID]heldClaim{},
 		spaces: map[string]uint64{},
 	}
 	mathrand.Shuffle(len(s.addrs), func(i, j int) { s.addrs[i], s.addrs[j] = s.addrs[j], s.addrs[i] })
@@ -186,9 +190,8 @@ func (s *Session) Addr() string {
 	return s.conn.addr
 }
 
-// Close cancels outstanding requests, waits briefly for their outcomes, and hangs
-// up. It reports "outcome unknown" if a write was still undecided. Claims that are
-// still held run out with their leases.
+// Close cancels outstanding requests, waits briefly for their outcomes, releases the
+// claims that were not handed on, and hangs up. It reports "outcome unknown" if a write was still undecided.
 func (s *Session) Close() error {
 	s.mu.Lock()
 	if s.err != nil {
@@ -201,18 +204,30 @@ func (s *Session) Close() error {
 			s.giveUp(c, ErrClosed)
 		}
 	}
+	// The releases come second, so that none overtakes its claim's finish.
+	if s.unlockAndAwaitIdle() {
+		s.releaseHeld()
+		_ = s.shutDown(ErrClosed) // a lease covers a release that is undecided
+		return nil
+	}
+	if undecided := s.shutDown(ErrClosed); undecided > 0 {
+		return errcode.New(errcode.OutcomeUnknown, "closed with %d requests that may or may not have taken effect", undecided)
+	}
+	return nil
+}
+
+// unlockAndAwaitIdle reports whether every request has ended within settleWait.
+func (s *Session) unlockAndAwaitIdle() bool {
 	settled := make(chan struct{})
 	s.settled = settled
 	s.signalIfSettled()
 	s.unlockAndFlushLater()
 	select {
 	case <-settled:
+		return true
 	case <-time.After(settleWait):
+		return false
 	}
-	if undecided := s.shutDown(ErrClosed); undecided > 0 {
-		return errcode.New(errcode.OutcomeUnknown, "closed with %d requests that may or may not have taken effect", undecided)
-	}
-	return nil
 }
 
 // shutDown ends the session for good, and counts the writes that it leaves undecided.

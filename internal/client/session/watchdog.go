@@ -165,12 +165,12 @@ func (s *slack) noteReply(askedAt time.Duration) {
 }
 
 // moves slows down a session that every node sends elsewhere.
-type moves struct{ pause, lastAt time.Duration }
+type moves struct{ pause, lastAt, heardAt time.Duration }
 
 // move leaves the current node, if there is another and c still needs one.
 func (s *Session) move(c *call) {
 	conn, seq, at := s.conn, c.seq, now()
-	if len(s.addrs) < 2 {
+	if s.moves.heardAt = at; len(s.addrs) < 2 {
 		return
 	}
 	if at-s.moves.lastAt > 2*maxBackoff {
@@ -180,7 +180,7 @@ func (s *Session) move(c *call) {
 		s.mu.Lock()
 		needed := s.conn == conn && c.busy && c.seq == seq
 		if needed {
-			s.moves = moves{nextBackoff(2 * s.moves.pause), now()}
+			s.moves.pause, s.moves.lastAt = nextBackoff(2*s.moves.pause), now()
 		}
 		s.mu.Unlock()
 		if needed {

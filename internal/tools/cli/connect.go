@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +20,7 @@ import (
 func (f *clientFlags) connect(ctx context.Context) (*shardline.Client, error) {
 	ctx, cancel := f.waiting(ctx)
 	defer cancel()
-	return shardline.Connect(ctx, f.addrs,
+	return shardline.Connect(ctx, f.addrs, shardline.WithLog(func(message string) { fmt.Fprintln(os.Stderr, "shardline:", message) }),
 		shardline.WithSpace(cmp.Or(f.space, admin.DefaultSpace)), shardline.WithToken(f.token), shardline.WithCredentials(f.credentials))
 }
 

@@ -57,10 +57,11 @@ func newWaitCommand() *cobra.Command {
 		Short: "Wait until no match is waiting, claimed or being loaded",
 		Long:  "Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.",
 	}
+	after := addAfterFlag(cmd)
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
 			defer flags.explainLater(cmd, pattern)()
-			if err := client.Wait(ctx, valuesOf(pattern.Encoded)); err != nil {
+			if err := client.Wait(ctx, valuesOf(pattern.Encoded), shardline.After(*after...)); err != nil {
 				return err
 			}
 			parked, err := countParked(ctx, cmd, client, pattern)

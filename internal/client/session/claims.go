@@ -1,0 +1,73 @@
+package session
+
+import (
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// heldClaim is a claim that the session's connection keeps alive.
+type heldClaim struct {
+	space uint64
+	// handedOn is set if another process may end the claim, so that Close must not.
+	handedOn bool
+}
+
+// forgetSettled stops keeping the claims that a settle has ended or found lost.
+func (s *Session) forgetSettled(request *wire.Request, reply *wire.Reply) {
+	if code := errcode.Code(reply.Code); code != "" && code != errcode.NoSpace {
+		return
+	}
+	stillHeld := map[uint32]bool{}
+	for _, refusal := range reply.Refusals {
+		if i := refusal.Index; int(i) < len(request.Groups) {
+			// Of several claims, only one need be lost.
+			stillHeld[i] = errcode.Code(refusal.Code) != errcode.ClaimLost || len(request.Groups[i].Claims) > 1
+		}
+	}
+	for i := range request.Groups {
+		if stillHeld[uint32(i)] {
+			continue
+		}
+		for _, secret := range request.Groups[i].Claims {
+			delete(s.claims, wire.ClaimID{Shard: request.Shard, Secret: secret})
+		}
+	}
+}
+
+// HandOn keeps Close from releasing a claim.
+func (s *Session) HandOn(claim wire.ClaimID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if held, ok := s.claims[claim]; ok {
+		s.claims[claim] = heldClaim{space: held.space, handedOn: true}
+	}
+}
+
+// Abandon releases claims that their caller will never end. It does not wait.
+func (s *Session) Abandon(space uint64, claims []wire.ClaimID) {
+	s.mu.Lock()
+	defer s.unlockAndFlushLater()
+	for _, claim := range claims {
+		if s.err == nil {
+			s.releaseLater(space, claim)
+		}
+	}
+}
+
+func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
+	if len(s.free) > 0 || len(s.slots) < limits.Slots {
+		s.start(&wire.Request{Op: wire.OpRelease, Space: space, Claim: &claim}, true)
+	}
+}
+
+// releaseHeld releases the claims of a session that is closing, if it has a connection to do it on.
+func (s *Session) releaseHeld() {
+	s.mu.Lock()
+	for claim, held := range s.claims {
+		if !held.handedOn && s.conn != nil {
+			s.releaseLater(held.space, claim)
+		}
+	}
+	s.unlockAndAwaitIdle()
+}

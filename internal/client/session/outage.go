@@ -1,0 +1,47 @@
+package session
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// quietOutage is how long a session keeps an outage to itself. Most end sooner.
+	quietOutage = 5 * time.Second
+	// reminderEvery is how often it says that an outage goes on.
+	reminderEvery = time.Minute
+)
+
+// outage is a time in which the session has no node that can serve it.
+type outage struct {
+	on                bool
+	since, nextLogged time.Duration
+	logged            bool
+}
+
+// noteTrouble notes that no node serves the session, and logs that if it has lasted.
+func (s *Session) noteTrouble(why error) {
+	o, at := &s.outage, now()
+	if !o.on {
+		*o = outage{on: true, since: at, nextLogged: at + quietOutage}
+	}
+	if at >= o.nextLogged {
+		o.logged, o.nextLogged = true, at+reminderEvery
+		s.log("the cluster has been out of reach for %v, and the client keeps trying: %v", (at - o.since).Round(time.Second), why)
+	}
+}
+
+// noteServed ends an outage.
+func (s *Session) noteServed() {
+	if o := s.outage; o.logged {
+		s.log("the cluster is back after %v", (now() - o.since).Round(time.Second))
+	}
+	s.outage = outage{}
+}
+
+// log never waits for a slow log, since its callers hold the lock.
+func (s *Session) log(format string, args ...any) {
+	if s.config.Log != nil && s.err == nil {
+		go s.config.Log(fmt.Sprintf(format, args...))
+	}
+}
