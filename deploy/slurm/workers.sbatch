@@ -2,8 +2,8 @@
 # Runs a program on every job, on as many machines as the array has:
 #   sbatch --array=1-100 workers.sbatch DIR '("job", ?int, ?string)' ./dock.sh
 #
-# DIR is the one given to cluster.sbatch. Start the load first: with no job waiting,
-# claimed or being loaded, the workers exit. SIGTERM makes them hand their jobs back.
+# DIR is the one given to cluster.sbatch. The workers exit once no job is waiting, claimed or
+# being loaded, and wait 30 s for the first. SIGTERM makes them hand their jobs back.
 #SBATCH --job-name=shardline-workers
 #SBATCH --cpus-per-task=8
 #SBATCH --time=12:00:00

@@ -71,6 +71,9 @@ func (c *Config) complete() error {
 			c.Node.Addr = net.JoinHostPort(name, port)
 		}
 	}
+	if host, port, _ := net.SplitHostPort(c.Listen); c.Credentials != "" && isLocalAlias(host) {
+		c.Listen = net.JoinHostPort("", port)
+	}
 	if host, _, err := net.SplitHostPort(c.Node.Addr); err == nil && unspecified(host) {
 		return fmt.Errorf("--advertise must name this machine, which %q does not", c.Node.Addr)
 	}
@@ -79,6 +82,16 @@ func (c *Config) complete() error {
 		err = errors.Join(err, c.checkAddr("--join", addr))
 	}
 	return errors.Join(err, c.checkUserSupport())
+}
+
+// isLocalAlias reports whether host is a name that this machine maps to loopback, as Debian
+// does with a machine's own name. Other machines reach that name at another address.
+func isLocalAlias(host string) bool {
+	if _, err := netip.ParseAddr(host); err == nil || loopback(host) {
+		return false
+	}
+	addr, err := net.ResolveIPAddr("ip", host)
+	return err == nil && addr.IP.IsLoopback()
 }
 
 func unspecified(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

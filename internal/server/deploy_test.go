@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -8,11 +9,11 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/server/auth"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
@@ -30,49 +31,78 @@ func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 	}
 }
 
-// The scripts run with stand-ins for Slurm's commands, whose "machines" are loopback addresses.
-func TestSlurmScriptsRunACampaignAcrossTwoAllocations(t *testing.T) {
+// The scripts run with the variables that Slurm would set, and their "machines" are loopback addresses.
+func TestSlurmScriptsOutliveARequeueAndANewAllocation(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs more than one loopback address")
 	}
 	t.Parallel()
 	f, dir, tools := newFixture(t), t.TempDir(), t.TempDir()
-	for name, script := range map[string]string{
-		"scontrol": `echo "$3" | tr , '\n'`,
-		"srun":     `shift 3; exec "$@" --memory-dir "` + t.TempDir() + `/$SLURM_JOB_ID"`,
-		"double":   `echo "(\"result\", $(($2 * 2)))"`,
-	} {
-		require.NoError(t, os.WriteFile(filepath.Join(tools, name), []byte("#!/bin/sh\n"+script+"\n"), 0o700))
-	}
+	require.NoError(t, os.WriteFile(filepath.Join(tools, "double"), []byte("#!/bin/sh\necho \"(\\\"result\\\", $(($2 * 2)))\"\n"), 0o700))
 	_, port, err := net.SplitHostPort(f.freeAddr())
 	require.NoError(t, err)
 	batch := func(args ...string) *exec.Cmd {
 		command := exec.CommandContext(f.ctx, "bash", args...)
-		command.Dir, command.SysProcAttr = "../../deploy/slurm", &syscall.SysProcAttr{Setpgid: true}
+		command.Dir = "../../deploy/slurm"
 		command.Env = []string{
 			"PATH=" + tools + ":" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "SHARDLINE_PORT=" + port, "SLURM_CPUS_PER_TASK=2",
 		}
 		return command
 	}
+	var servers [4]*exec.Cmd
+	lastHost := 1
+	// Each start is on a machine that has never been used, and so has no mirror.
+	startElsewhere := func(server int) {
+		lastHost++
+		servers[server] = batch("cluster.sbatch", dir, "--memory-dir", t.TempDir())
+		servers[server].Env = append(servers[server].Env, fmt.Sprint("SLURM_ARRAY_TASK_ID=", server), fmt.Sprint("SLURMD_NODENAME=127.0.0.", lastHost))
+		f.background(servers[server])
+	}
+	kill := func(server int) {
+		require.NoError(t, servers[server].Process.Kill())
+		_ = servers[server].Wait()
+	}
 	credentials := "--credentials=" + filepath.Join(dir, "credentials", "worker.json")
-	allocation := func(id, hosts string, use func()) {
-		job := batch("cluster.sbatch", dir)
-		job.Env = append(job.Env, "SLURM_JOB_ID="+id, "SLURM_JOB_NODELIST="+hosts)
-		f.background(job)
-		defer func() {
-			require.NoError(t, syscall.Kill(-job.Process.Pid, syscall.SIGKILL))
-			for host := range strings.SplitSeq(hosts, ",") {
-				f.eventually(func() bool { return !listening(net.JoinHostPort(host, port)) })
-			}
-		}()
-		f.eventually(func() bool { return f.command("count", "(?,)", "--timeout", "1s", credentials).Run() == nil })
-		use()
+	awaitAllUp := func() {
+		f.eventually(func() bool {
+			output, _ := f.command("status", "--timeout", "1s", credentials).Output()
+			return strings.HasPrefix(string(output), "4 of 4 nodes are up, and 64 of 64") && !strings.Contains(string(output), "unvouched")
+		})
 	}
 
-	allocation("1", "127.0.0.2,127.0.0.3,127.0.0.4", func() { f.mustRun("out", `("job", 21)`, credentials) })
-	allocation("2", "127.0.0.5,127.0.0.6,127.0.0.7", func() {
-		output, err := batch("workers.sbatch", dir, `("job", ?int)`, "double").CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		require.Equal(t, `("result", 42)`, f.mustRun("inp", `("result", ?int)`, credentials))
-	})
+	for server := range servers {
+		startElsewhere(server)
+	}
+	awaitAllUp()
+	authority := f.readFile(filepath.Join(dir, "credentials", "worker.json")).CA
+	kill(0)
+	f.mustRun("out", `("job", 21)`, credentials)
+	startElsewhere(0)
+	awaitAllUp()
+
+	for server := range servers {
+		kill(server)
+	}
+	for server := range servers {
+		startElsewhere(server)
+	}
+	awaitAllUp()
+	require.Equal(t, authority, f.readFile(filepath.Join(dir, "credentials", "worker.json")).CA, "running workers must still trust the servers")
+	output, err := batch("workers.sbatch", dir, `("job", ?int)`, "double").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, `("result", 42)`, f.mustRun("inp", `("result", ?int)`, credentials))
+}
+
+func TestANodeWhoseOwnNameMapsToLoopbackListensForOtherMachines(t *testing.T) {
+	name, err := os.Hostname()
+	require.NoError(t, err)
+	if addr, err := net.ResolveIPAddr("ip", name); runtime.GOOS != "linux" || name == "localhost" || err != nil || !addr.IP.IsLoopback() {
+		t.Skip("this machine's name does not map to loopback")
+	}
+	f, folder := newFixture(t), auth.Folder(t.TempDir())
+	f.mustRun("credentials", "create", string(folder))
+	_, port, err := net.SplitHostPort(f.freeAddr())
+	require.NoError(t, err)
+	f.background(f.command("serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", name+":"+port, "--credentials", folder.Path(auth.NodeFile)))
+	f.eventually(func() bool { return listening("127.0.0.77:" + port) })
 }

@@ -50,7 +50,19 @@ type mirror struct {
 	buffer [mirrorBytes]byte
 }
 
+// open leaves the log without a mirror if there is no room for a new one. That is safe, since
+// no earlier mark is left behind to vouch for an older log.
 func (m *mirror) open(memory vfs.FS, dir string, owner uint64, log *slog.Logger) error {
+	err := m.openFile(memory, dir, owner, log)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		log.Warn("there is no room for this node's mirror, so after a restart it will need its peers to vouch for it", "error", err)
+		return nil
+	}
+	return err
+}
+
+// openFile needs room only if the file holds no mark yet. Marks then overwrite that room.
+func (m *mirror) openFile(memory vfs.FS, dir string, owner uint64, log *slog.Logger) error {
 	if err := memory.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -64,6 +76,11 @@ func (m *mirror) open(memory vfs.FS, dir string, owner uint64, log *slog.Logger)
 		log.Warn("cannot lock this node's mirror, so its replicas wait for their peers; is a copy of the data folder running?", "error", err)
 		m.taken = true
 		return file.Close()
+	}
+	if n, err := file.ReadAt(m.buffer[:], 0); n == 0 && errors.Is(err, io.EOF) {
+		if _, err := file.WriteAt(m.buffer[:], 0); err != nil {
+			return errors.Join(err, file.Close(), lock.Close())
+		}
 	}
 	m.file, m.lock = file, lock
 	m.place, err = placeOf(memory, file)

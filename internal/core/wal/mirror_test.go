@@ -4,9 +4,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,4 +36,23 @@ func TestAMirrorVouchesOnlyInItsOwnPlaceAndForOneProcess(t *testing.T) {
 
 	require.NoError(t, os.Truncate(filepath.Join(dir, "0000000000000001.mirror"), markBytes))
 	require.Equal(t, Current, judge(dir), "release 0.1 wrote no place")
+}
+
+func TestFullMemoryLeavesALogWithoutAMirror(t *testing.T) {
+	memory, quiet, at := vfs.NewMem(), slog.New(slog.DiscardHandler), mark{salt: 7, sequence: 1}
+	full := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	var without, later mirror
+	require.NoError(t, without.open(full, "mirror", 1, quiet))
+	require.NoError(t, without.write(at))
+	require.NoError(t, without.close())
+
+	require.NoError(t, later.open(memory, "mirror", 1, quiet))
+	require.Equal(t, Unknown, later.judge(mark{}, at), "nothing vouches for the log that ran without a mirror")
+	require.NoError(t, later.write(at))
+	require.Equal(t, Current, later.judge(mark{}, at))
 }

@@ -153,11 +153,11 @@ func TestCredentialsArePrivateAndNeverReplaced(t *testing.T) {
 
 func TestRenewalKeepsHostsAndTokens(t *testing.T) {
 	folder, old := newFolder(t)
-	require.NoError(t, folder.Renew(nil, -time.Minute))
+	require.NoError(t, folder.Renew(nil, nil, -time.Minute))
 	_, err := LoadNode(folder.Path(NodeFile))
 	require.ErrorContains(t, err, "credentials renew")
 
-	require.NoError(t, folder.Renew([]string{"192.0.2.1"}, 48*time.Hour))
+	require.NoError(t, folder.Renew(nil, []string{"192.0.2.1"}, 48*time.Hour))
 	rescue, err := folder.Recover(nil)
 	require.NoError(t, err)
 	node := load(t, folder)

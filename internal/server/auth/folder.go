@@ -44,13 +44,9 @@ func (f Folder) writeNode(file nodeFile) error {
 // Create makes the credentials of a new cluster whose nodes are at addrs. It never
 // replaces a file.
 func (f Folder) Create(addrs, hosts []string, validity time.Duration) error {
-	hosts = slices.Clone(hosts)
-	for _, addr := range addrs {
-		host, _, err := net.SplitHostPort(addr)
-		if err != nil || host == "" {
-			return fmt.Errorf("a node's address is host:port, not %q", addr)
-		}
-		hosts = append(hosts, host)
+	hosts, err := appendHosts(slices.Clone(hosts), addrs)
+	if err != nil {
+		return err
 	}
 	for _, name := range []string{NodeFile, WorkerFile, AdminFile, AuthorityFile, AuthorityKeyFile} {
 		if _, err := os.Lstat(f.Path(name)); err == nil {
@@ -78,6 +74,17 @@ func (f Folder) Create(addrs, hosts []string, validity time.Duration) error {
 	)
 }
 
+func appendHosts(hosts, addrs []string) ([]string, error) {
+	for _, addr := range addrs {
+		host, _, err := net.SplitHostPort(addr)
+		if err != nil || host == "" {
+			return nil, fmt.Errorf("a node's address is host:port, not %q", addr)
+		}
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
 func (f Folder) addFirstToken(file *nodeFile, grant Grant, addrs []string, fileName string) error {
 	token, record, err := NewToken(grant)
 	if err != nil {
@@ -88,8 +95,13 @@ func (f Folder) addFirstToken(file *nodeFile, grant Grant, addrs []string, fileN
 }
 
 // Renew gives the node file a new key and certificate, for the same hosts and any
-// further ones. Connection files stay valid.
-func (f Folder) Renew(moreHosts []string, validity time.Duration) error {
+// further ones. Connection files stay valid. With addrs, the nodes have moved there, and the
+// folder's two connection files say so.
+func (f Folder) Renew(addrs, moreHosts []string, validity time.Duration) error {
+	moreHosts, err := appendHosts(slices.Clone(moreHosts), addrs)
+	if err != nil {
+		return err
+	}
 	file, err := readNodeFile(f.Path(NodeFile))
 	if err != nil {
 		return err
@@ -107,7 +119,23 @@ func (f Folder) Renew(moreHosts []string, validity time.Duration) error {
 		return fmt.Errorf("%s: %w", f.Path(AuthorityKeyFile), err)
 	}
 	file.Certificate, file.Key = string(node.certificate), string(node.key)
-	return f.writeNode(file)
+	if err := f.writeNode(file); err != nil || len(addrs) == 0 {
+		return err
+	}
+	return errors.Join(f.setAddrs(WorkerFile, addrs), f.setAddrs(AdminFile, addrs))
+}
+
+// setAddrs passes over a connection file that has been taken out of the folder.
+func (f Folder) setAddrs(name string, addrs []string) error {
+	if _, err := os.Lstat(f.Path(name)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	file, err := connfile.Read(f.Path(name))
+	if err != nil {
+		return err
+	}
+	file.Addrs = addrs
+	return f.write(name, file.Encode())
 }
 
 // Recover adds an admin token to the node file, for a cluster whose own are lost

@@ -68,10 +68,11 @@ func printCopyToNodes(cmd *cobra.Command, folder auth.Folder) {
 
 func newCredentialsRenewCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "renew DIR", Short: "Make a new certificate for the nodes; connection files stay valid", Args: exactArgs(1)}
+	addrs := cmd.Flags().StringSlice("addr", nil, "the nodes' new addresses, for the certificate and the folder's connection files")
 	certificate := addCertificateFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		folder := auth.Folder(args[0])
-		if err := folder.Renew(certificate.hosts, certificate.validity); err != nil {
+		if err := folder.Renew(*addrs, certificate.hosts, certificate.validity); err != nil {
 			return err
 		}
 		printCopyToNodes(cmd, folder)
