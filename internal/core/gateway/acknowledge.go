@@ -3,7 +3,6 @@ package gateway
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -12,7 +11,7 @@ type acknowledge struct{ Request }
 
 func (o *acknowledge) start() {
 	tell := func(shard uint32) {
-		o.call(shard, &command.Acknowledge{Request: o.namedIdentity()}, func(a *command.Answer) { o.end(shard, &a.Outcome) })
+		o.call(shard, &command.Acknowledge{Request: o.namedIdentity()}, func(a *command.Answer) { o.conclude(shard, &a.Outcome) })
 	}
 	if o.directed {
 		tell(o.shards[0])
@@ -22,19 +21,9 @@ func (o *acknowledge) start() {
 		if home := &a.Outcome; home.Status == command.Done && home.Attempt > 0 {
 			tell(home.Shard)
 		} else {
-			o.end(0, home)
+			o.conclude(0, home)
 		}
 	})
-}
-
-// end starts again if the name is not that of an inp, since it may be that of an in.
-func (o *acknowledge) end(shard uint32, outcome *command.Outcome) {
-	if blocking := o.computeDigest(wire.OpIn); errcode.Code(outcome.Code) == errcode.IDMismatch && o.digest != blocking {
-		o.digest = blocking
-		o.start()
-		return
-	}
-	o.conclude(shard, outcome)
 }
 
 // A shard keeps a slot's answer until that slot's next request comes there. A collector's next take

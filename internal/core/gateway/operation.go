@@ -78,7 +78,8 @@ type Request struct {
 	placement tuple.Placement
 	// route is that of the request's pattern, or nil.
 	*route
-	digest uint64
+	// digest covers a named request's arguments. If a shard refuses it, the request runs again with otherDigest, unless that is 0.
+	digest, otherDigest uint64
 
 	client  *Client
 	gateway *Gateway

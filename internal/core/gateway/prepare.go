@@ -46,6 +46,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
+	if view.ClusterVersion < wire.Version2 && r.Name != "" && len(r.Reads) > 0 { // a retry may reach a released gateway
+		prepared.digest, prepared.otherDigest = prepared.otherDigest, prepared.digest
+	}
 	return prepared
 }
 
@@ -82,9 +85,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := p.checkReads(r); err != nil {
 		return nil, err
 	}
-	if r.Name != "" {
-		r.digest = r.computeDigest(r.Op)
-	}
+	r.digest, r.otherDigest = r.digests()
 	return r, r.operation.check(p)
 }
 
@@ -139,11 +140,22 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 	}
 }
 
-// computeDigest covers the arguments that a named request must repeat.
-func (r *Request) computeDigest(op wire.Op) uint64 {
-	if op == wire.OpAcknowledge {
-		op = wire.OpInp
+// digests returns those that a named request may have been recorded under. The second is 0 if there is just one.
+func (r *Request) digests() (likely, other uint64) {
+	switch {
+	case r.Name == "":
+		return 0, 0
+	case r.Op == wire.OpAcknowledge:
+		return r.computeDigest(wire.OpInp, nil), r.computeDigest(wire.OpIn, nil)
+	case len(r.Reads) > 0: // release 0.1 ignores them
+		return r.computeDigest(r.Op, r.Reads), r.computeDigest(r.Op, nil)
+	default:
+		return r.computeDigest(r.Op, nil), 0
 	}
+}
+
+// computeDigest covers the arguments that a named request must repeat.
+func (r *Request) computeDigest(op wire.Op, reads wire.Templates) uint64 {
 	fixed := binary.BigEndian.AppendUint32([]byte{byte(op), byte(r.Area)}, max(r.Max, 1))
 	if r.Claim != nil {
 		fixed = binary.BigEndian.AppendUint64(fixed, r.Claim.Secret)
@@ -154,7 +166,7 @@ func (r *Request) computeDigest(op wire.Op) uint64 {
 	for i := range r.Groups {
 		fixed = wire.Append(binary.BigEndian.AppendUint32(fixed, r.Shard), &r.Groups[i])
 	}
-	for _, template := range r.Reads {
+	for _, template := range reads {
 		fixed = msgp.AppendBytes(fixed, template)
 	}
 	digest := xxhash.New()

@@ -125,6 +125,26 @@ func TestReadsNeverCostAClaim(t *testing.T) {
 	}
 }
 
+func TestANamedClaimWithReadsCanBeRetriedAcrossAnUpgrade(t *testing.T) {
+	claim := wire.Request{Op: wire.OpClaim, Name: "a", Pattern: anyJob}
+	old := newRig(t, wire.Version1)
+	asReleased := Prepare(&wire.Request{Op: claim.Op, Space: 1, Name: claim.Name, Pattern: claim.Pattern}, old.view).digest
+	claim.Reads = paramOfJob
+	old.connect(1).send(claim)
+	take, _ := expectCall[*command.Take](old)
+	require.Equal(t, asReleased, take.Digest)
+
+	r := newRig(t, wire.Version2)
+	w := r.connect(1)
+	w.send(claim)
+	for _, isAsReleased := range []bool{false, true} {
+		take, call := expectCall[*command.Take](r)
+		require.Equal(t, isAsReleased, take.Digest == asReleased)
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Refused, Code: "id_mismatch"}})
+	}
+	require.Equal(t, "id_mismatch", w.expectReply().Code)
+}
+
 func TestABatchReadsEachPatternOnce(t *testing.T) {
 	r := newRig(t, wire.Version1)
 	w := r.connect(1)

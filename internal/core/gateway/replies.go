@@ -73,6 +73,11 @@ func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
 func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	switch {
 	case r.ended:
+	case r.otherDigest != 0 && reply.Code == string(errcode.IDMismatch):
+		again := Prepare(r.Request, r.gateway.cluster.View())
+		again.digest, again.otherDigest = r.otherDigest, 0
+		r.end()
+		r.client.run(again)
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
 		r.end()
 		r.client.run(newClaimReads(r, reply, notice))

@@ -34,7 +34,10 @@ type api struct {
 
 func startNode(t *testing.T) *api {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4, Replicas: 1})
+	return firstNodeOf(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4, Replicas: 1}))
+}
+
+func firstNodeOf(t *testing.T, cluster *localcluster.Cluster) *api {
 	spec, err := description()
 	require.NoError(t, err)
 	router, err := legacy.NewRouter(spec)

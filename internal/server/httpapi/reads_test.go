@@ -6,6 +6,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
 func TestAClaimBringsEveryKindOfRead(t *testing.T) {
@@ -25,6 +30,27 @@ func TestAClaimBringsEveryKindOfRead(t *testing.T) {
 	a.ok("out", `{"tuple":["param",2,"two"]}`)
 	expect(`["param",1,"one"]`, `["param",2,"two"]`, `["param",1,"one"]`) // the retry reads afresh
 	a.refused("POST", inDefault+"claim", strings.Replace(body, `"param"`, `"other"`, 1), 409, "id_mismatch", "")
+}
+
+func TestAClaimOutlastsAReadWhoseShardIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Nodes: 2, Shards: 4, Replicas: 1})
+	a := firstNodeOf(t, cluster)
+	_, body := a.do("GET", "/v1/status", "")
+	shards, bagOn := decode[admin.Status](t, body).Shards, map[string]int{}
+	for name := range 100 {
+		fields := []tuple.Field{{Kind: tuple.Int, Bits: uint64(name)}}
+		placement := tuple.Placement{Space: 1, Shards: uint32(len(shards))}
+		bagOn[shards[placement.Shard(fields, tuple.AppendSignature(nil, fields))].Replicas[0]] = name
+	}
+	require.Len(t, bagOn, 2)
+	jobs, params := bagOn[a.addr], bagOn[cluster.Addrs()[1]]
+	a.ok("out", fmt.Sprintf(`{"tuples":[[%d],[%d]]}`, jobs, params))
+	cluster.Kill(1)
+
+	claimed := decode[job](t, a.ok("claim", fmt.Sprintf(`{"pattern":[%d],"reads":[[%d],[%[1]d]],"lease_ms":2000,"timeout_ms":3500}`, jobs, params)))
+	require.Equal(t, `[false,null]`, string(claimed.Reads))
+	a.expect("finish", fmt.Sprintf(`{"claim":%q}`, claimed.Claim), `{}`)
 }
 
 func TestClaimsAreFinishedOrRefusedTogether(t *testing.T) {
