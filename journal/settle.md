@@ -52,9 +52,20 @@ type come from lone claims, so it went.
 Most claims end within 200 ms, so a heap that held them all would cost more than the walk over all claims that it replaced. Only claims
 that outlive two checks enter it.
 
+`BenchmarkJob` in `leader` has the cost of a job to its Packer and its leader alone: 10.6 µs in a command of its own, 1.4 µs among 32 merged
+finishes, and 1.8 µs in a batch of 64.
+
+Effects that stay on the job's shard, as in a keyed space, were at first logged uncompressed. Three alternated pairs of
+`--form work --keyed --workers 64` cost 22.3, 30.0 and 33.1 µs a job that way, and 24.2, 26.5 and 30.4 µs compressed. That is within the noise.
+Compression stays because all effects then have one form.
+
+While a bag held one failed job, every replica looked in the store for a note on each tuple taken. That raised the benchmark's lone
+job from 10.6 to 15.1 µs. Each process now remembers where it has put notes, and asks the store only if there are others.
+
 ## Wrong guesses
 
 - **That the leader's windows made finishes queue.** At 90,000 jobs/s and a median of 10 ms, a finish waited 0.1 ms for its entry, 2.0 ms for its
   commit and 3.6 ms for its delivery, of which the other shard's commit was 1.8. Windows of 32 entries and 32 deliveries, in place of 8 and 4, cut
   the first to 0.05 ms, and the gap between the delivery and its round trip from 0.8 to 0.6 ms. The run as a whole was no faster, so they stay.
+- **That merged finishes would often be left undecided** when their jobs are on disk. With 5 million jobs loaded, none was in 7,710 commands.
 - **That the hash of the claim table could derive secrets.** It has a seed for each process, so replicas would have disagreed. Reading it caught this.

@@ -30,7 +30,7 @@ const usualEntryBytes = 64 << 10
 // commandBytes is the room in an entry for its last command, after the others and a cold mark.
 const commandBytes = consensus.MaxEntryBytes - usualEntryBytes - 1
 
-// The largest legal command is a finish. It has its effects, the framing of a run for each tuple
+// Every legal finish fits an entry. It has its effects, the framing of a run for each tuple
 // and of a message for each shard, and the next job's pattern and signature. This fails to compile
 // if a change of the limits lets that outgrow an entry.
 const _ = uint(commandBytes - limits.RequestBytes - 6*limits.RequestTuples - 64*limits.Shards - 2*limits.TupleBytes - 64<<10)
@@ -81,7 +81,7 @@ func (l *leader) propose(c *call) {
 	l.markDirty()
 }
 
-// refuseOversize ends a call that no entry can hold. No request within the limits is so large.
+// refuseOversize ends a call that no entry can hold. Only a settle that is near several limits at once can be so large.
 func (l *leader) refuseOversize(c *call, size int) {
 	l.release(c.held)
 	c.held = nil
