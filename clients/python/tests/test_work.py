@@ -10,7 +10,6 @@ import signal
 import socket
 import subprocess
 import sys
-import termios
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -348,8 +347,6 @@ def test_a_terminal_gets_a_progress_bar(script):
                 shown.append(piece)
 
     (screen, terminal), shown = pty.openpty(), []
-    if hasattr(termios, "tcsetwinsize"):
-        termios.tcsetwinsize(terminal, (24, 120))
     reader = threading.Thread(target=read_screen)
     reader.start()
     subprocess.run([*script, "fork"], stderr=terminal, check=True)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import shutil
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -21,7 +22,9 @@ _Tqdm.set_lock(threading.RLock())
 
 class Bar:
     def __init__(self) -> None:
-        self._bar = _Tqdm(unit="job", dynamic_ncols=True, miniters=0)
+        # A new terminal may say that it has no size, and would then be shown nothing.
+        columns, rows = shutil.get_terminal_size()
+        self._bar = _Tqdm(unit="job", ncols=(columns or 80) - 1, nrows=rows or 24, miniters=0)
         self._left = self._finished_here = 0
 
     def show(self, counts: Counts, finished_here: int) -> None:
