@@ -89,19 +89,33 @@ def test_importing_loads_nothing_heavy():
         ("a", None),
         ("a", "\ud800"),
         ("a" * (1 << 20),),
+        ("a" * 255,) * 15,
         (1,) * 64,
         (1,) * 65,
         (),
     ],
-    ids=range(9),
+    ids=range(10),
 )
-def test_the_shortcut_in_out_encodes_and_refuses_as_out_many_does(fields):
+def test_the_shortcut_in_out_encodes_and_refuses_as_any_out_does(fields):
     def outcome(add):
         results = shardline.WorkJob((), (), 0)
         try:
             add(results)
         except shardline.Refused as refusal:
             return repr(refusal)
-        return results._tuples, results._tuple_count
+        return results._tuples, results._encoded_count
 
-    assert outcome(lambda job: job.out(*fields)) == outcome(lambda job: job.out_many([fields]))
+    assert outcome(lambda job: job.out(*fields)) == outcome(
+        lambda job: job._add(encode_tuple(fields), 1)
+    )
+
+
+def test_a_job_s_results_keep_their_order_and_stop_at_the_limit():
+    job, added = shardline.WorkJob((), (), 0), []
+    with pytest.raises(shardline.TooLarge):  # noqa: PT012
+        for number in range(1 << 20):
+            fields = (number, b"" if number % 5000 == 1 else "a" * 255)
+            job.out(*fields)
+            added.append(fields)
+    assert shardline._fields.decode_all(job._tuples) == added
+    assert 0 <= shardline._wire.MAX_REQUEST_BYTES - len(job._tuples) < 300

@@ -42,6 +42,13 @@ def encode_tuple(fields: Sequence[object]) -> bytes:
     return _pack(fields)
 
 
+def encode_checked(tuples: list[Tuple]) -> bytes:
+    """Lay tuples that are known to be valid end to end."""
+    packer = _wire.packer
+    encoded: bytes = packer.pack(tuples)
+    return encoded[len(packer.pack_array_header(len(tuples))) :]
+
+
 def encode_pattern(fields: Sequence[object]) -> bytes:
     if type(fields) is tuple and _NAMES_AND_TYPES.issuperset(map(type, fields)):
         return _encode_usual_pattern(fields)

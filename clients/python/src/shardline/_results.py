@@ -6,11 +6,15 @@ from collections.abc import Iterable
 from typing import Any
 
 from . import _client, _operations, _wire
-from ._fields import INT_BITS, encode_tuple
+from ._fields import INT_BITS, Tuple, as_fields, encode_checked, encode_tuple
 from ._operations import Batch, Fields
-from ._wire import MAX_FIELDS, MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, SAFE_BYTES, Message, packer
+from ._wire import MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, Message
 from .errors import ClaimLost, Invalid, TooLarge
 from .updates import Update
+
+_PLAIN_FIELDS, _PLAIN_CHARACTERS = 15, 255
+# The most that a plain tuple takes, with its header and those of its strings.
+_PLAIN_BYTES = 1 + _PLAIN_FIELDS * (2 + _PLAIN_CHARACTERS)
 
 
 class Results:
@@ -20,35 +24,41 @@ class Results:
         self._ended = False
         # The process that may add results. A copy has none until it enters a `with` block.
         self._open_in: int | None = _client.pid
-        self._tuples = bytearray()
-        self._tuple_count = 0
+        self._encoded = bytearray()
+        self._encoded_count = 0
+        # Checked tuples that follow the encoded ones, and how many are sure to fit.
+        self._plain: list[Tuple] = []
+        self._most_plain = MAX_REQUEST_BYTES // _PLAIN_BYTES
         self._updates: list[Message] = []
 
     def out(self, *fields: object) -> None:
         """Add a tuple to write when the job is finished."""
-        # Calls cost a short job more than its work does, so the usual tuple is handled here.
+        # Calls cost a short job more than its work does. So a plain tuple, which cannot change
+        # or fail to encode, is checked here and encoded later with the others.
         value: Any
         for value in fields:
             kind = type(value)
             if not (
-                kind is float
-                or (kind is int and value.bit_length() < INT_BITS)
-                or (kind is str and value.isascii())
+                (kind is int and value.bit_length() < INT_BITS)
+                or kind is float
+                or (kind is str and len(value) <= _PLAIN_CHARACTERS and value.isascii())
             ):
                 break
         else:
-            encoded, tuples = packer.pack(fields), self._tuples
-            fits = len(tuples) + len(encoded) <= SAFE_BYTES and 0 < len(fields) <= MAX_FIELDS
-            if fits and self._open_in == _client.pid:
-                tuples += encoded
-                self._tuple_count += 1
+            plain = self._plain
+            is_open = self._open_in == _client.pid
+            if is_open and len(plain) < self._most_plain and 0 < len(fields) <= _PLAIN_FIELDS:
+                plain.append(fields)
                 return
         self._add(encode_tuple(fields), 1)
 
     def out_many(self, tuples: Iterable[Fields]) -> None:
         """Add several tuples to write when the job is finished. A refusal adds none."""
-        encoded = list(map(encode_tuple, tuples))
-        self._add(b"".join(encoded), len(encoded))
+        batch = Results()
+        add = batch.out
+        for fields in tuples:
+            add(*(fields if type(fields) is tuple else as_fields(fields)))
+        self._add_all(batch)
 
     def update(self, change: Update) -> None:
         """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""
@@ -60,16 +70,32 @@ class Results:
             raise TooLarge(f"one finish may have {_wire.MAX_UPDATES} updates")
         self._updates.append(message)
 
+    @property
+    def _tuples(self) -> bytearray:
+        """All the tuples, encoded."""
+        if self._plain:
+            plain, self._plain = self._plain, []
+            self._append(encode_checked(plain), len(plain))
+        return self._encoded
+
     def _add(self, encoded: bytes | bytearray, count: int) -> None:
         self._check_open()
-        total = self._tuple_count + count
-        if total > MAX_REQUEST_TUPLES or len(self._tuples) + len(encoded) > MAX_REQUEST_BYTES:
+        size = len(self._tuples) + len(encoded)
+        if size > MAX_REQUEST_BYTES or self._encoded_count + count > MAX_REQUEST_TUPLES:
             raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
-        self._tuples += encoded
-        self._tuple_count = total
+        self._append(encoded, count)
+
+    def _append(self, encoded: bytes | bytearray, count: int) -> None:
+        self._encoded += encoded
+        self._encoded_count += count
+        self._most_plain = min(
+            (MAX_REQUEST_BYTES - len(self._encoded)) // _PLAIN_BYTES,
+            MAX_REQUEST_TUPLES - self._encoded_count,
+        )
 
     def _add_all(self, other: Results) -> None:
-        self._add(other._tuples, other._tuple_count)
+        tuples = other._tuples
+        self._add(tuples, other._encoded_count)
         for message in other._updates:
             self.update(Update(message))
 

@@ -71,7 +71,8 @@ class _PerThread(threading.local):
     """A Packer owns a buffer, so it is worth keeping and unsafe to share."""
 
     def __init__(self) -> None:
-        self.pack = msgpack.Packer().pack
+        packer = msgpack.Packer()
+        self.pack, self.pack_array_header = packer.pack, packer.pack_array_header
 
 
 packer = _PerThread()
