@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A node's live heap is often small while it allocates hundreds of megabytes a second. Go would
+// collect it dozens of times a second, and each collection delays the requests under way by
+// milliseconds. So the heap gets room for about collectEvery of garbage, within these
+// shares of the node's memory.
+const (
+	collectEvery                  = time.Second
+	leastRoomShare, mostRoomShare = 16, 4
+	weighHeapEvery                = 500 * time.Millisecond
+	// Below smallestHeap, Go ignores the live heap and scales this size instead.
+	smallestHeap = 4 << 20
+)
+
+// tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
+func tuneRuntime(ctx context.Context, memoryBytes int64) {
+	debug.SetMemoryLimit(memoryBytes - memoryBytes/10) // the rest is what Go does not count
+	runtime.MemProfileRate = 8 << 20                   // the default costs a busy node 1.5% of its time
+	go sizeHeap(ctx, memoryBytes)
+}
+
+func sizeHeap(ctx context.Context, memoryBytes int64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocated int64
+	for percent := 100; ; {
+		metrics.Read(samples)
+		live, total := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
+		wanted := collectorPercent(memoryBytes, live, (total-allocated)*int64(collectEvery/weighHeapEvery))
+		allocated = total
+		// A change stops all goroutines for a moment, so small ones are not made.
+		if wanted > percent+percent/4 || wanted < percent-percent/4 {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+		if !pace.Sleep(ctx, weighHeapEvery) {
+			return
+		}
+	}
+}
+
+// collectorPercent returns the GOGC that leaves room for garbage bytes, and never less than Go's default.
+func collectorPercent(memoryBytes, live, garbage int64) int {
+	room := min(max(garbage, memoryBytes/leastRoomShare), memoryBytes/mostRoomShare)
+	return int(max(100*room/max(live, smallestHeap), 100))
+}
