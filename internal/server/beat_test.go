@@ -42,6 +42,7 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 				beat = d.tick()
 			}
 			require.Equal(t, test.beat, beat)
+			require.Equal(t, test.streams[0].rate > maxBeatRate, d.readGap() > 0)
 			for range 50 {
 				beat = d.tick()
 			}

@@ -83,10 +83,7 @@ func (h *Host) Flush() (more bool) {
 	if h.err != nil {
 		return false
 	}
-	h.deliverDurable()
-	h.settleDirty()
-	// The disk works while entries are applied.
-	h.log.Flush()
+	h.startWrites()
 	more = h.applyCommitted()
 	h.settleDirty()
 	h.applySlice.emptied = h.applySlice.emptied || len(h.applying) == 0
@@ -102,6 +99,27 @@ func (h *Host) Flush() (more bool) {
 	h.log.Flush()
 	h.flushOutboxes()
 	return more || len(h.dirty) > 0 || len(h.applying) > 0 && !h.engine.Backlogged()
+}
+
+// FlushBeforeApply does the first part of a Flush, which must still follow. If entries that
+// take long to apply are waiting, it sends the messages so far, and reports true.
+func (h *Host) FlushBeforeApply() (longApply bool) {
+	if h.err != nil {
+		return false
+	}
+	h.startWrites()
+	if h.err != nil || !h.hasLongApply() {
+		return false
+	}
+	h.flushOutboxes()
+	return true
+}
+
+// startWrites lets the disk work while entries are applied.
+func (h *Host) startWrites() {
+	h.deliverDurable()
+	h.settleDirty()
+	h.log.Flush()
 }
 
 func (h *Host) settleDirty() {

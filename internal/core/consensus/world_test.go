@@ -43,6 +43,8 @@ type world struct {
 	packetDigest uint64
 	// drop loses the packets that hold a message which it picks.
 	drop func(from, to *node, m *message) bool
+	// beforeFlush, if set, runs at the end of every turn.
+	beforeFlush func(*node)
 
 	ledgers map[uint32]*ledger
 }
@@ -330,6 +332,9 @@ func (n *node) schedule(delay time.Duration, do func()) {
 }
 
 func (n *node) flush() {
+	if n.world.beforeFlush != nil {
+		n.world.beforeFlush(n)
+	}
 	if n.host.Flush() {
 		n.schedule(10*time.Microsecond, func() {})
 	}

@@ -85,7 +85,7 @@ func newListeningNode(t *testing.T) *testNode {
 func (n *testNode) runUntil(done func() bool) {
 	n.t.Helper()
 	for deadline := time.After(patience); ; {
-		if n.Release(); done() {
+		if n.Release(true); done() {
 			return
 		}
 		select {
@@ -165,7 +165,7 @@ func TestASilentConnectionIsReplacedAndItsQueueIsBounded(t *testing.T) {
 	a.Send(b.addr, env.Fast, []byte("lost"))
 	l := a.links[route{b.addr, env.Fast}]
 	a.runUntil(func() bool { return l.conn != nil })
-	for msg := make([]byte, 1<<20); a.Stats().Dropped == 0; a.Release() {
+	for msg := make([]byte, 1<<20); a.Stats().Dropped == 0; a.Release(true) {
 		a.Send(b.addr, env.Fast, msg)
 		require.LessOrEqual(t, l.conn.Unsent(), int64(2*queueBytes))
 	}
@@ -180,7 +180,7 @@ func TestAnIdleConnectionClosesQuietly(t *testing.T) {
 	a.runUntil(a.links[route{b.addr, env.Fast}].heard.Load)
 	b.runUntil(func() bool { return len(b.inbound) == 1 })
 	a.ticks(idleTicks + sweepTicks)
-	a.Release()
+	a.Release(true)
 	b.runUntil(func() bool { return len(b.inbound) == 0 })
 	a.sendAndAwait(b, env.Fast, []byte("two"))
 	require.Empty(t, a.closed)

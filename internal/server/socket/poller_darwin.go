@@ -17,6 +17,9 @@ func (*Poller) Add(*Conn, Handler) bool { return false }
 // Poll finds nothing.
 func (*Poller) Poll() Input { return Nothing }
 
+// Pace does nothing.
+func (*Poller) Pace(time.Duration) {}
+
 // Mute does nothing.
 func (*Poller) Mute() {}
 

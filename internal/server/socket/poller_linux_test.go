@@ -7,6 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestAPacedPollerMissesNothing(t *testing.T) {
+	p := connect(t, true, false)
+	p.poller.Pace(time.Millisecond)
+	for sent := 1; sent <= 20; sent++ {
+		_, err := p.far.Write([]byte{1})
+		require.NoError(t, err)
+		// The next byte comes during the pause, or just after the Poller has given up waiting.
+		require.Eventually(t, func() bool { return len(p.seen.bytes()) == sent }, patience, time.Duration(sent)*100*time.Microsecond)
+	}
+}
+
 func TestAMutedPollerReadsWhenAskedAndCatchesUpAfterwards(t *testing.T) {
 	p := connect(t, true, false)
 	write := func(text string) {

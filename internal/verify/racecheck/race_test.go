@@ -16,6 +16,7 @@ import (
 var workloads = []string{
 	"campaign --jobs 5000 --kill-leader --restart-after 500ms",
 	"campaign --jobs 5000 --keyed --freeze-leader --restart-after 1s",
+	"campaign --jobs 5000 --workers 1500 --rate 600 --kill-leader --restart-after 500ms", // on a beat
 	"hot --mode take",
 	"wildcard",
 	"storm --mode open",
@@ -31,7 +32,7 @@ func TestNodesAndClientsHaveNoDataRace(t *testing.T) {
 	for _, workload := range workloads {
 		t.Run(workload, func(t *testing.T) {
 			dir := t.TempDir()
-			args := "bench " + workload + " --workers 64 --shards 8 --duration 3s --json"
+			args := "bench " + strings.Replace(workload+" ", " ", " --workers 64 --shards 8 --duration 3s --json ", 1) // its own flags win
 			bench := exec.CommandContext(t.Context(), binary, append(strings.Fields(args), "--data", dir)...)
 			// The nodes inherit this, and each process that sees a race writes a file.
 			bench.Env = append(os.Environ(), "GORACE=log_path="+filepath.Join(dir, "race"))

@@ -1,0 +1,32 @@
+package server
+
+import (
+	"os"
+	"runtime"
+)
+
+// Go runs as many threads as the machine has processors. Several nodes on one machine then wake
+// more threads than can run, and a collection in one holds up the loops of the others. So each
+// takes half again its share of the processors, but enough for its two halves, its sockets and its disk.
+const leastThreads = 4
+
+// processors is what the process was given at its start.
+var processors = runtime.GOMAXPROCS(0)
+
+func threadShare(processors, nodes int) int {
+	return min(max(3*processors/(2*max(nodes, 1)), leastThreads), processors)
+}
+
+// shareProcessors follows the number of nodes on this machine, unless the user has set GOMAXPROCS.
+func (l *loop) shareProcessors() {
+	view := l.node.Cluster().View()
+	if view == nil || view == l.sharedFor || os.Getenv("GOMAXPROCS") != "" {
+		return
+	}
+	l.sharedFor = view
+	if threads := threadShare(processors, view.MembersBeside(l.config.Node.Addr)); threads < processors {
+		runtime.GOMAXPROCS(threads)
+	} else if runtime.GOMAXPROCS(0) < processors {
+		runtime.SetDefaultGOMAXPROCS()
+	}
+}
