@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -24,9 +25,11 @@ const (
 
 // tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
 func tuneRuntime(ctx context.Context, memoryBytes int64) {
-	debug.SetMemoryLimit(memoryBytes - memoryBytes/10) // the rest is what Go does not count
-	runtime.MemProfileRate = 8 << 20                   // the default costs a busy node 1.5% of its time
-	go sizeHeap(ctx, memoryBytes)
+	debug.SetMemoryLimit(memoryBytes - memoryBytes/6) // the rest is what Go does not count
+	runtime.MemProfileRate = 8 << 20                  // the default costs a busy node 1.5% of its time
+	if os.Getenv("GOGC") == "" {
+		go sizeHeap(ctx, memoryBytes)
+	}
 }
 
 func sizeHeap(ctx context.Context, memoryBytes int64) {
