@@ -121,16 +121,17 @@ func TestAbandonedBackupsAreBoundedAndLetGo(t *testing.T) {
 	require.NoError(t, r.admin(n, admin.BeginBackup, latestReader, nil))
 }
 
-func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
-	old := found(t, 3, cluster.Config{Shards: 12})
-	for shard := range uint32(12) {
+// restore starts the first node of a cluster that is restored from old, whose shards have each counted once.
+func restore(t *testing.T, shards int) (r, old *rig) {
+	old = found(t, 3, cluster.Config{Shards: shards})
+	for shard := range uint32(shards) {
 		old.count(shard)
 	}
 	var b admin.Backup
 	require.NoError(t, old.admin(old.nodes[1], admin.BeginBackup, latestReader, &b))
 	seed, _ := old.readBackup(old.nodes[1], b)
 
-	r := &rig{World: world.New(2, nil), t: t, base: old.base}
+	r = &rig{World: world.New(2, nil), t: t, base: old.base}
 	t.Cleanup(r.Close)
 	first := r.add(func(c *cluster.Config) { c.Found = false })
 	first.Kill()
@@ -138,6 +139,31 @@ func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
 	require.NoError(t, cluster.Restore(first.Disk.FS(), r.base.Dir, seed, r.Rand.Uint64))
 	first.Disk.Restore(first.Disk.Backup())
 	first.Start()
+	return r, old
+}
+
+func TestARestoreOutlivesAJoiningNodesFolderWhileTheOtherIsDown(t *testing.T) {
+	for stage := time.Duration(0); stage < 400*time.Millisecond; stage += 10 * time.Millisecond {
+		t.Run(stage.String(), func(t *testing.T) {
+			r, _ := restore(t, 1)
+			second, third := r.add(nil), r.add(nil)
+			r.within(10*time.Second, "copying has begun", func() bool { return third.Cluster != nil && third.Stats().Replicas > 0 })
+			r.Run(stage)
+			third.Kill()
+			r.Run(5 * time.Second)
+			second.Kill()
+			second.Disk.Wipe()
+			second.Start()
+			third.Start()
+			r.within(30*time.Second, "it serves", r.nodes[0].Ready)
+			require.EqualValues(t, 2, r.count(0))
+		})
+	}
+}
+
+func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
+	r, old := restore(t, 12)
+	first := r.nodes[0]
 	r.add(nil)
 	r.Run(10 * time.Second)
 	for _, n := range r.nodes {
