@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -66,6 +67,9 @@ func (s *simulation) runCopy(t *world.Task, v *server) {
 // machines as make a majority with v.
 func (s *simulation) beginTwins(v *server) (allies []*world.Machine, ok bool) {
 	if s.disksToSpare() <= 0 || v.lost() || v.leaving || v.node == nil || v.node.Cluster().View() == nil {
+		return nil, false
+	}
+	if v.node.Cluster().View().ClusterVersion < wire.Version2 { // until then, nothing tells a copy from its original
 		return nil, false
 	}
 	s.nemesis.lost, v.mayBeOlder, v.restored = append(s.nemesis.lost, v), true, false
