@@ -13,12 +13,17 @@ var fanWidth = threshold.Of(64, 4)
 // fanPatience is how often a fan-out widens unbidden, so that shards that are down hold up no other.
 const fanPatience = 100 * time.Millisecond
 
+// fanGrowth is how much each answer widens a fan-out that began with one shard.
+const fanGrowth = 3
+
 // fanOut asks many shards, a few at a time.
 type fanOut struct {
 	gateway *Gateway
 	ask     func(index int)
 	// Of count shards, left have yet to be asked, from index next on.
 	count, left, next int
+	// spare is how many more may be asked at once than are now.
+	spare int
 }
 
 // fanOut calls ask with each index below count, unless the fan-out is stopped first.
@@ -31,17 +36,34 @@ func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
 	return f
 }
 
+// fanOutFrom is fanOut for a search that will probably end at the index first. It asks
+// that shard alone, and widens with each answer.
+func (g *Gateway) fanOutFrom(first, count int, ask func(index int)) *fanOut {
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, spare: fanWidth - 1}
+	f.askNext()
+	g.after(fanPatience, f.widen)
+	return f
+}
+
 func (f *fanOut) widen() {
 	for range fanWidth {
-		f.advance()
+		f.askNext()
 	}
 	if f.left > 0 {
 		f.gateway.after(fanPatience, f.widen)
 	}
 }
 
-// advance asks one more shard. It is for when one has answered.
+// advance is for when a shard has answered.
 func (f *fanOut) advance() {
+	more := min(f.spare, fanGrowth)
+	f.spare -= more
+	for range 1 + more {
+		f.askNext()
+	}
+}
+
+func (f *fanOut) askNext() {
 	if f.left > 0 {
 		index := f.next
 		f.left, f.next = f.left-1, (index+1)%f.count

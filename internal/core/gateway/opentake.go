@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -179,20 +180,24 @@ func (t *openTake) commit(attempt wire.Attempt) {
 			return
 		}
 		t.noteHaul(attempt.Shard, &a.Outcome)
+		t.noteYield(attempt.Shard, a.Outcome.Count, a.Stock)
 		reply := t.replyFor(attempt.Shard, &a.Outcome, &wire.Reply{})
-		reply.Hint = t.hint(attempt.Shard, a.Stock)
+		reply.Hint = t.hint(attempt.Shard, a)
 		t.reply(reply)
 	})
 }
 
 // hint suggests the first attempt of the client's next take, after one on this shard.
-func (t *openTake) hint(shard uint32, matches uint64) *wire.Attempt {
+// A batch that was not filled has emptied the shard. Its taker would stay there for the few tuples
+// that arrive meanwhile, while the other shards fill up.
+func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 	if t.stock != nil {
 		if k := t.stock.after(shard); k != nil {
 			return &wire.Attempt{Number: 1, Shard: k.shard}
 		}
 	}
-	if matches == 0 || t.Name != "" {
+	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
+	if a.Stock == 0 || !filled || t.Name != "" {
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

@@ -22,8 +22,9 @@ const (
 	// An ask that is unanswered after askPatience no longer stands for a taker, so that
 	// a shard that is down holds nobody up.
 	askPatience = 100 * time.Millisecond
-	// poolLinger keeps what a pool knows of the shards between one taker and the next.
-	poolLinger = time.Second
+	// A pool keeps what it knows of the shards between one taker and the next. The more shards
+	// it would have to ask again, the longer it waits.
+	poolLinger, poolLingerPerShard = time.Second, 20 * time.Millisecond
 )
 
 var maxWindow = threshold.Of(256, 2)
@@ -56,6 +57,9 @@ type reservationPool struct {
 	asks    list.List
 	fresh   int
 	stocked []*source
+	// sources has the shards that have been asked.
+	sources    map[uint32]*source
+	collection collection
 	// firstAsks reaches the shards that have not been asked yet.
 	firstAsks *fanOut
 	usedAt    time.Duration
@@ -70,6 +74,9 @@ type source struct {
 	pending, window int
 	parked          int
 	isStocked       bool
+	// nearYield is the collection's when a collector last took from this shard.
+	nearYield uint64
+	restUntil time.Duration
 }
 
 type ask struct {
@@ -86,15 +93,20 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	if p != nil {
 		return p
 	}
-	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}}
+	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	g.pools[key] = p
 	shards := t.shards
-	p.firstAsks = g.fanOut(len(shards), func(i int) { p.ask(&source{shard: shards[i], window: 1}) })
+	p.firstAsks = g.fanOut(len(shards), func(i int) {
+		s := &source{shard: shards[i], window: 1}
+		p.sources[s.shard] = s
+		p.ask(s)
+	})
 	return p
 }
 
 func (p *reservationPool) join(t *openTake) {
 	t.pool, t.place = p, p.takers.PushBack(t)
+	p.collection.active = p.collection.active || t.collects()
 	if t.probes() {
 		p.probers = append(p.probers, t)
 	}
@@ -111,9 +123,9 @@ func (p *reservationPool) leave(t *openTake) {
 
 // pump asks the stocked shards in turn until every taker has an ask that stands for it.
 func (p *reservationPool) pump() {
-	for p.takers.Len() > p.fresh && len(p.stocked) > 0 {
-		s := p.stocked[0]
-		p.stocked, s.isStocked = p.stocked[1:], false
+	p.endRests()
+	for p.takers.Len() > p.fresh && len(p.stocked)+len(p.collection.near) > 0 {
+		s := p.nextStocked()
 		if s.pending < s.window {
 			p.ask(s)
 		}
@@ -126,10 +138,38 @@ func (p *reservationPool) pump() {
 	}
 }
 
+// nextStocked takes a shard off one of the lists, which are not both empty.
+func (p *reservationPool) nextStocked() *source {
+	c, queue := &p.collection, &p.stocked
+	c.nearsTurn = !c.nearsTurn
+	if len(p.stocked) == 0 || c.nearsTurn && len(c.near) > 0 {
+		queue = &c.near
+	}
+	s := (*queue)[0]
+	*queue, s.isStocked = (*queue)[1:], false
+	return s
+}
+
 func (p *reservationPool) stock(s *source) {
-	if !s.isStocked {
-		s.isStocked = true
+	switch c := &p.collection; {
+	case s.isStocked:
+	case c.active && p.gateway.links.Leads(s.shard):
+		c.near = append(c.near, s)
+	case p.gateway.env.Now() < s.restUntil:
+		c.resting = append(c.resting, s)
+	default:
 		p.stocked = append(p.stocked, s)
+	}
+	s.isStocked = true
+}
+
+func (p *reservationPool) unstock(s *source) {
+	if !s.isStocked {
+		return
+	}
+	s.isStocked = false
+	for _, queue := range [...]*[]*source{&p.stocked, &p.collection.near, &p.collection.resting} {
+		*queue = slices.DeleteFunc(*queue, func(other *source) bool { return other == s })
 	}
 }
 
@@ -160,12 +200,10 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	switch answer.Outcome.Status {
 	case command.Dry:
 		a.parked, s.parked, s.window = true, s.parked+1, 1
-		if s.isStocked {
-			s.isStocked = false
-			p.stocked = slices.DeleteFunc(p.stocked, func(other *source) bool { return other == s })
-		}
+		p.unstock(s)
 	case command.Done:
 		p.asks.Remove(a.place)
+		p.noteMatch()
 		if !a.parked {
 			s.window = min(s.window+1, maxWindow)
 		}
@@ -192,6 +230,10 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 
 // startProbes asks, for the takers that do not wait, whether there is any match at all.
 func (p *reservationPool) startProbes() {
+	if p.expectsMatch() {
+		p.probers = slices.DeleteFunc(p.probers, func(t *openTake) bool { return t.pool != p })
+		return
+	}
 	probers := p.probers
 	p.probers = nil
 	for _, t := range probers {
@@ -240,9 +282,9 @@ func (p *reservationPool) tick() {
 	p.pump()
 	p.startProbes()
 	switch {
-	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger:
+	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger+poolLingerPerShard*time.Duration(len(p.sources)):
 		p.close()
-	case p.takers.Len() == 0 || p.fresh > 0:
+	case p.takers.Len() == 0 || p.fresh > 0 || len(p.probers)+len(p.collection.resting) > 0:
 		p.keepTicking()
 	}
 }

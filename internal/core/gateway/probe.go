@@ -22,6 +22,9 @@ import (
 // unsettledTime is how long after a stream has started again that probes log marks.
 const unsettledTime = 3 * time.Second
 
+// workMemory is how long an unused queue remembers where it last found work.
+const workMemory = 10 * waitPollEvery
+
 type probeMode uint8
 
 const (
@@ -37,6 +40,11 @@ const (
 type probeQueue struct {
 	running int
 	next    *probe
+	// workAt is the index of the shard on which a probe for work last found some, if foundWork is set.
+	workAt    int
+	foundWork bool
+	// started counts the probes.
+	started int
 }
 
 type probe struct {
@@ -107,6 +115,7 @@ func (p *probe) start() {
 	}
 	p.started, p.queue.next = true, nil
 	p.queue.running++
+	p.queue.started++
 	if p.left == 0 {
 		p.finish(nil)
 	} else {
@@ -123,9 +132,10 @@ func (p *probe) roundOne() {
 		InProgress: p.key.mode == probeWork,
 		Marked:     p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled,
 	}
-	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
+	p.fan = p.fanOut(func(i int) {
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
 			if a.Outcome.Status != command.Dry {
+				p.queue.workAt, p.queue.foundWork = i, p.key.mode == probeWork && a.Outcome.Status == command.Done
 				p.finish(&a.Outcome)
 				return
 			}
@@ -144,7 +154,16 @@ func (p *probe) roundOne() {
 	})
 }
 
+// fanOut begins with the shard that last had work, since a wait asks again and again while there is some.
+func (p *probe) fanOut(ask func(index int)) *fanOut {
+	if p.queue.foundWork {
+		return p.gateway.fanOutFrom(p.queue.workAt, len(p.shards), ask)
+	}
+	return p.gateway.fanOut(len(p.shards), ask)
+}
+
 func (p *probe) roundTwo() {
+	p.queue.foundWork = false
 	none := &command.Outcome{Status: command.None}
 	if len(p.shards) == 1 {
 		p.finish(none)
@@ -181,7 +200,7 @@ func (p *probe) finish(outcome *command.Outcome) {
 	if p.queue.next != nil {
 		p.queue.next.start()
 	} else if p.queue.running == 0 {
-		delete(p.gateway.probes, p.key)
+		p.dropQueue()
 	}
 	for _, member := range p.members {
 		if member.seat.probe == p {
@@ -189,4 +208,18 @@ func (p *probe) finish(outcome *command.Outcome) {
 			member.done(outcome)
 		}
 	}
+}
+
+// dropQueue forgets a queue that has become idle, unless it is used again in time.
+func (p *probe) dropQueue() {
+	g, key, queue, started := p.gateway, p.key, p.queue, p.queue.started
+	if !queue.foundWork {
+		delete(g.probes, key)
+		return
+	}
+	g.after(workMemory, func() {
+		if queue.started == started {
+			delete(g.probes, key)
+		}
+	})
 }

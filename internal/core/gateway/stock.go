@@ -31,9 +31,12 @@ const (
 // After one job in rethinkEvery, a worker moves if another shard clearly appeals more.
 var rethinkEvery = threshold.Of(8, 2)
 
-// One claim in tourEvery is left to the reservation pool, which goes round all the shards, so that
-// no job is passed over for ever.
-var tourEvery = threshold.Of(256, 8)
+// Now and then a worker is sent round all the shards, so that no job is passed over for ever. That
+// costs it two moves, so it takes both tourEvery requests and tourGap since the last time.
+var (
+	tourEvery = threshold.Of(256, 8)
+	tourGap   = threshold.Of(200*time.Millisecond, 0)
+)
 
 // plenty is the fewest matches for which a shard is tried without a reservation.
 var plenty = threshold.Of[uint64](32, 2)
@@ -46,12 +49,19 @@ type stockTable struct {
 	stocks  map[uint32]*stock
 	// near has the shards that this node leads, and far the others.
 	near, far rota
+	// favourite is the far shard that gets the claims for which the near ones have too few jobs.
+	// On one shard they share commands and packets.
+	favourite *stock
 
 	// count is nil unless the pattern is a whole keyed bag, which a shard counts at once.
 	count    *command.Count
 	surveyed int
 
-	claims, finishes, settles, stays int
+	stays int
+	// sinceTour counts the requests since touredAt. tourOwed leaves the next claim to the reservation pool.
+	sinceTour, loopTours int
+	touredAt             time.Duration
+	tourOwed             bool
 	// uses counts the requests since the last tick.
 	uses   int
 	usedAt time.Duration
@@ -81,6 +91,9 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 	s := g.stockTables[r.queryKey()]
 	if s == nil {
 		s = &stockTable{gateway: g, key: r.queryKey(), shards: r.shards, stocks: map[uint32]*stock{}}
+		// Gateways begin their rounds at different shards.
+		s.surveyed = int(g.env.Random() % uint64(len(s.shards)))
+		s.loopTours = s.surveyed
 		if r.keyField > 0 && !r.pattern.Selective() {
 			s.count = &command.Count{Query: s.key.query()}
 		}
@@ -180,10 +193,18 @@ func (s *stockTable) appeal(k *stock) uint64 {
 // choose returns the stock for a worker that has none, or nil if no shard has plenty.
 func (s *stockTable) choose() *stock {
 	near, far := s.next(&s.near), s.next(&s.far)
-	if far != nil && (near == nil || s.appeal(far) > s.appeal(near)) {
-		return far
+	if !s.plentiful(s.favourite) || s.gateway.links.Leads(s.favourite.shard) || s.outdoes(far, s.favourite) {
+		s.favourite = far
+	}
+	if s.favourite != nil && (near == nil || s.appeal(s.favourite) > s.appeal(near)) {
+		return s.favourite
 	}
 	return near
+}
+
+// outdoes reports whether a stock, which may be nil, clearly appeals more than another.
+func (s *stockTable) outdoes(k, other *stock) bool {
+	return k != nil && 4*s.appeal(k) > 5*s.appeal(other)
 }
 
 // after returns the stock for the next job of a worker on this shard, or nil. Workers
@@ -194,9 +215,13 @@ func (s *stockTable) after(shard uint32) *stock {
 	if !s.plentiful(here) {
 		return s.choose()
 	}
+	return s.rethink(here)
+}
+
+func (s *stockTable) rethink(here *stock) *stock {
 	s.stays++
 	if s.stays%rethinkEvery == 0 {
-		if other := s.choose(); other != nil && 4*s.appeal(other) > 5*s.appeal(here) {
+		if other := s.choose(); s.outdoes(other, here) {
 			return other
 		}
 	}
@@ -213,20 +238,32 @@ func (s *stockTable) spend(shard, jobs uint32) {
 
 // tours counts a claim, and reports whether it is one to leave to the reservation pool.
 func (s *stockTable) tours() bool {
-	s.claims++
-	return s.claims%tourEvery == 0
+	owed := s.tourOwed
+	s.tourOwed = false
+	return owed || s.startsTour()
+}
+
+// startsTour counts a request, and reports whether its worker is the next to tour.
+func (s *stockTable) startsTour() bool {
+	s.sinceTour++
+	now := s.gateway.env.Now()
+	if s.sinceTour < tourEvery || now-s.touredAt < tourGap {
+		return false
+	}
+	s.sinceTour, s.touredAt = 0, now
+	return true
 }
 
 // keepsWorker reports whether a finish should claim the next job on its own shard.
 // Otherwise the worker's client asks anew.
 func (s *stockTable) keepsWorker(shard uint32) bool {
-	s.finishes++
-	if s.finishes%tourEvery == 0 {
-		s.claims = tourEvery - 1 // the next claim goes round the shards
+	if tours := s.startsTour(); tours {
+		s.tourOwed = true
 		return false
 	}
+	// A lone worker on a far shard has only its own old word to go by. It stays to finish the last few jobs.
 	here := s.stocks[shard]
-	return !s.plentiful(here) || s.after(shard) == here
+	return here == nil || here.matches < plenty || s.rethink(here) == here
 }
 
 // redirect returns the hint for a worker that was not kept on a shard. The hint also tells
@@ -242,9 +279,9 @@ func (s *stockTable) redirect(shard uint32) *wire.Attempt {
 // Such a loop makes no ordinary claim while it gets jobs, so now and then it is sent to each shard in turn.
 func (s *stockTable) hintForLoop(shard uint32) *wire.Attempt {
 	next := shard
-	s.settles++
-	if s.settles%tourEvery == 0 {
-		next = s.shards[s.settles/tourEvery%len(s.shards)]
+	if tours := s.startsTour(); tours {
+		s.loopTours++
+		next = s.shards[s.loopTours%len(s.shards)]
 	} else if k := s.after(shard); k != nil {
 		next = k.shard
 	}
