@@ -67,6 +67,7 @@ type Cluster struct {
 	surveyor surveyor
 	disk     diskWatch
 	backups  backups
+	census   topology.Census
 }
 
 // View returns the catalog as this node last heard it, or nil until it has joined.

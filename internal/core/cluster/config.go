@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
 )
 
 // NodeID names one life of a data folder. It is random and never zero. A node
@@ -68,6 +69,8 @@ type App interface {
 	LeaderChanged(shard uint32)
 	// Load counts the commands that the local leader of shard has applied.
 	Load(shard uint32) uint64
+	// Relocate asks some of the clients in the last SetCensus to move.
+	Relocate([]topology.Relocation)
 }
 
 // Stats are a node's counters, since it opened, and its gauges.

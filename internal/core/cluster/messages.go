@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:ignore envelope kind
-//msgp:tuple heartbeat leadership ledGroup cursor
+//msgp:tuple heartbeat leadership ledGroup cursor crowd relocation
 
 // peerProtocol is the first byte of an envelope. From cluster version 2 on, a message
 // to a member has a stamp before that, whose first byte is the cluster version.
@@ -143,6 +143,20 @@ type report struct {
 	Settles []catalog.Change
 	// Supports is as in hello. Marked is the cluster version that the sender's folder demands.
 	Supports, Marked uint32
+	// Crowds and Relocating are the sender's topology.Census.
+	Crowds     []crowd
+	Relocating bool
+}
+
+// crowd and relocation are as in package topology.
+type crowd struct {
+	Machine uint16
+	Clients int
+}
+
+type relocation struct {
+	Crowd crowd
+	To    string
 }
 
 // pull asks any member for news.
@@ -161,6 +175,8 @@ type news struct {
 	Leaders       []leadership
 	// Mark, also from the leader, is a cluster version to mark the folder with.
 	Mark uint32
+	// Relocations, also from the leader, are for the receiver's clients.
+	Relocations []relocation
 }
 
 // ask goes to the catalog's leader. With no Change it is a linearizable read.

@@ -365,6 +365,48 @@ func (z *condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z crowd) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Machine)
+	o = msgp.AppendInt(o, z.Clients)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *crowd) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Machine, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Machine")
+		return
+	}
+	z.Clients, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clients")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z crowd) Msgsize() (s int) {
+	s = 1 + msgp.Uint16Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z cursor) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -848,9 +890,9 @@ func (z *ledGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Version"
-	o = append(o, 0x87, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x88, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
@@ -886,6 +928,16 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Mark"
 	o = append(o, 0xa4, 0x4d, 0x61, 0x72, 0x6b)
 	o = msgp.AppendUint32(o, z.Mark)
+	// string "Relocations"
+	o = append(o, 0xab, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Relocations)))
+	for za0003 := range z.Relocations {
+		o, err = z.Relocations[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Relocations", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -1025,6 +1077,25 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Mark")
 				return
 			}
+		case "Relocations":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relocations")
+				return
+			}
+			if cap(z.Relocations) >= int(zb0007) {
+				z.Relocations = (z.Relocations)[:zb0007]
+			} else {
+				z.Relocations = make([]relocation, zb0007)
+			}
+			for za0003 := range z.Relocations {
+				bts, err = z.Relocations[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Relocations", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1043,7 +1114,10 @@ func (z *news) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += msgp.BytesPrefixSize + len(z.Entries[za0001])
 	}
-	s += 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint32Size
+	s += 6 + 1 + msgp.Uint64Size + msgp.Uint64Size + 7 + 1 + msgp.Uint64Size + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize + (len(z.Leaders) * (17 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.Uint32Size + 12 + msgp.ArrayHeaderSize
+	for za0003 := range z.Relocations {
+		s += z.Relocations[za0003].Msgsize()
+	}
 	return
 }
 
@@ -1170,11 +1244,71 @@ func (z referral) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *relocation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint16(o, z.Crowd.Machine)
+	o = msgp.AppendInt(o, z.Crowd.Clients)
+	o = msgp.AppendString(o, z.To)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *relocation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowd")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.Crowd.Machine, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowd", "Machine")
+		return
+	}
+	z.Crowd.Clients, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Crowd", "Clients")
+		return
+	}
+	z.To, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *relocation) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint16Size + msgp.IntSize + msgp.StringPrefixSize + len(z.To)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 12
 	// string "Boot"
-	o = append(o, 0x8a, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = append(o, 0x8c, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 	o = msgp.AppendUint64(o, z.Boot)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1220,6 +1354,18 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Marked"
 	o = append(o, 0xa6, 0x4d, 0x61, 0x72, 0x6b, 0x65, 0x64)
 	o = msgp.AppendUint32(o, z.Marked)
+	// string "Crowds"
+	o = append(o, 0xa6, 0x43, 0x72, 0x6f, 0x77, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Crowds)))
+	for za0003 := range z.Crowds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint16(o, z.Crowds[za0003].Machine)
+		o = msgp.AppendInt(o, z.Crowds[za0003].Clients)
+	}
+	// string "Relocating"
+	o = append(o, 0xaa, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Relocating)
 	return
 }
 
@@ -1342,6 +1488,46 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Marked")
 				return
 			}
+		case "Crowds":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Crowds")
+				return
+			}
+			if cap(z.Crowds) >= int(zb0005) {
+				z.Crowds = (z.Crowds)[:zb0005]
+			} else {
+				z.Crowds = make([]crowd, zb0005)
+			}
+			for za0003 := range z.Crowds {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Crowds", za0003)
+					return
+				}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
+					return
+				}
+				z.Crowds[za0003].Machine, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Crowds", za0003, "Machine")
+					return
+				}
+				z.Crowds[za0003].Clients, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Crowds", za0003, "Clients")
+					return
+				}
+			}
+		case "Relocating":
+			z.Relocating, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Relocating")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1364,7 +1550,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Settles {
 		s += z.Settles[za0002].Msgsize()
 	}
-	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize
 	return
 }
 

@@ -129,6 +129,7 @@ func (c *Cluster) onNews(m *news) {
 		return
 	}
 	c.learnLeaders(m.Leaders)
+	c.relocateClients(m.Relocations)
 	c.copy.mark = max(c.copy.mark, min(m.Mark, c.supports()))
 	if m.Cursor.Term == 0 {
 		return
@@ -206,7 +207,7 @@ func (c *Cluster) tickNews() {
 			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
 			Unsteady:  c.replicas.resigning || c.host.Stuck() || c.host.Unvouched() > 0,
 			LedGroups: c.ledGroups(false), Settles: c.settles(),
-			Supports: c.supports(), Marked: c.me.Marked,
+			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
 		})
 	}
 }

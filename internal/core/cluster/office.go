@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
@@ -69,6 +70,7 @@ type attendee struct {
 	// backSince is its first report as a replaced member since its successor was last heard.
 	backSince time.Duration
 	diskFull  bool
+	crowds    []topology.Crowd
 	// supports and marked are cluster versions, from its last report.
 	supports, marked uint32
 	// version and cursor are as far as it has been told.
@@ -166,6 +168,7 @@ func (o *office) hear(from NodeID, m *report) {
 	if listed, addr := c.state.Member(uint64(from)), c.addrOf(from); listed.Addr != addr || listed.Zone != m.Zone {
 		o.enqueue(petition{change: catalog.Change{Kind: catalog.Relocate, Member: &catalog.Member{ID: listed.ID, Addr: addr, Zone: m.Zone}}})
 	}
+	o.hearClients(a, m)
 	o.considerReinstating(from, a)
 	o.tell(from, a)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/cluster/placement"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
 
@@ -19,8 +20,8 @@ const (
 
 // planner runs package placement for the office, off the loop.
 type planner struct {
-	running bool
-	next    time.Duration
+	running              bool
+	next, nextForClients time.Duration
 	// Replicas are planned again only when one of these has changed.
 	idleVersion uint64
 	idleHealth  map[uint64]placement.Health
@@ -37,6 +38,8 @@ func (o *office) tick() {
 	p.running, p.next = true, c.awake+c.scaled(planGap, planGapPerMember)
 	state, health, shards := c.state, o.health(), o.shards()
 	planReplicas := state.Version != p.idleVersion || !maps.Equal(health, p.idleHealth)
+	gateways := o.gateways(health)
+	var relocations map[string][]topology.Relocation
 	var changes []catalog.Change
 	var handovers []placement.Handover
 	c.env.Go(func() {
@@ -45,6 +48,7 @@ func (o *office) tick() {
 			changes = placement.MoveReplicas(state, lookUp, shards)
 		}
 		handovers = placement.MoveLeaders(state, lookUp, shards)
+		relocations = placement.MoveClients(gateways)
 	}, func() {
 		if p.running = false; c.office() != o {
 			return
@@ -59,6 +63,7 @@ func (o *office) tick() {
 			}
 		}
 		o.requestHandovers(handovers)
+		o.orderRelocations(relocations)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -210,6 +211,7 @@ func (a testApp) OpenShard(shard uint32, s *store.Shard, g consensus.Group) cons
 }
 
 func (testApp) Deliver(cluster.NodeID, []byte) {}
+func (testApp) Relocate([]topology.Relocation) {}
 func (testApp) LeaderChanged(uint32)           {}
 func (a testApp) Load(shard uint32) uint64 {
 	// Loads wobble by a tenth.

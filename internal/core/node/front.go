@@ -14,8 +14,9 @@ import (
 // half, the back, but the catalog's immutable views and the mail that passes between
 // them. So the two can take their turns at the same time.
 type front struct {
-	links   *link.Links
-	gateway *gateway.Gateway
+	links    *link.Links
+	gateway  *gateway.Gateway
+	balancer *gateway.Balancer
 	// cluster belongs to the back. Only View may be called from here.
 	cluster *cluster.Cluster
 	back    *back
@@ -36,6 +37,7 @@ func (f *front) flush() bool {
 func (f *front) tick() {
 	f.links.Tick()
 	f.gateway.Tick()
+	f.balancer.Tick(f.reportCensus)
 }
 
 func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {

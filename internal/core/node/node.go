@@ -51,6 +51,7 @@ func Open(e env.Env, config Config) (*Node, error) {
 	own := frontEnv{e, rand.NewChaCha8([32]byte(seed)).Uint64}
 	f.cluster, f.links = b.Cluster, link.NewForGateway(own, f)
 	f.gateway = gateway.New(own, f.links, f, config.MemoryBytes)
+	f.balancer = gateway.NewBalancer(f.gateway)
 	f.self.Store(uint64(b.Self()))
 	return n, nil
 }

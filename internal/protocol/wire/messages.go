@@ -22,6 +22,8 @@ type Hello struct {
 	// ClusterVersion is the highest that the client has been told. A node that has yet to
 	// learn of it refuses with "unavailable".
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
+	// Machine names the client's machine. Only a client that sets it gets Reply.Addrs.
+	Machine string `msg:"machine,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -265,6 +267,11 @@ type Reply struct {
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
+
+	// Addrs come unasked, with Seq 0, and are nodes that the client may use. With Redirect, it
+	// should move to the first if that one serves it. The connection stays open either way.
+	Addrs    []string `msg:"addrs,omitempty"`
+	Redirect bool     `msg:"redirect,omitempty"`
 }
 
 // HintMillis is how long a Reply.Hint may be used.

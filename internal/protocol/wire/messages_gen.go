@@ -295,8 +295,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -309,6 +309,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Machine == "" {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -341,6 +345,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "cluster_version"
 			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "machine"
+			o = append(o, 0xa7, 0x6d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
+			o = msgp.AppendString(o, z.Machine)
 		}
 	}
 	return
@@ -422,6 +431,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "machine":
+			z.Machine, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Machine")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,7 +451,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine)
 	return
 }
 
@@ -811,8 +826,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(23)
-	var zb0001Mask uint32 /* 23 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -897,6 +912,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
+	}
+	if z.Addrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800000
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1081,6 +1104,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0005 := range z.Later {
 				o = msgp.AppendBytes(o, z.Later[za0005])
 			}
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "addrs"
+			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0006 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0006])
+			}
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "redirect"
+			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
+			o = msgp.AppendBool(o, z.Redirect)
 		}
 	}
 	return
@@ -1419,6 +1455,31 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "addrs":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Addrs")
+				return
+			}
+			if cap(z.Addrs) >= int(zb0011) {
+				z.Addrs = (z.Addrs)[:zb0011]
+			} else {
+				z.Addrs = make([]string, zb0011)
+			}
+			for za0006 := range z.Addrs {
+				z.Addrs[za0006], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Addrs", za0006)
+					return
+				}
+			}
+		case "redirect":
+			z.Redirect, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Redirect")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1457,6 +1518,11 @@ func (z *Reply) Msgsize() (s int) {
 	for za0005 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0005])
 	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0006 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0006])
+	}
+	s += 9 + msgp.BoolSize
 	return
 }
 

@@ -93,6 +93,7 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 		return err
 	})
 	set.DurationVar(&campaign.JobLength, "job-length", 0, "mean length of a job; lengths are log-normal with a sigma of 0.6")
+	set.DurationVar(&campaign.WarmUp, "warm-up", 0, "time between connecting and starting, in which the cluster spreads the clients over its nodes")
 	set.Int64Var(&campaign.Jobs, "jobs", bench.DefaultJobs, "jobs to load before the start, for each part; more follow as needed")
 	set.IntVar(&campaign.Collectors, "collectors", 8, "clients that take results during the run; with 0 they are checked afterwards")
 	set.BoolVar(&campaign.Separate, "separate", false, "finish and claim in two requests, as --rate does")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import os
 import socket
 from collections.abc import Sequence
@@ -21,6 +22,7 @@ _REDIRECT_TRIES = 4
 # A node gets this long for each step of connecting, doubling with each one that fails to.
 _LEAST_WAIT = 0.5
 _MOST_WAIT = 16.0
+_TRIAL_WAIT = 5.0
 
 Addresses = str | Sequence[str] | None
 Path = str | os.PathLike[str] | None
@@ -91,6 +93,7 @@ class Dialer:
         self._tls = _tls_context(target.ca) if target.ca else None
         self._cluster: int | None = None
         self._last = ""
+        self._preferred: list[str] = []
         self._wait = _LEAST_WAIT
 
     def candidates(self) -> list[str]:
@@ -99,7 +102,23 @@ class Dialer:
         After the first come those that the user gave, since a firewall may hide all the others.
         """
         first, *rest = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
-        return [first, *sorted(rest, key=lambda each: each not in self._target.addresses)]
+        rest.sort(key=lambda each: each not in self._target.addresses)
+        preferred, self._preferred = self._preferred, []
+        return list(dict.fromkeys((*preferred, first, *rest)))
+
+    def learn(self, addresses: Sequence[str]) -> None:
+        """Replace the addresses that nodes have named."""
+        self.addresses = list(dict.fromkeys((*self._target.addresses, *addresses)))
+
+    def prefer(self, address: str) -> None:
+        """Begin the next candidates with address, and then the node in use."""
+        self._preferred = [address, self._last]
+
+    def for_trial(self) -> Dialer:
+        """Return a dialer that another thread may use to try a node of the same cluster."""
+        trial = copy.copy(self)
+        trial.socket, trial._wait = None, _TRIAL_WAIT
+        return trial
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
@@ -166,7 +185,7 @@ class Dialer:
     def _accept(self, welcome: _wire.Message) -> None:
         code, message = welcome.get("code"), welcome.get("message", "")
         if self._cluster in (None, welcome.get("cluster")) and "addrs" in welcome:
-            self.addresses = list(dict.fromkeys((*self._target.addresses, *welcome["addrs"])))
+            self.learn(welcome["addrs"])
         if code in ("unauthorized", "forbidden", "version"):
             raise errors.from_code(code, message)
         if code:

@@ -44,6 +44,8 @@ class Engine:
         self.closing = False
         # The highest that any node has told this client.
         self.cluster_version = 1
+        # What nodes have said of other nodes, for the owner to act on.
+        self.advice: list[Message] = []
         self._close_by = math.inf
         self.trouble = "no node has answered yet"
         self._can_move = False
@@ -137,6 +139,9 @@ class Engine:
             self._send(call)
         self._send_unsent()
 
+    def allow_moves(self) -> None:
+        self._can_move = True
+
     def disconnected(self, trouble: str) -> None:
         self.stream = None
         self.trouble = trouble
@@ -146,6 +151,8 @@ class Engine:
         assert self.stream is not None
         for reply in self.stream.feed(data):
             self._note_cluster(reply)
+            if "addrs" in reply:
+                self.advice.append(reply)
             call = self._slots.get(reply.get("slot", 0))
             if call is None or call.request["seq"] != reply.get("seq"):
                 continue

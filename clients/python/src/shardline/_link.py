@@ -24,6 +24,7 @@ from ._clock import Clock
 from ._dial import Dialer, Target
 from ._engine import Engine
 from ._log import warn
+from ._stream import Stream
 from ._threads import start_thread
 
 _READ_BYTES = 1 << 16
@@ -54,6 +55,17 @@ def _as_link_thread(target: Callable[[], object]) -> None:
         _link_threads.discard(threading.get_ident())
 
 
+def _start_dialing(dial: Callable[[], object]) -> None:
+    threading.Thread(
+        target=_as_link_thread, args=[dial], name="shardline dial", daemon=True
+    ).start()
+
+
+def _machine_name() -> str:
+    """Return the name by which the cluster sends one machine's clients to one node."""
+    return socket.gethostname().encode(errors="replace").decode() or "unnamed"
+
+
 class Link:
     """One client identity and its connection, in one process."""
 
@@ -62,7 +74,7 @@ class Link:
 
     def __init__(self, target: Target) -> None:
         self.pid = os.getpid()
-        self._dialer = Dialer(target)
+        self._dialer = self._trial_dialer = Dialer(target)
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._inbox: deque[Callable[[], object]] = deque()
@@ -117,7 +129,8 @@ class Link:
 
     def disown(self) -> None:
         """In a forked child: close its copies of the sockets, and say nothing on them."""
-        for sock in (self._socket, self._dialer.socket, self._wake_reader, self._wake_writer):
+        dialing = self._dialer.socket, self._trial_dialer.socket
+        for sock in (self._socket, *dialing, self._wake_reader, self._wake_writer):
             if sock is not None:
                 sock.close()
 
@@ -210,12 +223,31 @@ class Link:
             pass
         except OSError as error:
             self._drop(str(error))
+        while self._engine.advice:
+            self._heed(self._engine.advice.pop(0))
+
+    def _heed(self, advice: _wire.Message) -> None:
+        stream = self._engine.stream
+        if stream is None:
+            return
+        if advice.get("redirect"):
+            self._trial_dialer = self._dialer.for_trial()
+            _start_dialing(partial(self._try, advice["addrs"][0], self._hello(), stream))
+        else:
+            self._dialer.learn(advice["addrs"])
+            self._engine.allow_moves()
+
+    def _move(self, address: str, stream: Stream) -> None:
+        if self._engine.stream is stream and not self._engine.closing:
+            self._dialer.prefer(address)
+            self._backoff = 0.0
+            stream.broken = "the node advised another"
 
     def _drop(self, trouble: str) -> None:
         assert self._socket is not None
         assert self._engine.stream is not None
         if self._engine.clock.now - self._engine.stream.opened_at > _LONGEST_BACKOFF:
-            self._backoff = _FIRST_BACKOFF
+            self._backoff = min(self._backoff, _FIRST_BACKOFF)
         self._poll.unregister(self._socket)
         self._socket.close()
         self._socket, self._stalled_write = None, 0
@@ -223,18 +255,20 @@ class Link:
         self._engine.disconnected(trouble)
         self._redial()
 
-    def _redial(self) -> None:
-        jitter = os.urandom(1)[0] / 255
+    def _hello(self) -> _wire.Message:
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
         if self.cluster_version > 1:
             hello["cluster_version"] = self.cluster_version
+        return hello
+
+    def _redial(self) -> None:
+        jitter = os.urandom(1)[0] / 255
+        hello = {**self._hello(), "machine": _machine_name()}
         if self._engine.holdings.claims:
             hello["claims"] = list(self._engine.holdings.claims)
         dial = partial(self._dial, self._backoff * jitter, hello)
         self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
-        threading.Thread(
-            target=_as_link_thread, args=[dial], name="shardline dial", daemon=True
-        ).start()
+        _start_dialing(dial)
 
     def _connected(self, sock: socket.socket, welcome: _wire.Message) -> None:
         if self.ended:
@@ -265,6 +299,12 @@ class Link:
             warn(f"no node has answered for {lasted:.0f} s, still trying: {self._engine.trouble}")
 
     # A thread of its own, since name lookups and handshakes block.
+
+    def _try(self, address: str, hello: _wire.Message, stream: Stream) -> None:
+        """Follow advice only if the node would serve this client, so that no claim is at risk."""
+        with suppress(OSError, errors.ShardlineError):
+            self._trial_dialer.open(address, hello)[0].close()
+            self._post(partial(self._move, address, stream))
 
     def _dial(self, delay: float, hello: _wire.Message) -> None:
         time.sleep(delay)
