@@ -115,13 +115,11 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	s.mu.Lock()
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
-	hello := wire.Hello{Version: wire.Version, Client: s.id, Claims: slices.Collect(maps.Keys(s.claims))}
-	if s.bound {
-		hello.ClusterVersion = s.version
-	}
+	hello := s.hello()
+	hello.Claims = slices.Collect(maps.Keys(s.claims))
 	s.mu.Unlock()
-	if s.config.TLS != nil || s.config.InProcess {
-		hello.Token = s.config.Token
+	if !s.config.FixedAddrs {
+		hello.Machine = machineName()
 	}
 
 	attempt, cancel := context.WithTimeout(ctx, timeout)
@@ -146,6 +144,18 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 		return nil, s.unreachable
 	}
 	return conn, nil
+}
+
+// hello is a greeting that commits the node to nothing.
+func (s *Session) hello() wire.Hello {
+	hello := wire.Hello{Version: wire.Version, Client: s.id}
+	if s.bound {
+		hello.ClusterVersion = s.version
+	}
+	if s.config.TLS != nil || s.config.InProcess {
+		hello.Token = s.config.Token
+	}
+	return hello
 }
 
 // open dials addr and exchanges greetings. A refusal comes with its Welcome.

@@ -40,6 +40,10 @@ func (s *Session) receive(reply *wire.Reply) {
 	if reply.Stamp != 0 {
 		s.stamps.hear(reply.Stamp, now())
 	}
+	if len(reply.Addrs) > 0 {
+		s.heed(reply)
+		return
+	}
 	if reply.Seq == pingSeq {
 		if reply.Code == "" { // otherwise it is the node's reason for hanging up
 			s.slack.observe(s.conn.pingedAt, now())
