@@ -66,7 +66,7 @@ func (c *Config) complete() error {
 func (c *Config) checkpointBytes() (log, unsaved int64) {
 	const largestDefault = 64 << 20
 	unsaved = min(c.MemoryBytes/16, largestDefault)
-	return cmp.Or(c.LogBytes, 3*unsaved), cmp.Or(c.LogBytes, unsaved)
+	return cmp.Or(c.LogBytes, 6*unsaved), cmp.Or(c.LogBytes, unsaved)
 }
 
 // open makes one attempt. damage is what the attempt before it found.

@@ -71,6 +71,12 @@ func (h *Host) logLimit() int64 {
 	return h.config.CheckpointBytes
 }
 
+// unsavedLimit is up to twice as high while tuples are being taken, since those that are unsaved
+// may well go the same way before they need saving.
+func (h *Host) unsavedLimit() int64 {
+	return h.config.UnsavedBytes + min(h.engine.Drained(), h.config.UnsavedBytes)
+}
+
 func (h *Host) tickLimit() int {
 	if h.engine.ShortOfRoom() {
 		return shortOfRoomTicks
@@ -91,7 +97,7 @@ func (h *Host) checkpointDue() bool {
 		return true
 	default:
 		limit, ticks := h.logLimit()/100*int64(100-c.early), h.tickLimit()*(100-c.early)/100
-		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.config.UnsavedBytes ||
+		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.unsavedLimit() ||
 			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= ticks)
 	}
 }

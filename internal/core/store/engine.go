@@ -47,6 +47,7 @@ type Engine struct {
 	cachedBytes      int64
 	unsavedBytes     int64
 	savingBytes      int64
+	drainedBytes     int64
 	dirtyBags        int64
 	admitted         int // bags that came into memory since the last eviction
 	checkpointFailed bool
