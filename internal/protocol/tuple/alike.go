@@ -2,6 +2,7 @@ package tuple
 
 import (
 	"bytes"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -19,8 +20,17 @@ func SkipAlike(first []byte, key int, batch []byte, most int) (count int, rest [
 	for i := range kinds {
 		kinds[i], at = forms[first[at]].kind, SkipFields(first, at, 1)
 	}
-	for rest = batch; count < most && bytes.HasPrefix(rest, prefix); count++ {
-		size := checkValues(rest, len(prefix), kinds)
+	var alike stencil
+	if len(batch) > 2*at && !slices.Contains(kinds, String) { // A string must be checked byte by byte.
+		alike.learn(first[:at], len(prefix))
+	}
+	for rest = batch; count < most; count++ {
+		size := -1
+		if alike.fits(rest) {
+			size = alike.size
+		} else if bytes.HasPrefix(rest, prefix) {
+			size = checkValues(rest, len(prefix), kinds)
+		}
 		if size < 0 || size > limits.TupleBytes {
 			break
 		}

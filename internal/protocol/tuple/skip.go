@@ -1,7 +1,5 @@
 package tuple
 
-import "math"
-
 // This file steps over encoded fields without decoding them. It runs for every tuple that is
 // checked, stored or loaded, and is faster than a MessagePack library because it knows only
 // the forms that a field can have.
@@ -93,63 +91,4 @@ func Cut(batch []byte) (first, rest []byte) {
 		panic("tuple: unchecked data")
 	}
 	return batch[:size:size], batch[size:]
-}
-
-// Layout remembers where the fields of the last tuple began. Its neighbours in a batch mostly
-// have the same layout, and checking that takes a processor far less time than following one
-// size to the next. The zero value is ready for use.
-type Layout struct {
-	header byte // zero if the layout is unknown
-	fields int
-	size   int
-	starts [8]uint8
-	sizes  [8]uint8
-	// misses is how many layouts in a row were of no use.
-	misses int
-}
-
-// fixedSizes gives, by its first byte, the size of each field that has no length, and zero for the rest.
-var fixedSizes = func() (sizes [256]uint8) {
-	for lead, f := range forms {
-		if f.lengthBytes == 0 {
-			sizes[lead] = f.size
-		}
-	}
-	return sizes
-}()
-
-// Size is the function of that name, for the tuples of one batch.
-func (l *Layout) Size(b []byte) int {
-	const tolerableMisses = 8
-	if l.header != 0 && len(b) >= l.size && b[0] == l.header {
-		var differs uint8
-		for i := range l.fields {
-			differs |= fixedSizes[b[l.starts[i%8]]] ^ l.sizes[i%8]
-		}
-		if differs == 0 {
-			l.misses = 0
-			return l.size
-		}
-	}
-	size := Size(b)
-	l.header = 0
-	if l.misses++; l.misses <= tolerableMisses && size > 0 && size < len(b) {
-		l.learn(b[:size])
-	}
-	return size
-}
-
-// learn takes the layout of t if it is small, and its fields' first bytes give their sizes.
-func (l *Layout) learn(t []byte) {
-	arity, at := Header(t)
-	if len(t) > math.MaxUint8 || at != 1 || arity > len(l.starts) {
-		return
-	}
-	for i := range arity {
-		if l.starts[i], l.sizes[i] = uint8(at), fixedSizes[t[at]]; l.sizes[i] == 0 {
-			return
-		}
-		at += int(l.sizes[i])
-	}
-	l.header, l.fields, l.size = t[0], arity, len(t)
 }

@@ -53,8 +53,32 @@ func TestSkipAlikePassesEveryEncoding(t *testing.T) {
 
 func TestSkipAlikeStopsAtANumberTooLargeForAnInt(t *testing.T) {
 	first := mustAppend(t, nil, 1, 1<<40)
-	count, _ := SkipAlike(first, 0, msgp.AppendUint64(slices.Concat(first, []byte{0x92, 1}), 1<<63), 10)
+	count, _ := SkipAlike(first, 0, msgp.AppendUint64(slices.Concat(first, first, []byte{0x92, 1}), 1<<63), 10)
+	require.Equal(t, 2, count)
+	count, _ = SkipAlike(first, 0, slices.Concat(first, msgp.AppendUint64([]byte{0x92, 1}, 1<<63), first), 10)
 	require.Equal(t, 1, count)
+}
+
+// A tuple that differs from its neighbours in any one bit gets the same answers from a stencil as without.
+func TestStencilsMissNoChange(t *testing.T) {
+	for _, field := range everyEncoding() {
+		first := slices.Concat([]byte{0x94, 0xa1, 'r', 5}, field, []byte{0xcc, 200})
+		for bit := 0; bit < 8*len(first) && len(first) <= stencilBytes; bit++ {
+			other := slices.Repeat(first, 8)
+			other[bit/8] ^= 1 << (bit % 8)
+			var like Layout
+			like.Size(slices.Repeat(first, 8))
+			require.Equal(t, Size(other), like.Size(other))
+
+			if count, _ := SkipAlike(first, 1, other, 1); count == 1 {
+				fields, _, err := ReadInput(other, nil)
+				require.NoError(t, err)
+				require.NoError(t, CheckValues(fields))
+				require.Equal(t, first[:4], other[:4])
+				require.Equal(t, AppendSignature(nil, Fields(first, nil)), AppendSignature(nil, fields))
+			}
+		}
+	}
 }
 
 func BenchmarkSkip(b *testing.B) {
