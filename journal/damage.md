@@ -38,11 +38,18 @@ Three nodes took writes, and in each round two were killed and had one bit flipp
 One run passed 49 rounds with all 784,000 tuples. The other stopped one shard in round 12: a bit from an earlier round had lain unread in the third
 node's table, so all three of that shard's stores were damaged. It gave no wrong answer, and `status` named the cause.
 
+## Looking for damage
+
+That stopped shard is why each node now checks its tables' checksums, 20 MiB every 5 s, with at most one pass in 10 minutes. Reading through
+Pebble's iterators was rejected unmeasured: it would skip filters and shadowed blocks, trust cached ones, and evict what searches need.
+The loop starts a step at fixed ticks and learns nothing from it, so a simulation still repeats whatever tables Pebble has made.
+The run with random bits was not repeated.
+
 ## Still weak
 
 - Pebble takes a bad record in its manifest for a torn write. If the tables from before it are still there, it opens that older state and
   deletes the later tables. The replicas are repaired all the same, but that store is not set aside.
 - A salvage copies the whole store for one bad block, and drops its indexes. It was not timed on a large store.
-- Damage is found only when it is read. Nothing reads idle data to look for it.
+- Only the store's tables are checked while idle, and through the page cache. The log and the small files are checked at a start.
 - Damage to the log's very last batch looks like a torn write, and counts as a rollback.
 - A sector that fails every read with `EIO` stops its node and is not taken for damage, since a passing fault on all nodes would then discard sound data.

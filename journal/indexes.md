@@ -152,3 +152,10 @@ and 130 s of `power-all,failovers,freeze --hold 3s`, the two builds ran side by 
 |---|---|---|
 | de0fbb2 | 7.0; 8.6; 7.4; 15.0 | 15; 5; 3; 6 |
 | f3ea6b2 | 5.7; 5.1; 5.8; 6.0 | 4; 2; 6; 3 |
+
+## Which index
+
+A search uses a finished index on some of its fields until its own is ready, and what that wastes still counts towards its own. So an index on
+a field with two values does not keep a better one from being built. A ninth set of fields replaces the idlest index only after it has wasted
+two whole scans while that one went unused. Plain least-recently-used was rejected unmeasured: nine sets in turn would rebuild an index for every search.
+On 10 million results, look-ups by a ninth set that contains an indexed one take 3 ms.

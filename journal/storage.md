@@ -128,6 +128,8 @@ The page cache was not capped. 2 billion results were not stored, for lack of di
   round of eviction had a fixed size. Changed bags now weigh more in `Unsaved`, and rounds grow with arrivals. The longest
   capture is 20 to 60 ms, and the price is 350 B written for each signature in place of 100.
 
+Later work is in [checkpoints.md](checkpoints.md), [many-shards.md](many-shards.md) and [full-disk.md](full-disk.md).
+
 ## Known weak points
 
 - Pebble takes damage at the end of its manifest for a torn write, and opens an older state. That state is still exactly

@@ -11,6 +11,9 @@
 // and results are the same on every replica. Block boundaries, caches and
 // indexes are local, and change only how long an answer takes.
 //
+// Pebble's files are checked for damage in the background (scrub.go), and compacted where
+// much has been deleted (sweep.go). room.go says what the store gives up as its disk fills.
+//
 // A Shard's own methods wait for the disk. To keep the loop free, search through a
 // Reader, and fetch the Needs of changes before making them.
 //
