@@ -5,7 +5,7 @@ import pytest
 
 import shardline
 from shardline import _claims, _operations, _wire
-from shardline._call import ignore
+from shardline._call import Call, ignore
 from shardline._clock import Clock
 from shardline._engine import Engine
 
@@ -328,3 +328,18 @@ def test_a_named_take_that_wins_during_a_close_is_not_reported_as_refused(script
     script.engine.close()
     script.reply(request, tuples=JOB, count=1)
     assert take.parse(take.reply) == ("job", 1)
+
+
+@pytest.mark.parametrize("is_answered_first", [False, True])
+def test_jobs_that_an_abandoned_settle_brings_are_released(script, is_answered_first):
+    settle = {"op": _wire.SETTLE, "space": SPACE, "shard": 3, "groups": []}
+    call = script.submit(Call(settle | _claims.wanted(JOB, 1, {}, None), dict))
+    request = script.sent_one()
+    steps = [
+        lambda: script.engine.abandon(call, ignore),
+        lambda: script.reply(request, tuples=JOB, count=1, claims=[(3, 9)], cluster_version=2),
+    ]
+    for step in reversed(steps) if is_answered_first else steps:
+        step()
+    release = script.sent_one()
+    assert (release["op"], release["claim"]) == (_wire.RELEASE, (3, 9))

@@ -94,3 +94,18 @@ def test_bad_reads_are_refused_before_anything_is_claimed(space, reads, message)
 def test_a_field_is_never_sent_as_a_value(space):
     with pytest.raises(shardline.InvalidField):
         space.try_read("param", field(1))
+
+
+def test_reads_that_aged_while_another_waited_are_made_again(
+    behind_proxy, proxy, space, monkeypatch
+):
+    monkeypatch.setattr(_reads, "_FRESH_SECONDS", 0)
+    space.out_many([("job", 1), ("version", 1)])
+    loop = behind_proxy.jobs("job", int, reads=[("version", int), ("late",)])
+    with ThreadPoolExecutor() as threads:
+        job = threads.submit(next, loop)
+        while msgpack.unpackb(proxy.await_request(_wire.RD)["pattern"]) != ["late"]:
+            pass
+        space.update(shardline.add(("version", int), 1, 1))
+        space.out("late")
+        assert job.result().reads == (("version", 2), ("late",))

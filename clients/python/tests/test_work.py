@@ -18,7 +18,8 @@ from contextlib import suppress
 import pytest
 
 import shardline
-from shardline import _health, _judge, field
+from shardline import _health, _judge, _wire, field
+from shardline._link import Link
 from support import eventually, is_running
 
 
@@ -294,7 +295,7 @@ def test_it_works_inside_an_event_loop_as_in_a_notebook(space):
 def test_an_idle_loop_outlasts_the_emptying_of_its_space(behind_proxy, proxy, space):
     with ThreadPoolExecutor() as threads:
         working = threads.submit(behind_proxy.work, double, "job", int, limit=1)
-        proxy.await_request(shardline._wire.CLAIM)
+        proxy.await_request(_wire.CLAIM)
         space.empty_space(space.name)
         space.out("job", 4)
         working.result()
@@ -435,3 +436,46 @@ def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
     assert slots.note_failure(1, 0.1, 10)[0] is _health.Verdict.STOP
     slots.note_success(1, 0.1, 11)
     assert slots.note_failure(1, 0.1, 12) is None
+
+
+@pytest.mark.parametrize("code", ["overloaded", "disk_full"])
+def test_a_cluster_with_no_room_is_waited_out(space, monkeypatch, code):
+    def refuse_the_first_of_each(link, call):
+        op = call.request["op"]
+        if op in refused or op not in (_wire.CLAIM, _wire.FINISH, _wire.SETTLE):
+            submit(link, call)
+        else:
+            refused.add(op)
+            call.error = shardline.errors.from_code(code, "no room")
+            call.notify()
+
+    load(space, 300)
+    refused, submit = set(), Link.submit
+    monkeypatch.setattr(Link, "submit", refuse_the_first_of_each)
+    space.work(double, "job", int, until_done=True)
+    assert len(refused) == 3
+    assert results(space) == list(range(0, 600, 2))
+
+
+def test_a_loop_that_ends_with_an_error_holds_nothing_for_ever(space, monkeypatch):
+    def forbid_finishes(link, call):
+        if call.request["op"] == _wire.FINISH:
+            call.error = shardline.Forbidden("not allowed")
+            call.notify()
+        else:
+            submit(link, call)
+
+    space.out("job", 1)
+    submit = Link.submit
+    monkeypatch.setattr(Link, "submit", forbid_finishes)
+    with pytest.raises(shardline.Forbidden):
+        space.work(double, "job", int, lease=1)
+    assert space.claim("job", int, timeout=30).tuple == ("job", 1)
+
+
+def test_a_job_that_hangs_past_its_maximum_age_frees_its_process(space, monkeypatch):
+    monkeypatch.setattr("shardline._work.run._PAST_MAX_AGE_SECONDS", 0)
+    load(space, 2)
+    options = {"max_age": 1, "tries": 1, "until_done": True}
+    space.work(lambda job: double(job) if job.tuple[1] else time.sleep(600), "job", int, **options)
+    assert results(space) == [2]

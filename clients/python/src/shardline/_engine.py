@@ -309,7 +309,7 @@ class Engine:
             self.holdings.put_back(call, outcome)
             return
         else:
-            if self.closing and call.request["op"] in _wire.CLAIM_ENDINGS:
+            if (self.closing or call.orphaned) and call.request["op"] in _wire.CLAIM_ENDINGS:
                 for claim in outcome.get("claims", ()):
                     self.holdings.release(claim, outcome["space"])
             elif call.spare is not None and "claims" in outcome:

@@ -109,7 +109,9 @@ class Holdings:
             if remaining == 0:
                 take.settle()
 
-        if request["op"] not in _wire.TAKES or "name" in request or "tuples" not in reply:
+        # A spare job has a timer of its own.
+        has_won = request["op"] in _wire.TAKES or (bool(claims) and take.spare is None)
+        if not has_won or "name" in request or "tuples" not in reply:
             take.settle()
         elif claims:
             for claim in claims:

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from typing import Literal, cast
+from typing import Literal
 
 import msgpack
 
@@ -16,8 +16,8 @@ from ._fields import Tuple, as_fields, decode_all, encode_pattern
 from ._operations import Fields
 from .errors import Invalid, TooLarge
 
-# A loop starts no job whose reads are older than this.
-FRESH_SECONDS = 2.0
+# Older reads are made again, so that a job starts before they are 2 s old.
+_FRESH_SECONDS = 1.5
 _JOB_FIELD = 6
 
 Answer = Tuple | None | Literal[False]
@@ -68,18 +68,24 @@ class Reads:
         self, space: str, job: Tuple, answers: Sequence[Answer], read_at: float
     ) -> Steps[tuple[tuple[Tuple, ...], float]]:
         """Return a fresh match for every read, waiting as `read` does, and when they were read."""
-        if self.all_matched(answers) and _is_fresh(read_at):
-            return cast("tuple[Tuple, ...]", answers), read_at
         if not _is_fresh(read_at):
             answers, read_at = (), time.monotonic()
+        found = yield from self._read_missing(space, job, answers)
+        if _is_fresh(read_at):
+            return found, read_at
+        # The others aged while one waited. They are read again only once, or a slow link would
+        # never let the job start.
+        if len(found) > 1:
+            found = yield from self._read_missing(space, job, ())
+        return found, time.monotonic()
+
+    def _read_missing(
+        self, space: str, job: Tuple, answers: Sequence[Answer]
+    ) -> Steps[tuple[Tuple, ...]]:
         found: list[Tuple] = []
         for pattern, answer in self._with_patterns(job, answers):
             found.append(answer or (yield _operations.match(space, _wire.RD, pattern)))
-        if len(found) == 1:
-            read_at = time.monotonic()
-        if not _is_fresh(read_at):  # the others aged while one waited
-            return (yield from self.await_matches(space, job, (), read_at))
-        return tuple(found), read_at
+        return tuple(found)
 
     def _with_patterns(self, job: Tuple, answers: Sequence[Answer]) -> list[tuple[Fields, Answer]]:
         return [
@@ -101,7 +107,7 @@ def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:
 
 
 def _is_fresh(read_at: float) -> bool:
-    return time.monotonic() - read_at < FRESH_SECONDS
+    return time.monotonic() - read_at < _FRESH_SECONDS
 
 
 def _encode(template: Tuple, job_fields: int) -> bytes:

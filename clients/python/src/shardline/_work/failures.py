@@ -81,7 +81,7 @@ class Failures:
 
     async def _weigh(self, job: Held, reason: str, doubt: Doubt) -> None:
         finisher = self._finisher
-        steps = self._judge.weigh(doubt, lambda: finisher.held + finisher.asked)
+        steps = self._judge.weigh(doubt, lambda: len(finisher.held) + finisher.asked)
         verdict, pause = await self._tasks.drive(steps)
         if verdict is Verdict.CHARGE:
             self.resting -= 1

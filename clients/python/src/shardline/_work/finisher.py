@@ -34,7 +34,7 @@ class Finisher:
     ) -> None:
         self._link, self._options, self._depth = link, options, depth
         self._tasks, self._listener = tasks, listener
-        self.held = 0  # claims in every state
+        self.held: set[Held] = set()  # claims in every state
         self.asked = 0  # jobs that unanswered finishes may bring
         self.returning = 0  # requests that hand back unstarted jobs
         self.unstored_bytes = 0
@@ -56,13 +56,17 @@ class Finisher:
     def hold(self, claims: list[Claimed]) -> list[Held]:
         """Take charge of claims. Each must be finished, ended, handed back or forgotten."""
         jobs = list(map(Held, claims))
-        self.held += len(jobs)
+        self.held.update(jobs)
         self._source = jobs[0].place
         return jobs
 
     def forget(self, job: Held) -> None:
-        self.held -= 1
-        job.is_ended = True
+        self.held.remove(job)
+
+    def abandon_all(self) -> None:
+        """Let the claims that could not be ended run out, though the connection stays open."""
+        for job in self.held:
+            self._link.note_dropped(job.claimed.claim, job.claimed.lease, repr(job.claimed.fields))
 
     async def end(self, job: Held, op: int, **keys: object) -> None:
         with suppress(*LOST):

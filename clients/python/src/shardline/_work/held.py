@@ -31,7 +31,6 @@ class Held:
     child: Child | None = None
     # Its results are stored or refused.
     is_settled = False
-    is_ended = False
 
     def __init__(self, claimed: Claimed) -> None:
         self.claimed = claimed

@@ -22,6 +22,7 @@ from .child import WorkJob
 from .supervisor import Event, Finish, Settings, Supervisor
 
 _MOST_PROCESSES = 1024
+_PAST_MAX_AGE_SECONDS = 5.0
 
 
 def check_settings(
@@ -46,6 +47,8 @@ def check_settings(
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
     if limit == 0:
         raise Invalid("time_limit must be above 0")
+    if "max_age_ms" in options.terms:  # past it, the job's results could not be stored
+        limit = min(limit, options.terms["max_age_ms"] / 1000 + _PAST_MAX_AGE_SECONDS)
     if ahead is not None:
         most_ahead: float = ahead and _operations.positive("ahead", ahead, sys.maxsize)
     else:

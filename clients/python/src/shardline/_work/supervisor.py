@@ -24,7 +24,15 @@ from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
 from ..aio import Space
-from ..errors import NoSpace, OutcomeUnknown, ShardlineError, Timeout, WorkerFailing
+from ..errors import (
+    DiskFull,
+    NoSpace,
+    OutcomeUnknown,
+    Overloaded,
+    ShardlineError,
+    Timeout,
+    WorkerFailing,
+)
 from . import endings, pool, reports
 from .child import Task, WorkJob
 from .depth import Depth
@@ -123,7 +131,7 @@ class Supervisor:
             await self._wind_down()
         if tasks.error is not None:
             raise tasks.error
-        if unconfirmed := self._finisher.held:
+        if unconfirmed := len(self._finisher.held):
             raise OutcomeUnknown(f"the end of {unconfirmed} jobs was not confirmed in time")
 
     def stop(self, error: BaseException) -> None:
@@ -136,6 +144,7 @@ class Supervisor:
         await self._pool.close(lambda child: child.serial in self._active)
         self._finisher.send_if_due(0, 0)
         await self._tasks.join(_WIND_DOWN_SECONDS)
+        self._finisher.abandon_all()
         self._queue.close()
 
     async def _watch(self) -> None:
@@ -179,7 +188,7 @@ class Supervisor:
 
     def _advance(self) -> None:
         finisher = self._finisher
-        if self._suspect is not None and self._suspect.is_ended:
+        if self._suspect not in finisher.held:
             self._suspect = None
         if self._is_halted and self._suspect is None:
             self._take_back()
@@ -264,6 +273,8 @@ class Supervisor:
                 await tasks.sleep(_POLL_SECONDS)
         except Timeout:
             pass
+        except (DiskFull, Overloaded):
+            await tasks.sleep(_STAND_ASIDE_SECONDS)
         finally:
             self._awaited = 0
 
@@ -290,7 +301,7 @@ class Supervisor:
                 self._preparing += 1
                 patience = self._depth.patience if is_ahead else None
                 self._tasks.spawn(self._prepare(job, read_at, patience))
-        self._offer(ready, read_at)
+        self._offer(ready, read_at + self._starts_within)
 
     async def _prepare(self, job: Held, read_at: float, timeout: float | None) -> None:
         """Wait for a job's reads, and queue it."""
@@ -300,11 +311,13 @@ class Supervisor:
             found, read_at = await self._tasks.unless_stopping(steps, timeout)
         except ShardlineError as error:
             self._finisher.hand_back([job])
-            if not isinstance(error, (Timeout, NoSpace)):
+            if not isinstance(error, (Timeout, NoSpace, Overloaded)):
                 raise
         else:
             job.claimed = claimed._replace(reads=found)
-            self._offer([job], read_at)
+            self._offer(
+                [job], min(read_at + _LATEST_START_SECONDS, time.monotonic() + self._starts_within)
+            )
         finally:
             self._preparing -= 1
 
@@ -329,13 +342,13 @@ class Supervisor:
             return True
         return False
 
-    def _offer(self, jobs: list[Held], read_at: float) -> None:
+    def _offer(self, jobs: list[Held], expires_at: float) -> None:
         """Queue jobs for the children, or hand them back if they may not start."""
         may_start = not self._is_halted or (jobs == [self._suspect] and not self._tasks.is_stopping)
         if not jobs or not may_start:
             self._finisher.hand_back(jobs)
             return
-        pack, now, expires_at = _wire.packer.pack, time.monotonic(), read_at + self._starts_within
+        pack, now = _wire.packer.pack, time.monotonic()
         encoded = [
             pack((job.claimed.fields, job.claimed.reads, job.claimed.failures, expires_at))
             for job in jobs
