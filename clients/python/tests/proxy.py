@@ -21,6 +21,8 @@ class Proxy:
         self.requests = queue.Queue()
         # Called with each reply. It may block, and returns whether to deliver it.
         self.on_reply = lambda reply: True
+        # Keys to leave out of a welcome. With "addrs", the client would go round the proxy.
+        self.hidden = {"addrs"}
         self.may_connect = lambda: True
         threading.Thread(target=self._accept, daemon=True).start()
 
@@ -73,7 +75,8 @@ class Proxy:
 
     def _pass_reply(self, reply):
         if "version" in reply:
-            reply.pop("addrs", None)  # or the client would go round the proxy
+            for key in self.hidden:
+                reply.pop(key, None)
             return True
         return self.on_reply(reply)
 

@@ -1,5 +1,6 @@
 import asyncio
 import gc
+import json
 import socket
 import threading
 import time
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import shardline
+from proxy import Proxy
 from shardline import _wire
 from shardline._dial import Dialer, find_target
 from support import eventually
@@ -19,11 +21,11 @@ def test_arguments_come_before_the_environment_and_that_before_the_file(monkeypa
     monkeypatch.delenv("SHARDLINE_ADDR", raising=False)
     monkeypatch.delenv("SHARDLINE_TOKEN", raising=False)
     monkeypatch.setenv("SHARDLINE_CREDENTIALS", str(file))
-    assert find_target(None, None, None) == (("file:1",), "file", "")
+    assert find_target(None, None, None) == (("file:1",), "file", "", str(file))
     monkeypatch.setenv("SHARDLINE_ADDR", "a:1, [::1]:2")
     monkeypatch.setenv("SHARDLINE_TOKEN", "env")
-    assert find_target(None, None, None) == (("a:1", "[::1]:2"), "env", "")
-    assert find_target(["b:1"], "given", None) == (("b:1",), "given", "")
+    assert find_target(None, None, None) == (("a:1", "[::1]:2"), "env", "", "")
+    assert find_target(["b:1"], "given", None) == (("b:1",), "given", "", "")
 
 
 def test_bad_settings_are_refused_before_connecting(tmp_path):
@@ -134,3 +136,17 @@ def test_the_space_comes_from_the_environment(shardline_cluster, space, monkeypa
     assert asyncio.run(name_under_asyncio()) == space.name
     with shardline.connect(shardline_cluster.nodes, space="default") as opened:
         assert opened.name == "default"
+
+
+def test_a_client_follows_its_connection_file_to_other_hosts(space, proxy, tmp_path, monkeypatch):
+    monkeypatch.delenv("SHARDLINE_ADDR", raising=False)
+    file = tmp_path / "connection.json"
+    with Proxy(space._client.target.addresses[0]) as first_host:
+        file.write_text(json.dumps({"addrs": [first_host.address]}))
+        own = shardline.connect(credentials=file, space=space.name)
+    with own:
+        file.write_text('{"addrs": [')
+        with pytest.raises((shardline.Timeout, shardline.Unavailable)):
+            own.count("job", int, timeout=0.3)
+        file.write_text(json.dumps({"addrs": [proxy.address]}))
+        assert own.count("job", int, timeout=30) == (0, 0, 0)

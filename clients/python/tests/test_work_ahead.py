@@ -91,6 +91,15 @@ def test_working_ahead_can_be_off(behind_proxy, proxy, space, options):
     assert settles(proxy) == []
 
 
+def test_a_cluster_of_version_1_gets_only_the_requests_that_it_knows(proxy, space):
+    proxy.hidden.add("cluster_version")
+    load(space, 100)
+    with shardline.connect(proxy.address, space=space.name) as own:
+        own.work(note, *JOB, processes=3, until_done=True)
+    assert results(space) == list(range(100))
+    assert settles(proxy) == []
+
+
 def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
     load(space, 500)
     behind_proxy.work(note, *JOB, until_done=True, ahead=3)

@@ -34,6 +34,7 @@ class Target(NamedTuple):
     addresses: tuple[str, ...]
     token: str
     ca: str  # PEM; empty for no TLS
+    address_file: str = ""  # the connection file, if the addresses came from it
 
 
 def find_target(addresses: Addresses, token: str | None, credentials: Path) -> Target:
@@ -45,7 +46,9 @@ def find_target(addresses: Addresses, token: str | None, credentials: Path) -> T
     cleaned = tuple(map(str, listed))
     for address in cleaned or ("",):
         _split(address)
-    return Target(cleaned, token or os.environ.get("SHARDLINE_TOKEN") or saved.token, saved.ca)
+    token = token or os.environ.get("SHARDLINE_TOKEN") or saved.token
+    address_file = os.path.abspath(path) if path and given is saved.addresses else ""
+    return Target(cleaned, token, saved.ca, address_file)
 
 
 def find_space(name: str | None) -> str:
@@ -109,6 +112,17 @@ class Dialer:
     def learn(self, addresses: Sequence[str]) -> None:
         """Replace the addresses that nodes have named."""
         self.addresses = list(dict.fromkeys((*self._target.addresses, *addresses)))
+
+    def read_addresses_again(self) -> None:
+        """Follow a cluster that has come back on other hosts and rewritten its connection file."""
+        if not self._target.address_file:
+            return
+        with contextlib.suppress(errors.Invalid):  # it may be half written
+            listed = tuple(map(str, _read_connection_file(self._target.address_file).addresses))
+            for address in listed:
+                _split(address)
+            self._target = self._target._replace(addresses=listed)
+            self.learn(self.addresses)
 
     def prefer(self, address: str) -> None:
         """Begin the next candidates with address, and then the node in use."""

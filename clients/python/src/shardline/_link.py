@@ -320,6 +320,7 @@ class Link:
             else:
                 self._post(partial(self._connected, *connection))
                 return
+        self._dialer.read_addresses_again()
         self._post(partial(self._not_connected, _refusal(failures)))
 
 
