@@ -15,7 +15,7 @@ import (
 // A loop that works ahead has a pipeline: a stock of unstarted jobs on the way in, and
 // settlements on the way out. One request carries a settlement and asks for more stock.
 // Every event takes the lock, changes the state and calls advance, which alone decides what
-// to send. The pipeline has no goroutine of its own; each request in flight has one.
+// to send. The pipeline has no goroutine of its own: the slots, the connection's reader and one timer drive it.
 //
 // Only one request at a time asks for jobs, and none while jobs are on their way back, so
 // that a lone worker still runs its jobs in the order of the bag.
@@ -67,6 +67,8 @@ type pipeline struct {
 	unsettled []*settlement
 	open      *settlement
 	backlog   int
+	// unflushed is set while the connection has requests that it has not been told to send.
+	unflushed bool
 
 	// hasRoom is set while the pipeline takes room in the crew, so that a suspect waits for it to empty.
 	hasRoom bool
@@ -95,8 +97,25 @@ func (p *pipeline) update(event func(now time.Duration)) {
 	now := clock()
 	event(now)
 	p.advance(now)
+	p.flushLater()
 	if p.waiting > 0 {
 		p.changed.Broadcast()
+	}
+}
+
+func (p *pipeline) flushLater() {
+	if p.unflushed {
+		p.unflushed = false
+		p.loop.client.session.Flush(false)
+	}
+}
+
+// unlockAndFlush writes requests on a slot's own goroutine, which saves a hand-off.
+func (p *pipeline) unlockAndFlush() {
+	unflushed := p.unflushed
+	p.unflushed = false
+	if p.mu.Unlock(); unflushed {
+		p.loop.client.session.Flush(true)
 	}
 }
 
@@ -125,7 +144,7 @@ func (p *pipeline) finish(claim *Claim, effects encodedEffects, took time.Durati
 // next returns an unstarted job. It waits for one that was asked for, and otherwise returns nil.
 func (p *pipeline) next() *Claim {
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	defer p.unlockAndFlush()
 	for {
 		now := clock()
 		p.returnUnfit(now)
@@ -140,6 +159,7 @@ func (p *pipeline) next() *Claim {
 		p.advance(now)
 		expecting := (full || p.asked > 0) && p.loop.claiming.Err() == nil
 		if expecting {
+			p.flushLater()
 			p.changed.Wait()
 		}
 		if p.waiting--; !expecting {

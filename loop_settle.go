@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -29,7 +28,9 @@ type settlement struct {
 	shard   uint32
 	endings []ending
 	asked   int
-	opened  time.Duration
+	// terms are those of the jobs that it asks for.
+	terms          *claimTerms
+	opened, sentAt time.Duration
 	// urgent is set if it must be sent at once, and returns if it hands jobs back.
 	urgent, returns bool
 	// backlog is its share of the pipeline's.
@@ -121,45 +122,64 @@ func (p *pipeline) send() {
 	request.Space, request.Shard, request.Groups, request.Tuples, request.Updates = s.space, s.shard, s.groups, s.tuples, s.updates
 	p.open = nil
 	p.asked += s.asked
-	sentAt, queued := clock(), terms.session.Queue(p.loop.ending, &request)
-	p.loop.background.Go(func() { p.settle(s, terms, queued, sentAt) })
+	s.terms, s.sentAt, p.unflushed = terms, clock(), true
+	p.loop.background.Add(1)
+	terms.session.Queue(p.loop.ending, &request, func(reply wire.Reply, err error) { p.settle(s, &reply, err) })
 }
 
-// settle sees a settlement through, from its reply to the last report of its jobs.
-func (p *pipeline) settle(s *settlement, terms *claimTerms, queued session.Queued, sentAt time.Duration) {
+// settle takes in a settlement's reply. It runs on the connection's reader, so it leaves
+// whatever may block to another goroutine.
+func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
 	l := p.loop
-	reply, err := queued.Await(l.ending)
 	var claims []Claim
 	if len(reply.Claims) > 0 {
 		var malformed error
-		claims, malformed = terms.decode(&reply)
+		claims, malformed = s.terms.decode(reply)
 		l.stopOn(malformed)
 		l.hold(int64(len(claims)))
 	}
-	refused := err != nil || len(reply.Refusals) > 0
+	refusals, refused := reply.Refusals, err != nil || len(reply.Refusals) > 0
 	p.update(func(now time.Duration) {
 		p.restock(s, claims, reply.Hint, now)
 		if refused {
 			p.halt(now) // what befell these claims has probably befallen the stock
 			return
 		}
-		p.gauge.Reply(now-sentAt, now)
+		p.gauge.Reply(now-s.sentAt, now)
 		p.forget(s)
 	})
-	var errs []error
-	if refused {
-		errs = p.endRefused(s, reply.Refusals, err)
-		p.update(func(time.Duration) { p.forget(s) })
+	switch {
+	case refused:
+		go func() {
+			errs := p.endRefused(s, refusals, err)
+			p.update(func(time.Duration) { p.forget(s) })
+			p.conclude(s, errs)
+		}()
+	case l.observe != nil:
+		go p.conclude(s, nil)
+	default:
+		p.conclude(s, nil)
 	}
+}
+
+// conclude accounts for each ending of a settlement. They all succeeded if errs is nil.
+func (p *pipeline) conclude(s *settlement, errs []error) {
+	l := p.loop
+	defer l.background.Done()
 	for i, e := range s.endings {
 		var err error
-		if refused {
+		if errs != nil {
 			err = errs[i]
 		}
 		l.stopOn(l.concludeInBackground(e, err))
 	}
-	p.update(func(time.Duration) { p.backlog -= s.backlog })
-	s.recycle()
+	p.mu.Lock()
+	wasFull := p.backlog >= backlogBytes
+	p.backlog -= s.backlog
+	p.mu.Unlock()
+	if s.recycle(); wasFull {
+		p.update(func(time.Duration) {})
+	}
 }
 
 // restock takes in the jobs that s was granted.

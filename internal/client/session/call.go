@@ -21,6 +21,8 @@ type call struct {
 	err     error
 	// done gets one value when a call that has a caller ends.
 	done chan struct{}
+	// onEnd, if set, runs after that, without the lock.
+	onEnd func()
 	// busy is set until the call ends, and sent once a node may have seen it.
 	busy, sent bool
 	// orphan is set when nobody waits for the reply.
@@ -48,38 +50,44 @@ func (s *Session) Do(ctx context.Context, request *wire.Request) (*wire.Reply, e
 // result if the write won, "timeout" or "unavailable" if it is sure to change
 // nothing, and "outcome unknown" otherwise. These errors also match ctx's.
 func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, error) {
-	c, err := s.begin(ctx, request, (*Session).unlockAndFlush)
+	c, err := s.begin(ctx, request)
 	if err != nil {
 		return wire.Reply{}, err
 	}
+	s.unlockAndFlush()
 	return s.await(ctx, c)
 }
 
-// Queued is a request that has its place in the order of sending.
-type Queued struct {
-	session *Session
-	call    *call
-	err     error
-}
-
-// Queue is the first half of Call, and never blocks. The request's memory must not change
-// until [Queued.Await] has returned.
-func (s *Session) Queue(ctx context.Context, request *wire.Request) Queued {
-	c, err := s.begin(ctx, request, func(s *Session) { s.mu.Unlock() })
-	return Queued{s, c, err}
-}
-
-// Await is the second half of Call. It must be called once.
-func (q Queued) Await(ctx context.Context) (wire.Reply, error) {
-	if q.err != nil {
-		return wire.Reply{}, q.err
+// Queue is Call without a goroutine that waits. It never blocks, and the request leaves with the
+// next Flush. The request's memory must not change until then is called, which happens once.
+// That is usually on the goroutine that reads replies, so then must not block either.
+func (s *Session) Queue(ctx context.Context, request *wire.Request, then func(wire.Reply, error)) {
+	c, err := s.begin(ctx, request)
+	if err != nil {
+		go then(wire.Reply{}, err)
+		return
 	}
-	q.session.mu.Lock()
-	q.session.unlockAndFlush()
-	return q.session.await(ctx, q.call)
+	defer s.mu.Unlock()
+	collect := func() { then(s.await(ctx, c)) }
+	stop := context.AfterFunc(ctx, collect)
+	c.onEnd = func() {
+		if stop() {
+			collect()
+		}
+	}
 }
 
-func (s *Session) begin(ctx context.Context, request *wire.Request, unlock func(*Session)) (*call, error) {
+// Flush sends the queued requests. Unless mayBlock, it leaves that to another goroutine.
+func (s *Session) Flush(mayBlock bool) {
+	if s.mu.Lock(); mayBlock {
+		s.unlockAndFlush()
+	} else {
+		s.unlockAndFlushLater()
+	}
+}
+
+// begin queues a request. Unless it returns an error, the caller then has the lock.
+func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, TimedOut(err)
 	}
@@ -91,9 +99,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request, unlock func(
 		s.mu.Unlock()
 		return nil, err
 	}
-	c := s.start(request, false)
-	unlock(s)
-	return c, nil
+	return s.start(request, false), nil
 }
 
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
@@ -184,6 +190,14 @@ func (s *Session) end(c *call, err error) {
 	} else {
 		c.done <- struct{}{}
 	}
+	switch {
+	case c.onEnd == nil:
+	case s.receiving:
+		s.afterReply = c.onEnd
+	default:
+		go c.onEnd()
+	}
+	c.onEnd = nil
 	s.outstanding--
 	s.signalIfSettled()
 }

@@ -29,9 +29,14 @@ func (s *Session) readReplies(conn *connection) error {
 		}
 		s.mu.Lock()
 		if s.conn == conn {
+			s.receiving = true
 			s.receive(&reply)
 		}
-		s.unlockAndFlushLater()
+		next := s.afterReply
+		s.receiving, s.afterReply = false, nil
+		if s.unlockAndFlushLater(); next != nil {
+			next()
+		}
 	}
 }
 

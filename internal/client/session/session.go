@@ -61,6 +61,9 @@ type Session struct {
 	slack       slack
 	moves       moves
 	outage      outage
+	// receiving is set while the reader takes in a reply, and afterReply is what it must run next.
+	receiving  bool
+	afterReply func()
 	// unreachable is why the last try to connect failed.
 	unreachable error
 	// err is set once the session accepts no more requests.
