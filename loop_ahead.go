@@ -198,6 +198,11 @@ func (p *pipeline) advance(now time.Duration) {
 	p.returnUnfit(now)
 	target := p.gauge.Depth()
 	batch, wanted := max((target+1)/2, 1), p.wanted(target, now)
+	if s := p.open; s != nil && wanted >= fullBatch && len(s.endings) >= fullBatch/2 {
+		// A large batch takes long to store, and the next jobs need not wait for that.
+		p.ask(wanted)
+		p.open, wanted = s, 0
+	}
 	if s := p.open; s != nil && now >= p.sendTime(batch) {
 		if wanted > 0 && s.space == p.terms.space && s.shard == p.shard {
 			s.asked, wanted = wanted, 0
@@ -205,8 +210,7 @@ func (p *pipeline) advance(now time.Duration) {
 		p.send()
 	}
 	if p.open == nil && p.waiting == 0 && wanted >= min(batch, limits.BatchClaims) && p.takeRoom() {
-		p.begin(p.terms.space, p.shard).asked = wanted
-		p.send()
+		p.ask(wanted)
 	}
 	if p.hasRoom && len(p.stock)+len(p.unsettled) == 0 {
 		p.hasRoom = false
@@ -218,10 +222,16 @@ func (p *pipeline) advance(now time.Duration) {
 	}
 }
 
+// ask sends a request for jobs that ends no claims.
+func (p *pipeline) ask(jobs int) {
+	p.begin(p.terms.space, p.shard).asked = jobs
+	p.send()
+}
+
 // sendTime returns when the open settlement should be sent, if batch finishes are enough for one.
 func (p *pipeline) sendTime(batch int) time.Duration {
 	switch s := p.open; {
-	case s.urgent || len(s.endings) >= max(batch, fullBatch):
+	case s.urgent || len(s.endings) >= min(max(batch, fullBatch), 2*fullBatch):
 		return 0
 	case p.asked > 0:
 		return s.opened + linger + askLinger
