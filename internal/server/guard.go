@@ -26,7 +26,7 @@ func (w *web) guard(next http.Handler) http.Handler {
 		out.Header().Set("X-Content-Type-Options", "nosniff")
 		out.Header().Set("X-Frame-Options", "DENY")
 		refusal, _ := r.Context().Value(refusalKey{}).(*errcode.Error)
-		if refusal != nil && slices.Contains(despite[refusal.Code], r.URL.Path) {
+		if refusal != nil && (slices.Contains(despite[refusal.Code], r.URL.Path) || refusal.Code == errcode.Overloaded && w.isOperator(r)) {
 			out.Header().Set("Connection", "close")
 			refusal = nil
 		}
@@ -40,6 +40,14 @@ func (w *web) guard(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(out, r)
 	})
+}
+
+func (w *web) isOperator(r *http.Request) bool {
+	if !w.credentials.required() {
+		return false
+	}
+	grant, err := w.authenticate(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	return err == nil && grant.Operator()
 }
 
 // crossSite is stricter than http.CrossOriginProtection, which lets every GET through.

@@ -62,6 +62,11 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
 		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")
 	each(func(m surveyed) bool { return m.condition != nil && m.Stuck }, "Disk stalling or failing: %s. Check it, or drain the node.")
+	for _, m := range members {
+		if m.condition != nil && m.Sickness != "" {
+			say("Slow: %s; %s. It leads nothing and sends its clients away until it has been well for a while.", m.Addr, m.Sickness)
+		}
+	}
 	each(func(m surveyed) bool { return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 },
 		"Drained: %s. Run `shardline node remove ADDR` to finish.")
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Stranger != "" }); i >= 0 {

@@ -159,6 +159,8 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		c.host.Receive(from, body)
 	case kindHeartbeat:
 		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
+	case kindTiming:
+		decode(c, body, func(m *timing) { c.onTiming(c.peers.byID[from], m) })
 	case kindReport:
 		decode(c, body, func(m *report) { c.onReport(from, m) })
 	case kindPull:

@@ -38,6 +38,7 @@ const (
 	kindBackupOrder                 // backupOrder
 	kindBackupReply                 // backupReply
 	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
+	kindTiming                      // timing
 )
 
 // envelope starts every message, so that none is taken for another cluster's or
@@ -219,6 +220,8 @@ type condition struct {
 	LedGroups []ledGroup
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
+	// Sickness is why the node is slow, if it is.
+	Sickness string
 	// Supports is as in hello.
 	Supports uint32
 }

@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "ID"
-	o = append(o, 0x89, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -251,6 +251,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranger"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Stranger)
+	// string "Sickness"
+	o = append(o, 0xa8, 0x53, 0x69, 0x63, 0x6b, 0x6e, 0x65, 0x73, 0x73)
+	o = msgp.AppendString(o, z.Sickness)
 	// string "Supports"
 	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendUint32(o, z.Supports)
@@ -336,6 +339,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranger")
 				return
 			}
+		case "Sickness":
+			z.Sickness, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sickness")
+				return
+			}
 		case "Supports":
 			z.Supports, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -360,7 +369,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 9 + msgp.Uint32Size
+	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size
 	return
 }
 

@@ -42,6 +42,8 @@ type peers struct {
 	// heardStamp is set once a member has sent a stamp.
 	heardStamp bool
 
+	health health
+
 	stranger   string
 	strangerAt time.Duration
 }
@@ -65,6 +67,7 @@ type peer struct {
 	// gap is its interval. slowest is the longest of either side since the last echo.
 	echoed, gap, slowest time.Duration
 	resigning, diskFull  bool
+	health               peerHealth
 }
 
 func (c *Cluster) peer(id NodeID) *peer {
@@ -157,7 +160,7 @@ func (c *Cluster) PeerClosed(addr string) {
 }
 
 func (c *Cluster) setDown(p *peer, down bool) {
-	p.down, c.stirredAt = down, c.awake
+	p.down, p.health, c.stirredAt = down, peerHealth{}, c.awake
 	c.host.SetReachable(p.id, !down)
 	c.countFullDisks()
 	if down {
@@ -213,6 +216,10 @@ func (c *Cluster) tickPeers() {
 			c.sendHeartbeat(p, false)
 		}
 	}
+	if beat {
+		c.timePeers()
+	}
+	c.tickHealth()
 }
 
 func (c *Cluster) sendHeartbeat(p *peer, reply bool) {

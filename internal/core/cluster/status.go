@@ -67,7 +67,7 @@ func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
 		Damaged:   len(c.host.Damaged()),
-		LedGroups: c.ledGroups(true), Supports: c.supports(),
+		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
 	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {
 		m.Stranger = c.peers.stranger
@@ -222,6 +222,7 @@ func (m surveyed) describe(copying bool) admin.NodeStatus {
 	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
 		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull, wire.OrVersion1(m.Supports)
+		node.Slow = m.Sickness
 	}
 	switch {
 	case node.Up && m.Unvouched > 0:

@@ -53,6 +53,8 @@ type Gateway struct {
 	prechecks    precheckRate
 	holds        holds
 	resumingDrop bool
+	acceptTime   acceptTime
+	cutOff       cutOffWatch
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
@@ -126,6 +128,7 @@ func (g *Gateway) Tick() {
 	g.renewHolds()
 	g.resumeDrops()
 	g.moveStuckClients()
+	g.watchForCutOff()
 }
 
 // after runs f once about d has passed, and no sooner than the next tick.

@@ -51,6 +51,8 @@ type openTake struct {
 	// attempt is the number of the last attempt, and next is the one that is offered.
 	attempt uint32
 	next    wire.Attempt
+	// offeredAt is when it was last offered a reservation.
+	offeredAt time.Duration
 	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
 	pool  *reservationPool
 	place *list.Element

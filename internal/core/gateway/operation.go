@@ -105,8 +105,7 @@ func (r *Request) repeat(repeated *wire.Request) {
 	cancels := repeated.Cancel && !r.Cancel
 	r.Cancel = r.Cancel || repeated.Cancel
 	if take, ok := r.operation.(*openTake); ok && take.isAcceptedBy(repeated) {
-		r.Attempt, r.Stamp = repeated.Attempt, repeated.Stamp
-		take.commit(*repeated.Attempt)
+		take.accept(repeated)
 	} else if cancels {
 		r.operation.cancel()
 	}

@@ -210,11 +210,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 		if s.parked == 0 {
 			p.stock(s)
 		}
-		if front := p.takers.Front(); front != nil {
-			front.Value.(*openTake).offer(s.shard, answer.Token)
-		} else {
-			p.gateway.decline(wire.Attempt{Shard: s.shard, Reservation: answer.Token})
-		}
+		p.gateway.offerToTakers(p.key, 1, s.shard, answer.Token)
 	default:
 		p.close()
 		for p.takers.Len() > 0 {

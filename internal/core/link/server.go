@@ -205,6 +205,9 @@ func (t Ticket) Await(w Waiter) { t.session.waiters[t.call] = w }
 // Caller is the node that made the call.
 func (t Ticket) Caller() topology.NodeID { return t.session.caller.node }
 
+// HeardAt is when the caller's node last sent anything on this stream.
+func (t Ticket) HeardAt() time.Duration { return t.session.heardAt }
+
 // isSharable picks out the answers that are sent once for a run of calls. Otherwise one
 // large tuple that wakes thousands of readers would hold up the node for seconds.
 func isSharable(outcome *command.Outcome) bool {

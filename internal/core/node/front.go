@@ -23,6 +23,8 @@ type front struct {
 
 	self    atomic.Uint64
 	leaders map[uint32]cluster.NodeID
+	// neighbour is drawn anew whenever a shard is silent, which is when a relay may be needed.
+	neighbour atomic.Uint64
 	mailbox
 }
 
@@ -54,10 +56,14 @@ func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
 }
 
-// Neighbour has no answer: a gateway that sees no replica sends its clients elsewhere.
-func (f *front) Neighbour() cluster.NodeID { return 0 }
+func (f *front) Neighbour() cluster.NodeID { return cluster.NodeID(f.neighbour.Load()) }
 
-func (f *front) Refresh(shard uint32) { f.post(func() { f.cluster.Refresh(shard) }) }
+func (f *front) Refresh(shard uint32) {
+	f.post(func() {
+		f.cluster.Refresh(shard)
+		f.neighbour.Store(uint64(f.cluster.Neighbour()))
+	})
+}
 
 func (f *front) Send(to cluster.NodeID, payload []byte) {
 	packet := cluster.NewPacket(payload)

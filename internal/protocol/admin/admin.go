@@ -65,6 +65,8 @@ type NodeStatus struct {
 	Zone     string `json:"zone,omitempty"`
 	State    string `json:"state"` // active, copying, draining, gateway or unvouched
 	DiskFull bool   `json:"disk_full,omitempty"`
+	// Slow is why the node has given up its leaderships and clients, if it has.
+	Slow string `json:"slow,omitempty"`
 	// Supports is the highest cluster version that the node's program can follow, if it is up.
 	Supports uint32 `json:"supports,omitempty"`
 }

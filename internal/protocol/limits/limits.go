@@ -82,8 +82,6 @@ const (
 // HTTP.
 const (
 	HTTPBodyBytes = 16 << 20
-	// HTTPUploads is how many bodies over 64 KiB a node reads at once. Others wait.
-	HTTPUploads = 16
 	// HTTPTransfer is how long a body or a reply may take to cross the network.
 	HTTPTransfer = time.Minute
 	// HTTPTimeout applies to a request that has no timeout_ms and waits for no match.

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -25,6 +27,35 @@ import (
 const smallBodyBytes = 64 << 10
 
 var errBodyTooLarge = errcode.New(errcode.TooLarge, "the body is over the limit of %d bytes", limits.HTTPBodyBytes)
+
+// uploads is the room for large bodies. A request keeps its room until its tuples are stored.
+type uploads struct {
+	room  *semaphore.Weighted
+	bytes int64
+}
+
+func (x *exchange) beginUpload() error {
+	u, size := &x.handler.uploads, x.r.ContentLength
+	if size < 0 {
+		size = limits.HTTPBodyBytes
+	}
+	size = min(size, u.bytes)
+	ctx, cancel := context.WithTimeout(x.r.Context(), limits.HTTPTransfer)
+	defer cancel()
+	if u.room.Acquire(ctx, size) != nil {
+		return errcode.New(errcode.Overloaded, "other large bodies fill their share of this node's memory")
+	}
+	x.uploadBytes = size
+	return nil
+}
+
+// endUpload may be repeated.
+func (x *exchange) endUpload() {
+	if x.uploadBytes > 0 {
+		x.handler.uploads.room.Release(x.uploadBytes)
+		x.uploadBytes = 0
+	}
+}
 
 // readBody reads the whole body, which lets the server notice a hang-up from then
 // on, and hands its members to parse. An empty body is an empty object.
@@ -37,12 +68,10 @@ func (x *exchange) readBody(parse func(*members)) error {
 	var body bytes.Buffer
 	_, err := body.ReadFrom(io.LimitReader(x.r.Body, smallBodyBytes))
 	if err == nil && body.Len() == smallBodyBytes {
-		select {
-		case x.uploads <- struct{}{}:
-			defer func() { <-x.uploads }()
-		case <-time.After(limits.HTTPTransfer):
-			return errcode.New(errcode.Overloaded, "%d other large bodies are being read", limits.HTTPUploads)
+		if err := x.beginUpload(); err != nil {
+			return err
 		}
+		_ = control.SetReadDeadline(time.Now().Add(limits.HTTPTransfer))
 		body.Grow(max(0, int(x.r.ContentLength)-smallBodyBytes) + bytes.MinRead)
 		_, err = body.ReadFrom(http.MaxBytesReader(x.w, x.r.Body, limits.HTTPBodyBytes-smallBodyBytes))
 	}

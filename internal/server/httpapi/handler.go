@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -25,8 +27,8 @@ var openAPI []byte
 type Handler struct {
 	mux      *http.ServeMux
 	sessions *pool
-	// uploads holds a token for each large body that is being read.
-	uploads chan struct{}
+	uploads  uploads
+	waiters  waiters
 }
 
 // exchange is one HTTP request, with the session of its token.
@@ -34,16 +36,19 @@ type exchange struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	session *session.Session
-	uploads chan struct{}
+	handler *Handler
+	// uploadBytes is the room that the request holds among the uploads.
+	uploadBytes int64
 }
 
 // endpoint sends its own reply, unless it returns an error.
 type endpoint func(*exchange) error
 
 // New returns a handler that reaches its node through dial, which must give a
-// connection that speaks the client protocol from the preamble on.
-func New(dial func(ctx context.Context) (net.Conn, error)) *Handler {
-	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), uploads: make(chan struct{}, limits.HTTPUploads)}
+// connection that speaks the client protocol from the preamble on. Large bodies take
+// turns, so that they have at most uploadBytes together, or one is alone.
+func New(dial func(ctx context.Context) (net.Conn, error), uploadBytes int64) *Handler {
+	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), uploads: uploads{semaphore.NewWeighted(uploadBytes), uploadBytes}}
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(serve))
@@ -89,7 +94,9 @@ func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
 		borrowed, err := h.sessions.borrow(bearerToken(r))
 		if err == nil {
 			defer func() { h.sessions.giveBack(borrowed, err) }()
-			err = serve(&exchange{w, r, borrowed.session, h.uploads})
+			x := &exchange{w: w, r: r, session: borrowed.session, handler: h}
+			defer x.endUpload()
+			err = serve(x)
 		}
 		if err != nil {
 			WriteError(w, err)

@@ -86,7 +86,7 @@ func TestThePoolIsBoundedAndMakesRoomByClosingIdleSessions(t *testing.T) {
 }
 
 func TestAClosedHandlerIsUnavailable(t *testing.T) {
-	h, reply := New(nil), httptest.NewRecorder()
+	h, reply := New(nil, 1), httptest.NewRecorder()
 	require.NoError(t, h.Close())
 	h.ServeHTTP(reply, post(t.Context(), "count", `{`+anyJob+`}`))
 	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
@@ -123,5 +123,22 @@ func TestABodyOverTheLimitIsRefusedWithOrWithoutALength(t *testing.T) {
 		h.ServeHTTP(reply, request)
 		require.Equal(t, http.StatusRequestEntityTooLarge, reply.Code)
 	}
-	require.Empty(t, h.uploads)
+	require.True(t, h.uploads.room.TryAcquire(h.uploads.bytes))
+}
+
+func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
+	h := startNode(t).handler()
+	body := `{"tuple":["job",1]}` + strings.Repeat(" ", 2*smallBodyBytes)
+	status := func(ctx context.Context, body string) int {
+		reply := httptest.NewRecorder()
+		h.ServeHTTP(reply, post(ctx, "out", body))
+		return reply.Code
+	}
+	require.True(t, h.uploads.room.TryAcquire(h.uploads.bytes-smallBodyBytes))
+	brief, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	require.Equal(t, http.StatusTooManyRequests, status(brief, body))
+	require.Equal(t, http.StatusOK, status(t.Context(), `{"tuple":["job",1]}`))
+	h.uploads.room.Release(h.uploads.bytes - smallBodyBytes)
+	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", int(h.uploads.bytes))))
 }

@@ -598,6 +598,7 @@ components:
         zone: {type: string}
         state: {type: string}
         disk_full: {type: boolean}
+        slow: {type: string, description: Why the node has given up its leaderships and clients.}
         supports: {type: integer, description: The highest cluster version that the node can follow.}
     Shard:
       type: object

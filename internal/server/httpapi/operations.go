@@ -76,6 +76,12 @@ func (o operation) serve(x *exchange) error {
 		timeout = limits.HTTPTimeout
 	}
 	ctx := x.r.Context()
+	if waitsForMatch(o.op) {
+		x.endUpload()
+		var leave func()
+		ctx, leave = x.handler.waiters.join(ctx)
+		defer leave()
+	}
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
@@ -83,7 +89,7 @@ func (o operation) serve(x *exchange) error {
 	}
 	reply, err := x.callInSpace(ctx, request)
 	if err != nil {
-		return err
+		return explainCutOff(ctx, err)
 	}
 	if len(reply.Refusals) > 0 {
 		return &errcode.Error{Code: errcode.Code(reply.Refusals[0].Code), Message: reply.Refusals[0].Message}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
@@ -16,13 +17,11 @@ import (
 // readers ignore it, and it ends with its take, a time-out or the leadership, so it
 // cannot be stranded.
 
-const (
-	// An offer's reservation waits offerTime for its commit. Once a commit has come later
-	// than that, the node's offers wait slowOfferTime, or slow takers would never win.
-	offerTime, slowOfferTime = 500 * time.Millisecond, 2 * time.Second
-	// slowTakerMemory is how long a late commit has that effect.
-	slowTakerMemory = 10 * time.Second
-)
+// offerTime is how long a reservation waits for its commit. One that comes later may still win: see collect.
+const offerTime = 500 * time.Millisecond
+
+// yieldingOffers bounds the offers of other patterns that a late commit looks through.
+const yieldingOffers = 64
 
 // maxLapsed bounds the offers that are remembered after they have run out.
 var maxLapsed = threshold.Of(4096, 2)
@@ -44,6 +43,7 @@ type reservation struct {
 
 	token     uint64
 	offeredAt time.Duration
+	offeredTo topology.NodeID
 	ended     bool
 }
 
@@ -60,10 +60,15 @@ type reservations struct {
 	byAge  []*reservation
 	// lapsed are the tokens of offers that ran out.
 	lapsed map[uint64]bool
+	// ignoredAt is, for each node, when it was made the latest offer that it let run out.
+	ignoredAt map[topology.NodeID]time.Duration
 }
 
 func newReservations() reservations {
-	return reservations{bags: map[store.BagKey]reserved{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{}}
+	return reservations{
+		bags: map[store.BagKey]reserved{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{},
+		ignoredAt: map[topology.NodeID]time.Duration{},
+	}
 }
 
 // spanAfter returns the index of the first span that ends after seq.
@@ -201,9 +206,15 @@ func (l *leader) release(held *reservation) {
 	l.leave(held.group)
 }
 
-// offer keeps a reservation for a commit that is to come, and returns its token.
-func (l *leader) offer(held *reservation) uint64 {
-	held.token, held.offeredAt = l.host.env.Random()|1, l.now()
+// offer keeps a reservation for the commit that is to follow a Reserve, and returns its token. A node
+// that has been silent since it let an offer run out is probably dead. It is told of the match, with
+// the token zero, but nothing is kept for it.
+func (l *leader) offer(c *call, held *reservation) uint64 {
+	if at, ok := l.reservations.ignoredAt[c.ticket.Caller()]; ok && c.ticket.HeardAt() <= at {
+		l.release(held)
+		return 0
+	}
+	held.token, held.offeredAt, held.offeredTo = l.host.env.Random()|1, l.now(), c.ticket.Caller()
 	l.reservations.offers[held.token] = held
 	l.reservations.byAge = append(l.reservations.byAge, held)
 	return held.token
@@ -217,15 +228,11 @@ func (r *reservations) redeem(token uint64) *reservation {
 }
 
 // collect returns the reservation for a commit, or nil. A commit whose offer ran out, and that
-// finds no free match, gets the newest offer of its pattern. Otherwise takers that are all too
+// finds no free match, gets the match of a newer offer. Otherwise takers that are all too
 // slow would pass one tuple round for ever.
 func (l *leader) collect(c *call) *reservation {
 	r := &l.reservations
-	held := r.redeem(c.Token)
-	if held != nil && l.now()-held.offeredAt < offerTime || held == nil && !r.lapsed[c.Token] {
-		return held
-	}
-	if l.host.slowTakersUntil = l.now() + slowTakerMemory; held != nil {
+	if held := r.redeem(c.Token); held != nil || !r.lapsed[c.Token] {
 		return held
 	}
 	delete(r.lapsed, c.Token)
@@ -233,27 +240,47 @@ func (l *leader) collect(c *call) *reservation {
 	if free := l.reserve(g, nil, 1, &budget); free != nil {
 		return free
 	}
-	for _, other := range slices.Backward(r.byAge) {
-		if other.group == g && r.offers[other.token] != nil {
+	for i, other := range slices.Backward(r.byAge) {
+		switch {
+		case r.offers[other.token] == nil:
+		case other.group == g:
 			return r.redeem(other.token)
+		case len(r.byAge)-i <= yieldingOffers && l.holdsMatch(other, g):
+			l.release(r.redeem(other.token))
+			budget = searchBudget
+			return l.reserve(g, nil, 1, &budget)
 		}
 	}
 	return nil
 }
 
-func (l *leader) expireReservations() {
-	r, patience := &l.reservations, offerTime
-	if l.now() < l.host.slowTakersUntil {
-		patience = slowOfferTime
+func (l *leader) holdsMatch(held *reservation, g *group) bool {
+	if len(held.spans) == 0 || held.bag.Space() != g.space || held.bag.Area() != g.area || !g.pattern.Admits(held.bag.Signature()) {
+		return false
 	}
-	for len(r.byAge) > 0 && l.now()-r.byAge[0].offeredAt >= patience {
-		if token := r.byAge[0].token; r.offers[token] != nil {
-			if len(r.lapsed) >= maxLapsed {
-				clear(r.lapsed)
-			}
-			r.lapsed[token] = true
+	tuples, count := l.store.Read(held.bag, held.spans[0].First, held.spans[0].End, nil)
+	return count > 0 && g.pattern.Matches(tuples)
+}
+
+// decline ends an offer that its gateway has given up. A slow client may accept it all the same.
+func (l *leader) decline(token uint64) {
+	r := &l.reservations
+	if r.offers[token] != nil {
+		if len(r.lapsed) >= maxLapsed {
+			clear(r.lapsed)
 		}
-		l.release(r.redeem(r.byAge[0].token))
+		r.lapsed[token] = true
+	}
+	l.release(r.redeem(token))
+}
+
+func (l *leader) expireReservations() {
+	r := &l.reservations
+	for len(r.byAge) > 0 && l.now()-r.byAge[0].offeredAt >= offerTime {
+		if held := r.byAge[0]; r.offers[held.token] != nil {
+			r.ignoredAt[held.offeredTo] = held.offeredAt
+			l.decline(held.token)
+		}
 		r.byAge[0] = nil
 		r.byAge = r.byAge[1:]
 	}

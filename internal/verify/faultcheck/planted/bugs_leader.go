@@ -15,7 +15,7 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "stranded-reservation",
-		edits:  []edit{{"internal/core/shard/leader/reservations.go", "l.release(r.redeem(r.byAge[0].token))", ""}},
+		edits:  []edit{{"internal/core/shard/leader/reservations.go", "l.decline(held.token)", ""}},
 		faults: "cut-gateway,drop-replies", breaks: []verdict.Promise{verdict.Live, verdict.NoLeftovers},
 	},
 	{

@@ -1,0 +1,232 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This file alone judges whether a node that answers is too slow to be useful.
+//
+// Each node times round trips to its peers, and tells a peer if those to it take several times as long
+// as those to the others. So nobody is blamed when all are slow, or for one bad link. A node that most
+// of its peers blame is sick, unless its own work explains the delay. It then hands over its leaderships,
+// and with them the reads, and asks its clients to move. It keeps its replicas and its connections.
+// It returns after a clean period that doubles with each relapse.
+
+const (
+	// Of the last timedTrips round trips, all but the slowTrips-1 slowest are within a peer's figure.
+	timedTrips, slowTrips = 16, 4
+	// A peer is slow if its figure is slowFactor times the usual one, and slowMargin more.
+	slowFactor, slowMargin = 4, 20 * time.Millisecond
+	// A verdict stands for verdictGaps heartbeats, and blame must last sickAfter.
+	verdictGaps, sickAfter = 5, 500 * time.Millisecond
+	// The clean period starts again from its least after longestProbation of health.
+	leastProbation, longestProbation = 10 * time.Second, 10 * time.Minute
+
+	// A node is busy, and not sick, while it logs busyLogRate bytes a second, which fills a link, or
+	// while its loop is behind although it gets busyCores of processor time.
+	busyLogRate, busyCores = 40 << 20, 0.8
+	// workSampleGap is the time over which those rates are taken. One sample ends before sickAfter.
+	workSampleGap = sickAfter
+)
+
+// delays is the latest timings of one path.
+type delays struct {
+	recent [timedTrips]time.Duration
+	count  int
+}
+
+func (d *delays) add(delay time.Duration) {
+	d.recent[d.count%timedTrips] = delay
+	d.count++
+}
+
+// figure passes over a few stragglers, but not over a path that often stalls.
+func (d *delays) figure() time.Duration {
+	sorted := d.recent
+	slices.Sort(sorted[:])
+	return sorted[timedTrips-slowTrips]
+}
+
+// peerHealth is what a peer and this node make of each other.
+type peerHealth struct {
+	trips   delays
+	verdict *slowness
+	heardAt time.Duration
+}
+
+type health struct {
+	processorTime func() time.Duration
+	// loopDelays are how long this node's own loop took to get to an event.
+	loopDelays delays
+	work       workSample
+	// excusedUntil is set by work that would explain a delay.
+	excusedUntil time.Duration
+
+	// blamedSince is zero while most peers find the node well, and blamedAt is when they last did not.
+	blamedSince, blamedAt time.Duration
+	probation             time.Duration
+	// cause is empty unless the node is sick.
+	cause string
+}
+
+type workSample struct {
+	at, processorTime time.Duration
+	logBytes          uint64
+}
+
+// SetProcessorClock gives the time for which the process has run. Without it, a loop that is behind counts as starved.
+func (c *Cluster) SetProcessorClock(clock func() time.Duration) { c.peers.health.processorTime = clock }
+
+// Sickness says why the node is giving up its leaderships and clients, or is empty if it is not.
+func (c *Cluster) Sickness() string { return c.peers.health.cause }
+
+// Refuges returns, while the node is sick, the addresses that its clients should move to.
+func (c *Cluster) Refuges() []string {
+	if c.Sickness() == "" {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.View().Gateways()), func(addr string) bool {
+		member := c.state.MemberAt(addr)
+		return member == nil || NodeID(member.ID) == c.me.ID || c.isDown(NodeID(member.ID)) || c.peer(NodeID(member.ID)).resigning
+	})
+}
+
+// SlowPeers counts the peers that this node finds slow.
+func (c *Cluster) SlowPeers() (count int) {
+	for _, p := range c.peers.watched {
+		if c.verdictOn(p) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// timePeers is called with each heartbeat. An idle node has nobody to hold up, and times nothing.
+func (c *Cluster) timePeers() {
+	if c.Quiet() || c.version() < wire.Version2 || len(c.peers.watched) < 2 {
+		return
+	}
+	now := c.env.Now()
+	for _, p := range c.peers.watched {
+		if !p.down {
+			c.post(p.id, kindTiming, &timing{SentAt: int64(now), Verdict: c.verdictOn(p)})
+		}
+	}
+	c.env.Go(func() {}, func() { c.peers.health.loopDelays.add(c.env.Now() - now) })
+}
+
+func (c *Cluster) onTiming(p *peer, m *timing) {
+	switch {
+	case !m.Echo:
+		p.health.verdict, p.health.heardAt = m.Verdict, c.awake
+		c.post(p.id, kindTiming, &timing{SentAt: m.SentAt, Echo: true})
+	case !p.down: // What piles up during an outage says nothing of the time after it.
+		p.health.trips.add(c.env.Now() - time.Duration(m.SentAt))
+	}
+}
+
+// verdictOn returns nil unless a peer is slow beside the median of the others.
+func (c *Cluster) verdictOn(p *peer) *slowness {
+	figure := p.health.trips.figure()
+	if figure < slowMargin {
+		return nil
+	}
+	var others []time.Duration
+	for _, other := range c.peers.watched {
+		if other != p && !other.down && other.health.trips.count >= slowTrips {
+			others = append(others, other.health.trips.figure())
+		}
+	}
+	slices.Sort(others)
+	if len(others) == 0 || figure < slowFactor*others[len(others)/2]+slowMargin {
+		return nil
+	}
+	return &slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2])}
+}
+
+// blame returns one of the verdicts on this node if most of its peers find it slow, or else nil.
+func (c *Cluster) blame() (verdict *slowness) {
+	count := 0
+	for _, p := range c.peers.watched {
+		if !p.down && p.health.verdict != nil && c.awake-p.health.heardAt <= verdictGaps*p.slowest {
+			count, verdict = count+1, p.health.verdict
+		}
+	}
+	if 2*count <= len(c.peers.watched) {
+		return nil
+	}
+	return verdict
+}
+
+func (c *Cluster) tickHealth() {
+	h := &c.peers.health
+	verdict := c.blame()
+	c.sampleWork(verdict)
+	switch {
+	case verdict == nil || h.cause == "" && c.awake < h.excusedUntil:
+		h.blamedSince = 0
+	case h.cause != "":
+		h.blamedAt = c.awake
+	case h.blamedSince == 0:
+		h.blamedSince = c.awake
+	case c.awake-h.blamedSince >= sickAfter:
+		c.fallSick(verdict)
+	}
+	switch {
+	case h.cause == "":
+	case c.awake-h.blamedAt < h.probation:
+		c.Resign()
+	default:
+		// A node that is stopping resigns again at its next tick.
+		h.cause, c.replicas.resigning = "", false
+		c.log.Info("this node is no longer slow, and takes leaderships and clients again")
+	}
+}
+
+// sampleWork measures a node's work while it is blamed. Moving the work of a busy node would only make another one slow.
+func (c *Cluster) sampleWork(verdict *slowness) {
+	h := &c.peers.health
+	if verdict == nil {
+		h.work = workSample{}
+		return
+	}
+	last := h.work
+	if last.at != 0 && c.awake-last.at < workSampleGap {
+		return
+	}
+	h.work = workSample{at: c.awake, logBytes: c.host.Stats().SyncedBytes}
+	if h.processorTime != nil {
+		h.work.processorTime = h.processorTime()
+	}
+	seconds := (c.awake - last.at).Seconds()
+	fillsLink := float64(h.work.logBytes-last.logBytes) >= busyLogRate*seconds
+	fillsLoop := h.isBehind(verdict) && (h.work.processorTime-last.processorTime).Seconds() >= busyCores*seconds
+	if last.at != 0 && (fillsLink || fillsLoop) {
+		// The figures remember the delay for as long again.
+		h.excusedUntil = c.awake + workSampleGap + timedTrips*c.heartbeatGap()
+	}
+}
+
+// isBehind reports whether the node's own loop accounts for a good part of a slow round trip.
+func (h *health) isBehind(verdict *slowness) bool {
+	return h.loopDelays.figure() >= time.Duration(verdict.RoundTrip)/8
+}
+
+func (c *Cluster) fallSick(verdict *slowness) {
+	h := &c.peers.health
+	if c.awake-h.blamedAt > longestProbation+h.probation {
+		h.probation = 0
+	}
+	h.probation, h.blamedAt = min(max(2*h.probation, leastProbation), longestProbation), c.awake
+	suspect := "its network"
+	if h.isBehind(verdict) {
+		suspect = "its processors"
+	}
+	h.cause = fmt.Sprintf("round trips to it took %v against %v to other nodes, which points to %s",
+		time.Duration(verdict.RoundTrip).Round(time.Millisecond), time.Duration(verdict.Usual).Round(100*time.Microsecond), suspect)
+	c.log.Warn("this node is slow, and gives up its leaderships and clients", "cause", h.cause)
+}

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/server/auth"
+)
+
+func TestAFullNodeHasRoomForOtherTokensAndThenStillForAnOperator(t *testing.T) {
+	census := newTokenCensus(4)
+	admitted := func(name string, role auth.Role, tries int, nodeIsFull bool) (count int, leaveLast func()) {
+		for range tries {
+			if leave, ok := census.enter(&auth.Grant{Name: name, Role: role}, nodeIsFull); ok {
+				count, leaveLast = count+1, leave
+			}
+		}
+		return count, leaveLast
+	}
+	expect := func(want int, name string, role auth.Role) func() {
+		count, leave := admitted(name, role, 10, true)
+		require.Equal(t, want, count, name)
+		return leave
+	}
+	admitted("greedy", auth.ReadWrite, 100, false)
+	expect(0, "greedy", auth.ReadWrite)
+	expect(3, "second", auth.ReadWrite)
+	leave := expect(1, "third", auth.ReadWrite)
+	expect(0, "fourth", auth.ReadWrite)
+	expect(4, "admin", auth.Admin)
+	leave()
+	expect(1, "fourth", auth.ReadWrite)
+}
+
+func TestTheDefaultMemoryFitsACgroup(t *testing.T) {
+	for limit, want := range map[uint64]int64{1 << 30: 768 << 20, 64 << 20: MinMemoryBytes, 1<<64 - 1: DefaultMemoryBytes} {
+		require.Equal(t, want, memoryWithin(limit))
+	}
+}
