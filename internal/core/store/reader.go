@@ -1,6 +1,10 @@
 package store
 
-import "github.com/shardline/shardline/internal/protocol/tuple"
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
 
 // Reader searches a shard and never holds the loop for the disk. Where it would have
 // to, it stops short and is Waiting. The same call, made again after that, gets further.
@@ -17,8 +21,8 @@ type Reader struct {
 	walked keyRange
 	// places is what remains of the last look into an index on disk.
 	places *candidates
-	// lacking is what the large span that is being measured has yet to find, and spanned
-	// the tuples that it had found when it last had to wait.
+	// lacking is what the present call wants read, however small the bag's share of the cache. spanned is
+	// the tuples that a large span had found when it last had to wait.
 	lacking amount
 	spanned int
 }
@@ -48,7 +52,13 @@ func (r *Reader) Find(s *Shard, k BagKey, p *tuple.Pattern, from uint64, budget 
 		return from, false
 	}
 	defer r.endCall()
-	return s.find(r, k, p, from, budget, visit)
+	if b := s.liveBag(k); b != nil && p.Selective() {
+		// A scan uses its blocks at once, so it gets its whole window however many bags share the cache.
+		r.lacking = amount{math.MaxInt, b.ahead.window * s.engine.tuning.blockBytes}
+	}
+	next, done = s.find(r, k, p, from, budget, visit)
+	r.lacking = amount{}
+	return next, done
 }
 
 // Span is Shard.Span. If it has to wait, the tuples are fewer, and none says nothing. A large span
