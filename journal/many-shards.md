@@ -24,6 +24,7 @@ The zeros flatter: ten checkpoints do not fill the top level. With 8 there, the 
 
 - **Read-ahead.** I expected compactions to be the worst, and they were second. Each of 128 bags read up to 4 MiB ahead into a cache of
   85 MiB, lost those blocks unread, waited, and so doubled its window. That made 31,209 reads on the loop, and 836 are left.
+  A scan by later fields keeps its whole window, since it uses its blocks at once.
 - **Codec.** Snappy on blocks that were compressed already was 21% of a node's profile. MinLZ in its place saved a tenth of the benchmark's time.
   No codec for blocks is better still, and Pebble allows that by a range of keys.
 - **Deletions.** A table with the deletion of a bag's head and another bag's new blocks spans the backlog between them, and Pebble rewrote that:
