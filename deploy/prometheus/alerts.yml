@@ -19,6 +19,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not hear from some nodes. Check them and the network."
+      - alert: ShardlineSlow
+        expr: shardline_slow > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers and has given up its work. Run `shardline status` for the cause."
       - alert: ShardlineNeedsVouching
         expr: shardline_unvouched_replicas > 0
         for: 5m

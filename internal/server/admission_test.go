@@ -38,3 +38,11 @@ func TestTheDefaultMemoryFitsACgroup(t *testing.T) {
 		require.Equal(t, want, memoryWithin(limit))
 	}
 }
+
+func TestConnectionsAndTablesTogetherFitTheLimitOfOpenFiles(t *testing.T) {
+	for _, all := range []int64{1024, 4096, 65536, 1 << 20} {
+		files := shareFiles(all, DefaultMemoryBytes)
+		require.LessOrEqual(t, files.conns+2*files.tables, all)
+		require.GreaterOrEqual(t, files.tables, int64(64), "Pebble keeps at least so many open")
+	}
+}

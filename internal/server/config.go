@@ -28,7 +28,7 @@ const (
 // Config is how a server is started.
 type Config struct {
 	// Node needs Dir. Its Addr is the advertised address, by default the one listened
-	// on. The server sets its MemoryBytes, Cores, PID and, unless it is given, MemoryDir.
+	// on. The server sets its MemoryBytes, Cores, OpenTables, PID and, unless it is given, MemoryDir.
 	Node node.Config
 	// Listen is a host and port. It must be on loopback unless there are Credentials.
 	Listen string
@@ -44,6 +44,8 @@ type Config struct {
 	// Disk and Wall replace the real ones, so that a test can make them misbehave.
 	Disk vfs.FS
 	Wall func() time.Time
+
+	files fileShares
 }
 
 // complete checks c and fills in its defaults.
@@ -53,6 +55,11 @@ func (c *Config) complete() error {
 		return fmt.Errorf("--memory must be at least %d MiB", MinMemoryBytes>>20)
 	}
 	c.Node.MemoryBytes, c.Node.Cores, c.Node.PID = c.MemoryBytes/2, runtime.GOMAXPROCS(0), os.Getpid()
+	files, err := readFileShares(c.MemoryBytes)
+	if err != nil {
+		return err
+	}
+	c.files, c.Node.OpenTables = files, int(files.tables)
 	c.Node.Log = cmp.Or(c.Node.Log, slog.New(slog.DiscardHandler))
 	c.Disk = cmp.Or[vfs.FS](c.Disk, quota.FS{FS: vfs.Default})
 	if c.Wall == nil {
@@ -77,7 +84,7 @@ func (c *Config) complete() error {
 	if host, _, err := net.SplitHostPort(c.Node.Addr); err == nil && unspecified(host) {
 		return fmt.Errorf("--advertise must name this machine, which %q does not", c.Node.Addr)
 	}
-	err := c.checkAddr("--advertise", c.Node.Addr)
+	err = c.checkAddr("--advertise", c.Node.Addr)
 	for _, addr := range c.Node.Join {
 		err = errors.Join(err, c.checkAddr("--join", addr))
 	}

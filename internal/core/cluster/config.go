@@ -43,6 +43,8 @@ type Config struct {
 	MemoryBytes int64
 	// Cores is how many processors the node has, if that is known.
 	Cores int
+	// OpenTables bounds the files that the store keeps open. Zero is the store's default.
+	OpenTables int
 	// RebuildAfter is how long a node may stay silent before its replicas are rebuilt
 	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
 	RebuildAfter time.Duration

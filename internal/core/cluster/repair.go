@@ -66,7 +66,9 @@ func (c *Cluster) noteStoreDamage(cause error) error {
 // openStore first makes or completes the salvage that an earlier start called for.
 func (c *Cluster) openStore() (*store.Engine, error) {
 	f := c.folder
-	options := store.Options{Dir: f.path(dataName, storeName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, Log: c.log}
+	options := store.Options{
+		Dir: f.path(dataName, storeName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, OpenTables: c.config.OpenTables, Log: c.log,
+	}
 	damaged, err := f.exists(dataName, storeName, damageName)
 	if damaged {
 		err = c.salvageStore(options)

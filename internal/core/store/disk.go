@@ -65,14 +65,14 @@ type disk struct {
 // backgroundPause keeps Pebble from retrying a failed compaction in a busy loop.
 const backgroundPause = 100 * time.Millisecond
 
-func newDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) *disk {
+func newDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) *disk {
 	d := &disk{fs: fs, dir: dir, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
-	d.options = d.pebbleOptions(cacheBytes)
+	d.options = d.pebbleOptions(t)
 	return d
 }
 
-func openDisk(fs vfs.FS, dir string, cacheBytes int64, log *slog.Logger) (*disk, error) {
-	d := newDisk(fs, dir, cacheBytes, log)
+func openDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) (*disk, error) {
+	d := newDisk(fs, dir, t, log)
 	if err := d.openPebble(dir); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
@@ -105,16 +105,16 @@ func (d *disk) openPebble(dir string) (err error) {
 	return err
 }
 
-func (d *disk) pebbleOptions(cacheBytes int64) *pebble.Options {
+func (d *disk) pebbleOptions(t tuning) *pebble.Options {
 	o := &pebble.Options{
 		FS:                         guardedFS{d.fs, d},
 		Logger:                     d,
 		FormatMajorVersion:         pebble.FormatTableFormatV6,
 		DisableWAL:                 true,
-		CacheSize:                  cacheBytes,
+		CacheSize:                  t.pebbleCacheBytes,
 		MemTableSize:               64 << 10,
 		MaxManifestFileSize:        8 << 20,
-		MaxOpenFiles:               4096,
+		MaxOpenFiles:               t.openTables,
 		LBaseMaxBytes:              32 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{

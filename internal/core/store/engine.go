@@ -19,7 +19,9 @@ type Options struct {
 	MemoryBytes int64
 	// Cores is how many processors the node has. Building indexes takes most of them.
 	Cores int
-	Log   *slog.Logger
+	// OpenTables, if it is set, bounds the tables that are kept open between reads.
+	OpenTables int
+	Log        *slog.Logger
 }
 
 // Engine holds all the shards of one node. Its methods are called on the loop.
@@ -70,11 +72,12 @@ type Engine struct {
 func Open(e env.Env, o Options) (*Engine, error) {
 	t := newTuning(cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
 	t.indexCores = min(max(o.Cores*3/4, t.indexCores), maxIndexCores)
+	t.openTables = min(cmp.Or(o.OpenTables, t.openTables), t.openTables)
 	return open(e, o, t)
 }
 
 func open(e env.Env, o Options, t tuning) (*Engine, error) {
-	d, err := openDisk(e.Disk(), o.Dir, t.pebbleCacheBytes, cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
+	d, err := openDisk(e.Disk(), o.Dir, t, cmp.Or(o.Log, slog.New(slog.DiscardHandler)))
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func Salvage(e env.Env, from string, o Options) (saved []uint32, err error) {
 	}
 	defer func() { err = errors.Join(err, target.Err(), target.Close()) }()
 
-	source := newDisk(e.Disk(), from, target.tuning.pebbleCacheBytes, target.disk.log)
+	source := newDisk(e.Disk(), from, target.tuning, target.disk.log)
 	source.options.ReadOnly, source.options.DisableConsistencyCheck, source.options.DisableTableStats = true, true, true
 	if err := source.openPebble(from); err != nil {
 		return nil, unlessDamage(err)
