@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -30,22 +34,68 @@ func campaignRequest(r *rig, jobs int) *wire.Request {
 	return request
 }
 
-// BenchmarkDecodeAndPrepare is the work that a server does off the loop for one request.
-func BenchmarkDecodeAndPrepare(b *testing.B) {
-	for name, jobs := range map[string]int{"finish": 1, "settle of 64": 64} {
-		b.Run(name, func(b *testing.B) {
+// answerCampaign answers calls as a cluster would whose bags never change, and whose best score is out of reach.
+func answerCampaign(r *rig, jobs []byte) {
+	for r.endTurn(); len(r.calls) > 0; r.endTurn() {
+		calls := r.calls
+		r.calls = nil
+		for _, call := range calls {
+			switch c := call.command.(type) {
+			case *command.Settle:
+				outcomes := make([]command.Outcome, len(c.Requests))
+				for i := range outcomes {
+					outcomes[i] = command.Outcome{Status: command.Done, Count: uint64(c.Requests[i].Max), Secret: 1 << 60, Tuples: jobs}
+				}
+				call.answer(status(command.Dry))
+				r.endTurn()
+				for _, check := range r.calls {
+					check.answer(versions(1))
+				}
+				r.calls = nil
+				call.answer(command.Answer{Outcome: outcomes[0], Others: outcomes[1:], Noticed: true})
+			case *command.Read:
+				call.answer(found(encode("best", 1, 1.0), 1))
+			default:
+				call.answer(versions(1))
+			}
+		}
+	}
+}
+
+// BenchmarkCampaign is a gateway's work for 64 jobs, from their frames to their replies, with the link's.
+func BenchmarkCampaign(b *testing.B) {
+	for _, batch := range []int{1, 64} {
+		b.Run(fmt.Sprint("batches of ", batch), func(b *testing.B) {
 			r := newRig(b, wire.Version2)
-			frame := wire.Append(nil, campaignRequest(r, jobs))
+			var jobs []byte
+			for job := range batch {
+				jobs = append(jobs, encode("job", job%40)...)
+			}
+			var workers []*worker
+			for id := range 64 / batch {
+				workers = append(workers, r.connect(uint64(id+1)))
+			}
+			frame := wire.Append(nil, campaignRequest(r, batch))
+			round := func() {
+				for _, w := range workers {
+					request := new(wire.Request)
+					if err := wire.Decode(frame, request); err != nil {
+						b.Fatal(err)
+					}
+					w.replies = w.replies[:0]
+					w.client.Handle(Prepare(request, r.view))
+				}
+				answerCampaign(r, jobs)
+			}
+			for range 2 {
+				round()
+				r.pass(steadyAfter)
+			}
 			b.ReportAllocs()
 			for b.Loop() {
-				request := new(wire.Request)
-				if err := wire.Decode(frame, request); err != nil {
-					b.Fatal(err)
-				}
-				if refused, ok := Prepare(request, r.view).operation.(*refusal); ok {
-					b.Fatal(refused.cause)
-				}
+				round()
 			}
+			require.Len(b, workers[0].expectReply().Claims, batch)
 		})
 	}
 }

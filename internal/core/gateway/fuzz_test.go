@@ -53,7 +53,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		for _, template := range r.Reads {
-			_, err := tuple.ParsePattern(wire.FillTemplate(nil, template, slices.Repeat([]tuple.Field{{Kind: tuple.Int}}, len(r.pattern.Fields))))
+			_, err := tuple.ParsePattern(wire.FillTemplate(nil, template, r.Pattern))
 			require.NoError(t, err)
 		}
 		switch o := r.operation.(type) {

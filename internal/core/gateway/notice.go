@@ -30,7 +30,7 @@ func (n *commitNotice) hear(r *Request) {
 	n.turn, n.heardAt = rs.turn, r.gateway.env.Now()
 	for _, template := range r.Reads {
 		// With the claim's pattern for the job, a template covers all that it can be filled in to.
-		rs.pattern = wire.FillTemplate(rs.pattern[:0], template, r.pattern.Fields)
+		rs.pattern = wire.FillTemplate(rs.pattern[:0], template, r.Pattern)
 		if l := rs.lookups.find(command.Query{Space: r.Space, Pattern: rs.pattern}, &r.placement); l != nil && l.bag != nil {
 			rs.checkSoon(l.bag)
 		}

@@ -20,7 +20,7 @@ func FuzzBody(f *testing.F) {
 	names := slices.Sorted(maps.Keys(operations))
 	for name, body := range map[string]string{
 		"out":    `{"tuples": [["job", 17, {"bytes":"AP8="}], [{"float":"nan"}]], "id": "a"}`,
-		"claim":  `{"pattern": ["job", {"any":"int"}], "lease_ms": 1000, "max": 2, "tries": 3}`,
+		"claim":  `{"pattern": ["job", {"any":"int"}], "lease_ms": 1000, "max": 2, "tries": 3, "reads": [["param", {"field":1}]]}`,
 		"scan":   `{"pattern": [true], "cursor": "AAAA"}`,
 		"update": `{"kind": "swap", "pattern": ["a", 1], "expected": ["a", 1], "tuple": ["a", 2]}`,
 		"finish": `{"claim": "` + claimid.Handle{}.String() + `", "tuple": [1.5],
@@ -28,6 +28,7 @@ func FuzzBody(f *testing.F) {
 	} {
 		f.Add(uint8(slices.Index(names, name)), []byte(body))
 	}
+	f.Add(uint8(slices.Index(names, "finish")), []byte(`{"claims": ["`+claimid.Handle{}.String()+`"], "tuple": [1]}`))
 	f.Fuzz(func(t *testing.T, op uint8, body []byte) {
 		if !utf8.Valid(body) {
 			return // refused before it is parsed
@@ -42,6 +43,9 @@ func FuzzBody(f *testing.F) {
 			return
 		}
 		require.True(t, json.Valid(body))
+		for _, template := range r.Reads {
+			require.NoError(t, wire.CheckTemplate(template, 100))
+		}
 		encoded := slices.Concat(r.Tuples, r.Pattern)
 		for _, u := range r.Updates {
 			encoded = slices.Concat(encoded, u.Pattern, u.Operand, u.Expected, u.Initial)

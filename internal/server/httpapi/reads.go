@@ -70,7 +70,7 @@ func splitReads(request *wire.Request, reply *wire.Reply) (values [][]byte, unre
 				value = nil
 			}
 			if value == nil && patternBytes < limits.HTTPBodyBytes {
-				pattern := string(wire.FillTemplate(nil, template, tuple.Fields(jobs, nil)))
+				pattern := string(wire.FillTemplate(nil, template, jobs))
 				unread[pattern], patternBytes = append(unread[pattern], len(values)), patternBytes+len(pattern)
 			}
 			values = append(values, value)
