@@ -81,9 +81,12 @@ over 12,500 claims spaces its reports, to 50,000 claims a second, and never thos
 |---|---|---|---|
 | One profile each, without a build profile | 15 of 73 | 14 of 83 | 4.6 of 25 |
 
-Remembering routes, the last keep-best and the last templates, and dropping a pass over each frame, took a lone finish from 3.6 to 2.5 µs in
-`BenchmarkDecodeAndPrepare`. A batch of 64 did not change measurably, at about 3 µs a job, a third of it compression. What is left of a lone job has no peak: mostly
-the first touch of a request, a connection or a map entry that another core wrote last.
+Remembering the last keep-best and the last templates, and dropping a pass over each frame, took the decoding and check of a lone finish from 3.6 to 2.5 µs, in one noisy pair
+of runs. Reusing the memory of reads that need no wait cut a job's allocations from 2.8 to 2.2 KB. Neither changed a batch measurably. `BenchmarkCampaign`, in which
+everything is in one core's cache, now takes 2.9 µs a lone job and 2.7 in batches, the largest part being compression. So most of the 15 µs of a real node
+is presumably the first touch of a request, a connection or a map entry that another core wrote last. Its profile has no peak.
+
+One worker still needs 2.0 to 2.3 ms a job, against a target of 1.3. Its reads take 0.01 ms of that, and its two commits 0.97 and 0.90.
 
 In the benchmark's keyed space the parameters are keyed too, so a gateway checks versions on 64 shards. Leaving them on one shard changed nothing on three nodes
 (62,000 and 56,000 jobs/s against 65,000 and 61,000). On many nodes it is what keeps a gateway from talking to every leader.
