@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
@@ -31,6 +32,9 @@ const (
 	benchPatience = 2 * time.Minute
 	// benchGCPercent trades the load generator's memory for its CPU time.
 	benchGCPercent = 400
+	// A collection of the load generator's garbage delays all its workers at once, which would
+	// set their p99. Real workers share no heap. Untouched pages make collections rarer.
+	ballastPerWorker, mostBallast = 64 << 10, 384 << 20
 )
 
 func newBenchCommand() *cobra.Command {
@@ -174,6 +178,7 @@ func (f *benchFlags) run(cmd *cobra.Command, workload bench.Workload) error {
 		defer pprof.StopCPUProfile()
 	}
 	debug.SetGCPercent(benchGCPercent)
+	defer runtime.KeepAlive(make([]byte, min(max(config.Workers, 0)*ballastPerWorker, mostBallast)))
 	report, err := bench.Run(cmd.Context(), config, workload)
 	if report == nil {
 		return err
