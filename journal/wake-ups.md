@@ -22,7 +22,7 @@ with three writers: 230 to 246 µs a sync against 263, too little for a second w
 ## Reads that bring a witness
 
 A read cost two network round trips: gateway to leader, and the leader's heartbeats. But on three nodes the gateway's own node is a follower. If it was still in the
-leader's term after the read began, and the leader is too, they are a majority, and no clock is involved (`consensus/witness.go`, 8a18e73). The median read
+leader's term after the read began, and the leader is too, they are a majority, and no clock is involved (`consensus/attestation.go`, 8a18e73). The median read
 with 64 workers fell from 0.6 to 0.8 ms to 0.45 to 0.55. It does nothing with five replicas, or through a node that holds no replica.
 
 Caching parameters in clients or gateways would remove the read altogether, and with it half of a job's socket work. It needs leases, and so clocks, or a writer

@@ -95,8 +95,8 @@ func (c *Cluster) SendPacket(to NodeID, p Packet) {
 	c.transmit(to, env.Fast, p)
 }
 
-// Witness speaks for the local replica of a shard, if there is one.
-func (c *Cluster) Witness(shard uint32) consensus.Witness { return c.host.Witness(shard) }
+// AttestTerm speaks for the local replica of a shard, if there is one.
+func (c *Cluster) AttestTerm(shard uint32) consensus.TermAttestation { return c.host.AttestTerm(shard) }
 
 type message interface {
 	msgp.Marshaler

@@ -39,7 +39,7 @@ type scriptedShard struct {
 	recheck  func()
 }
 
-func (s *scriptedShard) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]byte, error) {
+func (s *scriptedShard) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []byte) ([]byte, error) {
 	c, rest, err := command.Decode(encoded)
 	recheck, _ := c.(*command.Recheck)
 	answer := func(status command.Status) { ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}}) }

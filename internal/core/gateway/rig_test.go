@@ -65,7 +65,7 @@ type rigLeader struct {
 	shard uint32
 }
 
-func (l rigLeader) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]byte, error) {
+func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []byte) ([]byte, error) {
 	c, rest, err := command.Decode(encoded)
 	call := &leaderCall{command: c, shard: l.shard, ticket: ticket}
 	ticket.Await(call)

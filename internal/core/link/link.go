@@ -131,16 +131,16 @@ type header struct {
 	Stamp   uint64
 	// Far is the other end of a relayed batch: its target, or once relayed its sender.
 	Far topology.NodeID
-	// Witness was made after every call of the batch began.
-	Witness consensus.Witness
+	// Attestation was made after every call of the batch began.
+	Attestation consensus.TermAttestation
 }
 
 const headerBytes = 61
 
-// AddWitness has a batch of calls carry the word of the sending node's replica of their shard.
-func AddWitness(batch []byte, witness func(shard uint32) consensus.Witness) {
+// AddAttestation has a batch of calls carry the word of the sending node's replica of their shard.
+func AddAttestation(batch []byte, attestation func(shard uint32) consensus.TermAttestation) {
 	if h := readHeader(batch); h.Flags&isAnswer == 0 {
-		h.Witness = witness(h.Shard)
+		h.Attestation = attestation(h.Shard)
 		h.put(batch)
 	}
 }
@@ -180,7 +180,7 @@ func (l *Links) send(to route, h header, b buffer) buffer {
 
 func (h *header) put(b []byte) {
 	b = binary.BigEndian.AppendUint32(append(b[:0], byte(h.Flags)), h.Shard)
-	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp, uint64(h.Far), h.Witness.Replica, h.Witness.Term} {
+	for _, word := range [...]uint64{h.Epoch, h.Session, h.Seq, h.Stamp, uint64(h.Far), h.Attestation.Replica, h.Attestation.Term} {
 		b = binary.BigEndian.AppendUint64(b, word)
 	}
 }
@@ -189,6 +189,6 @@ func readHeader(b []byte) header {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(b[5+8*i:]) }
 	return header{
 		flags(b[0]), binary.BigEndian.Uint32(b[1:]), word(0), word(1), word(2), word(3), topology.NodeID(word(4)),
-		consensus.Witness{Replica: word(5), Term: word(6)},
+		consensus.TermAttestation{Replica: word(5), Term: word(6)},
 	}
 }

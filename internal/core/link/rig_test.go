@@ -135,11 +135,11 @@ type node struct {
 	// served and withdrawn name the calls that came and that were given up, in order.
 	served, withdrawn []string
 	tickets           map[string]Ticket
-	witnesses         map[string]consensus.Witness
+	attestations      map[string]consensus.TermAttestation
 }
 
 func (n *network) newNode(id topology.NodeID) *node {
-	made := &node{network: n, id: id, tickets: map[string]Ticket{}, witnesses: map[string]consensus.Witness{}}
+	made := &node{network: n, id: id, tickets: map[string]Ticket{}, attestations: map[string]consensus.TermAttestation{}}
 	made.Links = New(n, made)
 	return made
 }
@@ -170,7 +170,7 @@ type waiterFunc func()
 
 func (f waiterFunc) Withdraw() { f() }
 
-func (n *node) Serve(ticket Ticket, witness consensus.Witness, encoded []byte) ([]byte, error) {
+func (n *node) Serve(ticket Ticket, attestation consensus.TermAttestation, encoded []byte) ([]byte, error) {
 	asked, rest, err := command.Decode(encoded)
 	if err != nil {
 		return nil, err
@@ -182,7 +182,7 @@ func (n *node) Serve(ticket Ticket, witness consensus.Witness, encoded []byte) (
 	case *command.Out:
 		name = asked.Name
 	}
-	n.served, n.tickets[name], n.witnesses[name] = append(n.served, name), ticket, witness
+	n.served, n.tickets[name], n.attestations[name] = append(n.served, name), ticket, attestation
 	ticket.Await(waiterFunc(func() { n.withdrawn = append(n.withdrawn, name) }))
 	return rest, nil
 }

@@ -23,8 +23,8 @@ const sessionTimeout = 5 * lastPing / 2
 type Service interface {
 	// Serve takes the call whose command starts encoded, and returns what follows that.
 	// It may keep the bytes, and must answer unless the server closes first.
-	// witness was made after the call began.
-	Serve(ticket Ticket, witness consensus.Witness, encoded []byte) (rest []byte, err error)
+	// The attestation was made after the call began.
+	Serve(ticket Ticket, attestation consensus.TermAttestation, encoded []byte) (rest []byte, err error)
 }
 
 // Waiter is a call that can be withdrawn.
@@ -140,13 +140,13 @@ func (l *Links) receiveCalls(from route, h *header, items []byte) {
 		if h.Flags&isPing != 0 {
 			s.markDirty()
 		}
-		if err := s.serve(h.Witness, items); err != nil {
+		if err := s.serve(h.Attestation, items); err != nil {
 			s.close()
 		}
 	}
 }
 
-func (s *session) serve(witness consensus.Witness, items []byte) error {
+func (s *session) serve(attestation consensus.TermAttestation, items []byte) error {
 	for len(items) > 0 {
 		call, rest, err := msgp.ReadUint64Bytes(items)
 		if err != nil {
@@ -159,7 +159,7 @@ func (s *session) serve(witness consensus.Witness, items []byte) error {
 			}
 			continue
 		}
-		if items, err = s.server.service.Serve(Ticket{s, call}, witness, rest); err != nil {
+		if items, err = s.server.service.Serve(Ticket{s, call}, attestation, rest); err != nil {
 			return err
 		}
 	}

@@ -329,18 +329,18 @@ func TestAStreamGoesRoundACutAndComesBack(t *testing.T) {
 	require.Equal(t, n.b, n.takeOne().to)
 }
 
-func TestOnlyTheCallsOfItsOwnBatchGetAWitness(t *testing.T) {
+func TestOnlyTheCallsOfItsOwnBatchGetAnAttestation(t *testing.T) {
 	n := newNetwork(t)
 	n.connect()
-	word := consensus.Witness{Replica: 1, Term: 7}
+	word := consensus.TermAttestation{Replica: 1, Term: 7}
 	n.a.call("with")
 	calls := n.takeOne()
-	AddWitness(calls.batch, func(uint32) consensus.Witness { return word })
+	AddAttestation(calls.batch, func(uint32) consensus.TermAttestation { return word })
 	calls.deliver()
 	n.a.call("without")
 	n.run()
-	require.Equal(t, word, n.b.witnesses["with"])
-	require.Zero(t, n.b.witnesses["without"])
+	require.Equal(t, word, n.b.attestations["with"])
+	require.Zero(t, n.b.attestations["without"])
 }
 
 func TestAnUnreadableBatchCostsAResend(t *testing.T) {

@@ -71,7 +71,7 @@ func (f *front) Send(to cluster.NodeID, payload []byte) {
 		if batch := packet.Payload(); to == f.Self() {
 			f.back.links.Receive(to, batch)
 		} else {
-			link.AddWitness(batch, f.cluster.Witness)
+			link.AddAttestation(batch, f.cluster.AttestTerm)
 			f.cluster.SendPacket(to, packet)
 		}
 	})

@@ -179,8 +179,8 @@ type barrier struct {
 const barriersInFlight = 4
 
 // confirm serves a read that has just arrived, as soon as that is safe.
-func (l *leader) confirm(c *call, witness consensus.Witness) {
-	if l.raft.ConfirmedBy(witness) {
+func (l *leader) confirm(c *call, attestation consensus.TermAttestation) {
+	if l.raft.ConfirmedBy(attestation) {
 		l.host.Stats.Reads++
 		l.serveConfirmed(c)
 	} else {

@@ -69,16 +69,16 @@ func newRig(t testing.TB, seed uint64) *rig {
 	return r
 }
 
-func (r *rig) Now() time.Duration                 { return r.now }
-func (r *rig) Wall() time.Time                    { return time.Unix(1e9, 0).Add(r.now) }
-func (r *rig) Random() uint64                     { return r.random.Uint64() }
-func (r *rig) Go(work, done func())               { r.work = append(r.work, background{work, done}) }
-func (r *rig) Disk() vfs.FS                       { return r.fs }
-func (r *rig) Memory() vfs.FS                     { return nil }
-func (r *rig) Send(string, env.Lane, []byte)      {}
-func (r *rig) Propose(data []byte) bool           { r.log = append(r.log, bytes.Clone(data)); return true }
-func (r *rig) ConfirmedBy(consensus.Witness) bool { return false }
-func (r *rig) Confirm(ticket uint64)              { r.ticket = ticket }
+func (r *rig) Now() time.Duration                         { return r.now }
+func (r *rig) Wall() time.Time                            { return time.Unix(1e9, 0).Add(r.now) }
+func (r *rig) Random() uint64                             { return r.random.Uint64() }
+func (r *rig) Go(work, done func())                       { r.work = append(r.work, background{work, done}) }
+func (r *rig) Disk() vfs.FS                               { return r.fs }
+func (r *rig) Memory() vfs.FS                             { return nil }
+func (r *rig) Send(string, env.Lane, []byte)              {}
+func (r *rig) Propose(data []byte) bool                   { r.log = append(r.log, bytes.Clone(data)); return true }
+func (r *rig) ConfirmedBy(consensus.TermAttestation) bool { return false }
+func (r *rig) Confirm(ticket uint64)                      { r.ticket = ticket }
 
 type selfRouter struct{}
 

@@ -28,7 +28,7 @@ type far struct {
 	updates  []wire.Update
 }
 
-func (f *far) Serve(ticket link.Ticket, _ consensus.Witness, encoded []byte) ([]byte, error) {
+func (f *far) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []byte) ([]byte, error) {
 	c, rest, err := command.Decode(encoded)
 	if err != nil {
 		return nil, err

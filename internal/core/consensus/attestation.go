@@ -5,21 +5,21 @@ package consensus
 // learns that from a round of heartbeats. But a read that comes from a follower's node
 // can bring that follower's word with it, and of three voters that is all the leader needs.
 
-// Witness says that a replica had not gone past Term at some moment. The zero value says nothing.
-type Witness struct{ Replica, Term uint64 }
+// TermAttestation says that a replica had not gone past Term at some moment. The zero value says nothing.
+type TermAttestation struct{ Replica, Term uint64 }
 
-// Witness speaks for the local replica of a group, as of now.
-func (h *Host) Witness(group uint32) Witness {
+// AttestTerm speaks for the local replica of a group, as of now.
+func (h *Host) AttestTerm(group uint32) TermAttestation {
 	r := h.replicas[group]
 	if r == nil || r.raft == nil || r.removed || r.state.Doubt != trusted {
-		return Witness{}
+		return TermAttestation{}
 	}
 	// Raft may be in a later term, but nothing of that leaves before state has it.
-	return Witness{r.id, r.state.Term}
+	return TermAttestation{r.id, r.state.Term}
 }
 
 // ConfirmedBy implements Group.
-func (r *replica) ConfirmedBy(w Witness) bool {
-	return r.leads() && w.Term == r.leadership.term && len(r.log.changes) == 0 &&
-		r.members.majority(func(m Member) bool { return m.ID == r.id || m.ID == w.Replica })
+func (r *replica) ConfirmedBy(a TermAttestation) bool {
+	return r.leads() && a.Term == r.leadership.term && len(r.log.changes) == 0 &&
+		r.members.majority(func(m Member) bool { return m.ID == r.id || m.ID == a.Replica })
 }

@@ -7,15 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAWitnessConfirmsOnlyTheLeaderOfItsTerm(t *testing.T) {
+func TestAnAttestationConfirmsOnlyTheLeaderOfItsTerm(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 1)
 	w.write(0, 1, 100)
 	w.until("all to apply", 100*ms, w.settled)
 	old := w.leader(0)
-	confirmedBy := func(n *node) bool { return old.host.replicas[0].ConfirmedBy(n.host.Witness(0)) }
+	confirmedBy := func(n *node) bool { return old.host.replicas[0].ConfirmedBy(n.host.AttestTerm(0)) }
 	require.True(t, confirmedBy(w.follower(0)))
-	require.False(t, confirmedBy(old), "a leader is not its own witness")
-	require.False(t, old.host.replicas[0].ConfirmedBy(Witness{}))
+	require.False(t, confirmedBy(old), "a leader cannot attest for itself")
+	require.False(t, old.host.replicas[0].ConfirmedBy(TermAttestation{}))
 
 	// The leader has not heard that the follower has moved on.
 	follower := w.follower(0)
@@ -25,14 +25,14 @@ func TestAWitnessConfirmsOnlyTheLeaderOfItsTerm(t *testing.T) {
 	require.False(t, confirmedBy(follower))
 }
 
-func TestOneWitnessIsNoMajorityOfFive(t *testing.T) {
+func TestOneAttestationIsNoMajorityOfFive(t *testing.T) {
 	w := newWorld(t, 1, 5, 5, 1)
 	w.write(0, 1, 100)
 	w.until("all to apply", 100*ms, w.settled)
-	require.False(t, w.leader(0).host.replicas[0].ConfirmedBy(w.follower(0).host.Witness(0)))
+	require.False(t, w.leader(0).host.replicas[0].ConfirmedBy(w.follower(0).host.AttestTerm(0)))
 }
 
-func TestAReplicaInDoubtIsNoWitness(t *testing.T) {
+func TestAReplicaInDoubtAttestsNothing(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 1)
 	w.write(0, 1, 100)
 	follower := w.follower(0)
@@ -40,5 +40,5 @@ func TestAReplicaInDoubtIsNoWitness(t *testing.T) {
 	follower.cutPower()
 	follower.start()
 	w.run(time.Second)
-	require.Zero(t, follower.host.Witness(0))
+	require.Zero(t, follower.host.AttestTerm(0))
 }
