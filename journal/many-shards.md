@@ -72,4 +72,8 @@ The longer log costs time at a restart. With all three nodes killed during batch
 against 0.4, 0.4 and 0.6 s with 192 MiB. At the brief's peak nothing changes, since a checkpoint comes every 15 s.
 
 **The targets are missed on this machine:** 0.56 of the rate on 3 shards against 0.9, and 285,000 jobs/s against 640,000. Storage is now
-about 3.5 µs of the 28 that a job costs on 64 shards, and 1.3 of 16 on 3, so it explains a sixth of the gap.
+about 3.5 µs of the 28 that a job costs on 64 shards, and 1.3 of 16 on 3, so it explains a sixth of the gap. A last pair of runs, at a load average of 60, gave 244,000 and 435,000
+jobs/s, with 8% and 10% of the profile in storage.
+
+`bench deep` with 20 million results verified before and after, with 987 and 985 MiB of memory, restarts of 0.3 and 0.4 s, and the same disk for each result.
+Its latencies were on different CPUs, and cannot be compared.
