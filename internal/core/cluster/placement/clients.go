@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/core/topology"
 )
 
@@ -16,9 +17,10 @@ type Gateway struct {
 	Crowds  []topology.Crowd
 }
 
+// leastShare is the fewest clients for each gateway that are worth evening out.
+var leastShare = threshold.Of(16, 2)
+
 const (
-	// leastShare is the fewest clients for each gateway that are worth evening out.
-	leastShare = 16
 	// Together, the gateways may exceed their shares by one in overfill of a share, so that fewer machines are split.
 	overfill = 16
 	// Clients come and go, so nobody moves for less than one in worthMoving of a share.

@@ -141,3 +141,27 @@ func TestShardsOfAKeyedBagArePlacedByCounting(t *testing.T) {
 	shards[0].Load = 50_000
 	assert.Contains(t, MoveLeaders(s, healthy, shards), Handover{Group: 0, From: 1, To: 2}, "one that stands out still moves")
 }
+
+func TestEveryNodeOfAGrownClusterLeadsItsShare(t *testing.T) {
+	for _, nodes := range []int{4, 6, 12, 24, 32, 60} {
+		all := members(nodes, nodes)
+		s, _ := converge(t, catalog.New(1, all, Initial(all[:3], 65, 3)), healthy)
+		shards, led := make([]Shard, 65), map[uint64]int{}
+		for g := range shards {
+			shards[g].Leader = slices.Min(s.Groups[g].Voters)
+		}
+		for moving := true; moving; {
+			handovers := MoveLeaders(s, healthy, shards)
+			for _, h := range handovers {
+				shards[h.Group].Leader = h.To
+			}
+			moving = len(handovers) > 0
+		}
+		for _, shard := range shards[:64] {
+			led[shard.Leader]++
+		}
+		for _, member := range all {
+			assert.InDelta(t, 64/float64(nodes), led[member.ID], 0.99, "of %d nodes", nodes)
+		}
+	}
+}
