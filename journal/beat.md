@@ -82,7 +82,7 @@ and 3 to 5 threads were waiting for a CPU while 3 CPUs were idle. At 90,000 jobs
 | All that, with readers pausing 0.3 ms | 94; 99; 99 | 7.9; 7.8; 7.6 | 17.5; 14.6; 14.7 | yes, at 0.4 ms |
 
 On the shared machine, the pause cut thread switches from 0.69 to 0.53 a job, and leaving the back's packets to the writer goroutine took the busiest loop from 74 to 70%
-and the others from 67 to 60%. Both were kept. These gained nothing: 8 or 12 deliveries in flight, 4 entries in flight, and a peers' poller that never takes a turn itself.
+and the others from 67 to 60%. Both were kept. The pause is left out while a client's requests are under 4 ms apart, since quick readers would feel it. These gained nothing: 8 or 12 deliveries in flight, 4 entries in flight, and a peers' poller that never takes a turn itself.
 
 **Merged finishes had stopped leaders from spreading.** A shard's load was its commands, and those fell from 100,000 a second to 3,000. One node then led both the jobs
 and the results, and its loop was 81% busy against 60 and 65. Load now counts bytes too (2beeb7d).

@@ -18,16 +18,17 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 	}
 	campaign := []stream{{1400, 1400 * ms, 5 * ms}, {1400, 0, ms}}
 	for name, test := range map[string]struct {
-		streams []stream
-		beat    bool
+		streams     []stream
+		beat, paced bool
 	}{
-		"long jobs":                 {campaign, true},
-		"long jobs and a collector": {append([]stream{{500, 0, 2 * ms}}, campaign...), true},
-		"a queue at a hot tuple":    {append([]stream{{300, 0, 1000 * ms}}, campaign...), false},
-		"a lone worker":             {[]stream{{1000, 0, ms}}, false},
-		"a few short jobs":          {[]stream{{1000, 20 * ms, 3 * ms}}, false},
-		"a trickle":                 {[]stream{{100, time.Hour, ms}}, false},
-		"more than one core serves": {[]stream{{50_000, 200 * ms, 5 * ms}}, false},
+		"long jobs":                 {streams: campaign, beat: true},
+		"long jobs and a collector": {streams: append([]stream{{500, 0, 2 * ms}}, campaign...), beat: true},
+		"a queue at a hot tuple":    {streams: append([]stream{{300, 0, 1000 * ms}}, campaign...)},
+		"a lone worker":             {streams: []stream{{1000, 0, ms}}},
+		"a few short jobs":          {streams: []stream{{1000, 20 * ms, 3 * ms}}},
+		"a trickle":                 {streams: []stream{{100, time.Hour, ms}}},
+		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 5 * ms}}, paced: true},
+		"a few quick readers":       {streams: []stream{{50_000, 0, ms / 2}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var d demand
@@ -42,7 +43,7 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 				beat = d.tick()
 			}
 			require.Equal(t, test.beat, beat)
-			require.Equal(t, test.streams[0].rate > maxBeatRate, d.readGap() > 0)
+			require.Equal(t, test.paced, d.readGap() > 0)
 			for range 50 {
 				beat = d.tick()
 			}
