@@ -74,6 +74,7 @@ func dial(t *testing.T, addr string) *session.Session {
 }
 
 // claimShared claims the one ("canary") through a node, and returns its note and the claim's holder.
+// Closing the holder ends only its connection, as a worker's death does.
 func claimShared(t *testing.T, addr string) (note wire.Note, holder *session.Session) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
@@ -82,6 +83,7 @@ func claimShared(t *testing.T, addr string) (note wire.Note, holder *session.Ses
 	holder = dial(t, addr)
 	reply, err := holder.Call(ctx, &wire.Request{Op: wire.OpClaim, Space: 1, Pattern: pattern, Lease: &wire.Lease{Millis: 1000, Shared: true}})
 	require.NoError(t, err)
+	holder.HandOn(reply.Claims[0])
 	if len(reply.Notes) > 0 {
 		note = reply.Notes[0]
 	}
