@@ -50,28 +50,40 @@ func (p *packed) tuples(from, end int) []byte {
 	return p.data[p.starts[from]:stop:stop]
 }
 
+// fillStep is how many tuples are measured at once, and so bounds those measured in vain at a block's end.
+const fillStep = 64
+
 // fill adds tuples from the front of batch while they fit, and returns the rest.
 func (p *packed) fill(batch []byte, t *tuning) (rest []byte) {
 	room := min(t.blockTuples-p.slots(), math.MaxUint16-int(p.end-p.first))
 	used, like := 0, tuple.Layout{}
-	for ; room > 0 && used < len(batch); room-- {
-		size := like.Size(batch[used:])
+	for room > 0 && used < len(batch) {
+		size, count := like.Run(batch[used:], min(room, fillStep))
 		if size < 0 {
 			panic("store: unchecked batch")
 		}
 		start := len(p.data) + used
-		if start > 0 && start+size > t.blockBytes {
-			break
+		if start+count*size > t.blockBytes {
+			count = max((t.blockBytes-start)/size, int(flagNumber(start == 0)))
+			room = count
 		}
-		p.starts = append(p.starts, uint16(start))
-		if p.offsets != nil {
-			p.offsets = append(p.offsets, uint16(p.end-p.first))
-		}
-		p.end++
-		used += size
+		p.addSlots(start, size, count)
+		used, room = used+count*size, room-count
 	}
 	p.data = append(p.data, batch[:used]...)
 	return batch[used:]
+}
+
+// addSlots adds count slots of one size, the first of which begins at start.
+func (p *packed) addSlots(start, size, count int) {
+	starts := p.starts
+	for i := range count {
+		starts = append(starts, uint16(start+i*size))
+	}
+	for i := 0; p.offsets != nil && i < count; i++ {
+		p.offsets = append(p.offsets, uint16(p.end-p.first)+uint16(i))
+	}
+	p.starts, p.end = starts, p.end+uint64(count)
 }
 
 func (p *packed) encode(dst []byte) []byte {

@@ -52,6 +52,15 @@ func (s *stencil) fits(b []byte) bool {
 	return s.size > 0 && s.halves[0].fits(b) && (s.size <= halfBytes || s.halves[1].fits(b[halfBytes:]))
 }
 
+// count returns how many tuples in a row fit, up to most.
+func (s *stencil) count(b []byte, most int) (count int) {
+	size, head := s.size, &s.halves[0]
+	for size > 0 && count < most && head.fits(b) && (size <= halfBytes || s.halves[1].fits(b[halfBytes:])) {
+		count, b = count+1, b[size:]
+	}
+	return count
+}
+
 func (h *halfStencil) fits(b []byte) bool {
 	if len(b) < halfBytes {
 		return false
@@ -80,4 +89,13 @@ func (l *Layout) Size(b []byte) int {
 		l.stencil.learn(b[:size], 0)
 	}
 	return size
+}
+
+// Run returns the size of b's first tuple, as Size does, and how many of the first tuples have been
+// found to have that size. That is at least one, and otherwise no more than most.
+func (l *Layout) Run(b []byte, most int) (size, count int) {
+	if size = l.Size(b); size < 0 || size != l.stencil.size {
+		return size, 1
+	}
+	return size, 1 + l.stencil.count(b[size:], most-1)
 }

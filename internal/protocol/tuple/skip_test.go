@@ -70,6 +70,13 @@ func TestStencilsMissNoChange(t *testing.T) {
 			like.Size(slices.Repeat(first, 8))
 			require.Equal(t, Size(other), like.Size(other))
 
+			mixed := slices.Concat(first, first, other)
+			size, count := like.Run(mixed, 5)
+			require.LessOrEqual(t, count, 5)
+			for i := range count {
+				require.Equal(t, size, Size(mixed[i*size:]))
+			}
+
 			if count, _ := SkipAlike(first, 1, other, 1); count == 1 {
 				fields, _, err := ReadInput(other, nil)
 				require.NoError(t, err)
