@@ -9,7 +9,7 @@ import (
 type Poller struct{}
 
 // NewPoller returns a Poller.
-func NewPoller(_, _ func()) (*Poller, error) { return &Poller{}, nil }
+func NewPoller(_ int, _, _ func()) (*Poller, error) { return &Poller{}, nil }
 
 // Add reports false: the connection is to be read with Pump.
 func (*Poller) Add(*Conn, Handler) bool { return false }

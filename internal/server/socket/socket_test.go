@@ -74,7 +74,7 @@ func connect(t *testing.T, polled, secure bool) *pair {
 	}
 	p.conn.Buffer(p.budget)
 	p.writer = NewWriter(p.budget)
-	poller, err := NewPoller(func() {}, func() {})
+	poller, err := NewPoller(ReadBytes, func() {}, func() {})
 	require.NoError(t, err)
 	p.poller = poller
 	if polled {
