@@ -427,3 +427,19 @@ func TestFinishManyIsAllOrNothing(t *testing.T) {
 	s.requireCounts(intJobs, sl.Counts{Waiting: 1})
 	s.requireCounts(results, sl.Counts{Waiting: 1})
 }
+
+func TestAWorkerKeepsItsJobsWhileItsConnectionsAreClosed(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))
+	remote, balancer := s.mortal()
+	runs := 0
+	require.NoError(t, remote.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+		if runs++; runs%500 == 250 {
+			balancer.cut()
+			balancer.mend()
+		}
+		return effectsOf(job), nil
+	}, sl.UntilDone()))
+	require.Equal(t, plenty, runs)
+	s.requireDoneOnce(plenty)
+}

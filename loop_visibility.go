@@ -57,11 +57,11 @@ func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
 		return nil
 	}
 	pipelines := c.pipelines.list()
-	if h := handlingOf(ctx); h != nil && h.loop.ahead != nil && h.loop.client.pipelines != c.pipelines {
-		pipelines = append(slices.Clip(pipelines), h.loop.ahead)
+	if h := handlingOf(ctx); h != nil {
+		pipelines = []*pipeline{h.loop.ahead} // the other loops are other workers
 	}
 	for _, p := range pipelines {
-		if p.loop.client.space != c.space {
+		if p == nil || p.loop.client.space != c.space {
 			continue
 		}
 		if err := p.awaitVisible(ctx, request, pattern); err != nil {

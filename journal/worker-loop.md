@@ -35,8 +35,7 @@ Two first versions were wrong:
   time, a broken worker's eight slots would use up five tries before a healthy one had its turn. The loop now also looks at blocked claims.
 - A worker stopped as soon as it had been round the bag. Its other slots may be in the middle of long, good jobs, so it now lets them end first.
 
-The rules lean on failed jobs going to the back of the bag. If those are ever served first, a worker that has just broken will get one job
-five times before it has failed three new ones, and a released job will not carry it past a bad run.
+The rules first leaned on failed jobs going to the back of the bag. [Working ahead](working-ahead.md#back-off-without-delays) says what changed when they were served first.
 
 ## Ints and floats in a best tuple
 

@@ -289,3 +289,11 @@ func TestLimitsAreRefusedBeforeSending(t *testing.T) {
 		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, out)).err)
 	})
 }
+
+func TestRequireAsksWhetherTheVersionHasRisen(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		requireCode(t, errcode.Version, s.Require(t.Context(), wire.Version2))
+		n.reply(&wire.Request{}, wire.Reply{ClusterVersion: wire.Version2})
+		require.NoError(t, s.Require(t.Context(), wire.Version2))
+	})
+}

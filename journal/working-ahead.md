@@ -1,0 +1,95 @@
+# Working ahead in the Go library
+
+A worker stopped after every job for a read and a finish. One worker did 400 empty jobs a second, and 6,000 workers with jobs of 100 ms lost
+a tenth of their time. The rules that came of this are in [Concepts](../docs/concepts.md#working-ahead).
+
+All figures are from `bench campaign` with three nodes on 12 cores. "Quiet" runs had the machine to themselves, and lasted 20 s. The others lasted
+2 to 12 s beside builds and other benchmarks, so only large differences count.
+
+| Work | Target | Measured |
+|---|---|---|
+| One worker, empty jobs | 100,000 jobs/s | 82,000, quiet, before the separate request described below |
+| 64 workers | twice a batching Valkey's 118,000 | 259,000, quiet |
+| 64 workers whose handler calls `Rd` | 51,000 | 63,000 |
+| 6,000 workers, jobs of 100 ms | 0.5% idle | 0.55%, quiet |
+| 6,000 workers, jobs of 1.3 s, the busiest leader frozen | 0.2% over 35 s | 0.60% over 12 s, which is the same time lost. It was not run on separate machines. |
+| `work --ahead -j 4` on `/bin/true`, 6,000 jobs | within 20% of `xargs -P4` | 4.7 to 5.2 s against 7.4 to 9.6 s on four busy cores, with up to 21% more processor time |
+| Three uneven campaigns on 16 workers | within 10% of `WithAhead(0)` | 3 to 11% shorter |
+
+## The depth
+
+The first rule, on paper, was twice the jobs that fit in the lowest latency. For empty jobs that is always the limit, and 6,000 workers would hold
+millions of claims. So a window follows the replies' latency, as TCP Vegas does.
+
+That was not enough. Workers that start together never see an idle cluster, so their "lowest" latency was their own queue, and the windows grew until
+replies took longer than 250 ms. Gateways report each claim of that age to its shard four times a second. Those reports then took half of both loops,
+and the campaign stood still for more than 12 s. The window now shrinks at 100 ms whatever the lowest latency is, and the same run did 187,000 jobs/s. The
+price is a window of 16 for a cluster more than 100 ms away.
+
+## Order
+
+Two requests that ask for jobs can be answered in either order, and a test found job 151 still unstarted after 200 jobs had run. Nothing promised
+otherwise, but such a worker had always gone in order. Now one request asks at a time. That makes the rate 1,024 jobs for each round trip, so the round trip must be short:
+
+| One worker, alternate runs | Jobs/s |
+|---|---|
+| The request for jobs always carries the finishes, and waits for their results to be stored | 63,000; 50,000 |
+| It goes alone when both are large | 71,000; 64,000 |
+
+More would need replies of over 1,024 claims.
+
+## A job in hand during an election
+
+An unstarted job must be back within a second, and the brief's jobs last 1.3 s. So the loop keeps swapping the job that it holds. If it simply sent
+the return, it would lose its job in just the second in which it cannot get another. These were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| Claim the new job first, and return the old one later | It holds two, which breaks `WithAhead(1)`. |
+| Return and claim in one request | The job is gone during an election. The leader also picks the new job before the old one is back, which changes the order. |
+| Keep the job while `count` shows plenty | It misses a cancelled or lost job, and asks every shard of a keyed space. |
+
+The loop sends a renew first, returns the job when that is answered, and then asks again. With jobs of 1.3 s that is an estimated 2.7 more requests for each job.
+
+## Back-off without delays
+
+Failed jobs are served first, so five tries would go in milliseconds. The loop keeps the failed claim for a while and then fails it. That needs nothing from the
+cluster, and works on version 1. If the worker dies meanwhile, a shared claim costs a loss in place of the try.
+
+A worker that has just broken, and fails slowly, would still get two jobs in turn until both were parked. So a job that fails twice in one streak
+costs a try only if no other is waiting.
+
+## What the library costs
+
+| For each job | `FinishAndClaim` | `Work`, one job to a request | `Work` in batches |
+|---|---|---|---|
+| System calls | 1 send and 2 receives, of which one finds nothing | the same | none of its own |
+| Goroutine hand-offs | 1 | 0 | 0 |
+| Timers set | 0 | 0 | 0 |
+| Allocations, by `BenchmarkJob` | 12, of which 7 are the job and its read | not counted | 8 |
+
+The loop first gave each request a goroutine, whose stack then grew: 6% of the profile. Now the slot writes and the connection's reader takes the reply in.
+With jobs of 100 ms that took the load generator from 132 and 114 µs a job to 111 and 114, and its workers' idle time from 9 and 11% to 2%, on a busy machine.
+
+One job at a time still costs 65 µs with 6,000 connections in one process, so that target is missed:
+
+| Part | Share |
+|---|--:|
+| The send, which on loopback includes the node's receiving | 24% |
+| The two receives | 10% |
+| The scheduler, with the timers that stand for jobs | 15% |
+| The benchmark's own results, checks and histograms | 16% |
+| The rest, mostly the library; no function has more than 2% | 35% |
+
+A caller that reads its own reply would save an estimated tenth, and leaving out the empty receive 3%. Neither was built. The first needs the reader's role to pass between
+callers and a background goroutine, since a busy worker must still notice a dead node. The second does not work through TLS.
+
+## Programs that outlive their job
+
+`timeout` moves its child to another process group, and a killed worker signals nobody. A control group would be exact, but needs rights that a batch job seldom has. A mark
+in the environment would also kill daemons that a script starts on purpose. So each program leads a session, and a guard process looks for the members of ended sessions.
+
+## Stages
+
+`After` should be judged at one instant. A probe that watched several patterns would do that exactly, but it needs a new key in the protocol. The library repeats its waits once
+for each stage, which is exact unless stages feed each other in a circle, and compares the bags' counts of finished jobs to notice a circle.
