@@ -312,6 +312,33 @@ func TestAWorkerThatIsCutOffStartsNoLostJob(t *testing.T) {
 	s.requireDoneOnce(plenty)
 }
 
+func TestAClaimWhoseReplyCameTooLateNeverStarts(t *testing.T) {
+	s := newSpace(t, nil)
+	remote, line := s.mortal()
+	lost := make(chan struct{})
+	remote.startWorker(intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+		t.Errorf("%v started after another worker had done it", job)
+		return sl.Effects{}, nil
+	}, sl.WithLease(time.Second), sl.WithObserver(func(sl.JobReport) { close(lost) }))
+	s.awaitWaiters(1)
+	line.deaf.Store(true)
+	s.out("job", 0)
+	s.awaitCounts(intJobs, sl.Counts{Claimed: 1})
+	line.cut()
+	require.NoError(t, s.claim(intJobs).Finish(s.ctx, sl.Effects{}))
+	line.mend()
+	require.NoError(t, awaitClosed(s.ctx, lost))
+}
+
+func awaitClosed(ctx context.Context, closed chan struct{}) error {
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 func TestAWorkerRidesThroughAnEmptiedSpace(t *testing.T) {
 	s := newSpace(t, nil)
 	require.NoError(t, s.OutMany(s.ctx, manyJobs(plenty)))

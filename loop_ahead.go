@@ -45,8 +45,6 @@ func clock() time.Duration { return time.Since(loopEpoch) }
 // pipeline is the claims that a loop holds besides those of its running jobs.
 type pipeline struct {
 	loop *loop
-	// startLimit is how long after its arrival a job may start. Within a lease, it cannot have run out.
-	startLimit time.Duration
 
 	mu sync.Mutex
 	// changed wakes the slots that wait, of which there are waiting.
@@ -81,10 +79,7 @@ type pipeline struct {
 }
 
 func newPipeline(l *loop, limit int) *pipeline {
-	p := &pipeline{loop: l, gauge: depth.New(l.slots, limit), startLimit: oldestStart, due: never}
-	if l.lease.Millis > 0 {
-		p.startLimit = min(oldestStart, time.Duration(l.lease.Millis)*time.Millisecond)
-	}
+	p := &pipeline{loop: l, gauge: depth.New(l.slots, limit), due: never}
 	p.changed.L = &p.mu
 	p.timer = time.AfterFunc(never, func() { p.update(func(time.Duration) { p.due = never }) })
 	return p
@@ -181,7 +176,7 @@ func (p *pipeline) halted(now time.Duration) bool {
 
 // returnUnfit hands back the jobs that must not start.
 func (p *pipeline) returnUnfit(now time.Duration) {
-	if len(p.stock) > 0 && (p.halted(now) || now-p.stock[0].arrived >= p.startLimit) {
+	if len(p.stock) > 0 && (p.halted(now) || now-p.stock[0].arrived >= p.loop.startLimit) {
 		p.returnStock()
 	}
 }
@@ -309,7 +304,7 @@ func (p *pipeline) watchStock(now time.Duration) time.Duration {
 			})
 		})
 	}
-	return oldest.arrived + p.startLimit
+	return oldest.arrived + p.loop.startLimit
 }
 
 // halt hands the stock back, and takes no more for a while.

@@ -185,8 +185,9 @@ func (p *pipeline) conclude(s *settlement, errs []error) {
 // restock takes in the jobs that s was granted.
 func (p *pipeline) restock(s *settlement, claims []Claim, hint *wire.Attempt, now time.Duration) {
 	p.asked -= s.asked
+	arrived := p.loop.arrival(s.sentAt)
 	for i := range claims {
-		claims[i].arrived = now
+		claims[i].arrived = arrived
 		p.stock = append(p.stock, &claims[i])
 	}
 	if hint != nil {

@@ -138,8 +138,8 @@ func (l *loop) admit(claim *Claim, seat *seat) error {
 	if !seat.take(l.working, room) {
 		return errNoTurn
 	}
-	// A job that waited long for its turn may have been lost meanwhile.
-	if room == wholeCrew || clock()-claim.arrived > oldestStart {
+	// A job that waited long for its turn or its reply may have been lost meanwhile.
+	if room == wholeCrew || clock()-claim.arrived > l.startLimit {
 		_, err := claim.call(l.working, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
 		return err
 	}

@@ -143,6 +143,8 @@ type line struct {
 	mu    sync.Mutex
 	down  bool
 	conns []net.Conn
+	// deaf makes the line lose what the cluster sends.
+	deaf atomic.Bool
 }
 
 // mortal returns a new connection to the same space, and its line.
@@ -158,10 +160,26 @@ func (l *line) dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err == nil {
-		l.conns = append(l.conns, conn)
+	if err != nil {
+		return nil, err
 	}
-	return conn, err
+	l.conns = append(l.conns, conn)
+	return lossyConn{conn, l}, nil
+}
+
+type lossyConn struct {
+	net.Conn
+	line *line
+}
+
+func (c lossyConn) Read(p []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(p); err != nil {
+			return 0, err
+		} else if !c.line.deaf.Load() {
+			return n, nil
+		}
+	}
 }
 
 func (l *line) cut() {
@@ -177,4 +195,5 @@ func (l *line) mend() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.down = false
+	l.deaf.Store(false)
 }

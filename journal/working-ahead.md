@@ -51,6 +51,9 @@ the return, it would lose its job in just the second in which it cannot get anot
 
 The loop sends a renew first, returns the job when that is answered, and then asks again. With jobs of 1.3 s that is an estimated 2.7 more requests for each job.
 
+A job's age was first counted from its reply. One run of the cut-off test then started jobs that another worker had done: a request that is
+sent again gets its first answer, with claims that have run out. After a new connection, the age counts from the request.
+
 ## Back-off without delays
 
 Failed jobs are served first, so five tries would go in milliseconds. The loop keeps the failed claim for a while and then fails it. That needs nothing from the

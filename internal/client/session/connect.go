@@ -239,6 +239,8 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	if !s.config.FixedAddrs {
 		s.learn(welcome.Addrs)
 	}
+	conn.adoptedAt = at
+	s.noteAlive()
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
 	conn.timer = time.AfterFunc(blockedPingEvery, func() { s.watch(conn) })
 	for _, c := range s.slots {

@@ -33,6 +33,8 @@ type connection struct {
 	// queued holds frames that are not yet written, or is nil.
 	queued  *[]byte
 	writing bool
+	// adoptedAt is when the session began to use the connection.
+	adoptedAt time.Duration
 	// heardAt is when the node last sent anything.
 	heardAt atomic.Int64
 	watchdog

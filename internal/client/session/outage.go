@@ -31,6 +31,13 @@ func (s *Session) noteTrouble(why error) {
 	}
 }
 
+// noteAlive follows a greeting or a pong. It ends an outage unless nodes have just said that they are cut off.
+func (s *Session) noteAlive() {
+	if s.moves.heardAt == 0 || now()-s.moves.heardAt > quietOutage {
+		s.noteServed()
+	}
+}
+
 // noteServed ends an outage.
 func (s *Session) noteServed() {
 	if o := s.outage; o.logged {

@@ -52,9 +52,7 @@ func (s *Session) receive(reply *wire.Reply) {
 	if reply.Seq == pingSeq {
 		if reply.Code == "" { // otherwise it is the node's reason for hanging up
 			s.slack.observe(s.conn.pingedAt, now())
-			if now()-s.moves.heardAt > quietOutage { // a blocked request gets no other sign of health
-				s.noteServed()
-			}
+			s.noteAlive()
 		}
 		return
 	}

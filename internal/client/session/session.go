@@ -183,6 +183,16 @@ func (s *Session) forgetSpaceID(id uint64) {
 	maps.DeleteFunc(s.spaces, func(_ string, cached uint64) bool { return cached == id })
 }
 
+// ConnectionAge returns how long the session has had its present connection, or 0 if it has none.
+func (s *Session) ConnectionAge() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		return 0
+	}
+	return now() - s.conn.adoptedAt
+}
+
 // Addr returns the address of the connected node, or "" while reconnecting.
 func (s *Session) Addr() string {
 	s.mu.Lock()

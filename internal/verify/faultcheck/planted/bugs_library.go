@@ -32,8 +32,13 @@ var libraryBugs = []Bug{
 		flags: aheadOnly, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{
+		Name:  "loop-trusts-a-replayed-claim",
+		edits: []edit{{"loop.go", "ConnectionAge() < now-sentAt", "ConnectionAge() < 0"}},
+		test:  goTest{".", "TestAClaimWhoseReplyCameTooLateNeverStarts", "started after another worker had done it"},
+	},
+	{
 		Name:  "loop-starts-a-lost-job",
-		edits: []edit{{"loop_ahead.go", " || now-p.stock[0].arrived >= p.startLimit", ""}, {"loop_suspects.go", " || clock()-claim.arrived > oldestStart", ""}},
+		edits: []edit{{"loop_ahead.go", " || now-p.stock[0].arrived >= p.loop.startLimit", ""}, {"loop_suspects.go", " || clock()-claim.arrived > l.startLimit", ""}},
 		test:  goTest{".", "TestAWorkerThatIsCutOffStartsNoLostJob", "started after another worker had done it"},
 	},
 }
