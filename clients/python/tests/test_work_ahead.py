@@ -332,7 +332,8 @@ def learned(seconds, size=100, processes=1, latency=0.005):
     policy = Depth(processes, most=10_000)
     for _ in range(100):
         policy.note_finish(seconds, size)
-        policy.note_reply(latency, 100, now=0)
+        policy.note_finish_latency(latency, now=0)
+        policy.note_grant(latency, 100)
     return policy
 
 
@@ -357,7 +358,8 @@ def test_slow_replies_never_deepen_the_loop():
     policy = learned(0.001)
     before = policy.target(0, 0)
     for _ in range(1000):
-        policy.note_reply(3.0, 30, now=1)
+        policy.note_finish_latency(3.0, now=1)
+        policy.note_grant(3.0, 30)
     assert policy.target(1, 1) <= before
 
 

@@ -36,11 +36,12 @@ class Depth:
         self._mean_seconds += (seconds - self._mean_seconds) / recent
         self._mean_bytes += (size - self._mean_bytes) / recent
 
-    def note_reply(self, latency: float, granted: int, now: float) -> None:
-        """Note how long a request with finishes took, and how many jobs it brought."""
+    def note_finish_latency(self, latency: float, now: float) -> None:
         if now - self._period_began > _LATENCY_PERIOD:
             self._lowest, self._earlier_lowest, self._period_began = latency, self._lowest, now
         self._lowest = min(self._lowest, latency)
+
+    def note_grant(self, latency: float, granted: int) -> None:
         if latency <= self.horizon:
             self._window = min(_MOST_WINDOW, self._window + granted)
         else:

@@ -19,6 +19,8 @@ from .held import Held, Place
 from .tasks import Tasks
 
 _GATHER_SECONDS = 0.01
+# From this depth a claim is worth its own request, which does not wait for results to be stored.
+_OWN_REQUEST_DEPTH = 64
 LOST = (ClaimLost, NoSpace)
 
 
@@ -100,6 +102,10 @@ class Finisher:
 
     def send_if_due(self, depth: int, wanted: int) -> None:
         """Send the gathered finishes, and claim the wanted jobs ahead, if either is worth it."""
+        if depth >= _OWN_REQUEST_DEPTH:
+            if 4 * wanted >= depth:
+                self._send_batch(self._source, [], wanted)
+            wanted = 0
         gathered = sum(map(len, self._gathered.values()))
         if self._is_urgent or 2 * max(gathered, wanted) >= max(depth, 1):
             self._send_gathered(wanted)
@@ -117,9 +123,12 @@ class Finisher:
             for batch in endings.batches(jobs):
                 most = wanted if place == self._source else 0
                 wanted -= most
-                self.asked += most
-                self._is_claiming_ahead |= most > 0
-                self._tasks.spawn(self._finish_batch(place, batch, most))
+                self._send_batch(place, batch, most)
+
+    def _send_batch(self, place: Place, jobs: list[Held], most: int) -> None:
+        self.asked += most
+        self._is_claiming_ahead |= most > 0
+        self._tasks.spawn(self._finish_batch(place, jobs, most))
 
     async def _finish_batch(self, place: Place, jobs: list[Held], most: int) -> None:
         request = endings.finish_each(place, jobs) | self._claim_keys(most, ahead=True)
@@ -134,7 +143,8 @@ class Finisher:
             self._is_claiming_ahead &= most == 0
         claims, now = _claims.granted(reply), time.monotonic()
         if jobs:
-            self._depth.note_reply(now - sent_at, len(claims), now)
+            self._depth.note_finish_latency(now - sent_at, now)
+        self._depth.note_grant(now - sent_at, len(claims))
         if most and not claims:
             self._depth.note_nothing_granted(now)
         for index in refused:  # alone, each gets an error of its own
@@ -156,7 +166,7 @@ class Finisher:
         finally:
             self.asked -= claims_next
         now = time.monotonic()
-        self._depth.note_reply(now - sent_at, 0, now)
+        self._depth.note_finish_latency(now - sent_at, now)
         self._note_stored([job])
         self._listener.on_granted(_claims.granted(reply), sent_at, is_ahead=False)
 
