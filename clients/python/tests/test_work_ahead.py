@@ -367,3 +367,23 @@ def test_a_long_job_s_successor_is_claimed_near_its_end():
     policy = learned(5.0)
     assert not policy.is_successor_due(oldest_job_began=0, now=4.4)
     assert policy.is_successor_due(oldest_job_began=0, now=4.6)
+
+
+def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, space):
+    def lose_the_first_grant(reply):
+        if "claims" not in reply or was_cut.is_set():
+            return True
+        proxy.may_connect = is_reachable.is_set
+        proxy.cut()
+        was_cut.set()
+        return False
+
+    gate, was_cut, is_reachable = Gate(-1), threading.Event(), threading.Event()
+    proxy.on_reply = lose_the_first_grant
+    load(space, 2)
+    with working(behind_proxy, gate, until_done=True, lease=1) as loop:
+        assert was_cut.wait(30)
+        space.take("job", 0, timeout=30)
+        is_reachable.set()
+        loop.result()
+    assert gate.started() == [1]

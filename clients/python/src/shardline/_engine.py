@@ -42,6 +42,7 @@ class Engine:
         self.stream: Stream | None = None
         self.holdings = Holdings(clock, self._start_own)
         self.closing = False
+        self.connections = 0
         # The highest that any node has told this client.
         self.cluster_version = 1
         # What nodes have said of other nodes, for the owner to act on.
@@ -133,6 +134,7 @@ class Engine:
     def connected(self, welcome: Message, can_move: bool) -> None:
         self.stream = Stream(self.clock, self._patience)
         self._can_move = can_move
+        self.connections += 1
         self._note_cluster(welcome)
         for call in self._slots.values():
             call.resent = True

@@ -104,6 +104,11 @@ class Link:
     def cluster_version(self) -> int:
         return self._engine.cluster_version
 
+    @property
+    def connections(self) -> int:
+        """How many there have been."""
+        return self._engine.connections
+
     def submit(self, call: Call[Any]) -> None:
         if Link.before_submit is not None:
             Link.before_submit(call)

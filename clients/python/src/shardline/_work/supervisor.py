@@ -90,7 +90,8 @@ class Supervisor:
         self._campaign = Campaign(options)
         self._judge = Judge(self._campaign, processes)
         self._depth = Depth(processes, settings.most_ahead)
-        self._finisher = Finisher(client.link(), options, self._depth, tasks, self)
+        self._link = client.link()
+        self._finisher = Finisher(self._link, options, self._depth, tasks, self)
         self._failures = Failures(
             self._judge, Slots(processes), self._finisher, tasks, self._stand_aside, self._warn
         )
@@ -260,10 +261,13 @@ class Supervisor:
         """Wait for jobs for the idle children, or end the loop if it is done."""
         tasks, finisher = self._tasks, self._finisher
         had_none, granted_before = not finisher.held, self._granted
+        connection, sent_at = self._link.connections, time.monotonic()
         try:
             steps = self._campaign.claim(self._awaited, self._options.terms.copy)
             claims = await tasks.unless_stopping(steps)
-            self.on_granted(claims, time.monotonic(), is_ahead=False)
+            # A repeated request gets its first answer, whose claims may have run out since.
+            was_repeated = self._link.connections != connection
+            self.on_granted(claims, sent_at if was_repeated else time.monotonic(), is_ahead=False)
             self._has_surplus = False
             # The idle time, or the campaign's end, counts only if this worker had no job meanwhile.
             if had_none and self._granted == granted_before:
@@ -284,7 +288,8 @@ class Supervisor:
             return
         jobs, now = self._finisher.hold(claims), time.monotonic()
         self._granted += len(jobs)
-        if self._is_halted or (is_ahead and now < self._aside_until):
+        is_late = now > read_at + self._starts_within
+        if self._is_halted or is_late or (is_ahead and now < self._aside_until):
             self._finisher.hand_back(jobs)
             return
         if not is_ahead:
