@@ -2,6 +2,7 @@ package machine
 
 import (
 	"iter"
+	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -28,9 +29,13 @@ type Claim struct {
 	comebacks uint8
 	// alone is set once the claim is no longer shared.
 	alone, ended, saved bool
-	// usage is not saved. A replica that lacks it only gives the claim more time.
+	// usage is not saved, so it is unknownUsage once the claim has been loaded.
 	usage command.Usage
 }
+
+// unknownUsage leaves a claim all its time, as the zero Usage does. But other replicas may know of
+// less, and this makes a leader log the claim's renewals and its present usage over that.
+var unknownUsage = command.Usage{LeaseLeft: math.MaxUint8}
 
 // Secret names the claim.
 func (c *Claim) Secret() uint64 { return c.run.first + uint64(c.index) }

@@ -80,7 +80,7 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 		if record.Note != (wire.Note{}) {
 			claim.note = new(record.Note)
 		}
-		claim.comebacks, claim.saved = record.Comebacks, true
+		claim.comebacks, claim.saved, claim.usage = record.Comebacks, true, unknownUsage
 		weight += claim.weight()
 	}
 	return weight

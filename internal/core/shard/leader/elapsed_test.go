@@ -1,0 +1,49 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A checkpoint does not hold the time that claims have used. So a leader that has started from one
+// cannot know what the other replicas would go on from.
+func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
+	const lease, step = 100 * time.Second, 200 * time.Millisecond
+	for name, c := range map[string]struct {
+		detached bool
+		lasts    time.Duration
+		sign     func(r *rig, claim uint64) command.Command
+	}{
+		"renewal": {true, lease, func(r *rig, claim uint64) command.Command { return r.request(&command.Renew{Claim: claim}) }},
+		"return":  {false, limits.LostGatewayLeases * lease, func(_ *rig, claim uint64) command.Command { return &command.Hold{Claims: []uint64{claim}} }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.startCampaign(1, 0)
+			terms := &wire.Lease{Millis: uint64(lease.Milliseconds()), Detached: c.detached}
+			claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Patience: command.Probe, Lease: terms})).Outcome.Secret
+			r.pass(c.lasts*9/10, step)
+			earlier := r.log
+			r.checkpoint()
+			r.restart()
+			require.Equal(t, command.Done, r.do(c.sign(r, claim)).Outcome.Status)
+			r.pass(2*step, step)
+
+			next := newRig(t, 2)
+			next.now, next.log = r.now, slices.Concat(earlier, r.log)
+			next.applied = len(next.log)
+			next.restart()
+			next.pass(c.lasts-2*step, step)
+			require.Empty(t, next.keysOf("job"), "the claim ended early")
+			next.pass(lease/10, step)
+			require.Len(t, next.keysOf("job"), 1)
+		})
+	}
+}
