@@ -21,12 +21,14 @@ const (
 	weighHeapEvery                = 500 * time.Millisecond
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
 	smallestHeap = 4 << 20
+	// programBytes is the resident size of the executable, with room for the collector to overshoot.
+	programBytes = 48 << 20
 )
 
 // tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
 func tuneRuntime(ctx context.Context, memoryBytes int64) {
-	debug.SetMemoryLimit(memoryBytes - memoryBytes/6) // the rest is what Go does not count
-	runtime.MemProfileRate = 8 << 20                  // the default costs a busy node 1.5% of its time
+	debug.SetMemoryLimit(memoryBytes - max(memoryBytes/6, programBytes)) // the rest is what Go does not count
+	runtime.MemProfileRate = 8 << 20                                     // the default costs a busy node 1.5% of its time
 	if os.Getenv("GOGC") == "" {
 		go sizeHeap(ctx, memoryBytes)
 	}

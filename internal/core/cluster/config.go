@@ -49,7 +49,7 @@ type Config struct {
 	// on other nodes. The value of the catalog's leader counts. Zero is a minute.
 	RebuildAfter time.Duration
 	// LogBytes is how much Raft log calls for a checkpoint, and scales how much is
-	// kept for replicas that lag. Zero is up to 192 MiB. Tests shrink it to force snapshots.
+	// kept for replicas that lag. Zero is up to 384 MiB. Tests shrink it to force snapshots.
 	LogBytes int64
 	// Supports is the highest cluster version that the node follows. Zero is the latest.
 	// Tests lower it to stand in for an older program.

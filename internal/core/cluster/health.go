@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -63,6 +64,9 @@ type health struct {
 	// loopDelays are how long this node's own loop took to get to an event.
 	loopDelays delays
 	work       workSample
+	// pauses are the longest delay of a tick in each interval between heartbeats.
+	pauses                 delays
+	tickedAt, longestPause time.Duration
 	// excusedUntil is set by work that would explain a delay.
 	excusedUntil time.Duration
 
@@ -110,13 +114,15 @@ func (c *Cluster) timePeers() {
 	if c.Quiet() || c.version() < wire.Version2 || len(c.peers.watched) < 2 {
 		return
 	}
-	now := c.env.Now()
+	h, now := &c.peers.health, c.env.Now()
+	h.pauses.add(h.longestPause)
+	h.longestPause = 0
 	for _, p := range c.peers.watched {
 		if !p.down {
 			c.post(p.id, kindTiming, &timing{SentAt: int64(now), Verdict: c.verdictOn(p)})
 		}
 	}
-	c.env.Go(func() {}, func() { c.peers.health.loopDelays.add(c.env.Now() - now) })
+	c.env.Go(func() {}, func() { h.loopDelays.add(c.env.Now() - now) })
 }
 
 func (c *Cluster) onTiming(p *peer, m *timing) {
@@ -164,6 +170,7 @@ func (c *Cluster) blame() (verdict *slowness) {
 
 func (c *Cluster) tickHealth() {
 	h := &c.peers.health
+	h.longestPause, h.tickedAt = max(h.longestPause, c.env.Now()-h.tickedAt-env.TickInterval), c.env.Now()
 	verdict := c.blame()
 	c.sampleWork(verdict)
 	switch {
@@ -223,7 +230,7 @@ func (c *Cluster) fallSick(verdict *slowness) {
 	}
 	h.probation, h.blamedAt = min(max(2*h.probation, leastProbation), longestProbation), c.awake
 	suspect := "its network"
-	if h.isBehind(verdict) {
+	if h.isBehind(verdict) || h.pauses.figure() >= time.Duration(verdict.RoundTrip)/2 {
 		suspect = "its processors"
 	}
 	h.cause = fmt.Sprintf("round trips to it took %v against %v to other nodes, which points to %s",

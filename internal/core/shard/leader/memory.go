@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -24,7 +25,7 @@ const spaceReserve = 256
 // One Spill moves about this much, so that applying it holds the loop only briefly.
 var spilledRecords, spilledBytes = threshold.Of(8192, 4), 16 << 20
 
-// spillAfter spares the records that their clients are about to replace.
+// spillAfter spares the records that their clients are about to replace, unless memory is far past its share.
 const spillAfter = time.Second
 
 type memoryWatch struct {
@@ -47,13 +48,17 @@ func (h *Host) watchMemory() {
 	}
 	h.memory.recordBytes = records
 	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
-	if records > threshold.Of(h.memoryBytes()/recordsShare, 0) && len(h.leaders) > 0 {
-		h.spillRecords(records / len(h.memory.replicas))
+	switch share := h.memoryBytes() / recordsShare; {
+	case len(h.leaders) == 0:
+	case records > share+share/2:
+		h.spillRecords(records/len(h.memory.replicas), 0)
+	case records > threshold.Of(share, 0):
+		h.spillRecords(records/len(h.memory.replicas), spillAfter)
 	}
 }
 
 // spillRecords picks the fullest shard that may spill now, unless that holds much less than the average.
-func (h *Host) spillRecords(averageBytes int) {
+func (h *Host) spillRecords(averageBytes int, age time.Duration) {
 	weight := func(l *leader) int {
 		if l.now() < l.nextSpill || l.logVersion() < wire.Version2 {
 			return 0
@@ -66,8 +71,8 @@ func (h *Host) spillRecords(averageBytes int) {
 	}
 	parts := uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
 	h.memory.spills++
-	l.nextSpill = l.now() + spillAfter/time.Duration(2*parts)
-	before := h.links.Clock.Now() - uint64(spillAfter.Milliseconds())
+	l.nextSpill = l.now() + max(age/time.Duration(2*parts), 2*env.TickInterval)
+	before := h.links.Clock.Now() - uint64(age.Milliseconds())
 	l.proposeOwn(&command.Spill{Before: before, Part: h.memory.spills % parts, Parts: parts})
 }
 
