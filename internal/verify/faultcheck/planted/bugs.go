@@ -30,5 +30,6 @@ var Bugs = slices.Concat(
 	shortcutBugs,
 	storeBugs,
 	versionBugs,
+	waitBugs,
 	walBugs,
 )
