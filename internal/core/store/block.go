@@ -16,6 +16,7 @@ type block struct {
 	dirty   bool // changed since it was last captured
 	pinned  bool // captured by a checkpoint that has not ended
 	used    bool // read since the evictor last passed
+	hauled  bool // a Haul has taken over its buffers
 	ahead   bool // a reader that goes in order is about to use it
 }
 
@@ -58,13 +59,23 @@ func (b *block) restart(seq uint64, t *tuning) {
 	b.removed = b.removed[:0]
 }
 
-// recycle keeps the buffers of a block that has emptied, unless work off the
-// loop may have been given them. A queue that is drained as it fills then
-// allocates little.
+// recycle keeps the buffers of a block that has emptied. A queue that is drained
+// as it fills then allocates little.
 func (e *Engine) recycle(blk *block) {
-	t := &e.tuning
-	if !blk.stored && e.indexBuilds == 0 && cap(blk.data) == t.blockBytes && len(e.spare) < t.spareBlocks {
-		e.spare = append(e.spare, packed{data: blk.data[:0], starts: blk.starts[:0]})
+	if e.mayReuse(blk) {
+		e.keepSpare(&blk.packed)
+	}
+}
+
+// mayReuse reports whether a block's buffers have the usual size, and nothing else may have
+// been given them, such as work off the loop.
+func (e *Engine) mayReuse(blk *block) bool {
+	return !blk.stored && !blk.hauled && e.indexBuilds == 0 && cap(blk.data) == e.tuning.blockBytes
+}
+
+func (e *Engine) keepSpare(p *packed) {
+	if len(e.spare) < e.tuning.spareBlocks {
+		e.spare = append(e.spare, packed{data: p.data[:0], starts: p.starts[:0]})
 	}
 }
 

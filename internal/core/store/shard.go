@@ -126,20 +126,26 @@ func (s *Shard) Read(k BagKey, from, end uint64, dst []byte) (out []byte, count 
 	if b == nil {
 		return dst, 0
 	}
-	return b.collect(from, end, dst, false)
+	count = b.collect(from, end, false, func(blk *block, first, stop int) { dst = append(dst, blk.tuples(first, stop)...) })
+	return dst, count
 }
 
 // Remove appends the live tuples of [from, end) to dst and removes them.
 func (s *Shard) Remove(k BagKey, from, end uint64, dst []byte) (out []byte, count int) {
+	count = s.remove(k, from, end, func(blk *block, first, stop int) { dst = append(dst, blk.tuples(first, stop)...) })
+	return dst, count
+}
+
+func (s *Shard) remove(k BagKey, from, end uint64, visit func(blk *block, first, stop int)) (count int) {
 	b := s.liveBag(k)
 	if b == nil {
-		return dst, 0
+		return 0
 	}
-	out, count = b.collect(from, end, dst, true)
+	count = b.collect(from, end, true, visit)
 	if b.live == 0 {
 		b.space.bagCount--
 	}
-	return out, count
+	return count
 }
 
 // Spaces returns, in order, the spaces that have a bag.

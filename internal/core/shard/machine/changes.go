@@ -68,7 +68,7 @@ func (m *Machine) newSlotRecord(id slotID, saved *slotRecord) *slotRecord {
 func (m *Machine) removeSlotRecord(record *slotRecord) {
 	m.slots.delete(record.id())
 	m.changes.ended.Slots = append(m.changes.ended.Slots, record.id())
-	m.answerBytes -= len(record.Outcome.Tuples)
+	m.dropAnswer(record)
 	if record.unsaved {
 		record.unsaved, record.Outcome.Tuples = false, nil
 	} else {
@@ -119,6 +119,7 @@ func (m *Machine) collectBatch(whole bool) *batch {
 	b := &batch{whole: whole, ended: c.ended}
 	b.slots = slices.DeleteFunc(c.slots, func(record *slotRecord) bool { return !record.unsaved })
 	for _, record := range b.slots {
+		m.joinHaul(record)
 		record.unsaved = false
 	}
 	if whole {

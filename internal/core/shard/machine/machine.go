@@ -23,6 +23,8 @@ type Machine struct {
 	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
+	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
+	Opener *command.Opener
 
 	ledger   ledger
 	slots    table[slotID, slotRecord]
@@ -32,6 +34,7 @@ type Machine struct {
 	marks    []mark // oldest first
 	returned returned
 	notes    noteIndex
+	hauls    hauls
 
 	// answerBytes is the size of the tuples in slots.
 	answerBytes int
@@ -47,7 +50,6 @@ type Machine struct {
 	comebacks []comeback
 	settling  settling
 	decoder   command.Decoder
-	opener    command.Opener
 	encoded   []byte
 	targets   map[string]*target
 	fields    []tuple.Field
@@ -58,6 +60,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 	m := &Machine{
 		shard:    shard,
 		store:    s,
+		Opener:   new(command.Opener),
 		slots:    newTable[slotID, slotRecord](slotID.hash),
 		claims:   newClaimTable(),
 		outboxes: map[uint32]*outbox{},
@@ -76,10 +79,12 @@ func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst,
 // Apply runs the commands of one log entry in order.
 func (m *Machine) Apply(entry []byte) {
 	var c command.Logged
+	m.hauls.unanswered = true
 	for rest := m.Enter(entry); len(rest) > 0; {
 		rest = m.decodeOver(&c, rest)
 		m.Execute(&c)
 	}
+	m.hauls.unanswered = false
 }
 
 // decodeOver decodes a command that is valid until the next call. The machine keeps nothing of

@@ -58,7 +58,7 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 
 // open returns a parcel that is valid until the next call.
 func (m *Machine) open(message *command.Message) *command.Parcel {
-	parcel, err := m.opener.Open(message)
+	parcel, err := m.Opener.Open(message)
 	mustDecode(err)
 	return parcel
 }

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -22,6 +23,8 @@ type slotRecord struct {
 	Stamp   uint64          `msg:"z"`
 	Seen    uint64          `msg:"e"`
 	Outcome command.Outcome `msg:"o"`
+	// haul stands for Outcome.Tuples unless it is nil. Only an unsaved record has one.
+	haul *store.Haul `msg:"-"`
 	// unsaved is set until the record is saved or forgotten. From then on, nothing else in it changes.
 	unsaved bool `msg:"-"`
 	// spilled is set on a copy that was read from a generation.

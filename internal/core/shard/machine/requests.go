@@ -63,6 +63,7 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	case c.Attempt > record.Attempt && record.Outcome.Status == command.Missed:
 		return command.Outcome{}, record
 	}
+	m.joinHaul(record)
 	return record.Outcome, record
 }
 
@@ -74,7 +75,9 @@ func (m *Machine) runOnce(logged *command.Logged) command.Outcome {
 		return outcome
 	}
 	outcome = m.run(logged)
-	if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
+	if m.hauls.current != nil {
+		m.recordHaul(c, record, &outcome)
+	} else if outcome.Status != command.Undecided || logged.Command.Kind() == command.KindKeep {
 		m.record(c, record, &outcome)
 	}
 	return outcome
@@ -101,7 +104,7 @@ func closesName(outcome *command.Outcome) bool {
 
 func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *command.Outcome) *slotRecord {
 	if record != nil && !record.spilled {
-		m.answerBytes -= len(record.Outcome.Tuples)
+		m.dropAnswer(record)
 	}
 	m.answerBytes += len(outcome.Tuples)
 	if record == nil || !record.unsaved {
@@ -120,7 +123,7 @@ func (m *Machine) Crowded() bool {
 		count, bytes = count+g.Records, bytes+g.Bytes
 	}
 	for record := range m.slots.values() {
-		bytes += record.Outcome.Msgsize()
+		bytes += record.Outcome.Msgsize() + record.haul.Size()
 	}
 	return count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
 }
@@ -201,7 +204,7 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 
 // acknowledgeSlot is for a client that has gone on to its slot's next request.
 func (m *Machine) acknowledgeSlot(c *command.Request) {
-	if record := m.slots.get(slotOf(c)); record != nil && record.Seq == c.Seq && len(record.Outcome.Tuples) > 0 {
+	if record := m.slots.get(slotOf(c)); record != nil && record.Seq == c.Seq && record.answerBytes() > 0 {
 		take := command.Request{Space: record.Space, Client: c.Client, Slot: c.Slot, Seq: c.Seq, Attempt: record.Attempt}
 		m.recordSlot(&take, record, new(acknowledged()))
 	}

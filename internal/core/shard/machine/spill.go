@@ -41,6 +41,7 @@ func (m *Machine) spill(c *command.Spill) {
 	}
 	g := m.openGeneration()
 	for _, record := range leaving {
+		m.joinHaul(record)
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
 		m.store.Put(g.space(), record.id().key(), m.encode(record))

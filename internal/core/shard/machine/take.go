@@ -20,7 +20,13 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
 	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area, pick.Signature)
+	if c.Lease == nil && !c.Requeue && pick.Bytes >= largeHaulBytes {
+		m.hauls.current = new(store.Haul)
+	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
+	if haul.Count == 0 {
+		m.hauls.current = nil
+	}
 	switch {
 	case haul.Count == 0 && c.Patience == command.Once:
 		return command.Outcome{Status: command.Missed}
@@ -43,7 +49,10 @@ const allPicked = math.MaxInt
 // takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the
 // match that the pick names in their place.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
-	m.comebacks, haul.Tuples = m.comebacks[:0], slices.Grow(haul.Tuples, int(pick.Bytes))
+	m.comebacks = m.comebacks[:0]
+	if m.hauls.current == nil {
+		haul.Tuples = slices.Grow(haul.Tuples, int(pick.Bytes))
+	}
 	for _, span := range pick.Spans {
 		if most != allPicked {
 			_, end, _, _ := m.store.Span(bag, span.First, most-int(haul.Count), math.MaxInt32)
@@ -72,12 +81,16 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 	return seq, found
 }
 
-// remove moves a span's tuples, and the notes on them, to haul.
+// remove moves a span's tuples, and the notes on them, to haul. A large take's tuples go to m.hauls.current.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
 	m.unbeaten.update.Pattern = nil
 	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq) })
 	var count int
-	haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	if large := m.hauls.current; large != nil {
+		count = m.store.RemoveTo(bag, span.First, span.End, large)
+	} else {
+		haul.Tuples, count = m.store.Remove(bag, span.First, span.End, haul.Tuples)
+	}
 	if times := m.returned.remove(bag, span); times > 0 {
 		m.comebacks = append(m.comebacks, comeback{haul.Count, haul.Count + uint64(count), times})
 	}

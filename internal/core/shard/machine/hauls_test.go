@@ -1,0 +1,75 @@
+package machine
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A follower's blocks are reused all the while, and yet a retry of a large take gets the tuples that it took.
+func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
+	r, random := newSavingRig(t, wire.Version2), rand.New(rand.NewPCG(1, 2))
+	type answered struct {
+		request command.Request
+		tuples  []byte
+	}
+	latest, mostUnjoinedSeen := make([]answered, 2*mostUnjoined), 0
+	check := func(past answered) {
+		if past.tuples != nil {
+			require.True(t, bytes.Equal(past.tuples, r.Decided(&past.request).Tuples))
+		}
+	}
+	for step := range uint64(600) {
+		r.stamp = 1e9 + step
+		slot := random.IntN(len(latest))
+		switch choice := random.IntN(100); {
+		case choice == 0:
+			r.spill(&command.Spill{Before: r.stamp, Parts: 2})
+		case choice == 1:
+			r.checkpoint()
+			r.restart()
+		case choice < 10:
+			check(latest[slot])
+		case choice < 20:
+			r.acknowledge(&latest[slot].request)
+			latest[slot] = answered{}
+		default:
+			count := 200 + random.IntN(100)
+			var batch []byte
+			for range count {
+				batch = append(batch, r.newJob(400)...)
+			}
+			bag := r.BagOf(1, wire.Waiting, batch)
+			first := r.insert(bag, count, batch)
+			middle := first + random.Uint64N(uint64(count))
+			pattern, err := tuple.Append(nil, "job", tuple.Int, tuple.Bytes)
+			require.NoError(t, err)
+			take := &command.Take{Request: command.Request{Space: 1, Client: 2*uint64(slot) + 1, Seq: r.stamp, Stamp: r.stamp}}
+			take.Pattern = pattern
+			spans := []command.Span{{First: first, End: middle}, {First: middle, End: math.MaxUint64}}
+			logged := command.Logged{Command: take}
+			logged.Pick = &command.Pick{Signature: bag.Signature(), Spans: spans, Bytes: uint32(len(batch))}
+			if latest[slot] = (answered{take.Request, batch}); choice < 30 {
+				outcome, _ := r.Execute(&logged)
+				require.True(t, bytes.Equal(batch, outcome.Tuples))
+			} else {
+				r.Apply(command.AppendLogged(BeginEntry(nil, r.stamp), &logged, nil, wire.Version2))
+			}
+		}
+		mostUnjoinedSeen = max(mostUnjoinedSeen, r.hauls.unjoined)
+	}
+	require.Equal(t, mostUnjoined, mostUnjoinedSeen)
+	for _, past := range latest {
+		check(past)
+	}
+	r.forget(math.MaxUint64)
+	require.Zero(t, r.RecordBytes())
+	require.Zero(t, r.hauls.unjoined)
+}

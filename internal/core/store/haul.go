@@ -1,0 +1,55 @@
+package store
+
+import "bytes"
+
+// Haul is removed tuples that have not been laid end to end yet. It takes over the buffers of the
+// blocks that it empties, so tuples that nobody goes on to read are never copied. The zero Haul is empty.
+type Haul struct {
+	// A piece that has starts was a block. The others are copies.
+	pieces []packed
+	size   int
+}
+
+// Size is the bytes of the tuples. It is 0 for nil.
+func (h *Haul) Size() int {
+	if h == nil {
+		return 0
+	}
+	return h.size
+}
+
+// RemoveTo is Remove with a Haul for its result.
+func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
+	return s.remove(k, from, end, func(blk *block, first, stop int) {
+		tuples, last := blk.tuples(first, stop), len(h.pieces)-1
+		h.size += len(tuples)
+		switch {
+		case stop-first == blk.slots() && !blk.open && s.engine.mayReuse(blk):
+			h.pieces, blk.hauled = append(h.pieces, packed{data: blk.data, starts: blk.starts}), true
+		case last >= 0 && h.pieces[last].starts == nil && len(h.pieces[last].data) < s.engine.tuning.blockBytes:
+			h.pieces[last].data = append(h.pieces[last].data, tuples...)
+		default:
+			h.pieces = append(h.pieces, packed{data: bytes.Clone(tuples)})
+		}
+	})
+}
+
+// Join returns a Haul's tuples in new memory, and empties it.
+func (s *Shard) Join(h *Haul) []byte {
+	defer s.Discard(h)
+	parts := make([][]byte, len(h.pieces))
+	for i := range parts {
+		parts[i] = h.pieces[i].data
+	}
+	return bytes.Join(parts, nil)
+}
+
+// Discard empties a Haul, and lets new blocks have its buffers.
+func (s *Shard) Discard(h *Haul) {
+	for i := range h.pieces {
+		if piece := &h.pieces[i]; piece.starts != nil {
+			s.engine.keepSpare(piece)
+		}
+	}
+	*h = Haul{}
+}
