@@ -5,7 +5,7 @@ import "bytes"
 // Haul is removed tuples that have not been laid end to end yet. It takes over the buffers of the
 // blocks that it empties, so tuples that nobody goes on to read are never copied. The zero Haul is empty.
 type Haul struct {
-	// A piece that has starts was a block. The others are copies.
+	// A piece that has starts is buffers that can be used again.
 	pieces []packed
 	size   int
 }
@@ -23,10 +23,12 @@ func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
 	return s.remove(k, from, end, func(blk *block, first, stop int) {
 		tuples, last := blk.tuples(first, stop), len(h.pieces)-1
 		h.size += len(tuples)
-		switch {
-		case stop-first == blk.slots() && !blk.open && s.engine.mayReuse(blk):
+		switch whole := stop-first == blk.slots() && !blk.open; {
+		case whole && blk.stored: // so its data will never change
+			h.pieces = append(h.pieces, packed{data: tuples})
+		case whole && s.engine.mayReuse(blk):
 			h.pieces, blk.hauled = append(h.pieces, packed{data: blk.data, starts: blk.starts}), true
-		case last >= 0 && h.pieces[last].starts == nil && len(h.pieces[last].data) < s.engine.tuning.blockBytes:
+		case last >= 0 && h.pieces[last].starts == nil && len(h.pieces[last].data) < s.engine.tuning.blockBytes/2:
 			h.pieces[last].data = append(h.pieces[last].data, tuples...)
 		default:
 			h.pieces = append(h.pieces, packed{data: bytes.Clone(tuples)})
