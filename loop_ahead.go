@@ -200,8 +200,7 @@ func (p *pipeline) advance(now time.Duration) {
 	}
 	if s := p.open; s != nil && now >= p.sendTime(batch) {
 		if wanted > 0 && s.space == p.terms.space && s.shard == p.shard {
-			p.askWith(s, wanted)
-			wanted = 0
+			s.asked, wanted = wanted, 0
 		}
 		p.send()
 	}
@@ -222,18 +221,6 @@ func (p *pipeline) advance(now time.Duration) {
 func (p *pipeline) ask(jobs int) {
 	p.begin(p.terms.space, p.shard).asked = jobs
 	p.send()
-}
-
-// askWith asks for jobs as s is about to leave. A full batch takes long to store, so then a request
-// of its own goes first, and the slots have their jobs meanwhile.
-func (p *pipeline) askWith(s *settlement, jobs int) {
-	if len(s.endings) < fullBatch {
-		s.asked = jobs
-		return
-	}
-	p.begin(s.space, s.shard).asked = jobs
-	p.send()
-	p.open = s
 }
 
 // sendTime returns when the open settlement should be sent, if batch finishes are enough for one.
