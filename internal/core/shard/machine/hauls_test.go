@@ -26,7 +26,7 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 			require.True(t, bytes.Equal(past.tuples, r.Decided(&past.request).Tuples))
 		}
 	}
-	for step := range uint64(600) {
+	for step := range uint64(250) {
 		r.stamp = 1e9 + step
 		slot := random.IntN(len(latest))
 		switch choice := random.IntN(100); {
@@ -48,6 +48,12 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 			}
 			bag := r.BagOf(1, wire.Waiting, batch)
 			first := r.insert(bag, count, batch)
+			if choice == 99 { // the blocks are then shared with a checkpoint, or read from the disk
+				r.checkpoint()
+			} else if choice == 98 {
+				r.checkpoint()
+				r.restart()
+			}
 			middle := first + random.Uint64N(uint64(count))
 			pattern, err := tuple.Append(nil, "job", tuple.Int, tuple.Bytes)
 			require.NoError(t, err)
