@@ -47,7 +47,8 @@ Three nodes on 12 cores of a machine that other work kept busy, `bench campaign 
 
 The first build scrambled each request's secret, so that a mistyped claim ID could not name a neighbour's claim. That cost a table insert, a
 delete and their cache misses for each job on each replica. Secrets in a batched claim were always consecutive, and the IDs that people
-type come from lone claims, so it went.
+type come from lone claims, so it went. That still let one token's holder derive another's claim, so a gateway now merges the next claims
+of one token only, and never detached ones. Workers share a token, so this costs a campaign nothing.
 
 Most claims end within 200 ms, so a heap that held them all would cost more than the walk over all claims that it replaced. Only claims
 that outlive two checks enter it.

@@ -122,6 +122,22 @@ func TestATurnsFinishesShareACommandIfTheirResultsShareAShard(t *testing.T) {
 	require.Equal(t, []uint64{3}, again.Claims, "a request that was not run is sent alone")
 }
 
+func TestOnlyOneTokensHeldClaimsGetConsecutiveSecrets(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	for i, c := range []struct {
+		token    string
+		detached bool
+	}{{"ada", false}, {"bob", false}, {"ada", false}, {"ada", true}, {"ada", true}} {
+		w := &worker{rig: r}
+		w.client, _ = r.gateway.Connect(w, &wire.Hello{Version: wire.Version, Client: uint64(i + 1), Token: c.token})
+		w.send(wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: r.shardOf(anyJob), Secret: uint64(i)}, Pattern: anyJob, Lease: &wire.Lease{Detached: c.detached}})
+	}
+	for _, together := range [][]uint64{{0, 2}, {1}, {3}, {4}} {
+		settle, _ := expectCall[*command.Settle](r)
+		require.Equal(t, together, settle.Claims, "the wrong finishes were merged")
+	}
+}
+
 func TestAWorkerThatDiesInAMergedCommandLosesItsNextJob(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	workers := finishTogether(r, encode("result", 1), encode("result", 2))
