@@ -99,6 +99,9 @@ Long turns, collections and syncs were logged with their times, beside every fif
 - **Checkpoints** held the loop for 12 to 13 ms; see [storage](storage.md). After that work they took 3.
 - **Syncs of over 4 ms** then overlapped all of the slowest 2%, and 14% of all. Most came on all three nodes at once with no work of ours under way, so on this machine they were other
   programs' writes.
+- **New log files.** Filling a spare with zeros took 54 ms of the disk, on all three nodes at about the same time. Only eight spares were kept, and a checkpoint
+  releases twelve, so by the code that recurred after every checkpoint. The bound now follows `--log-size`. The gain was not measured. Starting a segment also renames a file and syncs its folder inside
+  a write: 1.7 ms on average, twice a second. That remains.
 
 ## Wrong guesses
 

@@ -31,6 +31,8 @@ type Options struct {
 	Salvage bool
 	// SegmentBytes is the size that segments grow to under load.
 	SegmentBytes int64
+	// ReleaseBytes is about how much a busy log grows between two Releases.
+	ReleaseBytes int64
 	Log          *slog.Logger
 }
 

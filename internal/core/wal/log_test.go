@@ -214,6 +214,27 @@ func TestReleasedSegmentsAreReused(t *testing.T) {
 	require.ErrorIs(t, err, ErrReleased)
 }
 
+func TestSegmentsAreReusedWhenManyAreReleasedAtOnce(t *testing.T) {
+	const segments = 2 * leastSpares
+	r := newRig(t)
+	r.log.options.ReleaseBytes = segments * r.log.options.SegmentBytes
+	cycle := func() {
+		for first, last := r.log.Segments(); last-first < segments; first, last = r.log.Segments() {
+			r.write(1)
+		}
+		_, last := r.log.Segments()
+		r.log.Release(last, last)
+	}
+	cycle()
+	cycle()
+	r.before = func(op errorfs.Op) error {
+		require.NotContains(t, []errorfs.OpKind{errorfs.OpCreate, errorfs.OpRemove}, op.Kind)
+		return nil
+	}
+	cycle()
+	r.drain()
+}
+
 func TestAQuietLogKeepsOneSpare(t *testing.T) {
 	r := newRig(t)
 	r.write(100)
@@ -221,7 +242,7 @@ func TestAQuietLogKeepsOneSpare(t *testing.T) {
 	r.log.Release(last, last)
 	r.drain()
 	r.now += 2 * quietAfter
-	for range maxSpares {
+	for range leastSpares {
 		r.log.Tick()
 	}
 	r.drain()

@@ -16,7 +16,8 @@ const (
 	// each time one fills within growWithin.
 	minSegmentBytes = 64 << 10
 	growWithin      = 10 * time.Second
-	maxSpares       = 8
+	// leastSpares may always be kept; see maxSpares.
+	leastSpares = 8
 	// quietAfter is how long a segment must last for all spares but one to be removed.
 	quietAfter = 30 * time.Second
 	// spareRetryTicks is the pause after a spare could not be made, as on a full disk.
@@ -194,13 +195,19 @@ func (l *Log) Release(keepFrom, replayFrom uint32) {
 	l.releaseSegments()
 }
 
+// maxSpares covers what is released at once, and what is written while a checkpoint is under way.
+// With fewer, a busy node would remove files and fill new ones with zeros after every checkpoint.
+func (l *Log) maxSpares() int {
+	return max(leastSpares, int(l.options.ReleaseBytes/max(l.options.SegmentBytes, 1))+2)
+}
+
 func (l *Log) releaseSegments() {
 	disk := l.writer.disk
 	for l.durable >= l.releaseAfter && l.segments[0].number < l.releaseTo {
 		old := l.segments[0]
 		l.segments = l.segments[1:]
 		path := l.segmentPath(old.number)
-		if len(l.spares.ready)+l.spares.coming < maxSpares && old.bytes() >= l.spares.targetSize {
+		if len(l.spares.ready)+l.spares.coming < l.maxSpares() && old.bytes() >= l.spares.targetSize {
 			file := l.newSpare(min(old.bytes(), max(l.options.SegmentBytes, l.leastSegmentBytes())))
 			dir := l.options.Dir
 			l.makeSpare(file, func() error {
