@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
@@ -17,7 +16,8 @@ import (
 var (
 	anyBatchJob    = shardline.Pattern{jobTag, shardline.Int, shardline.Int, shardline.Int}
 	anyBatchResult = shardline.Pattern{resultTag, shardline.Int, shardline.Int, shardline.Bool}
-	withSetting    = shardline.WithReads(shardline.Pattern{settingTag, shardline.Field(2), shardline.Int})
+	jobsSetting    = shardline.Pattern{settingTag, shardline.Field(2), shardline.Int}
+	withSetting    = shardline.WithReads(jobsSetting)
 )
 
 const (
@@ -25,10 +25,12 @@ const (
 	settings   = 3
 	// burstJobs is enough for a loop to get some ahead, also on one shard of a keyed space.
 	burstJobs = 300
+	// mostWaiting keeps the final audit short, since these workers stall and fail on purpose.
+	mostWaiting = 30 * burstJobs
 )
 
-// aheadCampaign is a campaign whose workers hold many claims at once: loops that work ahead, and
-// callers of FinishMany. Their claims bring settings that keep changing.
+// aheadCampaign is a campaign whose finishes travel together: those of loops that work ahead (loops.go), of
+// callers of FinishMany, and of chains (chains.go). Their claims bring settings that keep changing.
 type aheadCampaign struct {
 	*jobBook
 	run     *Run
@@ -38,12 +40,14 @@ type aheadCampaign struct {
 	workers  sync.WaitGroup
 	versions [settings]atomic.Int64 // as acknowledged
 	loops    atomic.Int64
+	tries    tryBook
 }
 
 func startAhead(r *Run) (audit func()) {
 	var all []*aheadCampaign
 	for name, clients := range map[string][]*client{"working ahead": r.plain, "working ahead with keys": r.keyed} {
 		b := &aheadCampaign{jobBook: &jobBook{Verdict: r.Verdict, name: name, jobs: map[int64]*job{}}, run: r, clients: clients}
+		b.tries.unexplained = map[int64]int{}
 		b.start()
 		all = append(all, b)
 	}
@@ -51,6 +55,7 @@ func startAhead(r *Run) (audit func()) {
 		for _, b := range all {
 			b.clients[0].drain(anyBatchResult, func(t shardline.Tuple, _ span) { b.collected(t.Int(1), t.Int(2)) })
 			b.audit()
+			b.tries.audit(b.Verdict, b.name)
 			if b.results == 0 {
 				b.Violate(verdict.Checked, "%s: no job was done", b.name)
 			}
@@ -66,7 +71,11 @@ func (b *aheadCampaign) start() {
 		b.clients[0].out(shardline.Tuple{settingTag, key, 0})
 	}
 	r.repeat(20, func() { b.changeSetting(rand.IntN(settings)) })
-	for _, step := range []func(){b.runLoop, b.runLoop, b.runLoop, b.finishMany, b.collect} {
+	steps := []func(){b.runLoop, b.runLoop, b.runLoop, b.finishMany, b.collect}
+	for number := range chains {
+		steps = append(steps, b.newChain(number).work)
+	}
+	for _, step := range steps {
 		b.workers.Go(func() { paced(b.working, 50, step) })
 	}
 	r.running.Go(func() {
@@ -87,8 +96,15 @@ func (b *aheadCampaign) changeSetting(key int) {
 	}
 }
 
+func (b *aheadCampaign) knownVersions() (least [settings]int64) {
+	for key := range least {
+		least[key] = b.versions[key].Load()
+	}
+	return least
+}
+
 func (b *aheadCampaign) loadBurst() {
-	if b.backlog() > maxBacklog {
+	if b.backlog() > mostWaiting {
 		return
 	}
 	b.changeSetting(rand.IntN(settings))
@@ -119,10 +135,7 @@ func batchResult(job shardline.Tuple, token int64) shardline.Tuple {
 func (b *aheadCampaign) finishMany() {
 	worker := pick(b.clients)
 	var claims []*shardline.Claim
-	var least [settings]int64
-	for key := range least {
-		least[key] = b.versions[key].Load()
-	}
+	least := b.knownVersions()
 	worker.until(b.working, "claim many", anyBatchJob, func(ctx context.Context) (_ any, err error) {
 		claims, err = worker.ClaimMany(ctx, anyBatchJob, 2+rand.IntN(8), withSetting, shardline.WithLease(lease), shardline.WithTries(claimTries))
 		return len(claims), err
@@ -132,7 +145,7 @@ func (b *aheadCampaign) finishMany() {
 	}
 	if len(claims) > 1 && oneIn(3) {
 		rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
-		worker.settle("release", fromLibrary(claims[1]), effects{})
+		b.release(worker, claims[1])
 		if b.finishTogether(worker, claims) {
 			b.Violate(verdict.OneResult, "%s: claims were finished together, although %v had been released", b.name, claims[1].Tuple)
 		}
@@ -140,8 +153,14 @@ func (b *aheadCampaign) finishMany() {
 	}
 	if len(claims) > 0 && !b.finishTogether(worker, claims) {
 		for _, claim := range claims {
-			worker.settle("release", fromLibrary(claim), effects{})
+			b.release(worker, claim)
 		}
+	}
+}
+
+func (b *aheadCampaign) release(worker *client, claim *shardline.Claim) {
+	if _, accepted := worker.settle("release", fromLibrary(claim), effects{}); !accepted {
+		b.tries.excuse(claim.Tuple)
 	}
 }
 
@@ -156,15 +175,16 @@ func (b *aheadCampaign) finishTogether(worker *client, claims []*shardline.Claim
 			continue
 		}
 		for _, claim := range claims {
-			b.ended(claim.Tuple, token, err == nil)
+			b.ended(claim.Tuple, claim.Failures, token, err == nil)
 		}
 		b.Add("finishes of many claims", 1)
 		return err == nil
 	}
 }
 
-func (b *aheadCampaign) ended(job shardline.Tuple, token int64, accepted bool) {
+func (b *aheadCampaign) ended(job shardline.Tuple, failures int, token int64, accepted bool) {
 	if accepted {
+		b.tries.finished(job, failures)
 		b.finished(job.Int(1), token)
 	} else {
 		b.refused(job.Int(1), token)
@@ -193,101 +213,5 @@ func (b *aheadCampaign) awaitLastJob() {
 			b.Violate(verdict.Live, "%s: %d jobs have had no result for %v; they are %+v", b.name, before, lastJobBound, waiter.count(anyBatchJob))
 			return
 		}
-	}
-}
-
-// aheadLoop is one call of Work, with one slot. Each finish adds one to the loop's tally.
-type aheadLoop struct {
-	*aheadCampaign
-	worker *client
-	tally  shardline.Pattern
-	// results is reused from job to job, as a handler may.
-	results shardline.Batch
-
-	mu sync.Mutex
-	// runs is in the order of their start, and byJob finds one by the memory of its tuple.
-	runs  []*jobRun
-	byJob map[*any]*jobRun
-}
-
-type jobRun struct {
-	token    int64
-	finished bool
-	// tally is what the handler read, or -1.
-	tally int64
-}
-
-// runLoop works for a few seconds, and is then stopped with whatever it holds.
-func (b *aheadCampaign) runLoop() {
-	l := &aheadLoop{aheadCampaign: b, worker: pick(b.clients), tally: shardline.Pattern{"tally", b.loops.Add(1), shardline.Int}, byJob: map[*any]*jobRun{}}
-	ctx, stop := context.WithTimeout(b.working, time.Second+rand.N(4*time.Second))
-	defer stop()
-	err := l.worker.Work(ctx, anyBatchJob, l.handle, withSetting, shardline.WithLease(lease), shardline.WithTries(claimTries), shardline.WithObserver(l.observe))
-	switch {
-	case b.run.ctx.Err() != nil:
-	case err == nil:
-		l.checkTally()
-	case changedNothing(err) || unknown(err):
-		b.Add("loops stopped while they could not end their claims", 1)
-	default:
-		b.Violate(verdict.NoFailure, "%s: a loop ended with: %v", b.name, err)
-	}
-}
-
-func (l *aheadLoop) handle(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {
-	l.checkRead(shardline.ClaimOf(ctx), 0)
-	run := &jobRun{token: newToken(), tally: -1}
-	l.mu.Lock()
-	l.runs, l.byJob[&job[0]] = append(l.runs, run), run
-	l.mu.Unlock()
-	count := shardline.Add(l.tally, 2, 1).OrCreate(shardline.Tuple{l.tally[0], l.tally[1], 0})
-	switch choice := rand.IntN(1000); {
-	case choice < 3:
-		pause(ctx, rand.N(time.Second)) // the jobs behind it go back
-	case choice < 8:
-		return shardline.Effects{}, errors.New("a failure on purpose")
-	case choice < 13:
-		count = shardline.Add(l.tally, 2, 1) // a node refuses it, in the middle of a batch
-	case choice < 50:
-		if seen, found, err := l.worker.Rdp(ctx, l.tally); found {
-			run.tally = seen.Int(2)
-		} else if err == nil {
-			run.tally = 0
-		}
-	}
-	l.results.Reset()
-	l.results.Text(resultTag).Int(job.Int(1)).Int(run.token).Bool(true).End()
-	return shardline.Effects{Batch: &l.results, Updates: []shardline.Update{count}}, nil
-}
-
-func (l *aheadLoop) observe(report shardline.JobReport) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	run := l.byJob[&report.Job[0]]
-	if run == nil || report.Outcome == shardline.JobHeldUp {
-		return
-	}
-	if run.finished = report.Outcome == shardline.JobFinished; run.finished {
-		l.Add("jobs done by loops that work ahead", 1)
-	}
-	l.ended(report.Job, run.token, run.finished)
-}
-
-// checkTally follows a loop that ended well. Each handler saw every earlier finish, and all are stored by now.
-func (l *aheadLoop) checkTally() {
-	var finished, stored int64
-	for i, run := range l.runs {
-		if run.tally >= 0 && run.tally != finished {
-			l.Violate(verdict.Linearizable, "%s: run %d of a loop read %v as %d, after %d finishes", l.name, i, l.tally, run.tally, finished)
-		}
-		if run.finished {
-			finished++
-		}
-	}
-	if tally, _ := pick(l.clients).inp(l.tally); tally != nil {
-		stored = tally.Int(2)
-	}
-	if stored != finished {
-		l.Violate(verdict.OneResult, "%s: a loop reported %d finishes and returned, but %v is %d", l.name, finished, l.tally, stored)
 	}
 }

@@ -50,4 +50,9 @@ var leaderBugs = []Bug{
 		edits:  []edit{{"internal/core/shard/leader/pages.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Durable},
 	},
+	{
+		Name:  "restarted-leader-logs-no-renewal",
+		edits: []edit{{"internal/core/shard/machine/claimtable.go", "LeaseLeft: math.MaxUint8", "LeaseLeft: 0 * math.MaxUint8"}},
+		test:  goTest{"./internal/core/shard/leader", "TestASignOfLifeToARestartedLeaderCountsWithTheNext", "the claim ended early"},
+	},
 }

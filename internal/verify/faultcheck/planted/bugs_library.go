@@ -4,6 +4,9 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 var aheadOnly = []string{"--workloads=ahead", "--jobs=2000"}
 
+// aheadBriefly is for a bug that only the final audit reports.
+var aheadBriefly = append([]string{"--duration=20s"}, aheadOnly...)
+
 // libraryBugs are in the Go library's loop, its reads and FinishMany.
 var libraryBugs = []Bug{
 	{
@@ -35,6 +38,11 @@ var libraryBugs = []Bug{
 		Name:  "loop-trusts-a-replayed-claim",
 		edits: []edit{{"loop.go", "ConnectionAge() < now-sentAt", "ConnectionAge() < 0"}},
 		test:  goTest{".", "TestAClaimWhoseReplyCameTooLateNeverStarts", "started after another worker had done it"},
+	},
+	{
+		Name:  "unstarted-job-costs-a-try",
+		edits: []edit{{"loop_ahead.go", "kind: wire.EndReturn}", "kind: wire.EndFail}"}, {"loop_settle.go", "if e.kind == wire.EndReturn {", "if e.kind != wire.EndFinish {"}},
+		flags: aheadBriefly, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
 		Name:  "loop-starts-a-lost-job",

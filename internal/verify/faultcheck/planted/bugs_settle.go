@@ -1,5 +1,7 @@
 package planted
 
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
 // settleBugs are in batches of finishes, in the order of returned jobs, and in bags' versions.
 var settleBugs = []Bug{
 	{
@@ -46,5 +48,24 @@ var settleBugs = []Bug{
 		Name:  "version-ignores-removals",
 		edits: []edit{{"internal/core/shard/machine/machine.go", "Tail: info.Tail, Live: info.Live", "Tail: info.Tail"}},
 		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionChangesWithItsTuplesAndNeverRepeats", "should not contain"},
+	},
+}
+
+// batchBugs show that the fault check itself, and not only a script, sees what batches and merged finishes promise.
+var batchBugs = []Bug{
+	{
+		Name:  "refused-group-counts-under-load",
+		edits: []edit{{"internal/core/shard/machine/settle.go", "if s.accepted < len(s.Groups) {", "if false {"}},
+		flags: aheadOnly, breaks: repeated,
+	},
+	{
+		Name:  "batch-loses-its-best-score",
+		edits: []edit{{gatewayDir + "precheck.go", "command.Replaces(c.update(), holder)", "command.Replaces(o.candidates[0].update(), holder)"}},
+		flags: append([]string{"--small-thresholds"}, aheadOnly...), breaks: repeated,
+	},
+	{
+		Name:  "next-job-misses-its-own-finish",
+		edits: []edit{{gatewayDir + "notice.go", "return l.Shard == shard", "return false"}},
+		flags: aheadOnly, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 }

@@ -24,6 +24,7 @@ const (
 	Intact       Promise = "nothing-invented"
 	OneResult    Promise = "one-result-per-job"
 	FullLease    Promise = "full-lease"
+	FairTries    Promise = "no-try-without-cause"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"
