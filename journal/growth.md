@@ -8,7 +8,7 @@ These causes were found by reading the code, and checked by counts on one machin
 
 | Cause | Remedy |
 |---|---|
-| One claim in 256 toured all shards. A shard's word lasts 100 ms, so after any longer job the gateway knew nothing of it, and let the worker stay. Workers drifted to far shards for good. | An old word is enough to bring a worker home. At most five tours start in a second. |
+| One claim in 256 toured all shards. A shard's word lasts 100 ms, so after any longer job the gateway knew nothing of it, and let the worker stay. Workers drifted to far shards for good. | An old word is enough to bring a worker home. A gateway starts at most two tours a second. |
 | A node that leads fewer shards than its share must claim elsewhere, and did so on all far shards in turn. | It keeps to one favourite, where the claims share commands and packets. |
 | Each gateway's collectors went round all shards, so they competed for ever smaller batches. | Near shards get every other turn. A far one that yields under a quarter of a near one rests for a second (`gateway/collect.go`). |
 | A collector's `inp` that waited one tick started a probe of 64 shards, which the next result made useless. | No probe starts while matches keep coming. |
@@ -32,8 +32,20 @@ Twelve nodes with 1,024 shards on one busy machine, 2,000 workers with jobs of 4
 Workers did about 4,200 jobs/s in each. The last column includes the longest job's tail, and in the first row about 7 s by which the collectors were behind. The later builds
 also hold other changes of that hour. Another run of the last row had a median wait of 195 ms, with the machine's load average at 73.
 
-With 24 nodes on 12 shared cores, at about 11,000 jobs/s with keyed parameters, traffic between nodes fell from 42 to 35 MB/s. The p99 was 53 ms both times, and
-no processor time was saved: at 450 jobs/s a node, each job is a commit of its own however near it is.
+Sixty-four shards, with 200 workers, jobs of 200 ms and two collectors for each node. The nodes shared 12 cores with other work, at a load average of 70 to 110.
+
+| Nodes | Build | Jobs/s | Commands a second | MB/s between nodes | Cores | p99 of the wait, ms |
+|--:|---|--:|---|---|---|---|
+| 3 | Before (a23f522) | 2,900 | 4,285 | 7.2 | 2.3 | 19 |
+| 3 | After (8cc016a) | 2,900 | 3,207 | 5.7 | 1.9 | 45 |
+| 24 | Before | 21,400 | 13,644, 14,985, 14,229 | 47.5, 47.7, 48.0 | 10.3, 10.4, 10.5 | 70, 68, 88 |
+| 24 | After | 19,600 to 21,400 | 13,386, 12,056, 13,210 | 35.5, 35.6, 35.3 | 8.6, 9.2, 10.2 | 162, 74, 68 |
+
+So a job sends about 1.7 kB between nodes on 24 and 2.0 kB on three, where it sent 2.2 and 2.5. Part of that is the loader's change. **No gain in latency was shown:** the 24 nodes filled their cores
+both ways, and the tails follow the machine's other load. Flat out through `Work`, three nodes did 169,000 jobs/s before and 173,000 after, in one run each. With two collectors for 24 nodes, the last
+result was collected 0.16 s after the end.
+
+**None of this has run on separate machines, nor on a thousand nodes,** because no machines could be had. The slow keyed campaign on a thousand is therefore explained only by the 1,024 shards above.
 
 ## Moving clients
 

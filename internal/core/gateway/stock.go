@@ -35,7 +35,7 @@ var rethinkEvery = threshold.Of(8, 2)
 // costs it two moves, so it takes both tourEvery requests and tourGap since the last time.
 var (
 	tourEvery = threshold.Of(256, 8)
-	tourGap   = threshold.Of(200*time.Millisecond, 0)
+	tourGap   = threshold.Of(500*time.Millisecond, 0)
 )
 
 // plenty is the fewest matches for which a shard is tried without a reservation.
