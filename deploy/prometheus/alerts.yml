@@ -37,6 +37,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is near a full disk, so new tuples are refused. Take tuples, drop a space or add room."
+      - alert: ShardlineCampaignStalled
+        # The bag has jobs left, is claimed from, and none gets done. `for` should outlast your longest job.
+        expr: >-
+          sum by (job, space, bag) (shardline_bag_waiting + shardline_bag_claimed) > 0
+          and sum by (job, space, bag) (shardline_bag_claimed + shardline_bag_done + shardline_bag_parked) > 0
+          and sum by (job, space, bag) (shardline_bag_done) <= sum by (job, space, bag) (shardline_bag_done offset 1m)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "No job of {{ $labels.bag }} in {{ $labels.space }} has finished for 30 minutes. Check the workers, and run `shardline status`."
       - alert: ShardlineUnstableLeaders
         expr: increase(shardline_elections_total[15m]) > 3 * (shardline_replicas + 1)
         for: 5m

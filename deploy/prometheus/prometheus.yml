@@ -8,7 +8,8 @@ scrape_configs:
       ca_file: /etc/prometheus/shardline-ca.pem
       server_name: shardline
     authorization:
-      # The "token" from: shardline token create prometheus --role read-only --space none
+      # The "token" from: shardline token create prometheus --role read-only
+      # With `--space none` it can read no tuples, and gets no metrics of spaces or bags.
       credentials_file: /etc/prometheus/shardline-token
     static_configs:
       - targets: ["a:7400", "b:7400", "c:7400"]

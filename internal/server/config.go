@@ -39,6 +39,8 @@ type Config struct {
 	TrustLocalUsers bool
 	// MemoryBytes is what the whole node may use.
 	MemoryBytes int64
+	// Version is the program's, for the metrics.
+	Version string
 	// Opened, if set, is called once the data folder is locked and open.
 	Opened func() error
 	// Disk and Wall replace the real ones, so that a test can make them misbehave.

@@ -19,7 +19,8 @@ import (
 
 func TestAlertsAndTheManualNameRealMetrics(t *testing.T) {
 	f := startSecure(t, 1)
-	_, served := f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer "+f.newToken("prometheus", "--role", "read-only", "--space", "none"))
+	f.mustRun("out", `("job", 1)`)
+	_, served := f.request(f.Addrs()[0], "/metrics", "", "Authorization", "Bearer "+f.newToken("prometheus", "--role", "read-only"))
 	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../docs/operating.md"} {
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)

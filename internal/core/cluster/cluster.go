@@ -325,3 +325,6 @@ func (c *Cluster) Stats() Stats {
 func (c *Cluster) scaled(least, perMember time.Duration) time.Duration {
 	return max(least, perMember*time.Duration(len(c.state.Members)))
 }
+
+// MeasureSpaces calls done with about the bytes that each space takes on this node's disk.
+func (c *Cluster) MeasureSpaces(done func(bytes map[uint64]uint64)) { c.host.MeasureSpaces(done) }

@@ -151,3 +151,6 @@ func (r *replica) relocate() {
 		}
 	})
 }
+
+// MeasureSpaces is store.Engine.MeasureSpaces.
+func (h *Host) MeasureSpaces(done func(bytes map[uint64]uint64)) { h.engine.MeasureSpaces(done) }

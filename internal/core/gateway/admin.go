@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -57,7 +59,9 @@ func (o *bagList) start() {
 	shards := o.gateway.cluster.View().Shards
 	reports := map[uint32]*admin.Bags{}
 	answer := func() {
-		body, _ := json.Marshal(sumBags(reports, shards)) // plain data
+		total := sumBags(reports, shards)
+		o.gateway.countOwnTakers(total.Blocked)
+		body, _ := json.Marshal(total) // plain data
 		o.reply(&wire.Reply{Body: body})
 	}
 	inspect := &command.Inspect{}
@@ -72,6 +76,47 @@ func (o *bagList) start() {
 		})
 	}
 	o.after(inspectPatience, answer)
+}
+
+// ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
+func (g *Gateway) ListLedBags(done func(admin.Bags)) {
+	shards, reports := g.cluster.View().Shards, map[uint32]*admin.Bags{}
+	var calls []*link.Call
+	answer := sync.OnceFunc(func() {
+		for _, call := range calls {
+			g.links.Withdraw(call, nil)
+		}
+		done(sumBags(reports, shards))
+	})
+	for shard := range shards {
+		if !g.links.Leads(shard) {
+			continue
+		}
+		calls = append(calls, g.call(shard, &command.Inspect{}, func(a *command.Answer) {
+			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
+				reports[shard] = report
+			}
+			if len(reports) == len(calls) {
+				g.after(0, answer)
+			}
+		}))
+	}
+	if len(calls) == 0 {
+		answer()
+	}
+	g.after(inspectPatience, answer)
+}
+
+// countOwnTakers corrects the rows of open patterns. A shard sees one waiter for all the takers of a gateway,
+// and only this gateway's own number is known here.
+func (g *Gateway) countOwnTakers(blocked []admin.Blocked) {
+	for i := range blocked {
+		row := &blocked[i]
+		if pool := g.pools[queryKey{space: row.Space, pattern: string(row.Pattern)}]; pool != nil && pool.takers.Len() > 0 {
+			others := row.Waiters - 1
+			row.Waiters, row.AtLeast = others+uint64(pool.takers.Len()), others > 0
+		}
+	}
 }
 
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
@@ -102,7 +147,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 		// An open pattern waits on many shards at once, so the counts are not added.
 		for _, row := range report.Blocked {
 			key := queryKey{space: row.Space, pattern: string(row.Pattern)}
-			row.Waiters = max(row.Waiters, blocked[key].Waiters)
+			row.Waiters, row.AtLeast = max(row.Waiters, blocked[key].Waiters), blocked[key].Waiters > 0
 			blocked[key] = row
 		}
 	}

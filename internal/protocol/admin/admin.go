@@ -120,10 +120,11 @@ type Bag struct {
 	Written uint64 `json:"written"`
 }
 
-// Blocked is the requests that wait on one encoded pattern. Takers of an open
-// pattern count once per node that they are connected to.
+// Blocked is the requests that wait on one encoded pattern.
 type Blocked struct {
 	Space   uint64 `json:"space"`
 	Pattern []byte `json:"pattern"`
 	Waiters uint64 `json:"waiters"`
+	// AtLeast is set for an open pattern, whose takers at each other node count as one.
+	AtLeast bool `json:"at_least,omitempty"`
 }

@@ -105,6 +105,7 @@ type load struct {
 type blocked struct {
 	located
 	Waiters uint64 `json:"waiters"`
+	AtLeast bool   `json:"at_least,omitempty"`
 	Advice  string `json:"advice,omitempty"`
 }
 
@@ -146,7 +147,7 @@ func serveBags(x *exchange) error {
 	for _, b := range found.Blocked {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			advice := stored.Advice(admin.Space{ID: b.Space, Name: at.Space}, tuple.MustParsePattern(b.Pattern))
-			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, advice})
+			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, b.AtLeast, advice})
 		}
 	}
 	return x.reply(reply, nil)

@@ -659,6 +659,7 @@ components:
         pattern: {$ref: "#/components/schemas/Pattern"}
         text: {type: string}
         waiters: {type: integer}
+        at_least: {type: boolean, description: 'Given for a pattern on many shards, whose takers at each other node count as one.'}
         advice: {type: string, description: Given when the stored tuples of this name have other types.}
     Error:
       type: object

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/semaphore"
 )
 
 const prefix = "shardline_"
@@ -15,12 +16,22 @@ const prefix = "shardline_"
 // Scrape is a node's metrics at one moment.
 type Scrape struct{ metrics []prometheus.Metric }
 
-// Handler serves what fill adds, beside the Go runtime's and the process's metrics.
-func Handler(fill func(*Scrape) error) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector(fill), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+// Handler serves what fill adds for a request, beside the Go runtime's and the process's metrics.
+func Handler(fill func(*Scrape, *http.Request) error) http.Handler {
+	process := prometheus.NewRegistry()
+	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	const concurrentScrapes = 8
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: concurrentScrapes})
+	scrapes := semaphore.NewWeighted(concurrentScrapes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !scrapes.TryAcquire(1) {
+			http.Error(w, "Too many scrapes are running. Try again later.", http.StatusServiceUnavailable)
+			return
+		}
+		defer scrapes.Release(1)
+		node := prometheus.NewRegistry()
+		node.MustRegister(collector(func(out *Scrape) error { return fill(out, r) }))
+		promhttp.HandlerFor(prometheus.Gatherers{process, node}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	})
 }
 
 type collector func(*Scrape) error
@@ -47,9 +58,9 @@ func describe(name, help string, labels []string) *prometheus.Desc {
 	return prometheus.NewDesc(prefix+name, help, nil, fixed)
 }
 
-// Gauge adds a value that goes up and down.
-func (s *Scrape) Gauge(name, help string, value float64) {
-	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name, help, nil), prometheus.GaugeValue, value))
+// Gauge adds a value that goes up and down. labels are names and values in turn.
+func (s *Scrape) Gauge(name, help string, value float64, labels ...string) {
+	s.metrics = append(s.metrics, prometheus.MustNewConstMetric(describe(name, help, labels), prometheus.GaugeValue, value))
 }
 
 // Flag adds a gauge that is 1 or 0.

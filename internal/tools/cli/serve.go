@@ -96,7 +96,7 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 	if damage != nil {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
-	o.config.Node.Log, o.config.Opened = log, saved.save
+	o.config.Node.Log, o.config.Opened, o.config.Version = log, saved.save, version()
 	ServeHook(&o.config)
 
 	ctx, stop := context.WithCancelCause(cmd.Context())

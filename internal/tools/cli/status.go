@@ -41,6 +41,7 @@ type blockedReport struct {
 	Space   string    `json:"space"`
 	Pattern jsonTuple `json:"pattern"`
 	Waiters uint64    `json:"waiters"`
+	AtLeast bool      `json:"at_least,omitempty"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -163,7 +164,7 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 		if !ok {
 			continue
 		}
-		r.Blocked = append(r.Blocked, blockedReport{name, blocked.Pattern, blocked.Waiters})
+		r.Blocked = append(r.Blocked, blockedReport{name, blocked.Pattern, blocked.Waiters, blocked.AtLeast})
 		if advice := stored.Advice(admin.Space{ID: blocked.Space, Name: name}, tuple.MustParsePattern(blocked.Pattern)); advice != "" {
 			r.Advice = append(r.Advice, advice)
 		}

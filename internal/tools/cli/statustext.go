@@ -25,7 +25,11 @@ func (r *statusReport) text(since *statusReport) string {
 	}
 	var blocked []string
 	for _, b := range r.Blocked {
-		blocked = append(blocked, fmt.Sprintf("%s\t%.70s\t%d", b.Space, notation.Text(b.Pattern), b.Waiters))
+		row := fmt.Sprintf("%s\t%.70s\t%d", b.Space, notation.Text(b.Pattern), b.Waiters)
+		if b.AtLeast {
+			row += " or more"
+		}
+		blocked = append(blocked, row)
 	}
 	if blocked != nil {
 		sections = append(sections, table("SPACE\tBLOCKED ON\tWAITERS", blocked))

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/server/auth"
+	"github.com/shardline/shardline/internal/server/metrics"
+)
+
+// spaceUse is this node's share of each space, by the space's ID. It is worked out for each scrape, so no
+// request pays for it. Bags are those of the shards led here, so a sum over nodes counts each tuple once.
+type spaceUse struct {
+	bags                   []admin.Bag
+	connections, diskBytes map[uint64]uint64
+}
+
+func (s *server) measureSpaces(ctx context.Context) (*spaceUse, error) {
+	use, cs := &spaceUse{connections: map[uint64]uint64{}}, s.loop.clients
+	inspected := make(chan struct{})
+	cs.post(func() {
+		for c := range cs.all {
+			use.connections[c.space]++
+		}
+		cs.gateway.ListLedBags(func(found admin.Bags) {
+			use.bags = found.Bags
+			close(inspected)
+		})
+	})
+	err := s.loop.await(ctx, func(done func()) {
+		cs.cluster.MeasureSpaces(func(bytes map[uint64]uint64) {
+			use.diskBytes = bytes
+			done()
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-inspected:
+		return use, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// scrapeSpaces adds the spaces that grant may read. A nil grant may read all. If they cannot
+// be measured in time, they are left out, so that the node's own metrics still arrive.
+func (s *server) scrapeSpaces(out *metrics.Scrape, grant *auth.Grant) {
+	view := s.loop.node.Cluster().View()
+	if view == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, healthTime)
+	defer cancel()
+	use, err := s.measureSpaces(ctx)
+	if err != nil {
+		s.config.Node.Log.Warn("the metrics of spaces are left out of a scrape", "cause", err)
+		return
+	}
+	bags := map[uint64][]admin.Bag{}
+	for _, bag := range use.bags {
+		bags[bag.Space] = append(bags[bag.Space], bag)
+	}
+	for _, space := range view.Spaces() {
+		if grant != nil && grant.Check(&wire.Request{Op: wire.OpCount, Space: space.ID}, view) != nil {
+			continue
+		}
+		var claims uint64
+		for _, bag := range bags[space.ID] {
+			claims += bag.Claimed
+			labels := []string{"space", space.Name, "bag", notation.Text(bag.Pattern)}
+			out.Gauge("bag_waiting", "Tuples that wait in shards led here.", float64(bag.Waiting), labels...)
+			out.Gauge("bag_claimed", "Jobs that are claimed in shards led here.", float64(bag.Claimed), labels...)
+			out.Gauge("bag_done", "Jobs that were finished in shards led here.", float64(bag.Done), labels...)
+			out.Gauge("bag_parked", "Jobs that are parked in shards led here.", float64(bag.Parked), labels...)
+		}
+		out.Gauge("space_claims", "Claims in shards led here.", float64(claims), "space", space.Name)
+		out.Gauge("space_connections", "Clients here whose latest request was for the space.", float64(use.connections[space.ID]), "space", space.Name)
+		out.Gauge("space_disk_bytes", "About what the space's checkpoints take on this node's disk.", float64(use.diskBytes[space.ID]), "space", space.Name)
+	}
+}
