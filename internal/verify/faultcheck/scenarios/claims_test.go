@@ -68,6 +68,7 @@ func TestJobThatKillsItsWorkersIsParked(t *testing.T) {
 		claim, err := worker.Claim(c.within(limits.MinLease+verdict.Bound), poison, shardline.WithLease(limits.MinLease), shardline.WithTries(tries))
 		require.NoError(t, err)
 		require.Equal(t, try, claim.Failures)
+		require.NotEmpty(t, claim.ID()) // so that Close only hangs up, as a death does
 		require.NoError(t, worker.Close())
 	}
 	require.NoError(t, c.client.Wait(c.within(limits.MinLease+verdict.Bound), anyJob))
