@@ -128,3 +128,26 @@ Each of 16 fuzzers ran for 125 s on one core, nine of them new. One failed.
    whose first byte is its arity. For 255, `1+s[0]` wrapped to 0 as a byte, and the empty shape was then indexed. Fix: such a cursor is refused.
 
 The calls between nodes are decoded by generated code, and have no fuzzer of their own.
+
+## Failures known from other systems
+
+Each of these has been reported for a queue or a replicated store, and was given a test.
+
+| Failure | Test |
+|---|---|
+| Writes acknowledged before a sync; damage that spreads | Faults `power-all` and `damage` |
+| An interrupted take loses its tuple | `wake` and named `bags` under `drop-replies` and `late-requests` |
+| A retry is applied twice | Faults `drop-replies`, `late-retries` and `failovers`; `leader.TestAForgottenRequestIsRefusedButABlockedOneIsNot` |
+| A job is lost between its take and its owner's record | `campaign`, with killed workers |
+| A running job is redelivered, or a dead worker's is stuck | `TestLiveWorkerKeepsItsJobThroughFailovers`, `TestLostWorkersJobReturnsAndItsFinishIsRefused` |
+| A job kills worker after worker | `TestJobThatKillsItsWorkersIsParked` |
+| Workers reconnect and never consume again | `TestBlockedTakesOutliveBrokenConnections` |
+| Mass TLS reconnection locks everyone out | `TestSixThousandClientsReturnToARestartedNode` |
+| A full queue cannot drain, or a full disk prevents a restart | `TestFullSpaceDrains`; faults `nearly-full` and `full-disk` |
+| An emptied member votes as its former self | Faults `empty-folder` and `replace` |
+| A follower needs snapshot after snapshot | `TestDiskFollowsLiveDataAndAFarBehindReplicaCatchesUp`, `consensus.TestAFarBehindFollowerNeedsOneSnapshotUnderSteadyWrites` |
+| A paused leader serves stale reads | `counters` under `thaw-alone`; duplicated messages in `sim.TestSimulation` |
+| Deleted items slow a queue and fill its disk | `TestDiskFollowsLiveDataAndAFarBehindReplicaCatchesUp`, `store.TestTakeAfterManyTakesReadsOneBlock`, `consensus.TestARestartReplaysLittle` |
+| Large integers, NaN or bytes change on the way | `TestExtremeValuesSurviveAPowerCut`; `testdata/vectors`, for Go and Python alike |
+| Native code holds Python's lock and loses its job | Python's `test_native_code_that_holds_the_interpreter_lock_keeps_its_job` |
+| A forked child harms its parent's connection | Python's `test_forked_children_get_their_own_identity_and_leave_the_parent_unharmed` |
