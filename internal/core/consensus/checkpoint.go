@@ -96,9 +96,9 @@ func (h *Host) checkpointDue() bool {
 	case c.wanted && (c.ended == 0 || h.ticks-c.ended >= wantedGapTicks):
 		return true
 	default:
-		limit, ticks := h.logLimit()/100*int64(100-c.early), h.tickLimit()*(100-c.early)/100
-		return c.unsaved && (h.engine.Backlogged() || h.engine.Unsaved() >= h.unsavedLimit() ||
-			int64(h.log.Stats().SyncedBytes-c.logBytes) >= limit || h.ticks-c.unsavedSince >= ticks)
+		nears := func(amount, limit int64) bool { return amount >= limit*int64(100-c.early)/100 }
+		return c.unsaved && (h.engine.Backlogged() || nears(h.engine.Unsaved(), h.unsavedLimit()) ||
+			nears(int64(h.log.Stats().SyncedBytes-c.logBytes), h.logLimit()) || nears(int64(h.ticks-c.unsavedSince), int64(h.tickLimit())))
 	}
 }
 

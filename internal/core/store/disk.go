@@ -65,6 +65,10 @@ type disk struct {
 // backgroundPause keeps Pebble from retrying a failed compaction in a busy loop.
 const backgroundPause = 100 * time.Millisecond
 
+// deletionRate, in bytes a second, spaces out the removal of old tables. A disk that is told to discard many at
+// once holds up the Raft log's syncs meanwhile. Pebble goes faster if it falls behind or space is short.
+const deletionRate = 64 << 20
+
 func newDisk(fs vfs.FS, dir string, t tuning, log *slog.Logger) *disk {
 	d := &disk{fs: fs, dir: dir, staging: fs.PathJoin(dir, "staging"), log: log, open: map[io.Closer]struct{}{}}
 	d.options = d.pebbleOptions(t)
@@ -115,6 +119,7 @@ func (d *disk) pebbleOptions(t tuning) *pebble.Options {
 		MemTableSize:               64 << 10,
 		MaxManifestFileSize:        8 << 20,
 		MaxOpenFiles:               t.openTables,
+		TargetByteDeletionRate:     deletionRate,
 		LBaseMaxBytes:              32 << 20,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
 		EventListener: &pebble.EventListener{

@@ -145,7 +145,7 @@ func (l *Log) makeSpare(file spare, work func() error) {
 
 func writeZeros(disk vfs.FS, file spare) error {
 	// Syncing in steps keeps the log's own syncs from queueing behind one big one.
-	const syncBytes = 2 << 20
+	const syncBytes = 512 << 10
 	f, err := disk.Create(file.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
