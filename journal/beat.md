@@ -97,11 +97,19 @@ Long turns, collections and syncs were logged with their times, beside every fif
 - **Collections** came four times a second on each node, and held its loop for 3 to 7 ms. The ballast gave a fixed 128 MiB of room. Now the room is a second's
   garbage, up to a quarter of `--memory`, and there is one collection a second. At 85,000 jobs/s none overlapped the slowest 2% of finishes. The price is up to 380 MiB more on a busy node.
 - **Checkpoints** held the loop for 12 to 13 ms; see [storage](storage.md). After that work they took 3.
-- **Syncs of over 4 ms** then overlapped all of the slowest 2%, and 14% of all. Most came on all three nodes at once with no work of ours under way, so on this machine they were other
-  programs' writes.
-- **New log files.** Filling a spare with zeros took 54 ms of the disk, on all three nodes at about the same time. Only eight spares were kept, and a checkpoint
-  releases twelve, so by the code that recurred after every checkpoint. The bound now follows `--log-size`. The gain was not measured. Starting a segment also renames a file and syncs its folder inside
-  a write: 1.7 ms on average, twice a second. That remains.
+- **Syncs of over 4 ms** then overlapped all of the slowest 2%. I blamed other programs, but a *quiet* machine showed the same: at 96,000 jobs/s the p99 was 46 and 85 ms, and
+  all three nodes' syncs waited 25 to 75 ms just as a checkpoint ended. A checkpoint releases twelve log files, and only eight were kept as spares. The rest were removed, and new ones were later
+  filled with zeros. The number of spares now follows `--log-size`. The limit of unsaved state is staggered between nodes, as the others were, and old tables are removed at 64 MiB/s.
+
+| Beside a loop of 64 KiB syncs, on ext4 with `discard` | Its slowest sync, ms |
+|---|---|
+| Nothing | 1.1; 0.9 |
+| Writing 32 MiB and syncing at the end; every 2 MiB; every 512 KiB, as spares are filled now | 12.3, 12.6; 2.1, 2.2; 1.2, 1.2 |
+| Removing one such file; three | 5.6, 8.1; 6.0, 5.8, three times over |
+| Shrinking one by 2 MiB at a time, which was not built | 1.3; 41.7 |
+
+In one run each on the shared machine, at 88,000 jobs/s, the servers' p99 for a finish fell from 33 to 25.5 ms. Checkpoints then overlapped 6% of the slowest finishes and 7% of all. Two causes remain, both
+while a node first becomes busy: its log grows to full size through files of zeros, and its first checkpoint removes a dozen small segments.
 
 ## Wrong guesses
 
