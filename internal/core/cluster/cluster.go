@@ -79,10 +79,10 @@ func (c *Cluster) Self() NodeID { return c.me.ID }
 // Packet is a payload for another node's App, with room for its envelope.
 type Packet []byte
 
-// NewPacket copies payload. It may be called off the loop.
-func NewPacket(payload []byte) Packet {
+// NewPacket copies a payload, which is head followed by tail. It may be called off the loop.
+func NewPacket(head, tail []byte) Packet {
 	var envelope [headroom]byte
-	return bytes.Join([][]byte{envelope[:], payload}, nil) // which clears no memory first
+	return bytes.Join([][]byte{envelope[:], head, tail}, nil) // which clears no memory first
 }
 
 // Payload may be changed until the packet is sent.

@@ -29,7 +29,7 @@ func (lone) Refresh(uint32)                        {}
 
 type loneRouter struct{ lone }
 
-func (loneRouter) Send(topology.NodeID, []byte) {}
+func (loneRouter) Send(topology.NodeID, []byte, []byte) {}
 
 // scriptedShard says Dry to a watch unless it has a match, and keeps a recheck until told.
 type scriptedShard struct {

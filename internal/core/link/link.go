@@ -10,6 +10,7 @@ package link
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -20,7 +21,8 @@ import (
 // Router finds leaders and reaches nodes.
 type Router interface {
 	Self() topology.NodeID
-	Send(to topology.NodeID, payload []byte)
+	// Send copies a batch, which is head followed by tail.
+	Send(to topology.NodeID, head, tail []byte)
 	Leader(shard uint32) (topology.NodeID, bool)
 	Refresh(shard uint32)
 	View() *topology.View
@@ -156,7 +158,9 @@ func (b buffer) open() buffer {
 }
 
 // send sends b and returns the buffer for the next batch.
-func (l *Links) send(to route, h header, b buffer) buffer {
+func (l *Links) send(to route, h header, b buffer) buffer { return l.sendWithTail(to, h, b, nil) }
+
+func (l *Links) sendWithTail(to route, h header, b buffer, tail []byte) buffer {
 	b = b.open()
 	h.Stamp = l.Clock.Now()
 	if to.gateway || l.forGateway {
@@ -168,9 +172,9 @@ func (l *Links) send(to route, h header, b buffer) buffer {
 	}
 	h.put(b)
 	if next == l.router.Self() && h.Flags&isGateways == 0 {
-		l.local = append(l.local, append([]byte(nil), b...))
+		l.local = append(l.local, slices.Concat(b, tail))
 	} else {
-		l.router.Send(next, b)
+		l.router.Send(next, b, tail)
 	}
 	if cap(b) > 3*batchBytes {
 		return nil

@@ -71,7 +71,7 @@ func (l *Links) forward(from topology.NodeID, h header, batch []byte) {
 	to := h.Far
 	h.Flags, h.Far = h.Flags&^isForRelay, from
 	h.put(batch)
-	l.router.Send(to, batch)
+	l.router.Send(to, batch, nil)
 }
 
 func (l *Links) receiveEcho(from route, h *header) {

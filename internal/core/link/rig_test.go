@@ -150,7 +150,8 @@ func (n *node) Refresh(uint32)                        { n.refreshes++ }
 func (n *node) View() *topology.View                  { return n.network.view }
 func (n *node) Neighbour() topology.NodeID            { return 0 }
 
-func (n *node) Send(to topology.NodeID, batch []byte) {
+func (n *node) Send(to topology.NodeID, head, tail []byte) {
+	batch := slices.Concat(head, tail)
 	n.network.flying = append(n.network.flying, packet{n, n.network.nodes()[to-1], bytes.Clone(batch)})
 }
 

@@ -183,10 +183,12 @@ func (s *session) markDirty() {
 	}
 }
 
-func (s *session) flush() {
+func (s *session) flush() { s.flushWithTail(nil) }
+
+func (s *session) flushWithTail(tail []byte) {
 	s.sent++
 	h := header{Flags: isAnswer, Shard: s.server.shard, Epoch: s.epoch, Session: s.id, Seq: s.sent}
-	s.out = s.server.links.send(s.caller, h, s.out)
+	s.out = s.server.links.sendWithTail(s.caller, h, s.out, tail)
 }
 
 func (l *Links) flushAnswers() {
@@ -217,6 +219,9 @@ func isSharable(outcome *command.Outcome) bool {
 // sharableBytes is not a threshold that tests may change, because both ends of a stream must agree on it.
 const sharableBytes = 4 << 10
 
+// tailBytes is the size from which a batch of tuples is not copied into the stream's buffer, but sent at once.
+var tailBytes = threshold.Of(64<<10, 128)
+
 // Answer sends a notice or the answer, and may change a. Its tuples must never change.
 // It does nothing on the zero Ticket.
 func (t Ticket) Answer(a *command.Answer) {
@@ -233,7 +238,13 @@ func (t Ticket) Answer(a *command.Answer) {
 		}
 		s.shared = tuples
 	}
-	s.out = wire.Append(msgp.AppendUint64(s.out.open(), t.call), a)
+	s.out = msgp.AppendUint64(s.out.open(), t.call)
+	if tuples := a.Outcome.Tuples; len(tuples) >= tailBytes && a.Outcome.Count > 1 {
+		s.out = a.AppendHead(s.out)
+		s.flushWithTail(tuples)
+		return
+	}
+	s.out = wire.Append(s.out, a)
 	if len(s.out) >= batchBytes {
 		s.flush()
 	} else {

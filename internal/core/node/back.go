@@ -47,11 +47,11 @@ func (b *back) work() (more bool) {
 }
 
 // Send makes the back a link.Router. What it sends to its own node is for the gateway.
-func (b *back) Send(to cluster.NodeID, payload []byte) {
+func (b *back) Send(to cluster.NodeID, head, tail []byte) {
 	if to == b.Self() {
-		b.Deliver(to, bytes.Clone(payload))
+		b.Deliver(to, bytes.Join([][]byte{head, tail}, nil))
 	} else {
-		b.SendPacket(to, cluster.NewPacket(payload))
+		b.SendPacket(to, cluster.NewPacket(head, tail))
 	}
 }
 

@@ -65,8 +65,8 @@ func (f *front) Refresh(shard uint32) {
 	})
 }
 
-func (f *front) Send(to cluster.NodeID, payload []byte) {
-	packet := cluster.NewPacket(payload)
+func (f *front) Send(to cluster.NodeID, head, tail []byte) {
+	packet := cluster.NewPacket(head, tail)
 	f.post(func() {
 		if batch := packet.Payload(); to == f.Self() {
 			f.back.links.Receive(to, batch)

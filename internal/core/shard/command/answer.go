@@ -1,6 +1,8 @@
 package command
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -76,6 +78,24 @@ type Answer struct {
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.
 	Versions []BagVersion `msg:"v,omitempty"`
+}
+
+// AppendHead appends what the outcome's tuples, which must not be empty, complete to an encoded Answer.
+func (a *Answer) AppendHead(dst []byte) []byte {
+	rest := *a
+	rest.Outcome = Outcome{}
+	outcome := a.Outcome
+	outcome.Tuples = nil
+	// The key "o" comes twice, first with an empty map, which sets nothing.
+	dst = msgp.AppendString(appendWithOneMoreKey(dst, &rest), "o")
+	dst = msgp.AppendString(appendWithOneMoreKey(dst, &outcome), "t")
+	return msgp.AppendBytesHeader(dst, uint32(len(a.Outcome.Tuples)))
+}
+
+// appendWithOneMoreKey appends a message that is a map, all but its last key and value.
+func appendWithOneMoreKey(dst []byte, message msgp.Marshaler) []byte {
+	keys, encoded, _ := msgp.ReadMapHeaderBytes(wire.Append(nil, message))
+	return append(msgp.AppendMapHeader(dst, keys+1), encoded...)
 }
 
 // OutcomeOf returns the outcome of a Settle's i'th request. If that is Undecided, the request

@@ -83,7 +83,7 @@ func (r *rig) Confirm(ticket uint64)                      { r.ticket = ticket }
 type selfRouter struct{}
 
 func (selfRouter) Self() topology.NodeID                 { return 1 }
-func (selfRouter) Send(topology.NodeID, []byte)          {}
+func (selfRouter) Send(topology.NodeID, []byte, []byte)  {}
 func (selfRouter) Leader(uint32) (topology.NodeID, bool) { return 1, true }
 func (selfRouter) View() *topology.View                  { return nil }
 func (selfRouter) Neighbour() topology.NodeID            { return 0 }
