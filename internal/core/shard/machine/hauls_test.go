@@ -48,10 +48,10 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 			}
 			bag := r.BagOf(1, wire.Waiting, batch)
 			first := r.insert(bag, count, batch)
-			if choice == 99 { // the blocks are then shared with a checkpoint, or read from the disk
+			if choice >= 98 { // the blocks are then shared with a checkpoint, or read from the disk
 				r.checkpoint()
-			} else if choice == 98 {
-				r.checkpoint()
+			}
+			if choice == 98 {
 				r.restart()
 			}
 			middle := first + random.Uint64N(uint64(count))
