@@ -4,6 +4,7 @@ It runs either `jobs` or `work`. Any line that it prints besides its outcomes is
 """
 
 import multiprocessing
+import os
 import random
 import sys
 import time
@@ -52,6 +53,18 @@ def supervise(space: shardline.Space) -> None:
     # In each child: when its earlier jobs ended, and the count that each of them read.
     seen: list[tuple[float, int]] = []
 
+    supervisor = random.getrandbits(32)
+
+    def check_own_tally(job: shardline.WorkJob) -> None:
+        """Only this child's finishes change its tally, and its first read must wait for them."""
+        owner = "own-tally", supervisor << 24 | os.getpid()
+        if random.random() < 0.1:
+            first = space.try_read(*owner, int)
+            time.sleep(0.03)
+            if (second := space.try_read(*owner, int)) != first:
+                say("a job read", first, "before its earlier jobs had made that", second)
+        job.update(shardline.add((*owner, int), 2, 1, initial=(*owner, 0)))
+
     def check_and_do(job: shardline.WorkJob) -> None:
         done = job.reads[0][1]
         least = max((count for at, count in seen if at < seen[-1][0] - FRESH_SECONDS), default=0)
@@ -61,6 +74,7 @@ def supervise(space: shardline.Space) -> None:
             done = space.read(*DONE)[1]
             if done < job.reads[0][1]:
                 say("a job's own call read", done, "after its claim had read", job.reads[0])
+        check_own_tally(job)
         do(job)
         seen.append((time.monotonic(), done))
 
