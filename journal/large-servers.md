@@ -27,8 +27,19 @@ The runs at 136, 194 and 218 used only 3.8 to 6.3 cores. Other programs shared t
 A job costs about 27 µs with three nodes and 29 with six. So loops that shared a log and their connections could save a tenth at most over several nodes, and several nodes already fill
 the machine. With nine the CPUs were full, and a job cost 32 µs. A plain bag is one shard, and gains from neither.
 
+On a quiet machine, on disk and with 256 workers, one run each at f67c19c:
+
+| Thousand jobs/s | 9 CPUs | 18 CPUs |
+|---|--:|--:|
+| 3 nodes | 164 | 270 |
+| 6 nodes | 294 | 402 |
+| 9 nodes | 319 | 420 |
+
+The three nodes on 9 CPUs had four threads each, and used only 6.3 cores. On the shared machine that case made 269 and 307 with four threads, 327 and 324 with six, and 268 and 375 with
+nine. That proves nothing, but six did no harm with single jobs, so a node now keeps at least six.
+
 ## The choice
 
 Several nodes. Those that advertise one host now divide its processors by themselves (`server/threads.go`; the figures are in [the beat](beat.md#a-busy-node)).
 
-**This does not yet work with no flag.** An operator starts one node for every three or four cores, and gives each its own folder, port and share of memory. Nothing larger than 12 CPUs was measured.
+**This does not yet work with no flag.** An operator starts one node for every three or four cores, and gives each its own folder, port and share of memory. Nothing larger than 18 CPUs was measured.

@@ -7,8 +7,8 @@ import (
 
 // Go runs as many threads as the machine has processors. Several nodes on one machine then wake
 // more threads than can run, and a collection in one holds up the loops of the others. So each
-// takes half again its share of the processors, but enough for its two halves, its sockets and its disk.
-const leastThreads = 4
+// takes half again its share of the processors, but enough for its two halves, its sockets, its log and its store.
+const leastThreads = 6
 
 // processors is what the process was given at its start.
 var processors = runtime.GOMAXPROCS(0)

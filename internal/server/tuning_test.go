@@ -16,7 +16,7 @@ func TestTheHeapsRoomFollowsTheGarbageWithinTheNodesMemory(t *testing.T) {
 }
 
 func TestNodesOnOneMachineShareItsProcessors(t *testing.T) {
-	for _, test := range []struct{ processors, nodes, threads int }{{12, 0, 12}, {12, 1, 12}, {12, 3, 6}, {96, 8, 18}, {32, 200, 4}, {2, 3, 2}} {
+	for _, test := range []struct{ processors, nodes, threads int }{{12, 0, 12}, {12, 1, 12}, {12, 3, 6}, {96, 8, 18}, {32, 200, 6}, {2, 3, 2}} {
 		require.Equal(t, test.threads, threadShare(test.processors, test.nodes), "%+v", test)
 	}
 }
