@@ -35,11 +35,20 @@ func (w *web) guard(next http.Handler) http.Handler {
 		}
 		if refusal != nil {
 			out.Header().Set("Connection", "close")
-			httpapi.WriteError(out, refusal)
+			refuse(out, r, refusal)
 			return
 		}
 		next.ServeHTTP(out, r)
 	})
+}
+
+// refuse answers in JSON, except to a person who opened the dashboard without TLS. Nothing else makes a connection unauthorized.
+func refuse(out http.ResponseWriter, r *http.Request, refusal *errcode.Error) {
+	if refusal.Code == errcode.Unauthorized && strings.Contains(r.Header.Get("Accept"), "text/html") {
+		http.Error(out, "This node needs TLS. Open https://"+r.Host+"/ instead.", http.StatusUnauthorized)
+		return
+	}
+	httpapi.WriteError(out, refusal)
 }
 
 func (w *web) isOperator(r *http.Request) bool {

@@ -137,6 +137,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
+			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers
@@ -147,7 +148,9 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 		// An open pattern waits on many shards at once, so the counts are not added.
 		for _, row := range report.Blocked {
 			key := queryKey{space: row.Space, pattern: string(row.Pattern)}
-			row.Waiters, row.AtLeast = max(row.Waiters, blocked[key].Waiters), blocked[key].Waiters > 0
+			if other, spread := blocked[key]; spread {
+				row.Waiters, row.AtLeast, row.OnlyReads = max(row.Waiters, other.Waiters), true, row.OnlyReads && other.OnlyReads
+			}
 			blocked[key] = row
 		}
 	}

@@ -118,6 +118,9 @@ type Bag struct {
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`
+	// Failed counts failed tries since each leader took office. Error is that of one in the last minute.
+	Failed uint64 `json:"failed,omitempty"`
+	Error  string `json:"error,omitempty"`
 }
 
 // Blocked is the requests that wait on one encoded pattern.
@@ -127,4 +130,6 @@ type Blocked struct {
 	Waiters uint64 `json:"waiters"`
 	// AtLeast is set for an open pattern, whose takers at each other node count as one.
 	AtLeast bool `json:"at_least,omitempty"`
+	// OnlyReads is set if none of the requests would take its match.
+	OnlyReads bool `json:"only_reads,omitempty"`
 }

@@ -22,6 +22,8 @@ const patience = time.Minute
 type page struct {
 	t   *testing.T
 	ctx context.Context
+	// marks counts the tuples that skip has written.
+	marks int
 }
 
 // needChromium is the start of every browser test.
@@ -59,7 +61,7 @@ func openPage(t *testing.T, chromium, url string, extra ...chromedp.ExecAllocato
 			}
 		}
 	})
-	p := &page{t, ctx}
+	p := &page{t: t, ctx: ctx}
 	p.do(chromedp.Navigate(url))
 	return p
 }

@@ -69,7 +69,7 @@ func TestACampaignShowsItsProgress(t *testing.T) {
 
 	p.do(chromedp.Click(chromedp.CSS(".campaign .pattern")))
 	p.showsText("#matches", `55 waiting, 4 claimed, 1 parked Waiting: 10 of 55 ("job", 45) ("job", 46)`)
-	p.showsText("#matches", `Parked ("job", 40) Failed 1 time: no such molecule`)
+	p.showsText("#matches", `Parked 1 job: no such molecule ("job", 40) Failed 1 time`)
 	counts, err := client.Count(ctx, anyJob)
 	require.NoError(t, err)
 	require.Equal(t, shardline.Counts{Waiting: 55, Claimed: 4, Parked: 1}, counts)
@@ -91,7 +91,7 @@ func TestTextStaysTextAndIntsStayExact(t *testing.T) {
 	p.submit("#pattern", `(?, 9223372036854775806, ?, ?, ?)`)
 	p.showsText("#matches", "0 waiting")
 	p.submit("#pattern", `("job", ?int)`)
-	p.showsText("#matches", "Failed 1 time: "+markup)
+	p.showsText("#matches", "1 job: "+markup)
 	p.submit("#pattern", `("job", ?molecule)`)
 	p.showsText("#matches .bad", "molecule")
 	require.Zero(t, p.count("u"))

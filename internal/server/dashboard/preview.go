@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	previewRows  = 10
+	waitingRows  = 10
+	parkedRows   = 1000
 	previewRunes = 1000
 	previewTime  = 10 * time.Second
 )
@@ -65,10 +66,10 @@ func servePreview(w http.ResponseWriter, r *http.Request, api http.Handler) {
 func (q query) preview(ctx context.Context) (found preview, err error) {
 	err = q.run(ctx, "count", map[string]any{}, &found)
 	if err == nil && found.Waiting > 0 {
-		found.Tuples, err = q.firstRows(ctx, "scan")
+		found.Tuples, err = q.firstRows(ctx, "scan", waitingRows)
 	}
 	if err == nil && found.Parked > 0 {
-		found.ParkedJobs, err = q.firstRows(ctx, "parked")
+		found.ParkedJobs, err = q.firstRows(ctx, "parked", parkedRows)
 	}
 	if err == nil && found.Waiting+found.Claimed+found.Parked == 0 {
 		found.Advice, err = q.advice(ctx)
@@ -82,7 +83,7 @@ func (q query) run(ctx context.Context, operation string, body map[string]any, r
 }
 
 // firstRows pages through "scan" or "parked", whose pages may be short or empty.
-func (q query) firstRows(ctx context.Context, operation string) (rows []row, err error) {
+func (q query) firstRows(ctx context.Context, operation string, most int) (rows []row, err error) {
 	type job struct {
 		row
 		Tuple json.RawMessage
@@ -93,7 +94,7 @@ func (q query) firstRows(ctx context.Context, operation string) (rows []row, err
 			Jobs   []job
 			Cursor string
 		}
-		if err := q.run(ctx, operation, map[string]any{"max": previewRows - len(rows), "cursor": cursor}, &page); err != nil {
+		if err := q.run(ctx, operation, map[string]any{"max": most - len(rows), "cursor": cursor}, &page); err != nil {
 			return nil, err
 		}
 		for _, waiting := range page.Tuples {
@@ -106,7 +107,7 @@ func (q query) firstRows(ctx context.Context, operation string) (rows []row, err
 			}
 			rows = append(rows, row{shorten(notation.Text(encoded)), job.Failures, job.Error})
 		}
-		if cursor = page.Cursor; cursor == "" || len(rows) >= previewRows {
+		if cursor = page.Cursor; cursor == "" || len(rows) >= most {
 			return rows, nil
 		}
 	}

@@ -94,6 +94,8 @@ type bag struct {
 	Removed uint64 `json:"removed"`
 	Dropped uint64 `json:"dropped"`
 	Written uint64 `json:"written"`
+	Failed  uint64 `json:"failed"`
+	Error   string `json:"error,omitempty"`
 }
 
 type load struct {
@@ -104,9 +106,10 @@ type load struct {
 
 type blocked struct {
 	located
-	Waiters uint64 `json:"waiters"`
-	AtLeast bool   `json:"at_least,omitempty"`
-	Advice  string `json:"advice,omitempty"`
+	Waiters   uint64 `json:"waiters"`
+	AtLeast   bool   `json:"at_least,omitempty"`
+	OnlyReads bool   `json:"only_reads,omitempty"`
+	Advice    string `json:"advice,omitempty"`
 }
 
 func serveBags(x *exchange) error {
@@ -140,14 +143,14 @@ func serveBags(x *exchange) error {
 	}
 	for _, b := range found.Bags {
 		if at, ok := locate(b.Space, b.Pattern); ok {
-			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written})
+			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written, b.Failed, b.Error})
 		}
 	}
 	stored := mismatch.NewUnfinishedIndex(found.Bags)
 	for _, b := range found.Blocked {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			advice := stored.Advice(admin.Space{ID: b.Space, Name: at.Space}, tuple.MustParsePattern(b.Pattern))
-			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, b.AtLeast, advice})
+			reply.Blocked = append(reply.Blocked, blocked{at, b.Waiters, b.AtLeast, b.OnlyReads, advice})
 		}
 	}
 	return x.reply(reply, nil)

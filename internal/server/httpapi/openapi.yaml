@@ -628,7 +628,7 @@ components:
     Bag:
       type: object
       additionalProperties: false
-      required: [space, pattern, text, waiting, claimed, done, parked, removed, dropped, written]
+      required: [space, pattern, text, waiting, claimed, done, parked, removed, dropped, written, failed]
       properties:
         space: {type: string}
         pattern: {$ref: "#/components/schemas/Pattern"}
@@ -640,6 +640,8 @@ components:
         removed: {type: integer, description: "Waiting tuples that were taken without a claim, as by cancel."}
         dropped: {type: integer, description: Parked jobs that were dropped.}
         written: {type: integer}
+        failed: {type: integer, description: Failed tries since each shard's leader took office.}
+        error: {type: string, description: The error of a try that failed in the last minute.}
     Load:
       type: object
       description: A load that is running or was interrupted.
@@ -660,6 +662,7 @@ components:
         text: {type: string}
         waiters: {type: integer}
         at_least: {type: boolean, description: 'Given for a pattern on many shards, whose takers at each other node count as one.'}
+        only_reads: {type: boolean, description: Given if none of the requests would take its match.}
         advice: {type: string, description: Given when the stored tuples of this name have other types.}
     Error:
       type: object

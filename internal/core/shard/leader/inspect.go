@@ -107,6 +107,7 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 		r.Pattern = bag.Signature().Pattern()
 		r.Waiting, r.Claimed = l.store.Bag(bag).Live, uint64(l.machine.Claimed(bag))
 		r.Parked = l.store.Bag(store.NewBagKey(bag.Space(), wire.Parked, bag.Signature())).Live
+		l.failures[bag].describe(r, l.now())
 		if l.isKeyed(bag) {
 			keyed = append(keyed, *r)
 		} else {
@@ -153,7 +154,7 @@ func (l *leader) inspectBlocked() []admin.Blocked {
 		g := place.Value.(*group)
 		waiters := g.takers.Len() + g.readers.Len()
 		if waiters > 0 && g.area == wire.Waiting && len(g.pattern.Encoded) <= reportedBytes {
-			blocked = append(blocked, admin.Blocked{Space: g.space, Pattern: g.pattern.Encoded, Waiters: uint64(waiters)})
+			blocked = append(blocked, admin.Blocked{Space: g.space, Pattern: g.pattern.Encoded, Waiters: uint64(waiters), OnlyReads: g.takers.Len() == 0})
 		}
 	}
 	return top(blocked, reportedRows, func(b admin.Blocked) uint64 { return b.Waiters })

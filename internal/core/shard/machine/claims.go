@@ -187,6 +187,9 @@ func (m *Machine) expire(charged, orphans []uint64) {
 
 // fail counts a failed try and reports whether that parked the job.
 func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
+	if m.OnFail != nil {
+		m.OnFail(claim.Bag(), reason)
+	}
 	note := claim.Note()
 	note.Failures++
 	if note.Failures >= cmp.Or(claim.Lease().Tries, limits.DefaultTries) {

@@ -23,6 +23,8 @@ type Machine struct {
 	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
+	// OnFail, if set, sees every failed try. The reason is valid during the call only.
+	OnFail func(bag store.BagKey, reason string)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
 

@@ -1,9 +1,9 @@
 // The panels about tuples: campaigns, bags, hot tuples and blocked patterns.
 
 import { progressBar, rateChart, sparkline } from "./charts.js";
-import { badge, byId, heading, html, patternLink, quiet, show, table } from "./dom.js";
-import { NONE, count, duration, percent, rate } from "./format.js";
-import { isJobs, pace, recentRate, secondsLeft, series } from "./history.js";
+import { badge, byId, errorText, heading, html, patternLink, quiet, show, table } from "./dom.js";
+import { NONE, count, counted, duration, percent, plainError, rate } from "./format.js";
+import { isFailing, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds } from "./history.js";
 
 const CAMPAIGNS = 3;
 const BAG_ROWS = 100;
@@ -19,10 +19,13 @@ const nameOf = (space, first) => JSON.stringify([space, first]);
 const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed > 0;
 const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
 
+// A read often waits for a tuple that has yet to be written, beside others of its name.
+export const takesWrongTypes = (row) => row.advice && !row.only_reads;
+
 // The counts are not `whole` if they are old, or if a shard did not answer.
 export function showBags({ bags: allBags, blocked, loads, whole }) {
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
-  const mistyped = new Set(blocked.filter((row) => row.advice).map((row) => nameOf(row.space, row.pattern[0])));
+  const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
   const bags = allBags.filter((bag) => size(bag) > 0 || pace(bag) > 0).map((bag) => {
     const name = nameOf(bag.space, bag.pattern[0]);
     return { ...bag, whole, loading: loading.has(name), mistyped: mistyped.has(name) };
@@ -51,6 +54,8 @@ function state(bag) {
     const notDone = states(bag).filter(([kind, amount]) => kind !== "done" && amount > 0).map(([kind]) => kind);
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
+  if (isFailing(bag)) return badge("bad", "tries are failing");
+  if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
   return bag.claimed > 0 || pace(bag) > 0 ? badge("good", "running") : badge("warn", "nothing is claimed");
 }
 
@@ -60,6 +65,12 @@ function share(bag) {
   const [done, total] = earlier ? [bag.done - earlier.done, size(bag) - size(earlier) + requeued] : [bag.done, size(bag)];
   return bag.whole && !bag.loading && total > 0 ? percent(done, total) : NONE;
 }
+
+const parkedLink = ({ space, text, parked }) =>
+  parked ? html("button", { class: "link", "data-space": space, "data-pattern": text, title: "Show the parked jobs" }, count(parked)) : count(0);
+
+const failures = (bag) => bag.error && html("div", { class: "failures" },
+  html("h3", {}, `Tries have failed ${counted(bag.failed, "time")}. A recent error:`), errorText(plainError(bag.error)));
 
 function campaign(bag) {
   const figure = (kind, label, value) => html("div", { class: kind }, html("dt", {}, label), html("dd", {}, value));
@@ -71,15 +82,18 @@ function campaign(bag) {
         figure("pace", "Done per second", rate(pace(bag))),
         figure("left", "Time left", duration(secondsLeft(bag)))),
       progressBar(states(bag)),
-      html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind, count(amount))))),
+      html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind, kind === "parked" ? parkedLink(bag) : count(amount)))),
+      failures(bag)),
     rateChart(series(bag, 150)));
 }
 
 function bagTable(title, bags, whole) {
-  const none = whole ? "No tuples yet. Write some with shardline load or shardline out." : "Not known, since not every shard answers.";
+  const example = "No tuples yet. Write one with `shardline out '(\"job\", 1)'`, or a file of jobs with `shardline load jobs.csv --as job`.";
+  const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
   const row = (bag) => [
-    patternLink(bag), count(bag.waiting), ...[bag.claimed, bag.done, bag.parked, cancelled(bag) + bag.dropped].map((n) => (isJobs(bag) ? count(n) : NONE)),
+    patternLink(bag), count(bag.waiting),
+    ...[count(bag.claimed), count(bag.done), parkedLink(bag), count(cancelled(bag) + bag.dropped)].map((cell) => (isJobs(bag) ? cell : NONE)),
     pace(bag) === null ? NONE : `${rate(pace(bag))} ${isJobs(bag) ? "done" : "written"}/s`,
     sparkline(series(bag, 40)), duration(secondsLeft(bag)),
   ];
@@ -104,7 +118,7 @@ function hotTable(bags) {
 
 function blockedTable(blocked) {
   const sorted = blocked.toSorted((a, b) => !a.advice - !b.advice || b.waiters - a.waiters);
-  const row = (b) => [patternLink(b), b.advice && badge("warn", "types differ"), count(b.waiters)];
+  const row = (b) => [patternLink(b), b.advice && badge("warn", "types differ"), `${count(b.waiters)}${b.at_least ? " or more" : ""}`];
   return [
     heading("Blocked patterns", "Requests that wait for a match"),
     sorted.length ? table(["Pattern", "", "Waiters"], sorted.slice(0, SHORT_ROWS).map(row)) : quiet("None."),

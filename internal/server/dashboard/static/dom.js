@@ -34,8 +34,12 @@ function update(node, wanted) {
 }
 
 export const heading = (title, note) => html("h2", {}, title, " ", html("small", {}, note));
-export const quiet = (text) => html("p", { class: "quiet" }, text);
-export const notice = (level, text) => html("p", { class: `notice ${level}` }, text);
+// Advice quotes commands in backticks. Those within double quotes are part of a user's text.
+const COMMAND = /("(?:[^"\\]|\\.)*"|`[^`]+`)/;
+const withCommands = (text) => text.split(COMMAND).map((part, i) => (i % 2 && part[0] === "`" ? html("code", {}, part.slice(1, -1)) : part));
+
+export const quiet = (text) => html("p", { class: "quiet" }, withCommands(text));
+export const notice = (level, text, ...more) => html("p", { class: `notice ${level}` }, withCommands(text), more);
 export const badge = (level, text) => html("span", { class: `badge ${level}` }, text);
 
 // The first column is text, and the rest are aligned as numbers.
@@ -51,8 +55,10 @@ export const patternLink = ({ space, text }) =>
     html("button", { class: "pattern", "data-space": space, "data-pattern": text, title: `Try ${text}` }, text),
     badge("", space));
 
-export function showOptions(select, options) {
-  const chosen = select.value;
+// The style sheet starts it scrolled to its last lines, where a traceback names its cause.
+export const errorText = (text) => html("div", { class: "error" }, html("pre", {}, text));
+
+export function showOptions(select, options, chosen = select.value) {
   show(select, options.map(([value, label]) => html("option", { value }, label)));
   select.selectedIndex = Math.max(0, options.findIndex(([value]) => value === chosen));
 }

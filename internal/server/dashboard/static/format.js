@@ -24,3 +24,12 @@ export function duration(seconds) {
 
 // Rounds down, so that 100% means all.
 export const percent = (part, total) => `${Math.floor((1000 * part) / total) / 10}%`;
+
+const COLOUR_CODES = /\x1b\[[0-9;]*[A-Za-z]/g;
+export const plainError = (error = "") => error.replace(COLOUR_CODES, "").trim();
+
+// A library's error starts with its kind and its host, and ends with the end of its traceback or output.
+export function errorSummary(error) {
+  const lines = plainError(error).split("\n").filter((line) => line.trim() && !line.startsWith("on host "));
+  return [...new Set([lines[0], lines.at(-1)])].join(" … ");
+}

@@ -5,8 +5,11 @@ const KEPT_SECONDS = 30 * 60;
 // so that jobs that take minutes still give a steady time left.
 const RATE_SECONDS = 20;
 const RATE_EVENTS = 20;
+// Claimed jobs have stalled once none has finished for this long, and for this many of the usual gaps.
+const STALL_SECONDS = 30;
+const STALL_GAPS = 5;
 
-export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0;
+export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0;
 const keyOf = (bag) => `${bag.space} ${bag.text}`;
 const unfinished = (bag) => bag.waiting + bag.claimed;
 
@@ -45,12 +48,14 @@ function addStep(steps, before, now, start, end) {
     steps.length = 0; // the space was emptied
     return;
   }
-  // A new leader counts writes from 0.
-  const written = now.written < before.written ? null : now.written - before.written;
-  steps.push({ start, end, done: now.done - before.done, written, drained: unfinished(before) - unfinished(now) });
+  // A new leader counts writes and failures from 0.
+  const growth = (counter) => (now[counter] < before[counter] ? null : now[counter] - before[counter]);
+  const done = now.done - before.done;
+  const idle = done + before.claimed + now.claimed === 0;
+  steps.push({ start, end, done, idle, written: growth("written"), failed: growth("failed"), drained: unfinished(before) - unfinished(now) });
 }
 
-// The recent rate of "done", "written" or "drained", or null if it is not known yet.
+// The recent rate of "done", "written", "failed" or "drained", or null if it is not known yet.
 export function recentRate({ steps }, counter, leastEvents = 0) {
   let [events, seconds] = [0, 0];
   for (const step of steps.toReversed()) {
@@ -65,15 +70,35 @@ export function recentRate({ steps }, counter, leastEvents = 0) {
 // Jobs are measured by how many get done, and other tuples by how many are written.
 export const mainCounter = (bag) => (isJobs(bag) ? "done" : "written");
 
+// The steps since workers last started on the bag. The time before says nothing about their speed.
+const workingSteps = ({ steps }) => steps.slice(steps.findLastIndex((step) => step.idle) + 1);
+
 export function pace(bag) {
-  const working = bag.claimed > 0;
-  return recentRate(bag, mainCounter(bag), working ? RATE_EVENTS : 0);
+  return bag.claimed > 0 ? recentRate({ steps: workingSteps(bag) }, "done", RATE_EVENTS) : recentRate(bag, mainCounter(bag));
+}
+
+// How long jobs have been claimed without one finishing, or 0 if that is not unusually long.
+export function stalledSeconds(bag) {
+  const steps = workingSteps(bag);
+  if (!bag.claimed || !steps.length) return 0;
+  const finishes = steps.filter((step) => step.done > 0);
+  const since = finishes.at(-1)?.end ?? steps[0].start;
+  const usualGap = finishes.length ? (since - steps[0].start) / finishes.length : 0;
+  const seconds = steps.at(-1).end - since;
+  return seconds >= Math.max(STALL_SECONDS, STALL_GAPS * usualGap) ? seconds : 0;
+}
+
+// Whether a try has failed lately, and tries fail at least as often as they succeed.
+export function isFailing(bag) {
+  if (!bag.error) return false;
+  const [failed, done] = [recentRate(bag, "failed"), pace(bag)];
+  return failed === null || done === null ? bag.failed >= bag.done : failed >= done;
 }
 
 // Null if the bag is not on its way to being empty.
 export function secondsLeft(bag) {
   const perSecond = isJobs(bag) ? pace(bag) : recentRate(bag, "drained");
-  return perSecond > 0 && unfinished(bag) > 0 ? unfinished(bag) / perSecond : null;
+  return perSecond > 0 && unfinished(bag) > 0 && !stalledSeconds(bag) ? unfinished(bag) / perSecond : null;
 }
 
 // The main counter's rate over time, as at most `most` points of [time, rate].

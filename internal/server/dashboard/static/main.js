@@ -1,9 +1,9 @@
 // Polls the node, and asks for a token when it wants one.
 
 import { forgetToken, get, hasToken, setToken } from "./api.js";
-import { showBags } from "./bags.js";
+import { showBags, takesWrongTypes } from "./bags.js";
 import { lostMajority, showCluster } from "./cluster.js";
-import { byId, notice, show, showOptions } from "./dom.js";
+import { byId, html, notice, show, showOptions } from "./dom.js";
 import { counted } from "./format.js";
 import { History } from "./history.js";
 import { clearPreview, previewSpace } from "./preview.js";
@@ -18,6 +18,7 @@ const main = document.querySelector("main");
 let history = new History();
 let tuples = NO_TUPLES;
 let problems = [];
+let nodes = []; // as last heard
 let timer; // set only between refreshes
 
 async function refresh() {
@@ -30,14 +31,15 @@ async function refresh() {
 
   if (status.value) {
     showCluster(status.value);
+    nodes = status.value.nodes;
     main.hidden = byId("space-choice").hidden = false;
   } else {
     show(byId("health"));
   }
   if (spaces.value) {
     const options = spaces.value.spaces.map(({ name }) => [name, name]);
-    showOptions(byId("space"), [["", "All"], ...options]);
-    showOptions(byId("try-space"), options);
+    showOptions(byId("space"), [["", "All"], ...options], new URLSearchParams(location.search).get("space"));
+    showOptions(byId("try-space"), options, byId("try-space").value || byId("space").value);
     previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
   if (bags.value) tuples = { ...bags.value, bags: history.record(bags.value.bags, bags.value.missing, bags.time) };
@@ -53,9 +55,25 @@ async function getBags() {
   return { time: performance.now() / 1000, ...(await get("v1/bags?exact=true", PATIENCE_SECONDS)) };
 }
 
+function otherNodes() {
+  const others = nodes.filter((node) => node.up && node.addr !== location.host).slice(0, NOTICES_OF_A_KIND);
+  const link = ({ addr }) => [" ", html("a", { href: `${location.protocol}//${addr}/${location.search}` }, addr)];
+  return others.length > 0 && [" Other nodes serve it too:", others.map(link)];
+}
+
+// A token that is limited to spaces gets none of the cluster's advice, which may name any space.
+function ownAdvice() {
+  const name = (trouble, group) => group.length > 0 && `${trouble}: ${group.map((node) => node.addr).join(", ")}. Tell the cluster's administrator.`;
+  return [
+    name("Not answering", nodes.filter((node) => !node.up)),
+    name("Nearly out of disk", nodes.filter((node) => node.disk_full)),
+    name("Much slower than the other nodes", nodes.filter((node) => node.slow)),
+  ].filter(Boolean);
+}
+
 function listProblems(status, bags) {
-  if (status.error) return [["bad", `Not up to date: ${status.error}. This page keeps trying, and every other node serves it too.`]];
-  const found = (status.value.advice ?? []).map((text) => ["warn", text]);
+  if (status.error) return [["bad", `Not up to date: ${status.error}. This page keeps trying.`, otherNodes]];
+  const found = (status.value.advice ?? ownAdvice()).map((text) => ["warn", text]);
   const majority = lostMajority(status.value);
   if (majority) found.unshift(["bad", majority]);
   if (bags.error) found.push(["bad", `The bags are not up to date: ${bags.error}.`]);
@@ -67,11 +85,11 @@ function listProblems(status, bags) {
 function showTuples() {
   const chosen = (row) => [row.space, ""].includes(byId("space").value);
   const blocked = tuples.blocked.filter(chosen);
-  const mismatches = blocked.filter((row) => row.advice).slice(0, NOTICES_OF_A_KIND);
+  const mismatches = blocked.filter(takesWrongTypes).slice(0, NOTICES_OF_A_KIND);
   const loads = tuples.loads.filter(chosen);
   showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole });
   show(byId("notices"),
-    problems.map(([level, text]) => notice(level, text)),
+    problems.map(([level, text, more]) => notice(level, text, more?.())),
     loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
     mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
 }
@@ -79,7 +97,7 @@ function showTuples() {
 // Polling rests until there is a token, and what the last one saw is forgotten.
 function askForToken(refusal) {
   forgetToken();
-  [history, tuples, problems] = [new History(), NO_TUPLES, []];
+  [history, tuples, problems, nodes] = [new History(), NO_TUPLES, [], []];
   showTuples();
   clearPreview();
   byId("try-form").reset();
@@ -104,7 +122,9 @@ byId("sign-out").addEventListener("click", () => {
 });
 
 byId("space").addEventListener("change", () => {
-  previewSpace(byId("space").value || byId("try-space").value);
+  const space = byId("space").value;
+  window.history.replaceState(null, "", space ? `?${new URLSearchParams({ space })}` : location.pathname);
+  previewSpace(space || byId("try-space").value);
   showTuples();
 });
 

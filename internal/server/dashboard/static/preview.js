@@ -1,8 +1,8 @@
 // The box that tries a pattern.
 
 import { get } from "./api.js";
-import { byId, html, notice, quiet, show } from "./dom.js";
-import { count, counted } from "./format.js";
+import { byId, errorText, html, notice, quiet, show } from "./dom.js";
+import { count, counted, errorSummary, plainError } from "./format.js";
 
 // Longer than the node's own limit, whose error says more.
 const PATIENCE_SECONDS = 15;
@@ -33,16 +33,26 @@ async function tryPattern() {
   byId("try").scrollIntoView({ block: "nearest" });
 }
 
+const list = (rows) => html("ul", {}, rows.map((row) =>
+  html("li", {}, html("code", {}, row.text), row.failures > 0 && html("small", {}, ` Failed ${counted(row.failures, "time")}`))));
+
+// The commonest error comes first. Each has the whole text of its first job's.
+function byError(rows) {
+  const groups = [...Map.groupBy(rows, (row) => errorSummary(row.error))].sort(([, a], [, b]) => b.length - a.length);
+  return html("div", { class: "scroll" }, groups.map(([summary, jobs]) => html("div", { class: "group" },
+    html("h4", {}, `${counted(jobs.length, "job")}: ${summary || "no error was given"}`),
+    plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
+    list(jobs))));
+}
+
 function matches(found) {
-  const item = (row) => html("li", {}, html("code", {}, row.text),
-    row.failures > 0 && html("pre", {}, `Failed ${counted(row.failures, "time")}${row.error ? `: ${row.error}` : ""}`));
-  const list = (title, rows, total) => rows && html("div", {},
-    html("h3", {}, rows.length < total ? `${title}: ${rows.length} of ${count(total)}` : title),
-    html("ul", {}, rows.map(item)));
+  const column = (title, rows, total, layOut) => rows && html("div", {},
+    html("h3", {}, rows.length < total ? `${title}: ${count(rows.length)} of ${count(total)}` : title),
+    layOut(rows));
   return [
     html("p", {}, `${count(found.waiting)} waiting, ${count(found.claimed)} claimed, ${count(found.parked)} parked`),
     found.advice && notice("warn", found.advice),
-    html("div", { class: "columns" }, list("Waiting", found.tuples, found.waiting), list("Parked", found.parked_jobs, found.parked)),
+    html("div", { class: "columns" }, column("Waiting", found.tuples, found.waiting, list), column("Parked", found.parked_jobs, found.parked, byError)),
   ];
 }
 
@@ -57,5 +67,6 @@ document.addEventListener("click", ({ target }) => {
   if (!target.dataset.pattern) return;
   byId("try-space").value = target.dataset.space;
   byId("pattern").value = target.dataset.pattern;
+  byId("try").focus();
   tryPattern();
 });
