@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -91,9 +92,15 @@ func (c *campaign) abuseWorker(language string) {
 	if err := worker.Wait(); worker.ProcessState.Exited() {
 		// It may meet a full disk or find no node. The account of its jobs holds anyway.
 		c.Logf("a %s worker ended with %v: %s", language, err, lastLine(complaint.String()))
+		if !libraryError.Match(complaint.Bytes()) {
+			c.Violate(verdict.NoCrash, "a %s worker crashed: %s", language, &complaint)
+		}
 	}
 	c.Add("worker processes ended", 1)
 }
+
+// libraryError finds one that a Go or Python worker has ended with.
+var libraryError = regexp.MustCompile(`(?m)^(Error: |shardline\.errors\.)`)
 
 //go:embed worker.py
 var pythonWorker string
