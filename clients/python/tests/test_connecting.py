@@ -150,3 +150,9 @@ def test_a_client_follows_its_connection_file_to_other_hosts(space, proxy, tmp_p
             own.count("job", int, timeout=0.3)
         file.write_text(json.dumps({"addrs": [proxy.address]}))
         assert own.count("job", int, timeout=30) == (0, 0, 0)
+
+
+def test_a_python_that_was_built_against_old_headers_connects(shardline_cluster, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    with shardline.connect(shardline_cluster.nodes) as opened:
+        assert opened.status()["nodes"]

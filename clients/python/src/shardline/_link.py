@@ -10,6 +10,7 @@ from __future__ import annotations
 import os
 import select
 import socket
+import sys
 import threading
 import time
 from collections import deque
@@ -37,6 +38,8 @@ _REFUSALS_TOLERATED = 5
 _LOG_OUTAGE_AFTER = 5.0
 # Little more than this waits in the kernel, so a write that succeeds shows that the link works.
 _UNSENT_BYTES = 1 << 17
+# A Python that was built against old headers, as conda's is, has no name for this option.
+_TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201
 
 # The threads that every call depends on. The garbage collector runs finalizers on them too.
 _link_threads: set[int] = set()
@@ -282,7 +285,7 @@ class Link:
         self._socket, self._refusals_left = sock, _REFUSALS_TOLERATED
         self._poll.register(sock, select.POLLIN)
         with suppress(OSError):
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
         if self._is_outage_logged:
             warn("the cluster can be reached again")
         self._lost_at, self._is_outage_logged = None, False
