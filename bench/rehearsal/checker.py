@@ -19,6 +19,8 @@ import shardline
 Array = NDArray[Any]
 
 _CHUNK = 1 << 20
+# A worker that still starts jobs this long after one has ended should have had that one's answer.
+_FINISH_SECONDS = 5.0
 
 
 def fetch_records(space: shardline.Space) -> Array:
@@ -37,11 +39,11 @@ class Checker:
         doomed = claims[np.isin(claims["worker"], self._killed)]
         last = dict(zip(doomed["worker"].tolist(), doomed["value"].tolist(), strict=True))
         self._interrupted = np.array(list(last.values()), np.int64)
-        # The finishes of its earlier jobs may still have been on their way.
         finishes = log[np.isin(log["kind"], (Kind.FINISH, Kind.STORED))]
         self._finished = finishes["value"]
-        answered = finishes["value"][np.isin(finishes["worker"], self._killed)]
-        self._unanswered = np.union1d(self._interrupted, np.setdiff1d(doomed["value"], answered))
+        answered = finishes[np.isin(finishes["worker"], self._killed)]
+        pending = [_pending_at_kill(worker, doomed, answered) for worker in last]
+        self._unanswered = np.concatenate((self._interrupted, *pending))
 
     def check(self, results: Path, machines: int, flags: list[str]) -> None:
         """flags lead the `shardline` program to the same space."""
@@ -132,6 +134,15 @@ class Checker:
     def _holds(self, claim: str, right: Any) -> None:
         print("ok  " if right else "FAIL", claim, flush=True)
         self.passed &= bool(right)
+
+
+def _pending_at_kill(worker: int, starts: Array, finishes: Array) -> Array:
+    """Return a killed worker's earlier jobs whose finishes may still have been on their way."""
+    own = starts[(starts["worker"] == worker) & (starts["kind"] == Kind.NEXT)]
+    began = own["at"] + own["wait"]
+    # Each job had ended when the next began.
+    recent = own["value"][:-1][began[1:] > began[-1:] - _FINISH_SECONDS]
+    return np.setdiff1d(recent, finishes["value"][finishes["worker"] == worker])
 
 
 def _repeats(values: Array) -> Array:
