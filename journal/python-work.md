@@ -75,3 +75,18 @@ their own successors. The loop watches the count of finished and parked jobs ins
 
 Nine faults were planted by hand, and `tests/test_work.py` or `tests/test_work_ahead.py` caught each: no expiry, no wait before a job's own call, no return of
 unstarted jobs, no bound on results, no rule for slots, unshared claims, no restart of a failing child, no suspects, and no last finishes at a signal.
+The list of planted bugs now has one for this loop, which ignores a refusal inside a batch. It is run on an edited copy of the source.
+
+## What a second reading found
+
+- **An interrupted take could lose its tuple on Python 3.10.** The first guess was that the test blamed the library for an interrupt in the caller. A script that
+  recorded each interrupt's frame lost 2 tuples in 1,792 interrupts, both in the frame of `take` itself. That version runs signal handlers as each call returns,
+  and the handler that puts a tuple back was one frame too deep. A decorator would add a frame with the same gap unless it made the request itself,
+  which hides the signatures. So each of the four takes has its own handler.
+- **No connection worked on conda's Python,** which has no `socket.TCP_NOTSENT_LOWAT`. The tests had only run on other builds.
+- **`after=` counted the earlier stages once more after the last wait.** A job that left each stage just before it was asked about ended the loop early. Python now makes
+  Go's passes and compares the counts of finishes. It also took a job in any one stage as proof that all had begun, so a mistyped stage was ignored.
+- **Reads were dated by their reply's arrival,** which a suspended process sees late. They are now dated by their request. A claim that waited
+  over 1.5 s therefore reads again, which costs an idle worker one round trip for each read.
+- `finish_many` wrote a job's results twice if it was listed twice. With `ahead=0` and several processes, a child could take the job that a sibling's finish had claimed
+  before its own was stored. A job's own `claim(reads=)` did not wait for earlier results. A batch's lost claim stopped other jobs only a round trip later.

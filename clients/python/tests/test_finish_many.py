@@ -52,3 +52,10 @@ def test_a_new_connection_names_the_cluster_version(behind_proxy, proxy):
     behind_proxy.count("job", int)
     hellos = [request for request in list(proxy.requests.queue) if "client" in request]
     assert hellos[-1]["cluster_version"] >= _wire.SETTLE_VERSION
+
+
+def test_a_job_that_is_listed_twice_is_refused(either_api, jobs):
+    jobs[0].out("result", 0)
+    with pytest.raises(shardline.Invalid, match="twice"):
+        either_api.finish_many([*jobs, jobs[0]])
+    assert either_api.count("job", int) == (0, 3, 0)

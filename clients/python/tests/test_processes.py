@@ -238,3 +238,20 @@ def test_a_later_sigterm_handler_is_not_followed_by_other_signals(spawn):
         print(len(signal.sigpending()))
     """)
     assert worker.stdout.read() == "0\n"
+
+
+@pytest.mark.parametrize("method", ["take", "try_take", "take_many", "try_take_many"])
+@pytest.mark.parametrize("returning", [("many", "_one"), ("_run",)])
+def test_a_take_that_is_interrupted_on_its_way_out_puts_its_tuple_back_once(
+    space, method, returning
+):
+    def interrupt(frame, event, _argument):
+        if event == "return" and frame.f_code.co_name in returning:
+            raise KeyboardInterrupt
+
+    take, options = getattr(space, method), {"limit": 2} if "many" in method else {}
+    space.out("job", 1)
+    sys.setprofile(interrupt)  # raising also removes it
+    with pytest.raises(KeyboardInterrupt):
+        take("job", int, **options)
+    assert list(space.scan("job", int)) == [("job", 1)]

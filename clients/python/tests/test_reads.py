@@ -1,5 +1,7 @@
 """Reads that come with a claim."""
 
+import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import msgpack
@@ -7,6 +9,7 @@ import pytest
 
 import shardline
 from shardline import ANY, _reads, _wire, field
+from support import eventually
 
 PARAMETER = ("param", field(2), str)
 
@@ -109,3 +112,37 @@ def test_reads_that_aged_while_another_waited_are_made_again(
         space.update(shardline.add(("version", int), 1, 1))
         space.out("late")
         assert job.result().reads == (("version", 2), ("late",))
+
+
+def versions_under_jobs(space):
+    for job in space.jobs("job", int, reads=[("version", int)], until_done=True):
+        with job:
+            job.out("result", job.tuple[1], job.reads[0][1])
+
+
+def versions_under_work(space):
+    def dock(job):
+        job.out("result", job.tuple[1], job.reads[0][1])
+
+    space.work(dock, "job", int, reads=[("version", int)], ahead=0, until_done=True)
+
+
+@pytest.mark.parametrize(
+    ("loop", "late_job"),
+    [(versions_under_jobs, 0), (versions_under_jobs, 2), (versions_under_work, 0)],
+)
+def test_reads_in_a_reply_that_was_held_up_are_made_again(
+    behind_proxy, proxy, space, monkeypatch, loop, late_job
+):
+    def hold_up(reply):
+        if "claims" in reply and next(grants) == late_job:
+            space.update(shardline.add(("version", int), 1, 1))
+            asked_by = time.monotonic()
+            eventually(lambda: time.monotonic() > asked_by + _reads._FRESH_SECONDS)
+        return True
+
+    monkeypatch.setattr(_reads, "_FRESH_SECONDS", 0.1)
+    grants, proxy.on_reply = itertools.count(), hold_up
+    space.out_many([("version", 1), *(("job", n) for n in range(3))])
+    loop(behind_proxy)
+    assert space.read("result", late_job, int) == ("result", late_job, 2)

@@ -479,3 +479,22 @@ def test_a_job_that_hangs_past_its_maximum_age_frees_its_process(space, monkeypa
     options = {"max_age": 1, "tries": 1, "until_done": True}
     space.work(lambda job: double(job) if job.tuple[1] else time.sleep(600), "job", int, **options)
     assert results(space) == [2]
+
+
+@pytest.mark.parametrize("has_started", [False, True])
+def test_an_interrupt_as_the_loop_starts_leaves_nothing_running(space, monkeypatch, has_started):
+    def interrupted_start(target):
+        threads.append(threading.Thread(target=target, daemon=True))
+        if has_started:
+            threads[0].start()
+        raise KeyboardInterrupt
+
+    threads = []
+    monkeypatch.setattr("shardline._work.run.start_thread", interrupted_start)
+    with pytest.raises(KeyboardInterrupt):
+        space.work(double, "job", int)
+    if not has_started:
+        threads[0].start()
+    threads[0].join(30)
+    assert not threads[0].is_alive()
+    assert not multiprocessing.active_children()

@@ -1,5 +1,6 @@
 """The ways in which working ahead has gone wrong in other systems, each as a test."""
 
+import asyncio
 import ctypes
 import itertools
 import multiprocessing
@@ -16,9 +17,13 @@ import pytest
 import shardline
 from shardline import _claims, _operations, _wire
 from shardline._fields import encode_pattern, encode_tuple
+from shardline._link import Link
+from shardline._reads import Reads
 from shardline._work import depth, reports
 from shardline._work.depth import Depth
+from shardline._work.finisher import Finisher
 from shardline._work.own_calls import OwnCalls
+from shardline._work.queue import JobQueue
 from support import eventually
 
 JOB = ("job", int)
@@ -387,3 +392,79 @@ def test_a_claim_whose_reply_came_too_late_never_starts(behind_proxy, proxy, spa
         is_reachable.set()
         loop.result()
     assert gate.started() == [1]
+
+
+def test_the_reads_of_a_job_s_own_claim_wait_for_earlier_results():
+    seat, reporter = Mock(settled=0), Mock()
+    calls = OwnCalls("default", encode_pattern(JOB), seat, reporter)
+    calls.report(reports.FINISHED, 1, 0.0, encode_tuple(("result", 1)), [])
+    sent = []
+    reporter.send = lambda kind, *_: (sent.append(kind), setattr(seat, "settled", 2))
+    reads = Reads([("result", shardline.field(1))], ("licence", int))
+    calls.before_call(
+        _claims.claim("default", encode_pattern(("licence", int)), 1, {}, None, reads)
+    )
+    assert sent == [reports.AWAITS_FINISHES]
+
+
+def test_with_nothing_ahead_a_job_starts_after_its_process_s_last_finish(space, monkeypatch):
+    def dock(job):
+        # The pattern of a program's own connection is unknown, so nothing waits on its behalf.
+        monkeypatch.setattr(Link, "before_submit", None)
+        if earlier:
+            job.out("seen", space.try_read("result", earlier[-1]) is not None)
+        earlier.append(job.tuple[1])
+        note(job)
+
+    async def send_some_late(finisher, request):
+        await asyncio.sleep(next(delays))
+        return await send(finisher, request)
+
+    earlier, delays, send = [], itertools.cycle((0, 0, 0.05)), Finisher._send
+    monkeypatch.setattr(Finisher, "_send", send_some_late)
+    load(space, 60)
+    space.work(dock, *JOB, processes=3, ahead=0, until_done=True)
+    assert space.count("seen", True).waiting >= 57
+
+
+@pytest.fixture
+def events(monkeypatch):
+    """Release one claim just before its batch is finished, and record what the loop then does."""
+
+    async def lose_a_claim(finisher, request):
+        groups = request.get("groups")
+        if lost and request.get("claim") == lost[0]:
+            seen.append("asked why")
+        if lost or not groups or groups[0]["end"] != _wire.END_FINISH:
+            return await send(finisher, request)
+        lost.append((request["shard"], groups[0]["claims"][0]))
+        await send(finisher, {"op": _wire.RELEASE, "space": request["space"], "claim": lost[0]})
+        reply = await send(finisher, request)
+        seen.append("refused")
+        return reply
+
+    def note_take_back(queue):
+        seen.append("taken back")
+        return take_back(queue)
+
+    seen, lost, send, take_back = [], [], Finisher._send, JobQueue.take_back
+    monkeypatch.setattr(Finisher, "_send", lose_a_claim)
+    monkeypatch.setattr(JobQueue, "take_back", note_take_back)
+    return seen
+
+
+def test_no_job_starts_once_a_batch_has_shown_a_lost_claim(space, events):
+    load(space, 3000)
+    space.work(note, *JOB, until_done=True)
+    assert events[events.index("refused") + 1] == "taken back"
+    assert results(space) == list(range(3000))
+
+
+@pytest.mark.usefixtures("events")
+def test_on_finish_hears_of_a_refusal_inside_a_batch(space):
+    heard = []
+    load(space, 3000)
+    space.work(note, *JOB, until_done=True, on_finish=heard.append)
+    stored = sorted(finish.tuple[1] for finish in heard if finish.error is None)
+    assert stored == results(space), "a refused finish was reported as stored"
+    assert [type(finish.error) for finish in heard if finish.error] == [shardline.ClaimLost]

@@ -5,10 +5,11 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
-from ._call import Call, Steps, T, ignore, seconds
+from ._call import Call, Steps, ignore, seconds
 from ._claims import Claimed
 from ._fields import as_fields, encode_pattern
 from ._log import warn
@@ -22,7 +23,7 @@ COUNT_SECONDS = 5.0
 _LOOK_AGAIN_SECONDS = 1.0
 
 Stages = Fields | Sequence[Fields]
-"""The pattern of an earlier stage, or several, first stage first."""
+"""The pattern of an earlier stage, or several in any order."""
 
 
 class Options(NamedTuple):
@@ -33,7 +34,7 @@ class Options(NamedTuple):
     limit: float
     idle_timeout: float | None
     until_done: bool
-    # The patterns of earlier stages, in order.
+    # The patterns of earlier stages.
     after: list[bytes]
 
 
@@ -63,29 +64,46 @@ def check_options(
 
 def wait(space: str, pattern: Fields, after: Stages, timeout: float | None) -> Steps[None]:
     """Return once no match is left, and no earlier stage could make one."""
-    stages, own = _encode_stages(after), encode_pattern(pattern)
-    deadline = None if timeout is None else time.monotonic() + seconds("timeout", timeout)
+    stages = [*_encode_stages(after), encode_pattern(pattern)]
+    deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
 
-    def bounded(call: Call[T]) -> Call[T]:
-        call.timeout = None if deadline is None else max(0.0, deadline - time.monotonic())
-        return call
+    def await_stage(stage: bytes) -> Steps[list[Claimed]]:
+        call = new_call(space, {"op": _wire.WAIT, "pattern": stage}, ignore)
+        call.timeout = _seconds_until(deadline)
+        yield call
+        return []
 
-    is_done = False
-    while not is_done:
-        for stage in *stages, own:
-            yield bounded(new_call(space, {"op": _wire.WAIT, "pattern": stage}, ignore))
-        is_done = yield from _are_idle(space, stages, bounded)
+    yield from _await_stages(space, stages, await_stage, deadline)
 
 
-def _are_idle(
-    space: str, stages: list[bytes], bounded: Callable[[Call[Counts]], Call[Counts]] = lambda c: c
-) -> Steps[bool]:
-    """Check that stages which were done have not been given more jobs since."""
-    for stage in stages:
-        counts = yield bounded(_count(space, stage))
-        if counts.waiting or counts.claimed:
-            return False
-    return True
+def _await_stages(
+    space: str,
+    stages: list[bytes],
+    await_stage: Callable[[bytes], Steps[list[Claimed]]],
+    deadline: float,
+) -> Steps[list[Claimed]]:
+    """Return the jobs that a wait was granted, or none after an instant when no stage had work.
+
+    A request waits for one stage only, and a job can move from one that is not yet checked to
+    one that is. Unless stages feed each other in a circle, each pass leaves one more empty for
+    good. A circle is noticed by the jobs that were finished while the passes ran.
+    """
+    passes, finished_before = 1, None
+    while True:
+        for stage in stages * passes:
+            granted = yield from await_stage(stage)
+            if granted:
+                return granted
+        if len(stages) == 1:
+            return []
+        finished = yield from _survey.count_finished(space, stages, _seconds_until(deadline))
+        if finished == finished_before:
+            return []
+        passes, finished_before = len(stages), finished
+
+
+def _seconds_until(deadline: float) -> float | None:
+    return None if deadline == math.inf else max(0.0, deadline - time.monotonic())
 
 
 def _count(space: str, pattern: bytes) -> Call[Counts]:
@@ -104,46 +122,40 @@ class Campaign:
     def __init__(self, options: Options) -> None:
         self.options = options
         self._began = time.monotonic()
-        self._has_had_job = False
+        self._stages = [*options.after, options.pattern]
+        # The stages that are not yet known to have had a job.
+        self._unbegun = self._stages
 
     def claim(self, most: int, terms: Callable[[], Message]) -> Steps[list[Claimed]]:
         """Wait for jobs. Return none if the loop is done or idle, which `check_end` confirms."""
         options = self.options
         idle_timeout = options.idle_timeout
         idle_at = time.monotonic() + (math.inf if idle_timeout is None else idle_timeout)
+        claim = partial(self._claim_while_busy, most, terms, idle_at)
         while True:
             try:
-                granted = yield from self._claim_until_done(most, terms, idle_at)
+                granted = yield from _await_stages(options.space, self._stages, claim, idle_at)
             except Timeout:
                 return []
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
                 yield _operations.lookup(options.space)
                 continue
             if granted:
-                self._has_had_job = True
-            if self._has_had_job or time.monotonic() >= idle_at:
+                self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
+            if granted or not self._unbegun or time.monotonic() >= idle_at:
                 return granted
             # The first jobs may have come since that answer, so a loop that finds them asks again.
-            self._has_had_job = yield from self._await_first_job()
+            yield from self._await_first_jobs()
 
-    def _claim_until_done(
-        self, most: int, terms: Callable[[], Message], idle_at: float
+    def _claim_while_busy(
+        self, most: int, terms: Callable[[], Message], idle_at: float, stage: bytes
     ) -> Steps[list[Claimed]]:
-        """Keep a claim waiting while each stage in turn, and last this loop's own, runs out."""
-        options, is_done = self.options, False
-        while not is_done:
-            for stage in *options.after, options.pattern:
-                call = _claims.claim(
-                    options.space, options.pattern, most, terms(), None, options.reads
-                )
-                call.until_done = stage if options.until_done else None
-                if idle_at < math.inf:
-                    call.timeout = max(0.0, idle_at - time.monotonic())
-                granted: list[Claimed] = yield call
-                if granted:
-                    return granted
-            is_done = yield from _are_idle(options.space, options.after)
-        return []
+        """Keep a claim waiting. With until_done, give it up once the stage has run out."""
+        options, asked_at = self.options, time.monotonic()
+        call = _claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
+        call.until_done = stage if options.until_done else None
+        call.timeout = _seconds_until(idle_at)
+        return _claims.without_stale_reads((yield call), asked_at)
 
     def check_end(self) -> Steps[Counts | None]:
         """Raise if the campaign is not really done, and log how many jobs are parked."""
@@ -164,22 +176,25 @@ class Campaign:
             return None
         return counts
 
-    def _await_first_job(self) -> Steps[bool]:
-        """Return whether the campaign has begun, or must be taken to have. If not, pause."""
-        patterns = [*self.options.after, self.options.pattern]
-        has_had_job = yield from _survey.has_had_job(self.options.space, patterns)
+    def _await_first_jobs(self) -> Steps[None]:
+        """Note which stages have begun, or must be taken to have. If one has not, pause."""
+        found = yield from _survey.has_had_job(self.options.space, self._unbegun)
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
-        if has_had_job or (expired and has_had_job is None):
-            return True
+        self._unbegun = [
+            stage
+            for stage, has_had_job in zip(self._unbegun, found, strict=True)
+            if not (has_had_job or (expired and has_had_job is None))
+        ]
+        if not self._unbegun:
+            return
         yield from self._refuse_twins()
         if expired:
             raise NoJobs(
-                f"no job matched {_survey.describe(self.options.pattern)} in the space "
+                f"no job matched {_survey.describe(self._unbegun[0])} in the space "
                 f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and none ever has; "
                 "compare its types with the bags that `shardline status` lists"
             )
         yield _LOOK_AGAIN_SECONDS
-        return False
 
     def _refuse_twins(self) -> Steps[None]:
         twin = yield from _survey.find_twin(self.options.space, self.options.pattern)

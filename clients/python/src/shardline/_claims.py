@@ -145,6 +145,11 @@ def granted(reply: Message) -> list[Claimed]:
     return jobs
 
 
+def without_stale_reads(jobs: list[Claimed], asked_at: float) -> list[Claimed]:
+    """A reply may have been held up, as in a suspended process, so only its request dates it."""
+    return jobs if _reads.is_fresh(asked_at) else [job._replace(reads=()) for job in jobs]
+
+
 def renew_alone(claimed: Claimed) -> Call[None]:
     """Tell the cluster that a suspect now runs alone, so that losing it costs a try."""
     request = {"op": _wire.RENEW, "space": claimed.space, "claim": claimed.claim, "alone": True}
@@ -160,6 +165,8 @@ def finish_many(
     space, (shard, _) = group[0]._claimed[:2]
     if any(job._claimed.space != space or job._claimed.claim[0] != shard for job in group):
         raise Invalid("jobs that are finished together must come from one claim_many")
+    if len({job._claimed.claim for job in group}) < len(group):
+        raise Invalid("a job is listed twice, which would write its results twice")
     for job in group:
         results._add_all(job)
     results.out_many(tuples)
@@ -246,8 +253,13 @@ class BaseJob(Results):
 
     @property
     def id(self) -> str:
-        """The claim's ID, with which any client can end it. Keep it secret."""
+        """The claim's ID, with which any client can end it. Keep it secret.
+
+        Once it has been read, closing the space no longer releases the job.
+        """
         self._is_handed_on = True
+        if self._client is not None:
+            self._client.hand_on(self._claimed.claim)
         return format_claim_id(self._claimed)
 
     def _request(self, op: int) -> Message:

@@ -48,6 +48,10 @@ class Client:
         if self._link is not None:
             self._link.note_dropped(claim, lease, job)
 
+    def hand_on(self, claim: ClaimID) -> None:
+        if self._link is not None:
+            self._link.hand_on(claim)
+
     def _open(self) -> Link:
         with _lock:
             if self.closed:
@@ -90,6 +94,9 @@ class _Copy(Client):
 
     def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
         self._shared.note_dropped(claim, lease, job)
+
+    def hand_on(self, claim: ClaimID) -> None:
+        self._shared.hand_on(claim)
 
     def close(self) -> None:
         super().close()

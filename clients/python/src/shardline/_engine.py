@@ -80,6 +80,9 @@ class Engine:
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         """Stop a call whose caller has left, and say when nothing is left to put back."""
+        if call.on_settled is not None:  # a second put-back would double the tuple
+            on_settled()
+            return
         call.on_settled = on_settled
         if call in self._calls:
             call.orphaned = True
@@ -91,7 +94,7 @@ class Engine:
             call.settle()
 
     def close(self) -> None:
-        """Let writes end, cancel the rest, and hand back every held claim."""
+        """Let writes end, cancel the rest, and hand back the claims that were not handed on."""
         if self.closing:
             return
         self.closing = True
@@ -105,7 +108,7 @@ class Engine:
             elif op not in (_wire.OUT, _wire.SPACE) and not call.ended:
                 call.if_cancelled = errors.Closed("the client was closed")
                 self._cancel(call)
-        for claim in self.holdings.claims.keys() - ending:
+        for claim in self.holdings.claims.keys() - ending - self.holdings.handed_on:
             self.holdings.release(claim, self.holdings.claims[claim])
 
     @property

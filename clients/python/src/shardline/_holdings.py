@@ -24,6 +24,8 @@ class Holdings:
     def __init__(self, clock: Clock, start: Callable[[Message, Then], object]) -> None:
         # The claims that every new connection must name, with the space of each.
         self.claims: dict[ClaimID, int] = {}
+        # Those whose ID the program has read. Another process may end them, so a close must not.
+        self.handed_on: set[ClaimID] = set()
         # How many outs wait to be tried again.
         self.retrying = 0
         self._clock, self._start = clock, start
@@ -34,7 +36,7 @@ class Holdings:
         if "claim" in request:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
-                self.claims.pop(request["claim"], None)
+                self._forget(request["claim"])
                 self._delayed_fails.pop(request["claim"], None)
         elif "groups" in request:
             self._note_settled(request, reply)
@@ -55,10 +57,18 @@ class Holdings:
             secrets = group["claims"]
             if index not in refusals or (refusals[index] == "claim_lost" and len(secrets) == 1):
                 for secret in secrets:
-                    self.claims.pop((shard, secret), None)
+                    self._forget((shard, secret))
+
+    def _forget(self, claim: ClaimID) -> None:
+        self.claims.pop(claim, None)
+        self.handed_on.discard(claim)
+
+    def hand_on(self, claim: ClaimID) -> None:
+        if claim in self.claims:
+            self.handed_on.add(claim)
 
     def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
-        self.claims.pop(claim, None)
+        self._forget(claim)
         self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
 
     def fail_later(self, request: Message, delay: float) -> None:

@@ -123,6 +123,9 @@ class Link:
     def note_dropped(self, claim: _wire.ClaimID, lease: float, job: str) -> None:
         self._post(partial(self._engine.holdings.note_dropped, claim, lease, job))
 
+    def hand_on(self, claim: _wire.ClaimID) -> None:
+        self._post(partial(self._engine.holdings.hand_on, claim))
+
     def begin_close(self) -> None:
         if self.pid == os.getpid():
             self._post(self._engine.close)

@@ -57,6 +57,7 @@ class JobLoop:
         self._job_ended_at = -math.inf
         self._prompt = False
         self._spare: list[Message] = []
+        self._spare_asked_at = -math.inf
         self._pause = 0.0
         # When each failed job's try will be counted, and the request that does it.
         self._backing_off: list[tuple[float, Message]] = []
@@ -106,7 +107,7 @@ class JobLoop:
             self._current = None  # a finish that is tried again must not claim a second job
             options = self.options
             finish.request |= _claims.wanted(options.pattern, 1, self._terms(1), options.reads)
-            finish.spare = self._spare
+            finish.spare, self._spare_asked_at = self._spare, time.monotonic()
 
     def _terms(self, ending: int = 0) -> Message:
         """Share claims until the loop has shown that it runs one job at a time in this process.
@@ -124,9 +125,10 @@ class JobLoop:
         if self._pid != _client.pid:
             self._pid, self._spare = _client.pid, []
         try:
-            return _claims.granted(self._spare.pop())
+            reply = self._spare.pop()
         except IndexError:
             return []
+        return _claims.without_stale_reads(_claims.granted(reply), self._spare_asked_at)
 
     def _start_at_once(self, job: BaseJob) -> bool:
         """Start the job if `_prepare` would have nothing to wait for, as is usual."""

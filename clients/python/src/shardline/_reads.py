@@ -68,10 +68,10 @@ class Reads:
         self, space: str, job: Tuple, answers: Sequence[Answer], read_at: float
     ) -> Steps[tuple[tuple[Tuple, ...], float]]:
         """Return a fresh match for every read, waiting as `read` does, and when they were read."""
-        if not _is_fresh(read_at):
+        if not is_fresh(read_at):
             answers, read_at = (), time.monotonic()
         found = yield from self._read_missing(space, job, answers)
-        if _is_fresh(read_at):
+        if is_fresh(read_at):
             return found, read_at
         # The others aged while one waited. They are read again only once, or a slow link would
         # never let the job start.
@@ -106,7 +106,7 @@ def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:
     return [tuple(answers[job * each : (job + 1) * each]) for job in range(jobs)]
 
 
-def _is_fresh(read_at: float) -> bool:
+def is_fresh(read_at: float) -> bool:
     return time.monotonic() - read_at < _FRESH_SECONDS
 
 

@@ -39,12 +39,22 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     return None
 
 
-def has_had_job(space: str, patterns: list[bytes]) -> Steps[bool | None]:
-    """Look in the cluster's list of bags. Return None if it shows none but is incomplete."""
+def has_had_job(space: str, patterns: list[bytes]) -> Steps[list[bool | None]]:
+    """Look for each in the cluster's list of bags. None means no sign in an incomplete list."""
     space_id, listing = yield from _list_bags(space)
-    bags = _bags_of(space_id, patterns, listing)
-    found = any(bag.get(state) for bag in bags for state in _JOB_STATES)
-    return None if not found and (listing.get("cut") or listing.get("missing")) else found
+    if_unseen = None if listing.get("cut") or listing.get("missing") else False
+    return [
+        any(bag.get(state) for bag in _bags_of(space_id, [each], listing) for state in _JOB_STATES)
+        or if_unseen
+        for each in patterns
+    ]
+
+
+def count_finished(space: str, stages: list[bytes], timeout: float | None) -> Steps[int]:
+    """Count the finishes so far in the listed bags that belong wholly to a stage."""
+    space_id, listing = yield from _list_bags(space, timeout)
+    whole = [s for s in stages if all(f is ANY or isinstance(f, type) for f in _decode(s)[1:])]
+    return sum(bag.get("done", 0) for bag in _bags_of(space_id, whole, listing))
 
 
 def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]:

@@ -220,6 +220,7 @@ class Space:
         )
         run = Run(self._client, settings)
         try:
+            run.start()
             await asyncio.wrap_future(run.ended)
         finally:
             await asyncio.to_thread(run.stop)

@@ -28,6 +28,7 @@ class Listener(Protocol):
     def on_granted(self, claims: list[Claimed], read_at: float, is_ahead: bool) -> None: ...
     def on_stored(self, jobs: list[Held]) -> None: ...
     def on_not_stored(self, job: Held, error: ShardlineError) -> None: ...
+    def on_claim_lost(self) -> None: ...
 
 
 class Finisher:
@@ -71,8 +72,10 @@ class Finisher:
             self._link.note_dropped(job.claimed.claim, job.claimed.lease, repr(job.claimed.fields))
 
     async def end(self, job: Held, op: int, **keys: object) -> None:
-        with suppress(*LOST):
+        try:
             await self._send(endings.end_one(op, job.claimed) | keys)
+        except LOST:
+            self._listener.on_claim_lost()
         self.forget(job)
 
     def hand_back(self, jobs: list[Held]) -> None:
@@ -135,9 +138,9 @@ class Finisher:
         sent_at = time.monotonic()
         try:
             reply = await self._send(request)
-            refused = {refusal.get("index", 0) for refusal in reply.get("refusals", ())}
-        except (Invalid, TooLarge, *LOST):
-            reply, refused = {}, set(range(len(jobs)))
+            refused = {each.get("index", 0): each["code"] for each in reply.get("refusals", ())}
+        except (Invalid, TooLarge, *LOST) as error:
+            reply, refused = {}, dict.fromkeys(range(len(jobs)), error.code)
         finally:
             self.asked -= most
             self._is_claiming_ahead &= most == 0
@@ -147,6 +150,8 @@ class Finisher:
         self._depth.note_grant(now - sent_at, len(claims))
         if most and not claims:
             self._depth.note_nothing_granted(now)
+        if any(lost.code in refused.values() for lost in LOST):
+            self._listener.on_claim_lost()
         for index in refused:  # alone, each gets an error of its own
             self._tasks.spawn(self._finish_alone(jobs[index], claims_next=False))
         self._note_stored([job for index, job in enumerate(jobs) if index not in refused])

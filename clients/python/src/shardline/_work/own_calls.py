@@ -55,10 +55,18 @@ class OwnCalls:
         is_update = call.request["op"] == _wire.UPDATE
         looking = call.request["updates"] if is_update else [call.request]
         leads = [_lead(each["pattern"]) for each in looking if "pattern" in each]
+        leads += map(_lead, call.request.get("reads", ()))
         if any(lead.startswith(self._bag) or self._bag.startswith(lead) for lead in leads):
             self._await(reports.AWAITS_BAG, call.timeout)
         elif any(map(self._could_match, leads)):
             self._await(reports.AWAITS_FINISHES, call.timeout)
+
+    def await_finishes(self, deadline: float) -> None:
+        """Wait until the earlier jobs are stored, or until deadline."""
+        while self._seat.settled < self._forgotten + len(self._recent):
+            if time.monotonic() > deadline:
+                return
+            time.sleep(_POLL_SECONDS)
 
     def _could_match(self, lead: bytes) -> bool:
         """It may say yes wrongly, if those bytes occur inside a field."""

@@ -69,17 +69,25 @@ class Run:
     def __init__(self, client: Client, settings: Settings) -> None:
         self.ended: Future[None] = Future()
         self.ended.set_running_or_notify_cancel()
+        # The supervisor takes it, unless `stop` comes first.
+        self._right_to_begin = threading.Lock()
         self._client, self._settings = client, settings
         self._is_stopped = False
         self._thread: int | None = None
         self._stop_supervisor: Callable[[], object] = lambda: None
-        client.link()  # only the main thread can take over SIGTERM
-        _client.before_closing[self.stop] = client
+
+    def start(self) -> None:
+        """Wherever this is interrupted, `stop` leaves nothing running."""
+        self._client.link()  # only the main thread can take over SIGTERM
+        _client.before_closing[self.stop] = self._client
         start_thread(self._run)
 
     def stop(self) -> None:
         """Return once pending finishes are settled and the other jobs are back."""
         self._is_stopped = True
+        if self._right_to_begin.acquire(blocking=False):
+            _client.before_closing.pop(self.stop, None)
+            self.ended.set_exception(Closed("the client was closed"))
         with suppress(RuntimeError):  # its event loop has closed
             self._stop_supervisor()
         if threading.get_ident() != self._thread:  # on_finish may close the space
@@ -87,6 +95,8 @@ class Run:
 
     def _run(self) -> None:
         self._thread = threading.get_ident()
+        if not self._right_to_begin.acquire(blocking=False):
+            return
         try:
             asyncio.run(self._supervise())
         except BaseException as error:

@@ -96,7 +96,7 @@ class Supervisor:
             self._judge, Slots(processes), self._finisher, tasks, self._stand_aside, self._warn
         )
         self._queue = JobQueue(processes)
-        task = Task(settings.function, options.space, options.pattern)
+        task = Task(settings.function, options.space, options.pattern, not settings.most_ahead)
         self._pool = Pool(task, self._queue, self._on_reports, self._on_death)
         self._bar: Bar | None = None
         self._starts_within = min(_LATEST_START_SECONDS, _wire.lease_seconds(options.terms))
@@ -142,6 +142,7 @@ class Supervisor:
     async def _wind_down(self) -> None:
         self._tasks.stop()
         self._take_back()
+        self._finisher.send_if_due(0, 0)  # children may be slow to exit, and a kill may follow
         await self._pool.close(lambda child: child.serial in self._active)
         self._finisher.send_if_due(0, 0)
         await self._tasks.join(_WIND_DOWN_SECONDS)
@@ -433,10 +434,13 @@ class Supervisor:
         if isinstance(error, LOST):
             self._warn(job, f"was not finished: {error}")
             self._finisher.forget(job)
-            self._take_back()  # their claims may be lost too
+            self.on_claim_lost()
         else:
             self._results_refused = True
             self._failures.fail(job, _blame.with_host(f"its results were refused: {error}"))
+
+    def on_claim_lost(self) -> None:
+        self._take_back()  # their claims may be lost too
 
     def _announce(self, jobs: list[Held], error: ShardlineError | None) -> None:
         if (on_finish := self._settings.on_finish) is None:
