@@ -19,6 +19,7 @@ var Bugs = slices.Concat(
 	consensusBugs,
 	exporterBugs,
 	gatewayBugs,
+	pythonBugs,
 	readBugs,
 	httpapiBugs,
 	leaderBugs,

@@ -12,11 +12,16 @@ import (
 type goTest struct{ pkg, name, says string }
 
 func (t goTest) catch(ctx context.Context, overlay string) (violation string, err error) {
-	output, err := exec.CommandContext(ctx, "go", "test", "-overlay", overlay, "-run", "^"+t.name+"$", t.pkg).CombinedOutput()
+	return expectFailure(exec.CommandContext(ctx, "go", "test", "-overlay", overlay, "-run", "^"+t.name+"$", t.pkg), t.name, t.says)
+}
+
+// expectFailure runs the named test, and returns the line in which it says what it must.
+func expectFailure(test *exec.Cmd, name, says string) (violation string, err error) {
+	output, err := test.CombinedOutput()
 	for line := range strings.Lines(string(output)) {
-		if err != nil && strings.Contains(line, t.says) {
+		if err != nil && strings.Contains(line, says) {
 			return strings.TrimSpace(line), nil
 		}
 	}
-	return "", errors.Join(fmt.Errorf("%s did not fail with %q:\n%s", t.name, t.says, output), err)
+	return "", errors.Join(fmt.Errorf("%s did not fail with %q:\n%s", name, says, output), err)
 }

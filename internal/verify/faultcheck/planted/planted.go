@@ -31,6 +31,8 @@ type Bug struct {
 	breaks []verdict.Promise
 	// test, if set, must fail in place of the check. It is for a bug that the check's faults do not reach.
 	test goTest
+	// pytest does the same for a bug in the Python client.
+	pytest pytest
 }
 
 // edit replaces text that occurs exactly once in a file.
@@ -39,6 +41,9 @@ type edit struct{ file, old, new string }
 // Catch runs the check against the bug in the empty folder dir, from the root of the
 // checkout, and returns the violation that gave the bug away.
 func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error) {
+	if b.pytest.name != "" {
+		return b.catchInPython(ctx, dir)
+	}
 	overlay, err := b.writeOverlay(dir)
 	if err != nil {
 		return "", err
@@ -64,7 +69,8 @@ func (b Bug) Catch(ctx context.Context, dir string) (violation string, err error
 	return "", errors.Join(fmt.Errorf("the check reported none of %v; see %s", b.breaks, dir), err)
 }
 
-func (b Bug) writeOverlay(dir string) (path string, err error) {
+// writeEdits returns, for each edited file, the path of its changed copy in dir.
+func (b Bug) writeEdits(dir string) (map[string]string, error) {
 	replace := map[string]string{}
 	for _, e := range b.edits {
 		source, changed := e.file, filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
@@ -73,15 +79,23 @@ func (b Bug) writeOverlay(dir string) (path string, err error) {
 		}
 		content, err := os.ReadFile(source)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		if n := bytes.Count(content, []byte(e.old)); n != 1 {
-			return "", fmt.Errorf("%s has %q %d times, not once; plant the bug anew", e.file, e.old, n)
+			return nil, fmt.Errorf("%s has %q %d times, not once; plant the bug anew", e.file, e.old, n)
 		}
 		if err := os.WriteFile(changed, bytes.Replace(content, []byte(e.old), []byte(e.new), 1), 0o600); err != nil {
-			return "", err
+			return nil, err
 		}
 		replace[e.file] = changed
+	}
+	return replace, nil
+}
+
+func (b Bug) writeOverlay(dir string) (path string, err error) {
+	replace, err := b.writeEdits(dir)
+	if err != nil {
+		return "", err
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replace})
 	path = filepath.Join(dir, "overlay.json")
