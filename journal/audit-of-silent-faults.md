@@ -1,13 +1,13 @@
 # A second check of the fixes for lost data and silent campaigns
 
-The fixes for issues 20 and 21 were checked by a reader who wrote none of them: first their reproductions, then other inputs
+The fixes were checked independently of their writing: first with the reproductions of the faults, then with other inputs
 of the same kinds. All of it ran on one busy machine, on real processes unless it says otherwise.
 
 ## What held
 
 | Tried | Result |
 |---|---|
-| The 24 reproductions, and the review's bugs 1, 3, 4, 5 and 7, before and after commands became typed | All right |
+| The 24 reproductions, and five bugs from a review of the code, before and after commands became typed | All right |
 | 282 rounds of up to three empties and drops at once, through three nodes, from the released and new programs, Python and HTTP | No success without effect |
 | Time-outs of empty, drop, batch out and finish, with a majority or one shard frozen | None said "nothing changed" when something had |
 | Three drains at once on five nodes, wiping each on exit code 0, then one more loss | The third was refused, and 60 of 60 tuples stayed |
@@ -48,7 +48,7 @@ the middle or a run at the end, just the bad jobs were parked. A slow failure is
 | `probes_test.go` | The old one asserted a loss that no longer happens. The new one also checks that a match erases a saved mark. |
 | `leases_test.go` | The shared upper bound got tighter. The two wider ones follow from a new leader's restart of a lease and from the time to give up on a gateway. Their lower bounds rose. |
 | `join_test.go` | It must damage both copies to reach the same path, and one damaged copy has its own test. |
-| `severalFiles`, `wrongPattern`, `status`, and Python's loop without a job | Each old one expected what the issue forbids. The new ones are stricter. |
+| `severalFiles`, `wrongPattern`, `status`, and Python's loop without a job | Each old one expected a behaviour that the fixes remove. The new ones are stricter. |
 | `sim/copies.go` | A copy that has taken over is the member, so its replicas must count. |
 
 ## Left

@@ -4,7 +4,7 @@
 
 Release 0.1 (b6b8831) documents a rolling upgrade, but its replicas panic on a command that they do not know and skip a field
 that they do not know. The first change to the log would have killed the old nodes or, worse, let replicas differ in silence.
-This came from reading the code, before any such change was made. Shared claims (issue 21, item 7) were the first.
+This came from reading the code, before any such change was made. Shared claims were the first.
 
 ## When the version rises
 

@@ -1,6 +1,6 @@
 # The final check
 
-The product was checked three times by people who wrote none of it, on one shared 32-core machine. **The last commit of the product, f3ea6b2, passed
+The product was checked three times, each independently of its writing, on one shared 32-core machine. **The last commit of the product, f3ea6b2, passed
 every run there,** and so did de0fbb2 before it. They include four of ten minutes on disk, which no check before had passed. [Real machines](real-machines.md) found one more stall in de0fbb2.
 The second check found two product bugs and the third one, all of
 liveness, and all were fixed. None of these runs gave a wrong answer. One run between the checks did: a deposed leader repeated the tuples of an
@@ -16,7 +16,7 @@ scripted test lost committed data that way. Three runs on it also broke the 5 s 
 
 ## What the second check added
 
-The promises were listed again from the brief and the docs. These had no run under faults:
+The promises were listed again from the requirements and the docs. These had no run under faults:
 
 | Promise | Added | Planted bug |
 |---|---|---|

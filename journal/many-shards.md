@@ -69,7 +69,7 @@ Why the collectors fell behind was mostly not the speed of storage:
    that called for a checkpoint. Larger limits alone gained nothing, as the third row shows.
 
 The longer log costs time at a restart. With all three nodes killed during batches in a plain space, the first answer came after 0.6, 0.8 and 1.0 s,
-against 0.4, 0.4 and 0.6 s with 192 MiB. At the brief's peak nothing changes, since a checkpoint comes every 15 s.
+against 0.4, 0.4 and 0.6 s with 192 MiB. At the target peak of 200,000 operations a second nothing changes, since a checkpoint comes every 15 s.
 
 **The targets are missed on this machine:** 0.56 of the rate on 3 shards against 0.9, and 285,000 jobs/s against 640,000. Storage is now
 about 3.5 µs of the 28 that a job costs on 64 shards, and 1.3 of 16 on 3, so it explains a sixth of the gap. A last pair of runs, at a load average of 60, gave 244,000 and 435,000

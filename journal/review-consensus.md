@@ -1,6 +1,6 @@
 # A second reading of consensus and membership
 
-A reader who wrote none of it went through vouching, read witnesses, elections, lent turns, early greetings and the catalog.
+An independent review went through vouching, read witnesses, elections, lent turns, early greetings and the catalog.
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # An independent review
 
-A reader who wrote none of the code went through the request path, the store, the log and both libraries' engines, and
+An independent review went through the request path, the store, the log and both libraries' engines, and
 compared what they assume with the source of their libraries. The bugs below were all found by reading. Tests that failed
 before the fix are named.
 

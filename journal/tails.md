@@ -8,7 +8,7 @@ checked every answer; all runs below ended with `verified: true` unless they say
 `fdatasync` took 0.64 ms at the median and 4.4 ms at p99. The kernel schedules by session first, so `nice` gave the earliest runs no
 priority; later runs had a session of their own. So latencies here are ceilings, and ratios say more than rates.
 
-## The brief's peak
+## The target peak
 
 `campaign --workers 6000 --rate 4000 --duration D`. Times are in ms, from when a job was due.
 

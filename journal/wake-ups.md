@@ -16,7 +16,7 @@ After 8b5bc65 a gateway forwards a request with no `futex` call at all. One work
 halves are joined gave 82,096; 91,096; 102,179 jobs/s, and lending always 93,989; 95,671; 100,421. With 64 it was 12,304; 12,573; 13,110 against 11,796; 11,953; 13,290.
 Always is also the simpler rule, so it stayed. Both were switches in one build, which was not kept.
 
-**Not built.** Spinning before sleep would save another 30 µs a hop, but costs a core at the brief's peak. `O_DIRECT` and `O_DSYNC` were timed in a C loop
+**Not built.** Spinning before sleep would save another 30 µs a hop, but costs a core at the target peak. `O_DIRECT` and `O_DSYNC` were timed in a C loop
 with three writers: 230 to 246 µs a sync against 263, too little for a second way of writing the log.
 
 ## Reads that bring a witness
@@ -41,6 +41,6 @@ which held the loop for about 5 ms. Huge pages (f2ec4d5) had been kept on thin e
 
 ## Two more pauses
 
-The brief's peak saw two changes of leader, made to spread load that one node carried with ease. Busy leaders now stay until their node serves 20,000 commands
+The target peak saw two changes of leader, made to spread load that one node carried with ease. Busy leaders now stay until their node serves 20,000 commands
 a second (f3186be). Each move also cost a tick of 20 ms: callers learnt of the new leader from its first append, greeted it before its first commit, were turned
 away, and tried again at their next tick. The greeting now waits for that commit (52b822e).

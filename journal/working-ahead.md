@@ -40,7 +40,7 @@ More would need replies of over 1,024 claims.
 
 ## A job in hand during an election
 
-An unstarted job must be back within a second, and the brief's jobs last 1.3 s. So the loop keeps swapping the job that it holds. If it simply sent
+An unstarted job must be back within a second, and a screening campaign's jobs last 1.3 s. So the loop keeps swapping the job that it holds. If it simply sent
 the return, it would lose its job in just the second in which it cannot get another. These were weighed on paper:
 
 | Option | Why not |
