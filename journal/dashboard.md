@@ -46,3 +46,17 @@ A trial in a browser showed a green "finished, 100%" after a killed load, a `can
 | Cancelled jobs | Count takes only in bags that have had a claim, or in all | In all, since a keyed campaign has shards that no claim has reached. The count is replicated from cluster version 2. When its table is full, bags with no finished job lose theirs. |
 | 3,000 keyed jobs shown as 747 | Report more rows of every kind, or only more keyed ones | Only keyed bags are split over shards, so only they get wrong sums. Tuples with distinct first fields would fill any larger limit on every shard. |
 | A second batch starts at 80% | Keep batches on the shards, or in the page | In the page. No shard knows when a keyed bag was empty everywhere. A reload shows the share of all batches. |
+
+## Failing and hung campaigns looked healthy
+
+The same trial showed a green "running" after 2,240 failed tries, and with every worker hung.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Failed tries | A replicated count, or one that only the leader keeps | The leader's, with one error for each of 32 bags. It changes no format and costs a finish nothing. A new leader starts from 0. |
+| Hung workers | The age of the oldest claim, or the time since the page saw a finish | The second. One old claim is normal, and the page already has the history. A page that has just opened needs 30 s. |
+| "2 d 17 h" for 4 h of work | A shorter window, or ending it where nothing was claimed | The second. A shorter window makes slow jobs' rates jump. |
+| 12 waiters shown as 1 | Have every gateway report its count to a shard, or add only the answering gateway's own | The second, marked "or more". The first is a new command, sent each time a count changes, for a figure that only people read. |
+
+The screenshot showed what no test had: four blocked reads counted as one, since equal reads share a call, and a second group of
+parked jobs hidden below the first's list.

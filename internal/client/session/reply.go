@@ -50,7 +50,9 @@ func (s *Session) receive(reply *wire.Reply) {
 		return
 	}
 	if reply.Seq == pingSeq {
-		if reply.Code == "" { // otherwise it is the node's reason for hanging up
+		// With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
+		if reply.Code == "" && s.conn.pongDue {
+			s.conn.pongDue = false
 			s.slack.observe(s.conn.pingedAt, now())
 			s.noteAlive()
 		}

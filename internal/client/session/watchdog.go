@@ -52,6 +52,7 @@ type watchdog struct {
 	askedAt         time.Duration
 	unansweredBytes int
 	pingedAt        time.Duration
+	pongDue         bool
 	pingEvery       time.Duration
 	lastChances     int
 }
@@ -96,7 +97,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 			conn.unansweredBytes = 0
 		}
 		conn.queue(&wire.Request{Op: wire.OpPing, Seq: pingSeq})
-		conn.pingedAt, conn.lastChances = at, 0
+		conn.pingedAt, conn.lastChances, conn.pongDue = at, 0, true
 		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
 	}
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte

@@ -60,7 +60,7 @@ func (o *bagList) start() {
 	reports := map[uint32]*admin.Bags{}
 	answer := func() {
 		total := sumBags(reports, shards)
-		o.gateway.countOwnTakers(total.Blocked)
+		o.gateway.countOwnWaiters(total.Blocked)
 		body, _ := json.Marshal(total) // plain data
 		o.reply(&wire.Reply{Body: body})
 	}
@@ -107,15 +107,27 @@ func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 	g.after(inspectPatience, answer)
 }
 
-// countOwnTakers corrects the rows of open patterns. A shard sees one waiter for all the takers of a gateway,
-// and only this gateway's own number is known here.
-func (g *Gateway) countOwnTakers(blocked []admin.Blocked) {
+// countOwnWaiters corrects the shards' counts. A shard sees one waiter for all of a gateway's takers of an open
+// pattern, and often for its readers of any pattern. Only this gateway's own numbers are known here.
+func (g *Gateway) countOwnWaiters(blocked []admin.Blocked) {
+	readers := map[queryKey]uint64{}
+	anyReads := slices.ContainsFunc(blocked, func(row admin.Blocked) bool { return row.OnlyReads })
+	for place := g.clients.Front(); place != nil && anyReads; place = place.Next() {
+		for _, r := range place.Value.(*Client).running {
+			if r != nil && r.Op == wire.OpRd {
+				readers[r.queryKey()]++
+			}
+		}
+	}
 	for i := range blocked {
 		row := &blocked[i]
-		if pool := g.pools[queryKey{space: row.Space, pattern: string(row.Pattern)}]; pool != nil && pool.takers.Len() > 0 {
+		key := queryKey{space: row.Space, pattern: string(row.Pattern)}
+		if pool := g.pools[key]; pool != nil && pool.takers.Len() > 0 {
 			others := row.Waiters - 1
 			row.Waiters, row.AtLeast = others+uint64(pool.takers.Len()), others > 0
 		}
+		row.Waiters = max(row.Waiters, readers[key])
+		row.AtLeast = row.AtLeast || row.OnlyReads && len(g.cluster.View().Gateways()) > 1
 	}
 }
 

@@ -128,7 +128,7 @@ type Blocked struct {
 	Space   uint64 `json:"space"`
 	Pattern []byte `json:"pattern"`
 	Waiters uint64 `json:"waiters"`
-	// AtLeast is set for an open pattern, whose takers at each other node count as one.
+	// AtLeast is set where the requests at another node may count as one: for reads, and for takes of an open pattern.
 	AtLeast bool `json:"at_least,omitempty"`
 	// OnlyReads is set if none of the requests would take its match.
 	OnlyReads bool `json:"only_reads,omitempty"`

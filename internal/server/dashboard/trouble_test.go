@@ -153,11 +153,13 @@ func TestWaitersOnAKeyedBagAreCountedOrCalledALowerBound(t *testing.T) {
 	p.shows("#blocked tbody", `screen \d+ or more$`)
 }
 
-func TestAReadBesideOtherTypesRaisesNoNotice(t *testing.T) {
+func TestReadsBesideOtherTypesAreCountedAndRaiseNoNotice(t *testing.T) {
 	p, client, _ := start(t, 1, 4)
 	require.NoError(t, client.Out(t.Context(), tuple{"param", "receptor", "5HT2A"}))
-	go func() { _, _ = client.Rd(t.Context(), pattern{"param", "cutoff", shardline.Float}) }()
-	p.showsText("#blocked", "types differ 1")
+	for range 4 {
+		go func() { _, _ = client.Rd(t.Context(), pattern{"param", "cutoff", shardline.Float}) }()
+	}
+	p.shows("#blocked", "types differ 4$")
 	require.Zero(t, p.count(".notice"))
 }
 

@@ -661,7 +661,7 @@ components:
         pattern: {$ref: "#/components/schemas/Pattern"}
         text: {type: string}
         waiters: {type: integer}
-        at_least: {type: boolean, description: 'Given for a pattern on many shards, whose takers at each other node count as one.'}
+        at_least: {type: boolean, description: 'Given for reads and for a pattern on many shards, where the requests at another node may count as one.'}
         only_reads: {type: boolean, description: Given if none of the requests would take its match.}
         advice: {type: string, description: Given when the stored tuples of this name have other types.}
     Error:

@@ -39,10 +39,10 @@ const list = (rows) => html("ul", {}, rows.map((row) =>
 // The commonest error comes first. Each has the whole text of its first job's.
 function byError(rows) {
   const groups = [...Map.groupBy(rows, (row) => errorSummary(row.error))].sort(([, a], [, b]) => b.length - a.length);
-  return html("div", { class: "scroll" }, groups.map(([summary, jobs]) => html("div", { class: "group" },
+  return groups.map(([summary, jobs]) => html("div", { class: "group" },
     html("h4", {}, `${counted(jobs.length, "job")}: ${summary || "no error was given"}`),
     plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
-    list(jobs))));
+    list(jobs)));
 }
 
 function matches(found) {
