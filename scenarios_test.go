@@ -11,64 +11,81 @@ import (
 	sl "github.com/shardline/shardline"
 )
 
-// scenarioStep is a step of a scenario, as testdata/scenarios/README.md describes it.
-type scenarioStep struct {
-	Do, Client, Claim, ID, Error                string
-	Detached                                    bool
-	Failures, Waiting, Claimed, Parked, Results int64
+// step is one entry of a script that clients/python/tests/test_scenarios.py runs too.
+type step struct {
+	Do                                string
+	Detached, Lost                    bool
+	Tries, Failures                   int
+	Waiting, Claimed, Parked, Results int64
 }
 
-func TestSharedScenarios(t *testing.T) {
+// scenario starts with one job in the bag. The observer's connection stays open.
+type scenario struct {
+	observer, worker *space
+	// claim is the one that steps act on: the worker's own, or the observer's copy of it.
+	claim, own *sl.Claim
+}
+
+func TestScenariosThatPythonRunsToo(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/scenarios/claims.json")
 	require.NoError(t, err)
-	var scenarios []struct {
-		Name  string
-		Steps []scenarioStep
-	}
-	require.NoError(t, json.Unmarshal(text, &scenarios))
-	require.NotEmpty(t, scenarios)
-	for _, scenario := range scenarios {
-		t.Run(scenario.Name, func(t *testing.T) {
-			s := newSpace(t, nil)
-			require.NoError(t, s.OutMany(s.ctx, manyJobs(3)))
-			clients, claims := map[string]*space{"a": s.another(), "b": s.another()}, map[string]*sl.Claim{}
-			errs := map[string]error{"claim_lost": sl.ErrClaimLost}
-			for _, step := range scenario.Steps {
-				require.ErrorIs(t, s.play(step, clients[step.Client], claims), errs[step.Error], "%+v", step)
+	var scripts map[string][]step
+	require.NoError(t, json.Unmarshal(text, &scripts))
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) {
+			observer := newSpace(t, nil)
+			observer.out("job", 0)
+			s := scenario{observer: observer, worker: observer.another()}
+			for i, step := range script {
+				if err := s.take(t, step); step.Lost {
+					require.ErrorIs(t, err, sl.ErrClaimLost, "step %d", i)
+				} else {
+					require.NoError(t, err, "step %d", i)
+				}
 			}
 		})
 	}
 }
 
-func (s *space) play(step scenarioStep, client *space, claims map[string]*sl.Claim) (err error) {
-	claim := claims[step.Claim]
+func (s *scenario) take(t *testing.T, step step) (err error) {
+	ctx := s.observer.ctx
 	switch step.Do {
-	case "claim":
-		opts := []sl.Option{sl.WithLease(time.Hour), sl.WithTries(2)}
-		if step.Detached {
-			opts = append(opts, sl.Detached())
-		}
-		if step.ID != "" {
-			opts = append(opts, sl.WithID(step.ID))
-		}
-		claims[step.Claim] = client.claim(intJobs, opts...)
-		require.EqualValues(s.t, step.Failures, claims[step.Claim].Failures)
-	case "resume":
-		claims[step.Claim], err = client.ResumeClaim(claim.ID())
-	case "finish":
-		err = claim.Finish(s.ctx, sl.Effects{Outs: []sl.Tuple{{"result"}}})
-	case "release":
-		err = claim.Release(s.ctx)
-	case "fail":
-		_, err = claim.Fail(s.ctx, "scripted")
+	case "connect":
+		s.worker = s.observer.another()
 	case "close":
-		err = client.Close()
-	case "count":
-		s.requireCounts(intJobs, sl.Counts{Waiting: step.Waiting, Claimed: step.Claimed, Parked: step.Parked})
-		s.requireCounts(sl.Pattern{"result"}, sl.Counts{Waiting: step.Results})
+		err = s.worker.Close()
+	case "claim":
+		options := []sl.Option{sl.WithLease(time.Hour)}
+		if step.Tries > 0 {
+			options = append(options, sl.WithTries(step.Tries))
+		}
+		if step.Detached {
+			options = append(options, sl.Detached())
+		}
+		s.own = s.worker.claim(intJobs, options...)
+		s.claim = s.own
+		require.Equal(t, step.Failures, s.claim.Failures)
+	case "hand on":
+		s.claim, err = s.observer.ResumeClaim(s.own.ID())
+	case "take back":
+		s.claim = s.own
+	case "finish":
+		err = s.claim.Finish(ctx, effectsOf(job(0)))
+	case "fail":
+		_, err = s.claim.Fail(ctx, "no such molecule")
+	case "release":
+		err = s.claim.Release(ctx)
+	case "empty and refill":
+		err = s.observer.EmptySpace(ctx, s.observer.name)
+		s.observer.out("job", 0)
+	case "work":
+		err = s.worker.Work(ctx, intJobs, succeed, sl.UntilDone())
+	case "expect":
+		s.observer.requireCounts(intJobs, sl.Counts{Waiting: step.Waiting, Claimed: step.Claimed, Parked: step.Parked})
+		require.Len(t, s.observer.scan(sl.Pattern{"result", sl.Int, sl.Bool}), int(step.Results))
 	default:
-		s.t.Fatalf("unknown step %q", step.Do)
+		t.Fatalf("there is no step %q", step.Do)
 	}
 	return err
 }
