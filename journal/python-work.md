@@ -82,7 +82,8 @@ The list of planted bugs now has one for this loop, which ignores a refusal insi
 - **An interrupted take could lose its tuple on Python 3.10.** The first guess was that the test blamed the library for an interrupt in the caller. A script that
   recorded each interrupt's frame lost 2 tuples in 1,792 interrupts, both in the frame of `take` itself. That version runs signal handlers as each call returns,
   and the handler that puts a tuple back was one frame too deep. A decorator would add a frame with the same gap unless it made the request itself,
-  which hides the signatures. So each of the four takes has its own handler.
+  which hides the signatures. So each take has its own handler. Claims had a wider gap on every version, while the job was being built:
+  141 of 4,131 random interrupts left a claim held for as long as the process lived.
 - **No connection worked on conda's Python,** which has no `socket.TCP_NOTSENT_LOWAT`. The tests had only run on other builds.
 - **`after=` counted the earlier stages once more after the last wait.** A job that left each stage just before it was asked about ended the loop early. Python now makes
   Go's passes and compares the counts of finishes. It also took a job in any one stage as proof that all had begun, so a mistyped stage was ignored.

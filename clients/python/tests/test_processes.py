@@ -240,8 +240,10 @@ def test_a_later_sigterm_handler_is_not_followed_by_other_signals(spawn):
     assert worker.stdout.read() == "0\n"
 
 
-@pytest.mark.parametrize("method", ["take", "try_take", "take_many", "try_take_many"])
-@pytest.mark.parametrize("returning", [("many", "_one"), ("_run",)])
+@pytest.mark.parametrize(
+    "method", ["take", "try_take", "take_many", "try_take_many", "claim", "claim_many"]
+)
+@pytest.mark.parametrize("returning", [("many", "_one", "granted"), ("_run",)])
 def test_a_take_that_is_interrupted_on_its_way_out_puts_its_tuple_back_once(
     space, method, returning
 ):

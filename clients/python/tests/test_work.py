@@ -498,3 +498,12 @@ def test_an_interrupt_as_the_loop_starts_leaves_nothing_running(space, monkeypat
     threads[0].join(30)
     assert not threads[0].is_alive()
     assert not multiprocessing.active_children()
+
+
+def test_a_program_that_ignores_its_children_s_exits_is_refused(space):
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    try:
+        with pytest.raises(shardline.Invalid, match="SIGCHLD"):
+            space.work(double, "job", int, idle_timeout=0)
+    finally:
+        signal.signal(signal.SIGCHLD, before)

@@ -105,12 +105,18 @@ def claim_with_reads(
     templates: Iterable[Fields],
     name: str | None,
     timeout: float | None,
-) -> Steps[list[Claimed]]:
-    """Claim jobs, and make any of their reads that the node left out."""
+) -> tuple[Call[list[Claimed]], Steps[list[Claimed]]]:
+    """Return a claim, and steps that make it and any of its reads that the node left out."""
     reads = Reads(templates, pattern)
     call = claim(space, encode_pattern(pattern), limit, terms, name, reads)
     call.timeout = None if timeout is None else seconds("timeout", timeout)
     deadline = time.monotonic() + (math.inf if timeout is None else timeout) + _LATE_READ_SECONDS
+    return call, _claim_and_read(space, call, reads, deadline)
+
+
+def _claim_and_read(
+    space: str, call: Call[list[Claimed]], reads: Reads, deadline: float
+) -> Steps[list[Claimed]]:
     jobs: list[Claimed] = yield call
     if not reads.encoded:
         return jobs
@@ -121,7 +127,7 @@ def claim_with_reads(
     except GeneratorExit:  # nobody is left to run a step
         raise
     except BaseException as error:
-        if name is None:
+        if "name" not in call.request:
             for job in jobs:
                 yield from BaseJob(job)._hand_back()
         elif isinstance(error, ShardlineError):
@@ -212,6 +218,8 @@ class BaseJob(Results):
     """How many earlier tries failed."""
     reads: Tuple
     """A tuple for each pattern of `reads=`. Outside a loop, it is None if nothing matched."""
+    # It is set last, so a job whose construction was interrupted has none.
+    _client: Client | None = None
 
     def __init__(
         self,
@@ -231,17 +239,17 @@ class BaseJob(Results):
         self._runner = runner
         # The process whose `with` block will end the job.
         self._block_pid: int | None = None
-        self._client = client
         # Someone else may end the job once it has been pickled, forked or asked for its ID.
         self._is_handed_on = False
         self._forks_before = _client.forks
+        self._client = client
 
     def __getstate__(self) -> dict[str, object]:
         self._is_handed_on = True
         return self.__dict__ | {"_open_in": None}
 
     def __del__(self) -> None:
-        if self._ended or self._client is None:
+        if self._client is None or self._ended:
             return
         neighbours.leave(id(self))
         is_handed_on = self._is_handed_on or self._forks_before != _client.forks

@@ -124,7 +124,7 @@ class Space:
         timeout: float | None = None,
     ) -> Job:
         terms = lease_terms(lease, max_age, tries, detached)
-        steps = _claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
+        _, steps = _claims.claim_with_reads(self.name, pattern, 1, terms, reads, id, timeout)
         return Job(self, (await self._drive(steps))[0])
 
     async def claim_many(
@@ -140,7 +140,7 @@ class Space:
         timeout: float | None = None,
     ) -> list[Job]:
         terms = lease_terms(lease, max_age, tries, detached)
-        steps = _claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
+        _, steps = _claims.claim_with_reads(self.name, pattern, limit, terms, reads, id, timeout)
         return [Job(self, claimed) for claimed in await self._drive(steps)]
 
     async def finish_many(

@@ -184,6 +184,11 @@ def check_can_start(function: object) -> None:
     """Refuse here what could only fail once the children start."""
     if multiprocessing.current_process().daemon:
         raise Invalid("space.work starts processes, which a pool's worker may not; use space.jobs")
+    if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
+        raise Invalid(
+            "SIGCHLD is ignored, so space.work could not learn how its processes end; "
+            "call signal.signal(signal.SIGCHLD, signal.SIG_DFL) first"
+        )
     if _context().get_start_method() != "fork":
         try:
             multiprocessing.reduction.ForkingPickler.dumps(function)
