@@ -187,7 +187,7 @@ func (p *pipeline) restock(s *settlement, claims []Claim, hint *wire.Attempt, no
 	p.asked -= s.asked
 	arrived := p.loop.arrival(s.sentAt)
 	for i := range claims {
-		claims[i].arrived = arrived
+		claims[i].requested, claims[i].arrived = s.sentAt, arrived
 		p.stock = append(p.stock, &claims[i])
 	}
 	if hint != nil {

@@ -20,6 +20,9 @@ import (
 // unstarted jobs that it could find. A call is a handler's if it has the handler's context,
 // and may be if it uses the loop's connection.
 
+// strangerPatience is how long a call that may be a handler's waits before it checks whether it can be.
+const strangerPatience = 2 * time.Second
+
 // pipelineSet is the pipelines of one connection.
 type pipelineSet struct {
 	mu  sync.Mutex
@@ -56,19 +59,35 @@ func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
 	if pattern == nil {
 		return nil
 	}
-	pipelines := c.pipelines.list()
+	pipelines, await := c.pipelines.list(), (*pipeline).awaitVisibleToStranger
 	if h := handlingOf(ctx); h != nil {
-		pipelines = []*pipeline{h.loop.ahead} // the other loops are other workers
+		pipelines, await = []*pipeline{h.loop.ahead}, (*pipeline).awaitVisible // the other loops are other workers
 	}
 	for _, p := range pipelines {
 		if p == nil || p.loop.client.space != c.space {
 			continue
 		}
-		if err := p.awaitVisible(ctx, request, pattern); err != nil {
+		if err := await(p, ctx, request, pattern); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitVisibleToStranger is for a call without a handler's context. It stops waiting once no handler
+// runs, since the call may be a collector's, and a finish that waits for a full disk needs its takes.
+func (p *pipeline) awaitVisibleToStranger(ctx context.Context, request *wire.Request, encoded []byte) error {
+	for {
+		brief, cancel := context.WithTimeout(ctx, strangerPatience)
+		err := p.awaitVisible(brief, request, encoded)
+		cancel()
+		switch {
+		case err == nil || ctx.Err() != nil:
+			return err
+		case p.loop.running.Load() == 0:
+			return nil
+		}
+	}
 }
 
 func (p *pipeline) awaitVisible(ctx context.Context, request *wire.Request, encoded []byte) error {
