@@ -49,6 +49,19 @@ The third and fourth were measured together. Also, 64 shards now decompress into
 
 One worker went from 78,000 to 140,000 jobs/s (busy, two alternated pairs) once its request for jobs no longer waited behind a large batch of finishes.
 
+## The result
+
+One nearly quiet run each, at d99fe55, which has all of these changes.
+
+| Workers | Thousand jobs/s before | After | Target |
+|---|--:|--:|--:|
+| 64 | 260 | 411, on 8.0 cores | 600 |
+| 64, keyed | 265 | 437 | 640 |
+| 1 | 82 | 106 | 100 |
+| 6,000 | Not measured | 223, with a p99 wait of 362 ms | 600 |
+
+Many workers were not profiled. Their windows are likely near the least of 16, which makes batches small.
+
 ## Not built
 
 | Idea | Why not |
