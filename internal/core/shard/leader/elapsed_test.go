@@ -34,7 +34,6 @@ func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
 			r.checkpoint()
 			r.restart()
 			require.Equal(t, command.Done, r.do(c.sign(r, claim)).Outcome.Status)
-			r.pass(2*step, step)
 
 			next := newRig(t, 2)
 			next.now, next.log = r.now, slices.Concat(earlier, r.log)

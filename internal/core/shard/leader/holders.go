@@ -54,6 +54,7 @@ func (l *leader) hold(c *call, report *command.Hold) {
 			c.moved = append(c.moved, secret)
 		}
 	}
+	l.logSignsOfLife(report.Claims)
 }
 
 // attachedTimer returns the timer of a claim that lasts while its worker is connected, or nil.
