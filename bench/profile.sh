@@ -12,9 +12,13 @@ trap 'kill "$cluster"; wait; rm -rf "$work"' EXIT
 until grep -q '^ready' "$work/log"; do sleep 0.2; done
 
 addrs=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
-for workload in campaign 'campaign --keyed' single 'hot --mode update'; do
+workloads=(
+  'campaign --form reads --job-length 40ms' 'campaign --job-length 60ms' 'campaign --form work --workers 64'
+  'campaign --form work --workers 64 --keyed' single 'hot --mode update'
+)
+for workload in "${workloads[@]}"; do
   read -ra arguments <<<"$workload"
-  "$work/shardline" bench "${arguments[@]}" --workers 6000 --duration 7s --addr "$addrs" --json &
+  "$work/shardline" bench "${arguments[0]}" --workers 6000 "${arguments[@]:1}" --duration 7s --addr "$addrs" --json &
   running=($!)
   sleep 3
   for addr in ${addrs//,/ }; do
