@@ -69,6 +69,8 @@ One 32-core machine, half of it for these runs, at load averages of 35 to 110. "
 | 35b2d6c | 4 minutes of random faults on 32 shards | 1,967,000 | 2.3 s | Pass |
 | 35b2d6c | The short form's cluster with small thresholds, on 2 cores | 100,000 | 2.4 s | Pass |
 | 35b2d6c | 200 fresh simulation seeds, and 60 of an upgrade | | | Pass |
+| 6103482 | 130 s of random faults, 5 replicas, small thresholds | 776,000 | 3.0 s | Pass |
+| 6103482 | `ahead` and `campaign` as fast as they go, with failovers, restarts and power cuts | 946,000 | 3.1 s | Pass |
 | ebba435 | 400 fresh simulation seeds, and 400 with small thresholds | | | Pass |
 | ebba435 | `backups`, small thresholds, 20,000 deep tuples | 108,000 | 5.1 s | **Fail**: `live` |
 | ebba435 | The same with 2,000 deep tuples | | 3.7 s | Pass |
