@@ -115,3 +115,13 @@ while a node first becomes busy: its log grows to full size through files of zer
 
 - I took one `epoll_pwait` a job for idle threads woken by a busy poller. They were the poller's own rounds, of four requests each.
 - I expected a busy loop to mean a full one. From 135,000 jobs/s down to 86,000 it stayed about 70% busy, with smaller turns.
+
+## A lost wake-up after unmuting
+
+The first run of all tests together failed `TestWritersAreHeldBackWhileShardsCannotCommit`: two pollers had input waiting and were never woken, until
+the 30 s limit on large frames closed their connections. It failed 8 of 22 times, and the release 0 of 36. The first guess, a link whose backlog
+never drained, was wrong: the backlog was zero, and `/proc` showed the sockets watched and the pollers unmuted.
+
+`EPOLL_CTL_MOD` wakes a watcher only if the item is not on the set's ready list. Nobody ever waits on the bell, so the last input leaves the
+connections' set on that list. Input that came while muted then woke nobody, until the next packet did. With ordinary clients that was a delay
+until the next request or ping. Unmuting now polls the bell first, and the test passed 40 of 40 runs, unchanged.

@@ -38,3 +38,20 @@ func TestAMutedPollerReadsWhenAskedAndCatchesUpAfterwards(t *testing.T) {
 	p.poller.Unmute()
 	require.Eventually(t, func() bool { return string(p.seen.bytes()) == "asked, left" }, patience, time.Millisecond)
 }
+
+func TestInputThatComesWhileMutedIsReadThoughEarlierInputHadWokenThePoller(t *testing.T) {
+	p := connect(t, true, false)
+	sent := ""
+	writeAndAwait := func(between func()) {
+		_, err := p.far.Write([]byte("x"))
+		require.NoError(t, err)
+		between()
+		sent += "x"
+		require.Eventually(t, func() bool { return string(p.seen.bytes()) == sent }, patience, time.Millisecond)
+	}
+	for range 20 {
+		writeAndAwait(func() {})
+		p.poller.Mute()
+		writeAndAwait(p.poller.Unmute)
+	}
+}

@@ -13,7 +13,9 @@ func connect(t *testing.T, host string) (dialled, accepted *net.TCPConn) {
 		t.Skipf("this machine has no %s: %v", host, err)
 	}
 	defer listener.Close()
-	near, err := net.Dial("tcp", listener.Addr().String())
+	// A port that is bound by name is not shared with other connections.
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}
+	near, err := dialer.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	far, err := listener.Accept()
 	require.NoError(t, err)
