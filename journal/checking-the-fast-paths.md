@@ -1,7 +1,7 @@
 # Checking the fast paths
 
 Since release 0.1, a job's path gained many shortcuts: reads in a claim from version-checked copies, Settle and merged finishes, loops that work
-ahead, returned jobs first, unlogged renewals, leases that outlast elections, packs, spilled records and hauls. Someone who wrote none of them
+ahead, returned jobs first, unlogged renewals, leases that outlast elections, packs, spilled records and hauls. An independent check
 read each against the promises, and extended the fault check. **No lost tuple and no wrong read was found.** One claim could end early.
 
 ## What reading found

@@ -1,6 +1,6 @@
 # A review of working ahead, carried leases and packs
 
-A reader who wrote none of this code compared it with the guarantees. Each bug was found by reading, and its test failed before the fix.
+An independent review compared this code with the guarantees. Each bug was found by reading, and its test failed before the fix.
 
 ## Bugs
 
