@@ -72,7 +72,7 @@ func TestTheVersionRisesOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 		n.runProgram(wire.Version2)
 	}
 	r.Run(raiseTime)
-	require.True(t, r.allHaveVersion(wire.Version1))
+	require.True(t, r.allHaveVersion(wire.Version1), "the version rose while a member runs the old program")
 
 	r.nodes[0].runProgram(wire.Version1)
 	require.NoError(t, r.nodes[0].err, "until the raise, a node can go back")

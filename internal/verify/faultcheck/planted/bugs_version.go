@@ -9,7 +9,7 @@ var versionBugs = []Bug{
 	{
 		Name:  "version-raised-past-an-old-member",
 		edits: []edit{{"internal/core/cluster/version.go", "\to.agreed = supported\n", "\to.agreed, marked = supported, c.supports()\n"}},
-		test:  goTest{"./internal/verify/sim", "TestAnUpgradeUnderFaults", "runs the old program"},
+		test:  goTest{"./internal/core/cluster", "TestTheVersionRisesOnlyOnceEveryMemberSupportsIt", "runs the old program"},
 	},
 	{
 		Name:  "command-logged-ahead-of-its-version",
