@@ -1,6 +1,8 @@
 # The final check
 
-The product was checked three times, each independently of its writing, on one shared 32-core machine. **The last commit of the product, f3ea6b2, passed
+[The check of 0.2](#the-check-of-02) is at the end. The rest of this page is about release 0.1.
+
+That was checked three times, each independently of its writing, on one shared 32-core machine. **Its last commit, f3ea6b2, passed
 every run there,** and so did de0fbb2 before it. They include four of ten minutes on disk, which no check before had passed. [Real machines](real-machines.md) found one more stall in de0fbb2.
 The second check found two product bugs and the third one, all of
 liveness, and all were fixed. None of these runs gave a wrong answer. One run between the checks did: a deposed leader repeated the tuples of an
@@ -169,3 +171,87 @@ Its own `exports` at first failed when it resumed a drain while a process that t
 
 The relaxations that the first check reviewed remain: an `out` over several shards may end as unknown when a disk is nearly full, and power cuts spare a majority while a
 disk is gone for good. Both are in [the guarantees](../docs/guarantees.md).
+
+## The check of 0.2
+
+Commit 98a0440 was checked by someone who wrote none of it. **No run gave a wrong answer.**
+One planted bug was missed, one extra simulation seed failed, and one run was started wrongly. None of those was a fault of the product, and each is explained below.
+
+```sh
+faultcheck --python PYTHON --shards 32 --jobs 3000 --ops 1500 --duration 10m                            # three replicas
+faultcheck --python PYTHON --replicas 5 --shards 16 --jobs 2000 --ops 1000 --deep 5000 --small-thresholds --duration 8m
+faultcheck --open-takers 4000 --ops 10000 --workloads bags --faults failovers,thaw-alone --duration 2m  # hard case
+faultcheck --addr a:7400,b:7400,c:7400 --credentials admin.json --jobs 3000 --ops 2000 --clients 32 \
+    --deep 100000 --duration 12m --max-stall 30s                                                        # real machines
+go test ./internal/verify/sim -run '^TestSimulation$' -first 7400001 -seeds 600 -timeout 0
+faultcheck plant NAME                                                                                   # three at a time
+```
+
+| Run | Seed | Faults | Requests | Jobs | Histories | Longest stall | Result |
+|---|---:|---:|---:|---:|---:|---:|---|
+| Three replicas | 2926322122 | 125, of 44 kinds | 5,116,146 | 2,201,610 | 5,430 | 2.8 s | passed |
+| Five replicas, small thresholds | 1322664439 | 115, of 45 kinds | 2,926,864 | 1,236,499 | 3,347 | 2.8 s | passed |
+| Hard case | 2719885891 | 2 | 55,306 | | | 1.0 s | **failed** after 5 s: a hang-up from my shell |
+| Hard case, detached from the shell | 2719885891 | 25 | 520,874 | | | 3.0 s | passed |
+| Real machines | | 22 | 7,282,574 | 2,967,444 | 8,705 | 16.6 s, in a 15 s outage | passed |
+
+The first two runs shared one 32-core machine with other tests, at load averages up to 65 or so. All 600 simulation seeds passed.
+All 91 planted bugs were run, and 90 were caught at once.
+
+In the failed run, a frozen node died of SIGHUP just as the shell that had started the check exited. A stopped `sleep` that was started in the same way
+died of it too, while a running one lived. So that was not the product.
+
+### Stalls on real machines
+
+Three 4-core servers ran a fresh cluster of 64 shards with TLS, and an 8-core machine ran the check, without Python workers. The run took 4.4 core-hours.
+A power loss dropped unsynced writes and wiped `--memory-dir`.
+
+**None of the 17 faults that left a majority stalled a request for 5 s.** They were two power losses and two pauses of one server, for 12 to 22 s,
+three partitions both ways and three one way, for 15 to 20 s, delay, packet loss and both on one server, three restarts in turn, and one emptied folder, which was rebuilt in 3 s.
+Each of the other five had one stall. The log names a stall once a second, so the last column is an upper bound.
+
+| Fault | Lasted | Last logged stall | Ended after the heal or restart, within |
+|---|--:|--:|--:|
+| Power loss on all | 8 s | 9.2 s | 2.3 s |
+| Pause of all | 10 s | 10.2 s | 1.2 s |
+| Each server cut off from both others | 15 s | 16.1 s | 2.2 s |
+| Power loss on all | 5 s | 6.1 s | 3.1 s |
+| SIGKILL of all | 4 s | 8.1 s | 4.9 s |
+
+The last is close to the bound. By the record of requests, answers came again 0.8 s after the restart, but the waiting finishes of one space took 2.8 s,
+and those of the other 4.1 s. Release 0.1 took at most 3.3 s after that fault, on five servers. The nodes logged nothing, and the cause is not known.
+
+### A planted bug was missed
+
+`version-raised-past-an-old-member` relied on `sim.TestAnUpgradeUnderFaults`. Of that test's first 100 seeds, 30 catch it, but none of the ten that run by default.
+Four scripted tests of `cluster` fail on it, so the promise was held. The bug now names one of them, `TestTheVersionRisesOnlyOnceEveryMemberSupportsIt`, and is caught.
+That test gained only a message.
+
+### Seed 79 of the simulated upgrade fails
+
+With no bug planted, 99 of those 100 seeds pass. In the other, a node moves, an empty one starts at its old address, and that machine is lost before it has joined.
+The fault "machine lost" then sends a bare removal by address, without the checks of `node remove`. The catalog still lists the moved node there, and removes it in good order.
+The simulation does not expect that node to stop, and fails. **This is not mended:** the fault should name the lost node by its ID. To replay it:
+
+```sh
+go test ./internal/verify/sim -run '^TestAnUpgradeUnderFaults$/^79$' -upgrades 100
+```
+
+By reading, `node remove OLD-ADDRESS` has a like gap, which was not reproduced. While a status has a node's new address and the catalog its old one,
+`Operator.find` takes the node to be down, so it is removed although it runs and is not drained. Its replicas still move first.
+
+### What the check does not hold
+
+The promises were listed again from the requirements and [the guarantees](../docs/guarantees.md). The five main ones are held under faults, and every test that
+[Testing](../docs/testing.md) names exists. A search of the tests found nothing aimed at the first four of these:
+
+| Promise | What there is |
+|---|---|
+| A vanished machine's connections end in about 10 s | Socket options. The proxies keep connections alive, and no run here cut off the workers' machine |
+| A change of a token runs once | Tests of the same mechanism for `space create` |
+| An `inp` gets the next match ahead of blocked takers | The check of linearizability, which does not judge that order |
+| A returned job goes to the back past the limits on signatures, runs and bags | Small thresholds reach the limit on runs, but assert no order |
+| Order, leases across elections and restarts, and upgrades | Scripted tests and the simulation, but not the fault check |
+| All of them at 6,000 workers and 200,000 operations a second | These runs made about 10,000 requests a second or fewer |
+
+The gaps that [Testing](../docs/testing.md#what-the-fault-check-does-not-cover) lists remain.
