@@ -194,7 +194,7 @@ func (p *pipeline) restock(s *settlement, claims []Claim, hint *wire.Attempt, no
 		p.shard = hint.Shard
 	}
 	if s.asked > 0 && len(claims) == 0 && (hint == nil || len(s.endings) == 0) {
-		p.scarceUntil = now + p.gauge.Patience()
+		p.scarceUntil = now + p.gauge.Pause()
 	}
 }
 

@@ -54,6 +54,24 @@ The loop sends a renew first, returns the job when that is answered, and then as
 A job's age was first counted from its reply. One run of the cut-off test then started jobs that another worker had done: a request that is
 sent again gets its first answer, with claims that have run out. After a new connection, the age counts from the request.
 
+## Which long jobs still waited
+
+On separate machines, jobs of 1.3 s lost 0.056% in Go and 0.147% in Python, although the median wait was 0.03 ms. So each loop was made to say why it had no job at hand.
+Go ran 300 workers for 60 s. Python ran 8 processes of 45 jobs each, behind a proxy that added 10 ms to each round trip. These are single runs.
+
+| Why a job found no successor | Go, of 13,900 jobs | Afterwards | Python, of 352 | Afterwards | The change |
+|---|--:|--:|--:|--:|---|
+| It was the worker's first | 300 | 300 | 1 | 1 | None. It happens once, and a loop that has finished nothing holds one job. |
+| It ended before the successor was due | 195 | 14 | 0 | 0 | The shortest job counts in full only after eight. Before, one long first job put off the next claim. |
+| The loop had taken it for stuck | 78 | 4 | 2 | 0 | Eight gaps in place of four. |
+| A return or a claim was on its way | 90 | 83 | 17 | 2 | Several slots keep two jobs in reserve, and may hold them twice as long, up to the same 0.8 s. |
+| Time lost | 0.015% | 0.011% | 0.063% | 0.028% | |
+
+The guess was right for Go, and wrong for Python: there two of eight processes often ended within one round trip, and one job in reserve served only the first.
+The hand-over from supervisor to child is not the trouble. It takes 0.13 ms on cold caches, and adding the 22 results takes as long, which is 0.02% together.
+
+What is left in Go is the swap of the held job. Claiming the new job before the old one is back would close that gap, but a lone worker would then run its jobs out of order.
+
 ## Back-off without delays
 
 Failed jobs are served first, so five tries would go in milliseconds. The loop keeps the failed claim for a while and then fails it. That needs nothing from the

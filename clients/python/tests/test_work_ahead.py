@@ -347,8 +347,9 @@ def learned(seconds, size=100, processes=1, latency=0.005):
     [
         (Depth(1, most=10_000), 0),
         (learned(0.0007), 43),
-        (learned(0.0007, processes=4), 172),
+        (learned(0.0007, processes=4), 173),
         (learned(1.3), 1),
+        (learned(1.3, processes=8), 2),
         (learned(11), 0),
         (learned(1e-6), 2048),
         (learned(1e-6, size=1 << 20), 8),
@@ -366,6 +367,12 @@ def test_slow_replies_never_deepen_the_loop():
         policy.note_finish_latency(3.0, now=1)
         policy.note_grant(3.0, 30)
     assert policy.target(1, 1) <= before
+
+
+def test_one_long_job_does_not_put_off_the_next_claim():
+    policy = Depth(1, most=10_000)
+    policy.note_finish(3.0, 100)
+    assert policy.is_successor_due(oldest_job_began=0, now=0)
 
 
 def test_a_long_job_s_successor_is_claimed_near_its_end():

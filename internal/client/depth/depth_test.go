@@ -27,8 +27,9 @@ func TestTheDepthFollowsTheJobs(t *testing.T) {
 		"a limit":        {trained(1, 3, time.Microsecond, 500), 3},
 		"large results":  {trained(1, Most, time.Microsecond, 1<<20), 7},
 		"short jobs":     {trained(1, Most, 10*time.Millisecond, 500), 3},
-		"several slots":  {trained(8, Most, 10*time.Millisecond, 500), 20},
+		"several slots":  {trained(8, Most, 10*time.Millisecond, 500), 21},
 		"long jobs":      {trained(1, Most, time.Second, 500), 1},
+		"long, in slots": {trained(8, Most, time.Second, 500), 2},
 		"very long jobs": {trained(1, Most, time.Minute, 500), 0},
 	} {
 		require.Equal(t, test.depth, test.gauge.Depth(), name)
@@ -40,6 +41,12 @@ func TestALongJobsSuccessorIsClaimedNearItsEnd(t *testing.T) {
 	g := trained(1, Most, 5*time.Second, 500)
 	require.Equal(t, 4500*time.Millisecond, g.Delay())
 	g.Job(100*time.Millisecond, 500)
+	require.Zero(t, g.Delay())
+}
+
+func TestOneLongJobDoesNotPutOffTheNextClaim(t *testing.T) {
+	g := New(1, Most)
+	g.Job(3*time.Second, 500)
 	require.Zero(t, g.Delay())
 }
 

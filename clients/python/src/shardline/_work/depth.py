@@ -14,15 +14,20 @@ _LATENCY_PERIOD = 10.0
 _LEAST_WINDOW, _MOST_WINDOW = 16, 2048
 _MOST_BYTES = 8 << 20
 _LONGEST_GAP = 10.0
-_GAPS = 4
+# How many gaps a job may stay unstarted, and how many may pass before the loop counts as stuck.
+_HOLD_GAPS, _STUCK_GAPS = 4, 8
 _LEAST_PATIENCE, _MOST_PATIENCE = 0.1, 0.8
 # A long job's successor is claimed this long before the shortest recent job would end.
 _LEAD_SECONDS = 0.5
+# The shortest of fewer jobs than this says little about the next, and counts only in part.
+_TRUSTED_JOBS = 8
 
 
 class Depth:
     def __init__(self, processes: int, most: float) -> None:
         self._processes, self._most = processes, most
+        # Of several processes, two often end within one round trip.
+        self._reserve = min(processes, 2)
         self._lengths: deque[float] = deque(maxlen=_RECENT_JOBS)
         self._mean_seconds = self._mean_bytes = 0.0
         # The lowest latency in this period and in the one before.
@@ -48,7 +53,7 @@ class Depth:
             self._window = max(_LEAST_WINDOW, self._window - (granted + 1) // 2)
 
     def note_nothing_granted(self, now: float) -> None:
-        self._paused_until = now + max(_GAPS * self.gap, self.horizon)
+        self._paused_until = now + max(_HOLD_GAPS * self.gap, self.horizon)
 
     @property
     def gap(self) -> float:
@@ -64,24 +69,27 @@ class Depth:
     @property
     def patience(self) -> float:
         """How long a job may stay unstarted."""
-        return min(_MOST_PATIENCE, self._stuck_after)
+        return min(_MOST_PATIENCE, self._lasting(_HOLD_GAPS * self._reserve))
 
     @property
     def has_long_jobs(self) -> bool:
-        return min(self._lengths, default=0) > _LEAD_SECONDS
+        return self._earliest_end > _LEAD_SECONDS
 
     def is_successor_due(self, oldest_job_began: float, now: float) -> bool:
-        return now >= oldest_job_began + min(self._lengths, default=0) - _LEAD_SECONDS
+        return now >= oldest_job_began + self._earliest_end - _LEAD_SECONDS
 
     def target(self, last_start: float, now: float) -> int:
         """Return how many unstarted jobs to hold or have asked for."""
-        is_stuck = now - last_start > self._stuck_after
+        is_stuck = now - last_start > self._lasting(_STUCK_GAPS)
         if not self._lengths or self.gap > _LONGEST_GAP or now < self._paused_until or is_stuck:
             return 0
-        in_time = math.ceil(self.horizon / max(self.gap, 1e-9))
+        in_time = math.ceil(self.horizon / max(self.gap, 1e-9)) + self._reserve - 1
         in_bytes = _MOST_BYTES // max(self._mean_bytes, 1)
         return int(min(in_time, self._window, in_bytes, self._most))
 
     @property
-    def _stuck_after(self) -> float:
-        return max(_GAPS * self.gap, _LEAST_PATIENCE + self.horizon)
+    def _earliest_end(self) -> float:
+        return min(self._lengths, default=0) * min(1, len(self._lengths) / _TRUSTED_JOBS)
+
+    def _lasting(self, gaps: int) -> float:
+        return max(gaps * self.gap, _LEAST_PATIENCE + self.horizon)
