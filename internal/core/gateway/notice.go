@@ -12,15 +12,19 @@ import (
 // shards. The next job's reads need not wait for that, unless they are on one of those shards. So the leader
 // sends a notice when the command has committed, and the gateway checks the versions of the bags that will be
 // read while the effects are on their way. The answer then usually finds the copies confirmed.
+//
+// A command without such effects has its notice when it is proposed (leader/notices.go), so the check runs
+// beside the commit. That notice does not cover the command's own shard, which it has yet to change.
 
 // noticeLife bounds how much older than its reply a read can be, if the effects are slow to arrive.
 const noticeLife = 100 * time.Millisecond
 
-// commitNotice is when a gateway heard that a Settle had committed.
+// commitNotice is when a gateway heard that a Settle's claims had taken effect.
 type commitNotice struct {
 	turn    uint64
 	heardAt time.Duration
-	// messages are the effects that had yet to arrive.
+	// shard is the Settle's, and messages are the effects that had yet to arrive elsewhere.
+	shard    uint32
 	messages []command.Message
 }
 
@@ -39,8 +43,16 @@ func (n *commitNotice) hear(r *Request) {
 
 // earliestTurn returns the turn after which a claim's read on a shard may take effect. n may be nil.
 func (n *commitNotice) earliestTurn(shard uint32, current uint64) uint64 {
-	if n == nil || slices.ContainsFunc(n.messages, func(l command.Message) bool { return l.Shard == shard }) {
+	if n == nil || !n.covers(shard) {
 		return current
 	}
 	return n.turn
+}
+
+// covers reports whether the Settle had done all that it does on a shard by the time of the notice.
+func (n *commitNotice) covers(shard uint32) bool {
+	if len(n.messages) == 0 {
+		return shard != n.shard
+	}
+	return !slices.ContainsFunc(n.messages, func(l command.Message) bool { return l.Shard == shard })
 }

@@ -220,3 +220,18 @@ func TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede(t *testing.T) {
 		})
 	}
 }
+
+func TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w := r.connect(1)
+	job := encode("job", 7)
+	r.keepCopy(job, job)
+	w.send(wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: r.shardOf(anyJob)}, Pattern: anyJob, Reads: [][]byte{job}})
+	_, settle := expectCall[*command.Settle](r)
+	settle.answer(status(command.Dry))
+	_, check := expectCall[*command.BagVersions](r)
+	check.answer(versions(1))
+	r.endTurn()
+	settle.answer(command.Answer{Outcome: granted(70, job), Noticed: true})
+	w.expectNoReply()
+}

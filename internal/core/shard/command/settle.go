@@ -28,7 +28,7 @@ type Settle struct {
 	Lease   wire.Lease
 	// WantStock asks for Answer.Stock.
 	WantStock bool
-	// WantNotice asks for a Dry notice if the answer must wait for other shards. See Answer.Noticed.
+	// WantNotice asks for a Dry notice as soon as the next claims count as made. See Answer.Noticed.
 	WantNotice bool
 }
 

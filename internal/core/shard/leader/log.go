@@ -78,6 +78,7 @@ func (l *leader) propose(c *call) {
 	if l.mayNeedDisk(c) {
 		last.data = machine.MarkCold(last.data)
 	}
+	l.noticeEarly(c)
 	l.markDirty()
 }
 
@@ -159,8 +160,10 @@ func (l *leader) apply(data []byte) {
 	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
 	for _, c := range calls {
+		notice := l.takeNotice(c)
 		outcome, others := l.machine.Execute(&c.Logged)
 		l.applied(c, &outcome, others)
+		l.releaseReads(notice)
 	}
 	l.waiters.applying = false
 	l.recheckProbes()
@@ -180,6 +183,7 @@ const barriersInFlight = 4
 
 // confirm serves a read that has just arrived, as soon as that is safe.
 func (l *leader) confirm(c *call, attestation consensus.TermAttestation) {
+	c.follows = l.lastNoticeFor(c)
 	if l.raft.ConfirmedBy(attestation) {
 		l.host.Stats.Reads++
 		l.serveConfirmed(c)

@@ -11,6 +11,8 @@ import (
 // serveConfirmed answers a call that has passed the read barrier.
 func (l *leader) serveConfirmed(c *call) {
 	switch {
+	case c.follows != nil && !c.follows.isApplied:
+		c.follows.reads = append(c.follows.reads, c)
 	case c.Kind == command.KindTake:
 		c.answer(l.decided(c))
 	case c.Kind == command.KindReserve && c.withdrawn:

@@ -30,6 +30,21 @@ var readBugs = []Bug{
 		test:  goTest{gatewayPackage, "TestAnEarlyCheckDoesNotServeAReadThatItMayPrecede", "the reply came too early"},
 	},
 	{
+		Name:  "read-passes-a-noticed-claim",
+		edits: []edit{{"internal/core/shard/leader/reads.go", "case c.follows != nil && !c.follows.isApplied:", "case false:"}},
+		test:  goTest{"./internal/verify/sim", "TestAJobSeenUnclaimedReadsWhatWasWrittenBefore", "got a stale read"},
+	},
+	{
+		Name:  "notice-outlives-its-pick",
+		edits: []edit{{"internal/core/shard/leader/notices.go", "count > 0 && first == picked", "count > 0 || first == picked"}},
+		test:  goTest{"./internal/core/shard/leader", "TestANoticeDoesNotHoldForAJobThatIsYoungerThanIt", "older than its job"},
+	},
+	{
+		Name:  "early-notice-covers-its-own-shard",
+		edits: []edit{{gatewayDir + "notice.go", "return shard != n.shard", "return true"}},
+		test:  goTest{gatewayPackage, "TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard", "the reply came too early"},
+	},
+	{
 		Name:  "slow-read-holds-up-its-claim",
 		edits: []edit{{gatewayDir + "claimreads.go", "optional: true", "optional: false"}},
 		test:  goTest{gatewayPackage, "TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt", "a reply is due"},
