@@ -51,11 +51,15 @@ func refuse(out http.ResponseWriter, r *http.Request, refusal *errcode.Error) {
 	httpapi.WriteError(out, refusal)
 }
 
+func bearerToken(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
 func (w *web) isOperator(r *http.Request) bool {
 	if !w.credentials.required() {
 		return false
 	}
-	grant, err := w.authenticate(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	grant, err := w.authenticate(bearerToken(r))
 	return err == nil && grant.Operator()
 }
 

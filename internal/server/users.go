@@ -23,7 +23,7 @@ func (c *Config) checkUserSupport() error {
 	return nil
 }
 
-// checkUser returns the refusal for a connection to or from another user, or nil.
+// checkUser returns the refusal for a connection that another user has made to this node, or nil.
 func (c *Config) checkUser(conn net.Conn) *errcode.Error {
 	if !c.ownUserOnly() {
 		return nil

@@ -110,16 +110,18 @@ func (o Operator) find(name string) (member admin.Member, up bool, err error) {
 		return member, false, err
 	}
 	// A status knows of a node's new address sooner than the catalog does.
-	nodes := slices.DeleteFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Addr != name && node.ID != name })
+	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.Addr != name && node.ID != name })
 	if len(nodes) > 1 {
 		return member, false, errShared(name, nodes)
 	}
 	named := func(m admin.Member) bool { return m.Addr == name || m.ID == name }
 	if len(nodes) == 1 {
-		named, up = func(m admin.Member) bool { return m.ID == nodes[0].ID }, nodes[0].Up
+		named = func(m admin.Member) bool { return m.ID == nodes[0].ID }
 	}
 	switch i := slices.IndexFunc(members, named); {
 	case i >= 0:
+		// The name may be the address that the node has just left, so its ID decides whether it is up.
+		up = slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == members[i].ID && node.Up })
 		return members[i], up, nil
 	case isAddr(name):
 		return member, false, fmt.Errorf("no node has the address %.300q; `shardline status` lists them", name)
