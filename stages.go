@@ -52,44 +52,16 @@ func parseStages(earlier []Pattern, last Pattern) (stages []*tuple.Pattern, err 
 }
 
 // waitForStages returns once there has been an instant at which no stage had work.
-//
-// A request waits for one stage only, and a job can move from one that is not yet checked to
-// one that is. Unless stages feed each other in a circle, each pass leaves one more empty for
-// good. A circle is noticed by the jobs that were finished while the passes ran.
 func (c *Client) waitForStages(ctx context.Context, stages []*tuple.Pattern) error {
-	if err := c.waitForEach(ctx, stages); err != nil || len(stages) == 1 {
-		return err
+	request := wire.Request{Op: wire.OpWait, Pattern: stages[len(stages)-1].Encoded}
+	for _, earlier := range stages[:len(stages)-1] {
+		request.After = append(request.After, earlier.Encoded)
 	}
-	for before := c.finishedJobs(ctx, stages); ; {
-		if err := c.waitForEach(ctx, slices.Repeat(stages, len(stages))); err != nil {
-			return err
-		}
-		after := c.finishedJobs(ctx, stages)
-		if after == before {
-			return nil
-		}
-		before = after
-	}
-}
-
-func (c *Client) waitForEach(ctx context.Context, stages []*tuple.Pattern) error {
-	for _, stage := range stages {
-		if _, err := c.call(ctx, &wire.Request{Op: wire.OpWait, Pattern: stage.Encoded}); err != nil {
+	if len(request.After) > 0 {
+		if err := c.session.Require(ctx, wire.Version2); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// finishedJobs counts the finishes so far in the listed bags that belong wholly to a stage.
-func (c *Client) finishedJobs(ctx context.Context, stages []*tuple.Pattern) (count uint64) {
-	bags, space, _ := c.listBags(ctx) // the waits report what is wrong with the cluster
-	for _, bag := range bags.Bags {
-		matches, err := tuple.ParsePattern(bag.Pattern)
-		covers := func(stage *tuple.Pattern) bool { return !stage.Selective() && overlap(stage.Fields, matches.Fields) }
-		if err == nil && bag.Space == space && slices.ContainsFunc(stages, covers) {
-			count += bag.Done
-		}
-	}
-	return count
+	_, err := c.call(ctx, &request)
+	return err
 }

@@ -6,19 +6,18 @@ import pytest
 
 import shardline
 from shardline import _campaign, _wire
-from shardline._fields import encode_pattern
 
 ROUGH, FINE = ("rough", int), ("fine", int)
 
 
-def with_jobs(space):
-    for job in space.jobs(*FINE, until_done=True, after=ROUGH):
+def with_jobs(space, after=ROUGH):
+    for job in space.jobs(*FINE, until_done=True, after=after):
         with job:
             job.out("result", job.tuple[1])
 
 
-def with_work(space):
-    space.work(lambda job: job.out("result", job.tuple[1]), *FINE, until_done=True, after=[ROUGH])
+def with_work(space, after=(ROUGH,)):
+    space.work(lambda job: job.out("result", job.tuple[1]), *FINE, until_done=True, after=after)
 
 
 @pytest.mark.parametrize("second_stage", [with_jobs, with_work])
@@ -52,33 +51,27 @@ def test_a_stage_whose_jobs_went_to_others_ends_with_the_one_before(space):
     with_jobs(space)
 
 
-def with_wait(space):
-    space.wait(*FINE, after=ROUGH)
+def with_wait(space, after):
+    space.wait(*FINE, after=after)
 
 
 @pytest.mark.parametrize("second_stage", [with_wait, with_jobs, with_work])
 def test_a_job_that_goes_round_in_a_circle_is_waited_for(space, behind_proxy, second_stage):
-    """Whichever stage is asked about, the job has just left it for the other."""
-
-    def dodge(call):
-        nonlocal held, moves_left
-        asked = call.until_done or call.request.get("pattern")
-        is_question = call.until_done or call.request["op"] in (_wire.WAIT, _wire.COUNT)
-        if moves_left and is_question and asked == encode_pattern((held.tuple[0], int)):
-            moves_left -= 1
-            other = "rough" if held.tuple[0] == "fine" else "fine"
-            if moves_left:
-                held.out(other, 0)
-            held.finish()
-            held = space.claim(other, int) if moves_left else None
-        submit(call)
-
-    space.out("rough", 0)
-    held, moves_left = space.claim(*ROUGH), 12
-    link = behind_proxy._client.link()
-    submit, link.submit = link.submit, dodge
-    second_stage(behind_proxy)
-    assert moves_left == 0
+    """The job keeps leaving each of two earlier stages for the other, and at last becomes fine."""
+    circle = [("rough", int, 7), ("smooth", int, 7)]
+    space.out("rough", 0, 7)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(second_stage, behind_proxy, circle)
+        for turn in range(200):
+            with space.claim(*circle[turn % 2]) as job:
+                job.out(circle[1 - turn % 2][0], turn, 7)
+                assert not waiting.done()
+        with space.claim(*circle[0]) as job:
+            job.out("fine", 1)
+            assert not waiting.done()
+        if second_stage is with_wait:
+            space.take(*FINE)
+        waiting.result()
 
 
 def test_wait_covers_the_earlier_stage(either_api):

@@ -41,6 +41,8 @@ func (r *Request) queryKey() queryKey {
 	return queryKey{space: r.Space, area: r.Area, pattern: r.text}
 }
 
+func (r *Request) probeScope() probeScope { return probeScope{key: r.queryKey(), shards: r.shards} }
+
 func (k queryKey) query() command.Query {
 	return command.Query{Space: k.space, Area: k.area, Pattern: []byte(k.pattern)}
 }
@@ -236,7 +238,7 @@ func (p *reservationPool) startProbes() {
 		if t.pool != p || t.seat.probe != nil {
 			continue
 		}
-		p.gateway.probeFor(&t.seat, t.queryKey(), t.shards, probeOnce, func(outcome *command.Outcome) {
+		p.gateway.probeFor(&t.seat, t.probeScope(), probeOnce, func(outcome *command.Outcome) {
 			switch outcome.Status {
 			case command.None:
 				t.foundNone()

@@ -93,7 +93,7 @@ func TestAWaitAsksOnlyTheShardThatLastHadWork(t *testing.T) {
 	g := New(lone{}, links, nil, 0)
 	countDry := func() (dry uint64) {
 		var status command.Status
-		g.probeFor(&probeSeat{}, queryKey{}, numbers, probeWork, func(o *command.Outcome) { status = o.Status })
+		g.probeFor(&probeSeat{}, probeScope{shards: numbers}, probeWork, func(o *command.Outcome) { status = o.Status })
 		for links.Flush() {
 		}
 		require.Equal(t, command.Done, status)

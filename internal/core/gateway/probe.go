@@ -47,11 +47,35 @@ type probeQueue struct {
 	started int
 }
 
+// probeScope is where a probe looks, and for what.
+type probeScope struct {
+	key    queryKey
+	shards []uint32
+	// patterns is nil if every shard is asked for the key's pattern. Otherwise it has one for each
+	// entry of shards, where a shard may occur several times.
+	patterns []string
+}
+
+// include widens the scope to the matches of another pattern.
+func (s *probeScope) include(pattern string, shards []uint32) {
+	s.key.pattern += pattern // an encoded pattern shows where it ends, so the key stays unique
+	s.shards = append(s.shards, shards...)
+	s.patterns = append(s.patterns, slices.Repeat([]string{pattern}, len(shards))...)
+}
+
+// queryAt is what the shard at this index is asked.
+func (s *probeScope) queryAt(index int) command.Query {
+	key := s.key
+	if s.patterns != nil {
+		key.pattern = s.patterns[index]
+	}
+	return key.query()
+}
+
 type probe struct {
+	probeScope
 	gateway *Gateway
-	key     queryKey
 	queue   *probeQueue
-	shards  []uint32
 
 	members []probeMember
 	// left counts the members that still wait.
@@ -88,16 +112,16 @@ func (s *probeSeat) leave() {
 }
 
 // probeFor calls done with a match, None or a refusal, unless the seat is left first.
-func (g *Gateway) probeFor(seat *probeSeat, key queryKey, shards []uint32, mode probeMode, done func(*command.Outcome)) {
-	key.mode = mode
-	queue := g.probes[key]
+func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, done func(*command.Outcome)) {
+	scope.key.mode = mode
+	queue := g.probes[scope.key]
 	if queue == nil {
 		queue = &probeQueue{}
-		g.probes[key] = queue
+		g.probes[scope.key] = queue
 	}
 	p := queue.next
 	if p == nil {
-		p = &probe{gateway: g, key: key, queue: queue, shards: shards}
+		p = &probe{probeScope: scope, gateway: g, queue: queue}
 		queue.next = p
 		if queue.running > 0 {
 			g.after(0, p.start)
@@ -127,12 +151,9 @@ func (p *probe) roundOne() {
 	unsettled := p.tokens != nil || p.gateway.links.RestartedWithin(unsettledTime)
 	p.withdraw()
 	p.tokens, p.pending = make([]uint64, len(p.shards)), len(p.shards)
-	watch := &command.Watch{
-		Query:      p.key.query(),
-		InProgress: p.key.mode == probeWork,
-		Marked:     p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled,
-	}
+	marked := p.key.mode != probeUntilMatch && len(p.shards) > 1 && unsettled
 	p.fan = p.fanOut(func(i int) {
+		watch := &command.Watch{Query: p.queryAt(i), InProgress: p.key.mode == probeWork, Marked: marked}
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], watch, func(a *command.Answer) {
 			if a.Outcome.Status != command.Dry {
 				p.queue.workAt, p.queue.foundWork = i, p.key.mode == probeWork && a.Outcome.Status == command.Done

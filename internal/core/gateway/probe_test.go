@@ -74,7 +74,7 @@ func TestAWatchThatStartsAgainDuringRoundTwoCannotConfirmNone(t *testing.T) {
 		links.OpenServer(uint32(i), &shards[i])
 	}
 	var status command.Status
-	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, queryKey{}, numbers, probeOnce, func(o *command.Outcome) { status = o.Status })
+	New(lone{}, links, nil, 0).probeFor(&probeSeat{}, probeScope{shards: numbers}, probeOnce, func(o *command.Outcome) { status = o.Status })
 	settle()
 
 	// One shard that round two has yet to ask held a match under a new leader. That match went

@@ -32,7 +32,7 @@ func (o *openRead) start() {
 	if o.probes() {
 		mode = probeOnce
 	}
-	o.gateway.probeFor(&o.seat, o.queryKey(), o.shards, mode, func(outcome *command.Outcome) { o.conclude(0, outcome) })
+	o.gateway.probeFor(&o.seat, o.probeScope(), mode, func(outcome *command.Outcome) { o.conclude(0, outcome) })
 }
 
 func (o *openRead) leave() { o.seat.leave() }

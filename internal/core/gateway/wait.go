@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -12,11 +15,44 @@ import (
 // that they would look more often than once in waitPollGap.
 const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecond
 
-// wait ends when no match is waiting or in progress, and no load of the pattern's
-// tuples is unfinished just before or just after that.
+// wait ends when, at one instant, no stage has a match that is waiting or in progress, and no load
+// of a stage's tuples is unfinished just before or just after that. The stages are the request's
+// pattern and those of its After.
 type wait struct {
 	readOnly
-	seat probeSeat
+	work, loads probeScope
+	seat        probeSeat
+}
+
+func (o *wait) check(p *preparer) error {
+	if len(o.After) > limits.Stages {
+		return errcode.New(errcode.TooLarge, "%d earlier stages are over the limit of %d", len(o.After), limits.Stages)
+	}
+	o.work.key = queryKey{space: o.Space, area: o.Area}
+	o.loads.key = queryKey{space: o.Space, area: wire.Loading}
+	for _, pattern := range append(slices.Clip(o.After), o.Pattern) {
+		stage, err := p.routeOf(pattern, &o.placement)
+		if err != nil {
+			return err
+		}
+		o.work.include(stage.text, stage.shards)
+		if marker, possible := loadMarker(stage.pattern); possible {
+			shards, _ := o.placement.Candidates(tuple.MustParsePattern(marker))
+			o.loads.include(string(marker), shards)
+		}
+	}
+	return nil
+}
+
+// loadMarker returns the pattern of the tuples that stand for unfinished loads of a stage's jobs.
+// No load can have a marker if the stage's first field is too long to fit in one.
+func loadMarker(stage *tuple.Pattern) (marker []byte, possible bool) {
+	var tag any = tuple.String
+	if first := &stage.Fields[0]; first.Kind == tuple.String && !first.Wild {
+		tag = first.Value()
+	}
+	marker, err := tuple.Append(nil, "loading", tag, tuple.String)
+	return marker, err == nil
 }
 
 func (o *wait) leave() { o.seat.leave() }
@@ -24,20 +60,9 @@ func (o *wait) leave() { o.seat.leave() }
 func (o *wait) needs(shards func(uint32) bool) bool { return o.seat.needs(shards) }
 
 func (o *wait) start() {
-	var tag any = tuple.String
-	if first := &o.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
-		tag = first.Value()
-	}
-	marker, err := tuple.Append(nil, "loading", tag, tuple.String)
-	if err != nil { // the first field is too long for any load to have a marker with it
-		o.whenNone(o.queryKey(), o.shards, func() { o.reply(&wire.Reply{}) })
-		return
-	}
-	loads := queryKey{space: o.Space, area: wire.Loading, pattern: string(marker)}
-	shards, _ := o.placement.Candidates(tuple.MustParsePattern(marker))
-	o.whenNone(loads, shards, func() {
-		o.whenNone(o.queryKey(), o.shards, func() {
-			o.whenNone(loads, shards, func() { o.reply(&wire.Reply{}) })
+	o.whenNone(o.loads, func() {
+		o.whenNone(o.work, func() {
+			o.whenNone(o.loads, func() { o.reply(&wire.Reply{}) })
 		})
 	})
 }
@@ -48,9 +73,13 @@ func (o *wait) lookAgain() {
 	o.after(g.lastWaitPoll-now, o.start)
 }
 
-// whenNone goes on with next if the query has no match, and waits anew otherwise.
-func (o *wait) whenNone(key queryKey, shards []uint32, next func()) {
-	o.gateway.probeFor(&o.seat, key, shards, probeWork, func(outcome *command.Outcome) {
+// whenNone goes on with next if the scope has no match, and waits anew otherwise.
+func (o *wait) whenNone(scope probeScope, next func()) {
+	if len(scope.shards) == 0 {
+		next()
+		return
+	}
+	o.gateway.probeFor(&o.seat, scope, probeWork, func(outcome *command.Outcome) {
 		switch outcome.Status {
 		case command.None:
 			next()

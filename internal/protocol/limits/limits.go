@@ -15,6 +15,7 @@ const (
 	ErrorBytes    = 4096  // the text kept with a failed try
 	Updates       = 64    // updates in one finish
 	Reads         = 16    // reads that one job brings
+	Stages        = 16    // earlier stages that one wait names
 	SettledClaims = 65536 // claims that one request ends
 )
 

@@ -121,6 +121,8 @@ type Request struct {
 	// Shard holds all the claims of an OpSettle, and Groups say how they end.
 	Shard  uint32  `msg:"shard,omitempty"`
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
+	// After, in an OpWait, are further patterns that must have no work at the same instant. Version 1 ignores them.
+	After Templates `msg:"after,omitempty,omitzero"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.

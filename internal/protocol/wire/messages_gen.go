@@ -1530,8 +1530,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(24)
-	var zb0001Mask uint32 /* 24 bits */
+	zb0001Len := uint32(25)
+	var zb0001Mask uint32 /* 25 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1597,25 +1597,29 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Split == false {
+	if z.After.IsZero() {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Alone == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Attempt == nil {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Cancel == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x1000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1745,16 +1749,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "after"
+			o = append(o, 0xa5, 0x61, 0x66, 0x74, 0x65, 0x72)
+			o, err = z.After.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1767,12 +1780,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -1992,6 +2005,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "after":
+			bts, err = z.After.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After")
+				return
+			}
 		case "split":
 			z.Split, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2087,7 +2106,7 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
+	s += 6 + z.After.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

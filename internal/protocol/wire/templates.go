@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// Templates are a request's reads. They have their own decoder, because a generated one would
+// Templates are a request's reads, or its earlier stages. They have their own decoder, because a generated one would
 // apply the limit on their number to the size of each too.
 type Templates [][]byte
 

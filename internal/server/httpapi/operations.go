@@ -48,7 +48,7 @@ var operations = map[string]operation{
 	"scan":    {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
 	"parked":  {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
 	"requeue": {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
-	"wait":    {wire.OpWait, readers{readPattern, ignoreID}, printer.replyEmpty},
+	"wait":    {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},
 }
 
 func operationNames() string { return strings.Join(slices.Sorted(maps.Keys(operations)), ", ") }

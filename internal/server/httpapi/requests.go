@@ -37,6 +37,17 @@ func ignoreID(m *members, _ *wire.Request) { readID(m, &wire.Request{}) }
 
 func readPattern(m *members, r *wire.Request) { r.Pattern = m.pattern() }
 
+func readStages(m *members, r *wire.Request) {
+	m.each("after", func(item []byte) error {
+		if len(r.After) == limits.Stages {
+			return errcode.New(errcode.TooLarge, "a wait may name %d earlier stages", limits.Stages)
+		}
+		stage, err := notation.ParseJSONPattern(nil, item)
+		r.After = append(r.After, stage)
+		return err
+	})
+}
+
 func readMax(m *members, r *wire.Request) { r.Max = uint32(m.number("max", 1, limits.BatchTuples)) }
 
 // defaultMax sets Max for a request that leaves it out.

@@ -25,8 +25,8 @@ class Call(Generic[T]):
 
     space: str | None = None
     timeout: float | None = None
-    # For a claim: end with an empty reply once no match of this pattern is waiting or claimed.
-    until_done: bytes | None = None
+    # For a claim: a wait request. The claim ends with an empty reply once that is answered.
+    until_done: Message | None = None
     # For a finish that claims the next job: the reply is put here, and the job is
     # released unless the caller pops it soon.
     spare: list[Message] | None = None

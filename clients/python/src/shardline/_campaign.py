@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
-from functools import partial
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
@@ -64,42 +63,13 @@ def check_options(
 
 def wait(space: str, pattern: Fields, after: Stages, timeout: float | None) -> Steps[None]:
     """Return once no match is left, and no earlier stage could make one."""
-    stages = [*_encode_stages(after), encode_pattern(pattern)]
-    deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
-
-    def await_stage(stage: bytes) -> Steps[list[Claimed]]:
-        call = new_call(space, {"op": _wire.WAIT, "pattern": stage}, ignore)
-        call.timeout = _seconds_until(deadline)
-        yield call
-        return []
-
-    yield from _await_stages(space, stages, await_stage, deadline)
+    call = new_call(space, _wait_request(_encode_stages(after), encode_pattern(pattern)), ignore)
+    call.timeout = None if timeout is None else seconds("timeout", timeout)
+    yield call
 
 
-def _await_stages(
-    space: str,
-    stages: list[bytes],
-    await_stage: Callable[[bytes], Steps[list[Claimed]]],
-    deadline: float,
-) -> Steps[list[Claimed]]:
-    """Return the jobs that a wait was granted, or none after an instant when no stage had work.
-
-    A request waits for one stage only, and a job can move from one that is not yet checked to
-    one that is. Unless stages feed each other in a circle, each pass leaves one more empty for
-    good. A circle is noticed by the jobs that were finished while the passes ran.
-    """
-    passes, finished_before = 1, None
-    while True:
-        for stage in stages * passes:
-            granted = yield from await_stage(stage)
-            if granted:
-                return granted
-        if len(stages) == 1:
-            return []
-        finished = yield from _survey.count_finished(space, stages, _seconds_until(deadline))
-        if finished == finished_before:
-            return []
-        passes, finished_before = len(stages), finished
+def _wait_request(after: list[bytes], pattern: bytes) -> Message:
+    return {"op": _wire.WAIT, "pattern": pattern, **({"after": after} if after else {})}
 
 
 def _seconds_until(deadline: float) -> float | None:
@@ -122,19 +92,17 @@ class Campaign:
     def __init__(self, options: Options) -> None:
         self.options = options
         self._began = time.monotonic()
-        self._stages = [*options.after, options.pattern]
         # The stages that are not yet known to have had a job.
-        self._unbegun = self._stages
+        self._unbegun = [*options.after, options.pattern]
 
     def claim(self, most: int, terms: Callable[[], Message]) -> Steps[list[Claimed]]:
         """Wait for jobs. Return none if the loop is done or idle, which `check_end` confirms."""
         options = self.options
         idle_timeout = options.idle_timeout
         idle_at = time.monotonic() + (math.inf if idle_timeout is None else idle_timeout)
-        claim = partial(self._claim_while_busy, most, terms, idle_at)
         while True:
             try:
-                granted = yield from _await_stages(options.space, self._stages, claim, idle_at)
+                granted = yield from self._claim_while_busy(most, terms, idle_at)
             except Timeout:
                 return []
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
@@ -148,12 +116,13 @@ class Campaign:
             yield from self._await_first_jobs()
 
     def _claim_while_busy(
-        self, most: int, terms: Callable[[], Message], idle_at: float, stage: bytes
+        self, most: int, terms: Callable[[], Message], idle_at: float
     ) -> Steps[list[Claimed]]:
-        """Keep a claim waiting. With until_done, give it up once the stage has run out."""
+        """Keep a claim waiting. With until_done, give it up once all stages have run out."""
         options, asked_at = self.options, time.monotonic()
         call = _claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
-        call.until_done = stage if options.until_done else None
+        if options.until_done:
+            call.until_done = _wait_request(options.after, options.pattern)
         call.timeout = _seconds_until(idle_at)
         return _claims.without_stale_reads((yield call), asked_at)
 

@@ -290,7 +290,9 @@ class Engine:
                 del request["space"]
                 self._route(call)
                 return
-        if code is None:
+        if "after" in request and self.cluster_version < _wire.SETTLE_VERSION:
+            self._end(call, errors.VersionMismatch("after= needs cluster version 2"))
+        elif code is None:
             self._end(call, reply)
         elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
             message = "ending several claims at once needs every node to run a later release"
@@ -380,7 +382,7 @@ class Engine:
                 claim.if_cancelled = wait.error or {}
                 self._cancel(claim)
 
-        wait = Call({"op": _wire.WAIT, "pattern": claim.until_done}, ignore)
+        wait = Call(dict(claim.until_done or {}), ignore)
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)

@@ -50,13 +50,6 @@ def has_had_job(space: str, patterns: list[bytes]) -> Steps[list[bool | None]]:
     ]
 
 
-def count_finished(space: str, stages: list[bytes], timeout: float | None) -> Steps[int]:
-    """Count the finishes so far in the listed bags that belong wholly to a stage."""
-    space_id, listing = yield from _list_bags(space, timeout)
-    whole = [s for s in stages if all(f is ANY or isinstance(f, type) for f in _decode(s)[1:])]
-    return sum(bag.get("done", 0) for bag in _bags_of(space_id, whole, listing))
-
-
 def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]:
     """Return how many jobs of the pattern's bags are finished or parked, if that is known."""
     try:
