@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -256,9 +257,12 @@ func (s *simulation) troubleClients(t *world.Task, _ *server) {
 	t.Sleep(longest, longest)
 }
 
-// command repeats a command about a server until it succeeds.
+// command repeats a command about a server until it succeeds. It gives the server's ID if the
+// cluster may still list another server under that address, as the node commands always do.
 func (s *simulation) command(t *world.Task, command string, about *server) {
-	t.Await(forever, func() bool {
-		return world.Pick(s.World, s.servers...).ask(t, command, admin.NodeRef{Addr: about.Addr()}, nil)
-	})
+	node := admin.NodeRef{Addr: about.Addr()}
+	if slices.ContainsFunc(s.servers, func(v *server) bool { return v != about && slices.Contains(v.formerAddrs, node.Addr) }) {
+		node = admin.NodeRef{Node: catalog.MemberName(uint64(about.id))}
+	}
+	t.Await(forever, func() bool { return world.Pick(s.World, s.servers...).ask(t, command, node, nil) })
 }
