@@ -261,7 +261,7 @@ func (s *simulation) troubleClients(t *world.Task, _ *server) {
 // cluster may still list another server under that address, as the node commands always do.
 func (s *simulation) command(t *world.Task, command string, about *server) {
 	node := admin.NodeRef{Addr: about.Addr()}
-	if slices.ContainsFunc(s.servers, func(v *server) bool { return v != about && slices.Contains(v.formerAddrs, node.Addr) }) {
+	if about.usurper {
 		node = admin.NodeRef{Node: catalog.MemberName(uint64(about.id))}
 	}
 	t.Await(forever, func() bool { return world.Pick(s.World, s.servers...).ask(t, command, node, nil) })

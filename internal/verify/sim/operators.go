@@ -90,6 +90,7 @@ func (s *simulation) usurp(t *world.Task, v *server) {
 		old := v.Addr()
 		v.Move(s.newAddr())
 		usurper := s.addServer(false)
+		usurper.usurper = true
 		usurper.Move(old)
 		usurper.start()
 	})

@@ -49,6 +49,8 @@ type server struct {
 	backup               *vfs.MemFS
 	// formerAddrs are where it was before it moved.
 	formerAddrs []string
+	// usurper is set if it started at the address that another server had just left.
+	usurper bool
 	// checkedNode and checkedChanges say how far checkCopies has followed its memberships.
 	checkedNode    *node.Node
 	checkedChanges uint64
