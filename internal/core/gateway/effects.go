@@ -23,11 +23,14 @@ type router struct {
 	lastRuns map[uint32]lastRun
 	// runs counts those of all effects so far.
 	runs int
+	// scheduled is set once any effects have had a schedule.
+	scheduled bool
 }
 
 type lastRun struct {
 	parcel    int
 	signature string
+	schedule  wire.Schedule
 }
 
 // route returns the parcels of one out's or one group's effects.
@@ -46,7 +49,7 @@ func (r *router) route(tuples []byte, updates []wire.Update) ([]command.Parcel, 
 	return slices.Clip(r.parcels), nil
 }
 
-// routeTuples splits a batch into runs of one signature and shard.
+// routeTuples splits a batch into runs of one signature, schedule and shard.
 func (r *router) routeTuples(batch []byte) error {
 	var (
 		scratch       [8]tuple.Field
@@ -56,10 +59,21 @@ func (r *router) routeTuples(batch []byte) error {
 		run           command.Run
 		runShard      uint32
 		runStart      int
+		schedule      wire.Schedule
 	)
 	for index, rest := 0, batch; len(rest) > 0; index++ {
-		start := len(batch) - len(rest)
 		var err error
+		for len(rest) > 0 && wire.StartsWithSchedule(rest) {
+			if schedule, rest, err = wire.CutSchedule(rest); err != nil {
+				return err
+			}
+			r.addRun(runShard, last, run)
+			r.scheduled, run, last = true, command.Run{}, last[:0]
+		}
+		if len(rest) == 0 {
+			break
+		}
+		start := len(batch) - len(rest)
 		fields, rest, err = tuple.ReadInput(rest, fields)
 		if err == nil {
 			err = tuple.CheckValues(fields)
@@ -77,7 +91,7 @@ func (r *router) routeTuples(batch []byte) error {
 		}
 		if !same || shard != runShard {
 			r.addRun(runShard, last, run)
-			run, runShard, runStart = command.Run{}, shard, start
+			run, runShard, runStart = command.Run{Schedule: schedule}, shard, start
 		}
 		if run.Count > 0 || index == 0 && len(rest) > 0 { // in other places, the next tuple is seldom alike
 			var alike int
@@ -112,13 +126,13 @@ func (r *router) addRun(shard uint32, signature tuple.Signature, run command.Run
 		r.parcels = append(r.parcels, command.Parcel{Shard: shard})
 	}
 	runs := &r.parcels[last.parcel].Runs
-	if last.signature == string(signature) {
+	if last.signature == string(signature) && last.schedule == run.Schedule {
 		joined := &(*runs)[len(*runs)-1]
 		joined.Count, joined.Tuples = joined.Count+run.Count, append(joined.Tuples, run.Tuples...)
 		return
 	}
 	*runs = append(*runs, run)
-	r.lastRuns[shard] = lastRun{last.parcel, string(signature)}
+	r.lastRuns[shard] = lastRun{last.parcel, string(signature), run.Schedule}
 }
 
 // addUpdate takes a slice of one update, with no spare room.

@@ -44,17 +44,19 @@ type Gateway struct {
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
 
-	clients      list.List
-	pools        map[queryKey]*reservationPool
-	probes       map[queryKey]*probeQueue
-	stockTables  map[queryKey]*stockTable
-	reads        reads
-	merger       merger
-	prechecks    precheckRate
-	holds        holds
-	resumingDrop bool
-	acceptTime   acceptTime
-	cutOff       cutOffWatch
+	clients     list.List
+	pools       map[queryKey]*reservationPool
+	probes      map[queryKey]*probeQueue
+	stockTables map[queryKey]*stockTable
+	// watchingTables counts the stock tables that watch for urgent jobs.
+	watchingTables int
+	reads          reads
+	merger         merger
+	prechecks      precheckRate
+	holds          holds
+	resumingDrop   bool
+	acceptTime     acceptTime
+	cutOff         cutOffWatch
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64

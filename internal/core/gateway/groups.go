@@ -45,10 +45,13 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	}
 	lone := &o.lone
 	o.shard, lone.claim[0] = o.Claim.Shard, o.Claim.Secret
-	lone.asked[0] = wire.Group{Ending: wire.EndFinish, Claims: lone.claim[:]}
+	lone.asked[0] = wire.Group{Ending: wire.EndFinish, Claims: lone.claim[:], DelayMillis: o.DelayMillis}
 	switch o.Op {
 	case wire.OpRelease:
 		lone.asked[0].Ending, o.Tuples, o.Updates = wire.EndRelease, nil, nil
+		if o.Interrupted {
+			lone.asked[0].Ending, lone.asked[0].Error = wire.EndInterrupt, o.Error
+		}
 	case wire.OpFail:
 		lone.asked[0].Ending, lone.asked[0].Error, o.Tuples, o.Updates = wire.EndFail, o.Error, nil, nil
 	default:
@@ -59,6 +62,7 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	r := router{preparer: p, placement: &o.placement, parcels: lone.parcels[:0], firstRuns: lone.run[:0]}
 	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
 	o.groups = append(lone.checked[:0], group{Group: &lone.asked[0], effects: effects})
+	o.scheduled = r.scheduled
 	return err
 }
 
@@ -110,16 +114,21 @@ func (o *settle) checkTotals() error {
 // checkGroup returns the parcels of a group's effects.
 func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	switch {
-	case g.Ending < wire.EndFinish || g.Ending > wire.EndFail:
+	case g.Ending < wire.EndFinish || g.Ending > wire.EndInterrupt:
 		return nil, errcode.New(errcode.Invalid, "unknown ending %d", g.Ending)
 	case len(g.Claims) == 0:
 		return nil, errcode.New(errcode.Invalid, "a group needs at least one claim")
 	case g.Ending != wire.EndFinish && len(tuples)+len(updates) > 0:
 		return nil, errcode.New(errcode.Invalid, "only a finish can have tuples or updates")
+	case g.Ending == wire.EndFinish && g.DelayMillis > 0:
+		return nil, errcode.New(errcode.Invalid, "a finish has no delay of its own; put a schedule before its tuples")
 	case len(g.Error) > limits.ErrorBytes:
 		return nil, errcode.New(errcode.TooLarge, "an error text of %d bytes is over the limit of %d", len(g.Error), limits.ErrorBytes)
 	case len(updates) > limits.Updates:
 		return nil, errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", len(updates), limits.Updates)
+	}
+	if err := (wire.Schedule{DelayMillis: g.DelayMillis}).Check(); err != nil {
+		return nil, err
 	}
 	for i := range updates {
 		if u := &updates[i]; u.Kind == wire.Swap || len(u.Initial) == 0 {

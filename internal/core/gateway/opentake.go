@@ -105,14 +105,14 @@ func (t *openTake) needs(shards func(uint32) bool) bool {
 func (t *openTake) startClaim() {
 	tours := t.stock.tours()
 	if t.Attempt != nil {
-		if !tours && t.stock.hasPlenty(t.Attempt.Shard) {
+		if !tours && t.stock.isWorthTrying(t.Attempt.Shard) {
 			t.stock.spend(t.Attempt.Shard, t.Max)
 			t.commit(*t.Attempt)
 			return
 		}
 		t.attempt = t.Attempt.Number
 	}
-	if k := t.stock.choose(); k != nil && !tours {
+	if k := t.stock.chooseUrgent(); k != nil && !tours {
 		t.stock.spend(k.shard, t.Max)
 		t.offer(k.shard, 0)
 	} else {

@@ -12,9 +12,11 @@ import (
 type out struct {
 	Request
 	parcels []command.Parcel
-	pending int
-	stored  bool
-	refusal *command.Outcome
+	// scheduled is set if the tuples have a priority or delay.
+	scheduled bool
+	pending   int
+	stored    bool
+	refusal   *command.Outcome
 }
 
 func (o *out) check(p *preparer) (err error) {
@@ -23,11 +25,17 @@ func (o *out) check(p *preparer) (err error) {
 	}
 	r := router{preparer: p, placement: &o.placement}
 	o.parcels, err = r.route(o.Tuples, nil)
+	o.scheduled = r.scheduled
+	if o.scheduled && o.Area != wire.Waiting {
+		return errcode.New(errcode.Invalid, "tuples of area %d cannot have a priority or delay", o.Area)
+	}
 	return err
 }
 
 func (o *out) start() {
 	switch {
+	case o.scheduled && o.gateway.clusterVersion() < wire.Version2:
+		o.fail(errNoSchedules)
 	case len(o.parcels) == 0:
 		o.reply(&wire.Reply{})
 	case slices.ContainsFunc(o.parcels, func(p command.Parcel) bool { return o.gateway.hasNoRoomFor(p.Shard) }):
@@ -58,6 +66,8 @@ func (o *out) answered(a *command.Answer) {
 		o.conclude(0, o.refusal)
 	}
 }
+
+var errNoSchedules = errcode.New(errcode.Version, "priorities and delays need cluster version 2; upgrade all the nodes first")
 
 // errNoRoom ends a write that may be a retry, so its outcome is not known.
 var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")

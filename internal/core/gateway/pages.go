@@ -21,7 +21,8 @@ func (o *count) start() {
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
 		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
-			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed, total.Parked+a.Parked
+			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
+			total.Delayed += a.Delayed
 			switch {
 			case a.Outcome.Status != command.Done:
 				o.conclude(shard, &a.Outcome)
@@ -54,7 +55,7 @@ func (o *scan) start() {
 	if len(o.Cursor) >= 4 {
 		index, cursor := slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor)), o.Cursor[4:]
 		at, ok := command.ReadCursor(cursor)
-		if index >= 0 && (len(cursor) == 0 || ok && at.Area == o.Area && o.pattern.Admits(at.Signature)) {
+		if index >= 0 && (len(cursor) == 0 || ok && at.Area.Whole() == o.Area && o.pattern.Admits(at.Signature)) {
 			o.scanFrom(index, cursor)
 			return
 		}

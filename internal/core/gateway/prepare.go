@@ -42,6 +42,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if p.view != view {
 		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
 	}
+	if r.Area == wire.Delayed && view.ClusterVersion < wire.Version2 {
+		return bind(&refusal{cause: errNoSchedules}, r)
+	}
 	prepared, err := p.prepare(r, tuple.Placement{Space: space.ID, Shards: view.Shards, Keys: space.Keys})
 	if err != nil {
 		return bind(&refusal{cause: err}, r)
@@ -118,6 +121,8 @@ func (r *Request) checkOptions() error {
 		return errcode.New(errcode.Invalid, "this operation cannot use area %d", r.Area)
 	case r.Attempt != nil && (r.Attempt.Shard >= r.placement.Shards || r.Attempt.Number == 0):
 		return errcode.New(errcode.Invalid, "the attempt was not offered by this cluster")
+	case r.DelayMillis > 0 && (r.Op == wire.OpOut || r.Op == wire.OpSettle):
+		return errcode.New(errcode.Invalid, "this request has no delay of its own; put a schedule before its tuples")
 	case r.Lease == nil:
 		return nil
 	}
@@ -133,7 +138,7 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 	switch area {
 	case wire.Waiting:
 		return true
-	case wire.Parked:
+	case wire.Parked, wire.Delayed:
 		return removes || !op.Writes()
 	default:
 		return area == wire.Loading && (removes || !op.Writes() || op == wire.OpOut)

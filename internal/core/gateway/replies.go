@@ -15,6 +15,7 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 	switch outcome.Status {
 	case command.Done:
 		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
+		reply.Priority = outcome.Priority
 		if r.claims() {
 			reply.Claims = r.hold(shard, outcome)
 		}

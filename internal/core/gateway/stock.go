@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -65,6 +67,10 @@ type stockTable struct {
 	// uses counts the requests since the last tick.
 	uses   int
 	usedAt time.Duration
+
+	// watching is set once the shards are asked for their urgency. urgentShards counts them by priority, apart from 0.
+	watching     bool
+	urgentShards [limits.Priority + 1]int
 }
 
 // stock is a shard's last word, less the claims sent there since.
@@ -74,6 +80,7 @@ type stock struct {
 	heardAt time.Duration
 	listed  bool
 	asked   *link.Call
+	urgency urgency
 }
 
 // rota is stocks that take turns.
@@ -109,15 +116,17 @@ func (s *stockTable) tick() {
 	s.uses = 0
 	if uses > 0 {
 		s.usedAt = g.env.Now()
+		s.watchUrgency()
 	}
 	if uses >= busyUses && s.count != nil && len(s.near.stocks)+len(s.far.stocks) > 0 {
 		s.survey()
 	}
-	if g.env.Now()-s.usedAt < stockTableLinger {
+	if g.env.Now()-s.usedAt < stockTableLinger || s.isAwaited() {
 		g.after(surveyEvery, s.tick)
 		return
 	}
 	delete(g.stockTables, s.key)
+	s.stopWatching()
 	for _, shard := range s.shards {
 		if k := s.stocks[shard]; k != nil && k.asked != nil {
 			g.links.Withdraw(k.asked, nil)
@@ -202,6 +211,12 @@ func (s *stockTable) choose() *stock {
 	return near
 }
 
+// chooseUrgent is choose, unless another shard has a higher priority.
+func (s *stockTable) chooseUrgent() *stock {
+	k := s.choose()
+	return cmp.Or(s.moreUrgent(k), k)
+}
+
 // outdoes reports whether a stock, which may be nil, clearly appeals more than another.
 func (s *stockTable) outdoes(k, other *stock) bool {
 	return k != nil && 4*s.appeal(k) > 5*s.appeal(other)
@@ -212,7 +227,10 @@ func (s *stockTable) outdoes(k, other *stock) bool {
 // because they would otherwise all rush to and fro.
 func (s *stockTable) after(shard uint32) *stock {
 	here := s.stocks[shard]
-	if !s.plentiful(here) {
+	if urgent := s.moreUrgent(here); urgent != nil {
+		return urgent
+	}
+	if !s.plentiful(here) && s.priority(here) == 0 {
 		return s.choose()
 	}
 	return s.rethink(here)
@@ -221,19 +239,24 @@ func (s *stockTable) after(shard uint32) *stock {
 func (s *stockTable) rethink(here *stock) *stock {
 	s.stays++
 	if s.stays%rethinkEvery == 0 {
-		if other := s.choose(); s.outdoes(other, here) {
+		if other := s.choose(); s.outdoes(other, here) && s.priority(other) >= s.priority(here) {
 			return other
 		}
 	}
 	return here
 }
 
-func (s *stockTable) hasPlenty(shard uint32) bool { return s.plentiful(s.stocks[shard]) }
+// isWorthTrying reports whether a shard has plenty or urgent jobs, and no other has more urgent ones.
+func (s *stockTable) isWorthTrying(shard uint32) bool {
+	k := s.stocks[shard]
+	return (s.plentiful(k) || s.priority(k) > 0) && s.moreUrgent(k) == nil
+}
 
-// spend sets jobs aside for a claim on a shard that has plenty.
+// spend sets jobs aside for a claim on a shard that has plenty, or urgent ones.
 func (s *stockTable) spend(shard, jobs uint32) {
 	k := s.stocks[shard]
 	k.matches -= min(k.matches, uint64(max(jobs, 1)))
+	k.urgency.jobs -= min(k.urgency.jobs, uint64(max(jobs, 1)))
 }
 
 // tours counts a claim, and reports whether it is one to leave to the reservation pool.
@@ -263,13 +286,13 @@ func (s *stockTable) keepsWorker(shard uint32) bool {
 	}
 	// A lone worker on a far shard has only its own old word to go by. It stays to finish the last few jobs.
 	here := s.stocks[shard]
-	return here == nil || here.matches < plenty || s.rethink(here) == here
+	return s.moreUrgent(here) == nil && (here == nil || here.matches < plenty || s.rethink(here) == here)
 }
 
 // redirect returns the hint for a worker that was not kept on a shard. The hint also tells
 // the worker that the shard was not searched, and so may have a free job.
 func (s *stockTable) redirect(shard uint32) *wire.Attempt {
-	if k := s.choose(); k != nil {
+	if k := s.chooseUrgent(); k != nil {
 		shard = k.shard
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

@@ -6,7 +6,7 @@
 // atomic step, so tuples that are taken before then never reach the disk, and
 // after a crash a shard is exactly as some checkpoint captured it.
 //
-// A bag is the tuples of one signature in one area of one space, in order of
+// A bag is the tuples of one signature and priority in one area of one space, in order of
 // arrival. Each has a sequence number that is never reused in its bag. Numbers
 // and results are the same on every replica. Block boundaries, caches and
 // indexes are local, and change only how long an answer takes.

@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// BagKey names a bag: its space (8 bytes, big-endian), area and signature.
+// BagKey names a bag: its space (8 bytes, big-endian), its area with its priority, and its signature.
 type BagKey string
 
 const (
@@ -23,7 +23,7 @@ func NewBagKey(space uint64, area wire.Area, s tuple.Signature) BagKey {
 	return BagKey(append(append(binary.BigEndian.AppendUint64(scratch[:0], space), byte(area)), s...))
 }
 
-// OnlyBag returns the one bag that can hold a pattern's matches, or "" if there may be several.
+// OnlyBag returns the one bag that can hold a pattern's matches of priority 0, or "" if there may be several.
 func OnlyBag(space uint64, area wire.Area, p *tuple.Pattern) BagKey {
 	if signature, ok := p.Signature(); ok {
 		return NewBagKey(space, area, signature)
@@ -33,14 +33,33 @@ func OnlyBag(space uint64, area wire.Area, p *tuple.Pattern) BagKey {
 
 // Is reports whether k is the key that NewBagKey would return.
 func (k BagKey) Is(space uint64, area wire.Area, s tuple.Signature) bool {
-	return len(k) > signatureStart && k.Space() == space && k.Area() == area && string(k[signatureStart:]) == string(s)
+	return len(k) > signatureStart && k.Space() == space && wire.Area(k[spaceBytes]) == area && string(k[signatureStart:]) == string(s)
 }
 
 // Space returns the ID of the bag's space.
 func (k BagKey) Space() uint64 { return binary.BigEndian.Uint64([]byte(k[:spaceBytes])) }
 
-// Area returns the bag's area.
-func (k BagKey) Area() wire.Area { return wire.Area(k[spaceBytes]) }
+// Area returns the bag's area, without its priority.
+func (k BagKey) Area() wire.Area { return wire.Area(k[spaceBytes]).Whole() }
+
+// Priority returns that of the bag's tuples.
+func (k BagKey) Priority() uint8 { return wire.Area(k[spaceBytes]).Priority() }
+
+// At returns the key of the bag that differs from k only by having this priority.
+func (k BagKey) At(priority uint8) BagKey { return k.withArea(k.Area().At(priority)) }
+
+// In returns the key of the bag that differs from k only by being in this area.
+func (k BagKey) In(area wire.Area) BagKey { return k.withArea(area.At(k.Priority())) }
+
+// Plain returns the key of the waiting bag without a priority that has k's space and signature.
+func (k BagKey) Plain() BagKey { return k.withArea(wire.Waiting) }
+
+func (k BagKey) withArea(area wire.Area) BagKey {
+	if wire.Area(k[spaceBytes]) == area {
+		return k
+	}
+	return NewBagKey(k.Space(), area, k.signature())
+}
 
 // Signature returns a copy of the bag's signature.
 func (k BagKey) Signature() tuple.Signature { return tuple.Signature(k[signatureStart:]) }

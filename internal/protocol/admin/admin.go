@@ -111,6 +111,8 @@ type Bag struct {
 	Claimed uint64 `json:"claimed"`
 	Done    uint64 `json:"done"`
 	Parked  uint64 `json:"parked"`
+	// Delayed is the part of Claimed that is delayed tuples.
+	Delayed uint64 `json:"delayed,omitempty"`
 	// Removed counts the waiting tuples that were taken without a claim, as cancelled jobs
 	// are, and Dropped the parked ones. Both start at cluster version 2.
 	Removed uint64 `json:"removed,omitempty"`

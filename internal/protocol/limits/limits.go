@@ -31,6 +31,12 @@ const (
 	ClaimReadBytes = 1 << 10
 )
 
+// Schedules of tuples.
+const (
+	Priority = 9 // the highest
+	Delay    = 366 * 24 * time.Hour
+)
+
 // Slots is how many requests one client may have outstanding.
 const Slots = 16384
 
@@ -53,6 +59,8 @@ const (
 	LostGatewayLeases = 6
 	// DefaultTries is how many failed tries park a job.
 	DefaultTries = 5
+	// FreeInterruptions is how often a started job may be stopped before that counts as a failed try.
+	FreeInterruptions = 3
 	// ShardClaims is how many claims one shard holds at once.
 	ShardClaims = 1_000_000
 	// SpaceClaims is how many claims a space may have even on a shard that others have filled.

@@ -85,7 +85,17 @@ const (
 	// Loading holds a ("loading", first field as a string, load ID) tuple for each
 	// unfinished load. OpWait waits while there is one for its pattern's first field.
 	Loading
+	// Delayed holds tuples that are not due yet. It can be scanned, read and taken from, but not written to.
+	Delayed
+	// Timers holds the times at which those fall due. No request can use it.
+	Timers
 )
+
+// Schedule says how urgent tuples are, and when they appear. See schedule.go.
+type Schedule struct {
+	Priority    uint8  `msg:"priority,omitempty"`
+	DelayMillis uint64 `msg:"delay_ms,omitempty"`
+}
 
 // Request is a frame from a client.
 //
@@ -127,6 +137,10 @@ type Request struct {
 	Split bool `msg:"split,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
 	Alone bool `msg:"alone,omitempty"`
+	// Interrupted makes an OpRelease an EndInterrupt, with Error. Version 1 ignores it.
+	Interrupted bool `msg:"interrupted,omitempty"`
+	// DelayMillis, in an OpRelease or OpFail, is as in a Group. Version 1 ignores it.
+	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
@@ -151,6 +165,9 @@ const (
 	EndReturn
 	// EndFail counts a failed try.
 	EndFail
+	// EndInterrupt is for jobs that were started and then stopped. It is EndRelease for a job's first
+	// limits.FreeInterruptions, and EndFail after that.
+	EndInterrupt
 )
 
 // Group is claims that end together, or are refused together.
@@ -163,6 +180,8 @@ type Group struct {
 	TupleBytes uint32 `msg:"bytes,omitempty"`
 	Updates    uint32 `msg:"updates,omitempty"`
 	Error      string `msg:"error,omitempty"`
+	// DelayMillis is how long the jobs stay Delayed, if they go back to their bag.
+	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 }
 
 // Refusal says why the Index'th group of an OpSettle changed nothing.
@@ -260,6 +279,10 @@ type Reply struct {
 	Parked  uint64    `msg:"parked,omitempty"`
 	Cursor  []byte    `msg:"cursor,omitempty,zerocopy"`
 	Body    []byte    `msg:"body,omitempty,zerocopy"`
+	// Delayed is the part of Claimed that is delayed tuples.
+	Delayed uint64 `msg:"delayed,omitempty"`
+	// Priority is that of all the tuples of a take or claim.
+	Priority uint8 `msg:"priority,omitempty"`
 	// Reads answers Request.Reads. If it is empty, none of them was made. See reads.go.
 	Reads []byte `msg:"reads,omitempty,zerocopy"`
 	// Refusals are the groups of an OpSettle that changed nothing, and ParkedGroups the
@@ -287,4 +310,6 @@ type Note struct {
 	Error    string `msg:"error,omitempty"`
 	// Losses counts the job's shared claims whose worker died or was cut off.
 	Losses uint32 `msg:"losses,omitempty"`
+	// Interruptions counts the job's free endings by EndInterrupt.
+	Interruptions uint32 `msg:"interruptions,omitempty"`
 }

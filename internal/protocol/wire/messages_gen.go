@@ -156,8 +156,8 @@ func (z Ending) Msgsize() (s int) {
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(6)
+	var zb0001Mask uint8 /* 6 bits */
 	_ = zb0001Mask
 	if z.TupleBytes == 0 {
 		zb0001Len--
@@ -170,6 +170,10 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Error == "" {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.DelayMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -199,6 +203,11 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "error"
 			o = append(o, 0xa5, 0x65, 0x72, 0x72, 0x6f, 0x72)
 			o = msgp.AppendString(o, z.Error)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "delay_ms"
+			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
 	}
 	return
@@ -273,6 +282,12 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Error")
 				return
 			}
+		case "delay_ms":
+			z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DelayMillis")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -287,7 +302,7 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + 4 + msgp.Uint8Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 6 + msgp.Uint32Size + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error)
+	s = 1 + 4 + msgp.Uint8Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 6 + msgp.Uint32Size + 8 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 9 + msgp.Uint64Size
 	return
 }
 
@@ -601,8 +616,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(4)
-	var zb0001Mask uint8 /* 4 bits */
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -615,6 +630,10 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Losses == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
+	}
+	if z.Interruptions == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -638,6 +657,11 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "losses"
 			o = append(o, 0xa6, 0x6c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 			o = msgp.AppendUint32(o, z.Losses)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "interruptions"
+			o = append(o, 0xad, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+			o = msgp.AppendUint32(o, z.Interruptions)
 		}
 	}
 	return
@@ -685,6 +709,12 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Losses")
 				return
 			}
+		case "interruptions":
+			z.Interruptions, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interruptions")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -699,7 +729,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size
 	return
 }
 
@@ -826,8 +856,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -897,29 +927,37 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Reads == nil {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Refusals == nil {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.ParkedGroups == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Later == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Addrs == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Redirect == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Addrs == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1047,11 +1085,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBytes(o, z.Body)
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "delayed"
+			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Delayed)
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "priority"
+			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
+			o = msgp.AppendUint8(o, z.Priority)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -1089,7 +1137,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1097,7 +1145,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
 			}
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -1105,7 +1153,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0005])
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1113,7 +1161,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0006])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -1357,6 +1405,18 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Body")
 				return
 			}
+		case "delayed":
+			z.Delayed, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delayed")
+				return
+			}
+		case "priority":
+			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
 		case "reads":
 			z.Reads, bts, err = msgp.ReadBytesZC(bts)
 			if err != nil {
@@ -1510,7 +1570,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0002 := range z.Notes {
 		s += z.Notes[za0002].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 9 + msgp.Uint8Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0003].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0003].Message)
 	}
@@ -1530,8 +1590,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(25)
-	var zb0001Mask uint32 /* 25 bits */
+	zb0001Len := uint32(27)
+	var zb0001Mask uint32 /* 27 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1609,17 +1669,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Attempt == nil {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Fresh == false {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Cancel == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
+	}
+	if z.Fresh == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x4000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1768,6 +1836,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Alone)
 		}
 		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+			// string "interrupted"
+			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Interrupted)
+		}
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "delay_ms"
+			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.DelayMillis)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1780,12 +1858,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -2023,6 +2101,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Alone")
 				return
 			}
+		case "interrupted":
+			z.Interrupted, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Interrupted")
+				return
+			}
+		case "delay_ms":
+			z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DelayMillis")
+				return
+			}
 		case "attempt":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -2106,13 +2196,95 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 8
+	s += 6 + z.After.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
 	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Schedule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Priority == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.DelayMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "priority"
+			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
+			o = msgp.AppendUint8(o, z.Priority)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "delay_ms"
+			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.DelayMillis)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Schedule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "priority":
+			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+		case "delay_ms":
+			z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DelayMillis")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Schedule) Msgsize() (s int) {
+	s = 1 + 9 + msgp.Uint8Size + 9 + msgp.Uint64Size
 	return
 }
 

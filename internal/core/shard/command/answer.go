@@ -30,14 +30,16 @@ const (
 
 // Outcome is the part of an answer that a shard records for retries.
 type Outcome struct {
-	Status  Status      `msg:"s,omitempty"`
-	Changed bool        `msg:"c,omitempty"`
-	Count   uint64      `msg:"n,omitempty"`
-	Tuples  []byte      `msg:"t,omitempty,zerocopy"`
-	Secret  uint64      `msg:"k,omitempty"`
-	Notes   []wire.Note `msg:"o,omitempty"`
-	Code    string      `msg:"e,omitempty"`
-	Message string      `msg:"m,omitempty"`
+	Status  Status `msg:"s,omitempty"`
+	Changed bool   `msg:"c,omitempty"`
+	// Priority is that of the tuples that were taken.
+	Priority uint8       `msg:"p,omitempty"`
+	Count    uint64      `msg:"n,omitempty"`
+	Tuples   []byte      `msg:"t,omitempty,zerocopy"`
+	Secret   uint64      `msg:"k,omitempty"`
+	Notes    []wire.Note `msg:"o,omitempty"`
+	Code     string      `msg:"e,omitempty"`
+	Message  string      `msg:"m,omitempty"`
 	// Receipts are the messages that must arrive before a Settle is answered.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.
@@ -66,6 +68,7 @@ type Answer struct {
 	Token      uint64   `msg:"t,omitempty"`
 	Claimed    uint64   `msg:"c,omitempty"`
 	Parked     uint64   `msg:"p,omitempty"`
+	Delayed    uint64   `msg:"delayed,omitempty"`
 	Cursor     []byte   `msg:"u,omitempty,zerocopy"`
 	Later      [][]byte `msg:"later,omitempty"`
 	Claims     []uint64 `msg:"l,omitempty"`

@@ -107,8 +107,8 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -130,37 +130,41 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Cursor == nil {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Later == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Claims == nil {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Body == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Moved == nil {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Noticed == false {
+	if z.Moved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Others == nil {
+	if z.Noticed == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Versions == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -200,11 +204,16 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Parked)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "delayed"
+			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
+			o = msgp.AppendUint64(o, z.Delayed)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -212,7 +221,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0001])
 			}
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -220,12 +229,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0002])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "moved"
 			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
@@ -233,12 +242,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Moved[za0003])
 			}
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.Noticed)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -250,7 +259,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -317,6 +326,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Parked, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Parked")
+				return
+			}
+		case "delayed":
+			z.Delayed, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delayed")
 				return
 			}
 		case "u":
@@ -461,7 +476,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
+	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
@@ -1209,8 +1224,8 @@ func (z Forget) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Ending.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ending")
@@ -1218,6 +1233,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Claims)
 	o = msgp.AppendString(o, z.Error)
+	o = msgp.AppendUint64(o, z.DelayMillis)
 	return
 }
 
@@ -1229,8 +1245,8 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	bts, err = z.Ending.UnmarshalMsg(bts)
@@ -1248,13 +1264,18 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Error")
 		return
 	}
+	z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DelayMillis")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + z.Ending.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Error)
+	s = 1 + z.Ending.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Error) + msgp.Uint64Size
 	return
 }
 
@@ -1716,8 +1737,8 @@ func (z *Out) Msgsize() (s int) {
 func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(13)
-	var zb0001Mask uint16 /* 13 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Status == 0 {
 		zb0001Len--
@@ -1727,49 +1748,53 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.Count == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Tuples == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Secret == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Notes == nil {
+	if z.Secret == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Code == "" {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Message == "" {
+	if z.Code == "" {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Receipts == nil {
+	if z.Message == "" {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Attempt == 0 {
+	if z.Receipts == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Shard == 0 {
+	if z.Attempt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.LostGroups == nil {
+	if z.Shard == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.ParkedGroups == nil {
+	if z.LostGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
+	}
+	if z.ParkedGroups == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1787,21 +1812,26 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Changed)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint8(o, z.Priority)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "k"
 			o = append(o, 0xa1, 0x6b)
 			o = msgp.AppendUint64(o, z.Secret)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "o"
 			o = append(o, 0xa1, 0x6f)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
@@ -1813,17 +1843,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "e"
 			o = append(o, 0xa1, 0x65)
 			o = msgp.AppendString(o, z.Code)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendString(o, z.Message)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Receipts)))
@@ -1834,17 +1864,17 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Receipts[za0002].Position)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "a"
 			o = append(o, 0xa1, 0x61)
 			o = msgp.AppendUint32(o, z.Attempt)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "h"
 			o = append(o, 0xa1, 0x68)
 			o = msgp.AppendUint32(o, z.Shard)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "lost"
 			o = append(o, 0xa4, 0x6c, 0x6f, 0x73, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.LostGroups)))
@@ -1852,7 +1882,7 @@ func (z *Outcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.LostGroups[za0003])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1896,6 +1926,12 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Changed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changed")
+				return
+			}
+		case "p":
+			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
 				return
 			}
 		case "n":
@@ -2045,7 +2081,7 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outcome) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
+	s = 1 + 2 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuples) + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize
 	for za0001 := range z.Notes {
 		s += z.Notes[za0001].Msgsize()
 	}
@@ -2061,10 +2097,11 @@ func (z *Parcel) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Shard)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0001 := range z.Runs {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Runs[za0001].Count)
-		o = msgp.AppendBytes(o, z.Runs[za0001].Tuples)
+		o, err = z.Runs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Updates)))
 	for za0002 := range z.Updates {
@@ -2106,37 +2143,22 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Runs = make([]Run, zb0002)
 	}
 	for za0001 := range z.Runs {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs", za0001)
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		z.Runs[za0001].Count, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001, "Count")
-			return
-		}
-		z.Runs[za0001].Tuples, bts, err = msgp.ReadBytesZC(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001, "Tuples")
-			return
-		}
 	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Updates")
 		return
 	}
-	if cap(z.Updates) >= int(zb0004) {
-		z.Updates = (z.Updates)[:zb0004]
+	if cap(z.Updates) >= int(zb0003) {
+		z.Updates = (z.Updates)[:zb0003]
 	} else {
-		z.Updates = make([]wire.Update, zb0004)
+		z.Updates = make([]wire.Update, zb0003)
 	}
 	for za0002 := range z.Updates {
 		bts, err = z.Updates[za0002].UnmarshalMsg(bts)
@@ -2153,7 +2175,7 @@ func (z *Parcel) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Parcel) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Runs {
-		s += 1 + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Runs[za0001].Tuples)
+		s += z.Runs[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Updates {
@@ -2193,8 +2215,8 @@ func (z Patience) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendBytes(o, z.Signature)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -2206,6 +2228,7 @@ func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint32(o, z.Bytes)
 	o = msgp.AppendUint64(o, z.Secret)
+	o = msgp.AppendUint8(o, z.Priority)
 	return
 }
 
@@ -2217,8 +2240,8 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Signature, bts, err = msgp.ReadBytesZC(bts)
@@ -2274,13 +2297,84 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Secret")
 		return
 	}
+	z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pick) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Promote) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.At.Now)
+	o = msgp.AppendUint64(o, z.At.Wall)
+	o = msgp.AppendUint32(o, z.Budget)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Promote) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	if zb0002 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
+		return
+	}
+	z.At.Now, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Now")
+		return
+	}
+	z.At.Wall, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "At", "Wall")
+		return
+	}
+	z.Budget, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Budget")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Promote) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint32Size
 	return
 }
 
@@ -2695,48 +2789,6 @@ func (z *Reserve) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.Count)
-	o = msgp.AppendBytes(o, z.Tuples)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Count, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	z.Tuples, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tuples")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Run) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.Tuples)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Scan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2821,12 +2873,13 @@ func (z *Scan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SearchHint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Space)
 	o = msgp.AppendBytes(o, z.Pattern)
 	o = msgp.AppendUint64(o, z.First)
 	o = msgp.AppendUint64(o, z.Next)
+	o = msgp.AppendUint8(o, z.Priority)
 	return
 }
 
@@ -2838,8 +2891,8 @@ func (z *SearchHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
@@ -2862,13 +2915,18 @@ func (z *SearchHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Next")
 		return
 	}
+	z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SearchHint) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 
@@ -2887,15 +2945,11 @@ func (z *Settle) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Groups)))
 	for za0002 := range z.Groups {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Groups[za0002].Ending.MarshalMsg(o)
+		o, err = z.Groups[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002, "Ending")
+			err = msgp.WrapError(err, "Groups", za0002)
 			return
 		}
-		o = msgp.AppendUint32(o, z.Groups[za0002].Claims)
-		o = msgp.AppendString(o, z.Groups[za0002].Error)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
 	for za0003 := range z.Claims {
@@ -2971,42 +3025,22 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Groups = make([]Group, zb0003)
 	}
 	for za0002 := range z.Groups {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Groups[za0002].UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Groups", za0002)
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		bts, err = z.Groups[za0002].Ending.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002, "Ending")
-			return
-		}
-		z.Groups[za0002].Claims, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002, "Claims")
-			return
-		}
-		z.Groups[za0002].Error, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002, "Error")
-			return
-		}
 	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Claims")
 		return
 	}
-	if cap(z.Claims) >= int(zb0005) {
-		z.Claims = (z.Claims)[:zb0005]
+	if cap(z.Claims) >= int(zb0004) {
+		z.Claims = (z.Claims)[:zb0004]
 	} else {
-		z.Claims = make([]uint64, zb0005)
+		z.Claims = make([]uint64, zb0004)
 	}
 	for za0003 := range z.Claims {
 		z.Claims[za0003], bts, err = msgp.ReadUint64Bytes(bts)
@@ -3015,26 +3049,26 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Local")
 		return
 	}
-	if cap(z.Local) >= int(zb0006) {
-		z.Local = (z.Local)[:zb0006]
+	if cap(z.Local) >= int(zb0005) {
+		z.Local = (z.Local)[:zb0005]
 	} else {
-		z.Local = make([]Message, zb0006)
+		z.Local = make([]Message, zb0005)
 	}
 	for za0004 := range z.Local {
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Local", za0004)
 			return
 		}
-		if zb0007 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0007}
+		if zb0006 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0006}
 			return
 		}
 		z.Local[za0004].Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -3053,26 +3087,26 @@ func (z *Settle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	var zb0007 uint32
+	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Messages")
 		return
 	}
-	if cap(z.Messages) >= int(zb0008) {
-		z.Messages = (z.Messages)[:zb0008]
+	if cap(z.Messages) >= int(zb0007) {
+		z.Messages = (z.Messages)[:zb0007]
 	} else {
-		z.Messages = make([]Message, zb0008)
+		z.Messages = make([]Message, zb0007)
 	}
 	for za0005 := range z.Messages {
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Messages", za0005)
 			return
 		}
-		if zb0009 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+		if zb0008 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0008}
 			return
 		}
 		z.Messages[za0005].Shard, bts, err = msgp.ReadUint32Bytes(bts)
@@ -3128,7 +3162,7 @@ func (z *Settle) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Groups {
-		s += 1 + z.Groups[za0002].Ending.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Groups[za0002].Error)
+		s += z.Groups[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0004 := range z.Local {
@@ -3197,6 +3231,48 @@ func (z *Settlement) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settlement) Msgsize() (s int) {
 	s = 1 + z.Request.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z ShardTime) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Now)
+	o = msgp.AppendUint64(o, z.Wall)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShardTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Now, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
+	}
+	z.Wall, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ShardTime) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -3480,6 +3556,76 @@ func (z *Update) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Update) Msgsize() (s int) {
 	s = 1 + z.Request.Msgsize() + z.Update.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Urgency) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Query.Space)
+	o, err = z.Query.Area.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Area")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Query.Pattern)
+	o = msgp.AppendUint8(o, z.Known)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Urgency) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Query.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Space")
+		return
+	}
+	bts, err = z.Query.Area.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Area")
+		return
+	}
+	z.Query.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Pattern")
+		return
+	}
+	z.Known, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Known")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Urgency) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + z.Query.Area.Msgsize() + msgp.BytesPrefixSize + len(z.Query.Pattern) + msgp.Uint8Size
 	return
 }
 
@@ -4287,7 +4433,7 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Pick = nil
 			} else {
 				if z.Pick == nil {
-					z.Pick = new(Pick)
+					z.Pick = new(v1Pick)
 				}
 				bts, err = z.Pick.UnmarshalMsg(bts)
 				if err != nil {
@@ -4311,7 +4457,7 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.SearchHints) >= int(zb0010) {
 				z.SearchHints = (z.SearchHints)[:zb0010]
 			} else {
-				z.SearchHints = make([]SearchHint, zb0010)
+				z.SearchHints = make([]v1SearchHint, zb0010)
 			}
 			for za0005 := range z.SearchHints {
 				bts, err = z.SearchHints[za0005].UnmarshalMsg(bts)
@@ -4358,5 +4504,153 @@ func (z *v1) Msgsize() (s int) {
 	for za0005 := range z.SearchHints {
 		s += z.SearchHints[za0005].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *v1Pick) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendBytes(o, z.Signature)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Spans[za0001].First)
+		o = msgp.AppendUint64(o, z.Spans[za0001].End)
+	}
+	o = msgp.AppendUint64(o, z.From)
+	o = msgp.AppendUint32(o, z.Bytes)
+	o = msgp.AppendUint64(o, z.Secret)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *v1Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+		return
+	}
+	z.Signature, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spans")
+		return
+	}
+	if cap(z.Spans) >= int(zb0002) {
+		z.Spans = (z.Spans)[:zb0002]
+	} else {
+		z.Spans = make([]Span, zb0002)
+	}
+	for za0001 := range z.Spans {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Spans[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "First")
+			return
+		}
+		z.Spans[za0001].End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "End")
+			return
+		}
+	}
+	z.From, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.Bytes, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
+	z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Secret")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *v1Pick) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *v1SearchHint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendUint64(o, z.First)
+	o = msgp.AppendUint64(o, z.Next)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *v1SearchHint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.First, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Next, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *v1SearchHint) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }

@@ -12,6 +12,7 @@ import (
 
 // Cursor is the place in a shard where a Count or Scan goes on.
 type Cursor struct {
+	// Area includes the bag's priority.
 	Area      wire.Area
 	Signature tuple.Signature
 	// Until, unless it is zero, confines a Scan to this bag's tuples in [From, Until).

@@ -32,15 +32,19 @@ type Pick struct {
 	Bytes uint32
 	// Secret is that of the first claim. The others count up from it.
 	Secret uint64
+	// Priority is that of the tuples' bag.
+	Priority uint8
 }
 
-// SearchHint is what the leader saw of the matches of an update in a Settle or Deliver: before
+// SearchHint is what the leader saw of the matches of an update in one bag: before
 // number Next there is only First, or none if that is 0. Tuples never change, so this stays
 // true, and only shortens the search.
 type SearchHint struct {
 	Space       uint64
 	Pattern     []byte `msg:",zerocopy"`
 	First, Next uint64
+	// Priority is that of the bag that was searched.
+	Priority uint8
 }
 
 // Span is the sequence numbers from First up to, and not including, End.

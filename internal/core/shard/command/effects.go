@@ -2,7 +2,7 @@ package command
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-//msgp:tuple Parcel Message Run
+//msgp:tuple Parcel Message
 
 // Parcel is the tuples and updates of one request that belong on one shard.
 type Parcel struct {
@@ -16,12 +16,6 @@ type Message struct {
 	Shard  uint32
 	Space  uint64
 	Parcel []byte `msg:",zerocopy"`
-}
-
-// Run is checked tuples of one signature, laid end to end.
-type Run struct {
-	Count  uint32
-	Tuples []byte `msg:",zerocopy"`
 }
 
 // Reset readies p to be decoded into again. Decoding leaves absent fields as they were.

@@ -12,7 +12,7 @@ func oneOfEachInVersion1() []Command {
 	request := Request{1, 2, 3, 4, 5, 6, "name", 7}
 	query, bytes := Query{8, wire.Parked, []byte{9}}, []byte{10, 11}
 	update := wire.Update{Kind: wire.Add, Pattern: bytes, Field: 1, Operand: bytes}
-	parcel, messages := Parcel{12, []Run{{13, bytes}}, []wire.Update{update}}, []Message{{14, 15, bytes}}
+	parcel, messages := Parcel{12, []Run{{Count: 13, Tuples: bytes}}, []wire.Update{update}}, []Message{{14, 15, bytes}}
 	finish := SettleOne(request, wire.EndFinish, 16, "")
 	finish.Local, finish.Messages, finish.Pattern, finish.Lease.Tries, finish.WantStock = []Message{Seal(1, &parcel)}, messages, bytes, 17, true
 	finish.Requests[0].Max = 1
@@ -28,7 +28,7 @@ func oneOfEachInVersion1() []Command {
 }
 
 func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
-	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10}}}
+	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
 	for _, c := range oneOfEachInVersion1() {
 		for _, version := range []uint32{wire.Version1, wire.Version2} {
 			call := Append(nil, c, version)

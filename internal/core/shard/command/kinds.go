@@ -24,6 +24,7 @@ const (
 	KindSettle      Kind = 20
 	KindElapse      Kind = 30
 	KindSpill       Kind = 31
+	KindPromote     Kind = 32
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -36,6 +37,7 @@ const (
 	KindHome        Kind = 72
 	KindInspect     Kind = 73
 	KindBagVersions Kind = 74
+	KindUrgency     Kind = 80
 )
 
 // makers make an empty command of each kind.
@@ -59,6 +61,8 @@ var makers = [128]func() Command{
 	KindSettle:      func() Command { return newSettle() },
 	KindElapse:      func() Command { return new(Elapse) },
 	KindSpill:       func() Command { return new(Spill) },
+	KindPromote:     func() Command { return new(Promote) },
+	KindUrgency:     func() Command { return new(Urgency) },
 	KindRead:        func() Command { return new(Read) },
 	KindWatch:       func() Command { return new(Watch) },
 	KindRecheck:     func() Command { return new(Recheck) },
@@ -93,6 +97,8 @@ func (*Version) Kind() Kind     { return KindVersion }
 func (*Settle) Kind() Kind      { return KindSettle }
 func (*Elapse) Kind() Kind      { return KindElapse }
 func (*Spill) Kind() Kind       { return KindSpill }
+func (*Promote) Kind() Kind     { return KindPromote }
+func (*Urgency) Kind() Kind     { return KindUrgency }
 func (*Read) Kind() Kind        { return KindRead }
 func (*Watch) Kind() Kind       { return KindWatch }
 func (*Recheck) Kind() Kind     { return KindRecheck }

@@ -71,8 +71,13 @@ func (p *Packer) AddGroup(ending wire.Ending, claims []uint64, reason string, ef
 		}
 		p.shares = share.append(p.shares)
 	}
-	c.Groups, c.Claims = append(c.Groups, Group{ending, uint32(len(claims)), reason}), append(c.Claims, claims...)
+	c.Groups, c.Claims = append(c.Groups, Group{Ending: ending, Claims: uint32(len(claims)), Error: reason}), append(c.Claims, claims...)
 	c.Requests[len(c.Requests)-1].Groups++
+}
+
+// DelayGroup sets the last group's DelayMillis.
+func (p *Packer) DelayGroup(millis uint64) {
+	p.settle.Groups[len(p.settle.Groups)-1].DelayMillis = millis
 }
 
 // Settle returns what was added since Begin. The caller may then set its Pattern, Lease and WantStock.
@@ -131,7 +136,7 @@ func (p *packing) changes(signature tuple.Signature) bool {
 // addRun leaves only the length of each run's Tuples right, since p.tuples may move.
 func (p *packing) addRun(run Run, signature tuple.Signature) {
 	p.tuples = append(p.tuples, run.Tuples...)
-	if !bytes.Equal(signature, p.last) {
+	if !bytes.Equal(signature, p.last) || run.Schedule != p.Runs[len(p.Runs)-1].Schedule {
 		p.Runs, p.last = append(p.Runs, run), append(p.last[:0], signature...)
 		return
 	}
@@ -189,5 +194,5 @@ func (r Run) cut(count uint32) (head, tail Run) {
 	for range count {
 		_, rest = tuple.Cut(rest)
 	}
-	return Run{count, r.Tuples[:len(r.Tuples)-len(rest)]}, Run{r.Count - count, rest}
+	return Run{count, r.Tuples[:len(r.Tuples)-len(rest)], r.Schedule}, Run{r.Count - count, rest, r.Schedule}
 }

@@ -51,6 +51,8 @@ type Group struct {
 	Claims uint32
 	// Error is why the jobs failed.
 	Error string
+	// DelayMillis is how long jobs that go back to their bag are delayed first.
+	DelayMillis uint64
 }
 
 // Share gives a group the next tuples and updates of one parcel.
@@ -107,7 +109,7 @@ func newSettle() *Settle {
 func SettleOne(r Request, ending wire.Ending, claim uint64, reason string) *Settle {
 	c := newSettle()
 	c.Requests = append(c.Requests, Settlement{Request: r, Groups: 1, Whole: true})
-	c.Groups, c.Claims = append(c.Groups, Group{ending, 1, reason}), append(c.Claims, claim)
+	c.Groups, c.Claims = append(c.Groups, Group{Ending: ending, Claims: 1, Error: reason}), append(c.Claims, claim)
 	return c
 }
 

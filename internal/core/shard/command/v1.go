@@ -57,13 +57,50 @@ type v1 struct {
 	Moved      bool        `msg:"moved,omitempty"`
 
 	// Set by the leader before it logs the command.
-	Pick        *Pick        `msg:"K,omitempty"`
-	DiskFull    bool         `msg:"F,omitempty"`
-	SearchHints []SearchHint `msg:"G,omitempty"`
+	Pick        *v1Pick        `msg:"K,omitempty"`
+	DiskFull    bool           `msg:"F,omitempty"`
+	SearchHints []v1SearchHint `msg:"G,omitempty"`
+}
+
+//msgp:tuple v1Pick v1SearchHint
+
+type v1Pick struct {
+	Signature []byte `msg:",zerocopy"`
+	Spans     []Span
+	From      uint64
+	Bytes     uint32
+	Secret    uint64
+}
+
+type v1SearchHint struct {
+	Space       uint64
+	Pattern     []byte `msg:",zerocopy"`
+	First, Next uint64
+}
+
+func (v *v1) decision() Decision {
+	d := Decision{DiskFull: v.DiskFull}
+	if p := v.Pick; p != nil {
+		d.Pick = &Pick{Signature: p.Signature, Spans: p.Spans, From: p.From, Bytes: p.Bytes, Secret: p.Secret}
+	}
+	for _, h := range v.SearchHints {
+		d.SearchHints = append(d.SearchHints, SearchHint{Space: h.Space, Pattern: h.Pattern, First: h.First, Next: h.Next})
+	}
+	return d
+}
+
+func (v *v1) setDecision(d *Decision) {
+	v.DiskFull = d.DiskFull
+	if p := d.Pick; p != nil {
+		v.Pick = &v1Pick{p.Signature, p.Spans, p.From, p.Bytes, p.Secret}
+	}
+	for _, h := range d.SearchHints {
+		v.SearchHints = append(v.SearchHints, v1SearchHint{h.Space, h.Pattern, h.First, h.Next})
+	}
 }
 
 func (v *v1) translate() (Logged, error) {
-	logged := Logged{v.command(), Decision{Pick: v.Pick, DiskFull: v.DiskFull, SearchHints: v.SearchHints}}
+	logged := Logged{v.command(), v.decision()}
 	if logged.Command == nil {
 		return logged, fmt.Errorf("unknown command %d", v.Kind)
 	}
@@ -146,7 +183,8 @@ func (v *v1) command() Command {
 
 // appendV1 encodes a command that needs no later version.
 func appendV1(dst []byte, command Command, d *Decision) []byte {
-	v := v1{Kind: command.Kind(), Pick: d.Pick, DiskFull: d.DiskFull, SearchHints: d.SearchHints}
+	v := v1{Kind: command.Kind()}
+	v.setDecision(d)
 	if r := RequestOf(command); r != nil {
 		v.setRequest(r)
 	}
@@ -233,5 +271,5 @@ func (c *Settle) fitsV1() bool {
 		return false
 	}
 	ending, next := c.Groups[0].Ending, c.Requests[0].Max
-	return ending == wire.EndFinish && next <= 1 || ending != wire.EndReturn && next == 0
+	return c.Groups[0].DelayMillis == 0 && (ending == wire.EndFinish && next <= 1 || (ending == wire.EndRelease || ending == wire.EndFail) && next == 0)
 }

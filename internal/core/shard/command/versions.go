@@ -1,6 +1,10 @@
 package command
 
-import "github.com/shardline/shardline/internal/protocol/wire"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // This file alone decides which cluster version a command needs.
 //
@@ -27,10 +31,19 @@ func Needs(command Command) uint32 {
 		later = c.Name == ""
 	case *Close:
 		later = c.Ending == Refused
-	case *Elapse, *Spill, *BagVersions:
+	case *Elapse, *Spill, *Promote, *Urgency, *BagVersions:
 		later = true
 	}
 	if later {
+		return wire.Version2
+	}
+	return wire.Version1
+}
+
+// Needs returns the lowest version of a log that may hold d. A log can be behind the tuples that it holds,
+// since a message is not opened to see whether it has priorities.
+func (d *Decision) Needs() uint32 {
+	if d.Pick != nil && d.Pick.Priority > 0 || slices.ContainsFunc(d.SearchHints, func(h SearchHint) bool { return h.Priority > 0 }) {
 		return wire.Version2
 	}
 	return wire.Version1
@@ -50,6 +63,13 @@ func FitTo(command Command, version uint32) {
 		}
 	case *Settle:
 		c.Lease.Shared = false
+		for i := range c.Groups {
+			group := &c.Groups[i]
+			if group.Ending == wire.EndInterrupt {
+				group.Ending = wire.EndRelease
+			}
+			group.DelayMillis = 0
+		}
 	case *Renew:
 		c.Alone = false
 	case *Read:

@@ -9,6 +9,7 @@ import (
 
 // A worker may claim jobs that it cannot start yet only while free jobs outnumber claimed ones.
 // A taker blocks only when no match is free, so this never keeps a job from one that waits.
+// Only the free jobs of the highest priority count, so that a few urgent ones go to workers that are free.
 // Where the leader cannot count cheaply, it counts too few free jobs or too many claimed ones.
 
 // recountEvery is how often a census that has reached the end of its bag may start again.
@@ -34,13 +35,16 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	if !c.isAhead() {
 		return c.want
 	}
-	bag, claimed := g.bag, l.machine.Claimed(g.bag)
-	if bag == "" {
-		at := g.free.current(&g.query, l.store, budget)
+	bag, claimed := g.bag, l.machine.ClaimCount()
+	if bag != "" {
+		claimed = l.machine.Claimed(bag)
+	}
+	if bag == "" || g.priorities().AnyAbove(0) {
+		at := l.firstStocked(g, budget)
 		if at == nil {
 			return 0
 		}
-		bag, claimed = at.bag, l.machine.ClaimCount()
+		bag = at.bag
 	}
 	reserved := l.reservations.bags[bag].tuples
 	claimed += reserved
@@ -52,9 +56,20 @@ func (l *leader) allowance(c *call, g *group, budget *int) int {
 	return min(c.want, max(0, free-claimed+1)/2)
 }
 
+// firstStocked returns the place that g's next taker would look at, passing over empty bags.
+func (l *leader) firstStocked(g *group, budget *int) *lead {
+	for {
+		at := g.free.current(&g.query, l.store, budget)
+		if at == nil || l.store.Bag(at.bag).Live > 0 {
+			return at
+		}
+		g.free.dropCurrent()
+	}
+}
+
 func (l *leader) countInForce(secrets []uint64, bag store.BagKey) (count int) {
 	for _, secret := range secrets {
-		if claim := l.machine.Claim(secret); claim != nil && claim.Bag() == bag {
+		if claim := l.machine.Claim(secret); claim != nil && claim.Bag().Plain() == bag.Plain() {
 			count++
 		}
 	}
@@ -63,7 +78,8 @@ func (l *leader) countInForce(secrets []uint64, bag store.BagKey) (count int) {
 
 // countMatches returns at most the number of g's matches in a bag. It may stop at enough.
 func (l *leader) countMatches(g *group, bag store.BagKey, enough int, budget *int) int {
-	now := l.machine.BagVersion(bag)
+	info := l.store.Bag(bag)
+	now := command.BagVersion{Tail: info.Tail, Live: info.Live}
 	if !g.pattern.Selective() {
 		return int(now.Live)
 	}

@@ -33,7 +33,7 @@ func (l *leader) isQuickCount(c *call) bool {
 	if c.Kind != command.KindCount {
 		return false
 	}
-	q := newQuery(c.Space, c.Area, c.Pattern)
+	q := l.newQuery(c.Space, c.Area, c.Pattern)
 	return q.bag != "" && !q.pattern.Selective()
 }
 

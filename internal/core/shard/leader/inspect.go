@@ -48,12 +48,16 @@ func (l *leader) sampleBags() (bags []store.BagKey, cut bool) {
 		}
 	}
 	for _, space := range l.store.Spaces() {
-		visit(space, wire.Waiting, "")
-		visit(space, wire.Parked, "")
+		for priority := range l.machine.Priorities(space, "").Descending {
+			for _, area := range [...]wire.Area{wire.Waiting, wire.Parked, wire.Delayed} {
+				visit(space, area.At(priority), "")
+			}
+		}
 	}
 	followed, most := 0, len(bags)+inspectedBags
 	for ; followed < len(bags) && len(bags) < most; followed++ {
-		visit(bags[followed].Space(), bags[followed].Area(), bags[followed])
+		bag := bags[followed]
+		visit(bag.Space(), bag.Area().At(bag.Priority()), bag)
 	}
 	return bags, followed < len(bags)
 }
@@ -62,6 +66,7 @@ func (l *leader) sampleBags() (bags []store.BagKey, cut bool) {
 func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 	rows := map[store.BagKey]*admin.Bag{}
 	row := func(bag store.BagKey) *admin.Bag {
+		bag = bag.Plain()
 		if rows[bag] == nil {
 			rows[bag] = &admin.Bag{Space: bag.Space()}
 		}
@@ -69,7 +74,7 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 	}
 	stored, cut := l.sampleBags()
 	for _, bag := range stored {
-		row(store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature()))
+		row(bag)
 	}
 	if l.machine.ClaimedBagCount() <= inspectedBags {
 		for bag := range l.machine.ClaimedBags() {
@@ -88,7 +93,7 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 	}
 	for bag, removed := range l.machine.Removed() {
 		if bag.Area() == wire.Parked {
-			row(store.NewBagKey(bag.Space(), wire.Waiting, bag.Signature())).Dropped = removed
+			row(bag).Dropped = removed
 		}
 	}
 	for bag, removed := range l.machine.Removed() {
@@ -105,8 +110,8 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 		}
 		r := rows[bag]
 		r.Pattern = bag.Signature().Pattern()
-		r.Waiting, r.Claimed = l.store.Bag(bag).Live, uint64(l.machine.Claimed(bag))
-		r.Parked = l.store.Bag(store.NewBagKey(bag.Space(), wire.Parked, bag.Signature())).Live
+		r.Waiting, r.Parked, r.Delayed = l.machine.Live(bag), l.machine.Live(bag.In(wire.Parked)), l.machine.Live(bag.In(wire.Delayed))
+		r.Claimed = uint64(l.machine.Claimed(bag)) + r.Delayed
 		l.failures[bag].describe(r, l.now())
 		if l.isKeyed(bag) {
 			keyed = append(keyed, *r)

@@ -56,7 +56,7 @@ func (l *leader) propose(c *call) {
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}
-	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command)))
+	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))
 	g, version := &l.log, l.logVersion()
 	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
@@ -97,7 +97,7 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	switch p := c.Pick; {
 	case p == nil || len(p.Spans) == 0:
 	case c.Kind == command.KindUpdate:
-		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag).Tail {
+		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag.At(p.Priority)).Tail {
 			return true
 		}
 	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // An update changes the match that is oldest when its entry is applied. Commands ahead of it in
@@ -22,9 +23,9 @@ type firstTwo struct {
 
 // search goes on to a second match or the end of the bag, and then returns nil. If it cannot
 // get that far now, it returns the reader that had to stop.
-func (s *firstTwo) search(q *query, shard *store.Shard, budget *int) (unfinished *store.Reader) {
+func (s *firstTwo) search(bag store.BagKey, pattern *tuple.Pattern, shard *store.Shard, budget *int) (unfinished *store.Reader) {
 	if s.first != 0 && !s.checker.Waiting() {
-		seq, _, count, _ := s.checker.Span(shard, q.bag, s.first, 1, limits.TupleBytes)
+		seq, _, count, _ := s.checker.Span(shard, bag, s.first, 1, limits.TupleBytes)
 		if !s.checker.Waiting() && (count == 0 || seq != s.first) {
 			s.first = 0
 		}
@@ -36,7 +37,7 @@ func (s *firstTwo) search(q *query, shard *store.Shard, budget *int) (unfinished
 		return &s.finder
 	}
 	var second uint64
-	next, done := s.finder.Find(shard, q.bag, q.pattern, s.next, budget, func(seq uint64, _ []byte) bool {
+	next, done := s.finder.Find(shard, bag, pattern, s.next, budget, func(seq uint64, _ []byte) bool {
 		if s.first == 0 {
 			s.first = seq
 		} else {
@@ -51,7 +52,41 @@ func (s *firstTwo) search(q *query, shard *store.Shard, budget *int) (unfinished
 	return nil
 }
 
-// pick names the match that was found, and where to search on if that has gone.
-func (s *firstTwo) pick() *command.Pick {
-	return &command.Pick{Spans: []command.Span{{First: s.first, End: s.first + 1}}, From: s.next}
+func (s *firstTwo) hint(bag store.BagKey, pattern *tuple.Pattern) command.SearchHint {
+	return command.SearchHint{Space: bag.Space(), Pattern: pattern.Encoded, First: s.first, Next: s.next, Priority: bag.Priority()}
+}
+
+// pickForUpdate searches g's bags, from the highest priority down to the first that has a match. Its decision
+// names that match and where to search on if it has gone, and has a hint for each bag before. It has no Pick if there is no match.
+func (l *leader) pickForUpdate(g *group, budget *int) (d command.Decision, unfinished *store.Reader) {
+	if g.firstTwos == nil {
+		g.firstTwos = map[uint8]*firstTwo{}
+	}
+	for bag := range l.machine.EachPriority(g.bag) {
+		s := g.firstTwos[bag.Priority()]
+		if s == nil {
+			s = new(firstTwo)
+			g.firstTwos[bag.Priority()] = s
+		}
+		if unfinished = s.search(bag, g.pattern, l.store, budget); unfinished != nil {
+			return command.Decision{}, unfinished
+		}
+		if s.first != 0 {
+			d.Pick = &command.Pick{Spans: []command.Span{{First: s.first, End: s.first + 1}}, From: s.next, Priority: bag.Priority()}
+			break
+		}
+		d.SearchHints = append(d.SearchHints, s.hint(bag, g.pattern))
+	}
+	return d, nil
+}
+
+// pickNone is the decision for an update that has no match at this instant.
+func (l *leader) pickNone(g *group) command.Decision {
+	d := command.Decision{Pick: &command.Pick{From: l.store.Bag(g.bag).Tail}}
+	for bag := range l.machine.EachPriority(g.bag) {
+		if bag.Priority() > 0 {
+			d.SearchHints = append(d.SearchHints, (&firstTwo{next: l.store.Bag(bag).Tail}).hint(bag, g.pattern))
+		}
+	}
+	return d
 }

@@ -38,11 +38,11 @@ type pager struct {
 func (l *leader) newPager(c *call, from []byte) *pager {
 	p := &pager{shard: l.store, budget: pageBudget}
 	if len(from) == 0 {
-		p.start(newQuery(c.Space, c.Area, c.Pattern))
+		p.start(l.newQuery(c.Space, c.Area, c.Pattern))
 		return p
 	}
 	cursor, _ := command.ReadCursor(from)
-	p.query = newQuery(c.Space, cursor.Area, c.Pattern)
+	p.query = l.newQuery(c.Space, cursor.Area.Whole(), c.Pattern)
 	p.at, p.until = lead{bag: store.NewBagKey(c.Space, cursor.Area, cursor.Signature), from: cursor.From}, cursor.Until
 	return p
 }
@@ -55,8 +55,9 @@ func (p *pager) more() bool {
 		p.ended = true
 	}
 	if p.passed && !p.ended && !p.reader.Waiting() {
-		if bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag); !p.reader.Waiting() {
-			p.at, p.passed, p.ended = lead{bag: bag}, false, !ok
+		bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag)
+		p.at, p.passed, p.ended = lead{bag: bag}, p.reader.Waiting(), !ok
+		if !p.passed && p.bag == "" { // the few bags of one signature are counted at one instant
 			p.budget -= bagCost
 		}
 	}
@@ -92,17 +93,27 @@ func (p *pager) cursor() []byte {
 }
 
 func (p *pager) cursorOf(from, until uint64) []byte {
-	return command.Cursor{Area: p.area, Signature: p.at.bag.Signature(), From: from, Until: until}.Encode()
+	return command.Cursor{Area: p.area.At(p.at.bag.Priority()), Signature: p.at.bag.Signature(), From: from, Until: until}.Encode()
 }
 
-// count counts the waiting matches and then the parked ones. The last page adds the claims.
+// count counts the delayed matches, the waiting ones and the parked ones, in the order in which
+// tuples move, so that none is missed for falling due. The last page adds the claims.
 func (l *leader) count(c *call, cursor []byte) {
 	p := l.newPager(c, cursor)
+	if len(cursor) == 0 && c.Area == wire.Waiting && l.machine.HasDelayed(c.Space) {
+		p.start(l.newQuery(c.Space, wire.Delayed, c.Pattern))
+	}
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	l.fillPage(p, func() {
-		if p.area != wire.Parked {
+		if p.area == wire.Delayed {
+			answer.Delayed += p.count()
+			if p.ended && c.Area == wire.Waiting {
+				p.start(l.newQuery(c.Space, wire.Waiting, c.Pattern))
+			}
+		}
+		if p.area != wire.Parked && p.area != wire.Delayed {
 			if answer.Outcome.Count += p.count(); p.ended && p.area == wire.Waiting {
-				p.start(newQuery(c.Space, wire.Parked, c.Pattern))
+				p.start(l.newQuery(c.Space, wire.Parked, c.Pattern))
 			}
 		}
 		if p.area == wire.Parked {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -13,7 +15,8 @@ import (
 
 // preSearch searches one bag for the first two matches of one pattern.
 type preSearch struct {
-	query
+	bag     store.BagKey
+	pattern *tuple.Pattern
 	firstTwo
 	call *call
 }
@@ -27,9 +30,11 @@ type preSearches struct {
 // proposeEffects logs a Settle or Deliver, once it has the search hints that it needs.
 func (l *leader) proposeEffects(c *call) {
 	l.machine.UpdatesToSearch(c.Command, func(space uint64, pattern []byte) {
-		s := &preSearch{query: newQuery(space, wire.Waiting, pattern), call: c}
-		c.preSearches++
-		l.wakePreSearch(s)
+		q := l.newQuery(space, wire.Waiting, pattern)
+		for bag := range l.machine.EachPriority(q.bag) {
+			c.preSearches++
+			l.wakePreSearch(&preSearch{bag: bag, pattern: q.pattern, call: c})
+		}
 	})
 	switch {
 	case c.Kind == command.KindDeliver && (c.preSearches > 0 || len(l.preSearches.deliveries) > 0):
@@ -53,7 +58,7 @@ func (l *leader) servePreSearches() {
 	for budget := 2 * searchBudget; budget > 0 && len(l.preSearches.awake) > 0; {
 		s := l.preSearches.awake[0]
 		l.preSearches.awake[0], l.preSearches.awake = nil, l.preSearches.awake[1:]
-		switch unfinished := s.search(&s.query, l.store, &budget); {
+		switch unfinished := s.search(s.bag, s.pattern, l.store, &budget); {
 		case unfinished == nil:
 			l.preSearchEnded(s)
 		case unfinished.Waiting():
@@ -69,7 +74,7 @@ func (l *leader) servePreSearches() {
 
 func (l *leader) preSearchEnded(s *preSearch) {
 	c := s.call
-	c.SearchHints = append(c.SearchHints, command.SearchHint{Space: s.space, Pattern: s.pattern.Encoded, First: s.first, Next: s.next})
+	c.SearchHints = append(c.SearchHints, s.hint(s.bag, s.pattern))
 	switch c.preSearches--; {
 	case c.preSearches > 0:
 	case c.Kind == command.KindDeliver:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
 )
 
 // serveConfirmed answers a call that has passed the read barrier.
@@ -104,8 +105,8 @@ func answerReads(queue *list.List, match []byte) {
 }
 
 // serveUndecided tells the calls that need to know that there is no match, or no
-// free one. The group's takers have been served. It reports whether its search ended.
-func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
+// free one. The group's takers have been served. If a search cannot end now, it returns that search's reader.
+func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader) {
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
 		switch {
 		case c.place == nil:
@@ -123,7 +124,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 		return true
 	})
 	if len(g.undecided) == 0 {
-		return true
+		return nil
 	}
 	if match := g.present.findAny(&g.query, l.store, budget); match != nil {
 		// Probing takes are left: what they found is reserved, and may or may not be taken.
@@ -141,18 +142,20 @@ func (l *leader) serveUndecided(g *group, budget *int) (done bool) {
 				g.takers.MoveToFront(c.place)
 			}
 		}
-		return true
+		return nil
 	}
 	if !g.present.exhausted() {
-		return false
+		return &g.present.reader
 	}
-	for _, c := range g.undecided {
-		if c.place != nil {
+	unfinished = l.answerWaitsWithDelayed(g, budget)
+	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
+		stays := c.inProgress && unfinished != nil
+		if c.place != nil && !stays {
 			l.noMatch(c)
 		}
-	}
-	g.undecided = nil
-	return true
+		return !stays
+	})
+	return unfinished
 }
 
 // recheckProbes wakes the probes that waited to see reserved tuples taken.
@@ -171,7 +174,7 @@ func (l *leader) noMatch(c *call) {
 		l.closeWith(c, command.None)
 	case c.Kind == command.KindUpdate:
 		c.unpark()
-		c.Pick = &command.Pick{From: l.store.Bag(c.group.bag).Tail}
+		c.Decision = l.pickNone(c.group)
 		l.propose(c)
 	case c.Patience == command.Probe:
 		c.unpark()

@@ -1,7 +1,10 @@
 package leader
 
 import (
+	"slices"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -22,25 +25,51 @@ type query struct {
 	space   uint64
 	area    wire.Area
 	pattern *tuple.Pattern
-	// bag is the only bag that can match, or empty if there may be several.
-	bag store.BagKey
+	// bag is the only bag of priority 0 that can match, or empty if there may be several.
+	bag     store.BagKey
+	machine *machine.Machine
 }
 
-func newQuery(space uint64, area wire.Area, pattern []byte) query {
+func (l *leader) newQuery(space uint64, area wire.Area, pattern []byte) query {
 	parsed := tuple.MustParsePattern(pattern)
-	return query{space, area, parsed, store.OnlyBag(space, area, parsed)}
+	return query{space, area, parsed, store.OnlyBag(space, area, parsed), l.machine}
 }
 
-// nextBag returns the first bag after `after` that can hold a match, unless r has to wait.
+// priorities are those that a match may have.
+func (q *query) priorities() machine.Priorities { return q.machine.Priorities(q.space, q.bag) }
+
+// nextBag returns the first bag after `after` that can hold a match, in the order of walksLater.
+// If r has to wait, it returns instead what to give as `after` next time.
 func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (store.BagKey, bool) {
-	if q.bag != "" {
-		return q.bag, after < q.bag
+	for priority := range q.priorities().Descending {
+		if after != "" && priority > after.Priority() {
+			continue
+		}
+		if q.bag != "" {
+			if bag := q.bag.At(priority); walksLater(bag, after) {
+				return bag, true
+			}
+			continue
+		}
+		area := q.area.At(priority)
+		if after == "" || priority < after.Priority() {
+			after = store.NewBagKey(q.space, area, nil)
+		}
+		if bag, ok := r.NextBag(s, q.space, area, q.pattern, after); ok {
+			return bag, true
+		}
 	}
-	return r.NextBag(s, q.space, q.area, q.pattern, after)
+	return "", false
+}
+
+// walksLater reports whether a walk reaches a bag after `than`, which may be empty. A walk goes
+// from the highest priority to the lowest, and through each in the order of the keys.
+func walksLater(bag, than store.BagKey) bool {
+	return than == "" || bag.Priority() < than.Priority() || bag.Priority() == than.Priority() && bag > than
 }
 
 func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
-	l.proposeOwn(&command.Index{Space: bag.Space(), Area: bag.Area(), Signature: bag.Signature(), Fields: fields})
+	l.proposeOwn(&command.Index{Space: bag.Space(), Area: bag.Area().At(bag.Priority()), Signature: bag.Signature(), Fields: fields})
 }
 
 // search is the places where a query may still find something. It can be put down
@@ -48,6 +77,7 @@ func (l *leader) shareIndex(bag store.BagKey, fields uint64) {
 // appears is added as a lead. So when no place is left, there is no match at that
 // instant.
 type search struct {
+	// leads are in order of priority, highest first. None has a lower one than the walk has reached.
 	leads []lead
 	// walking is set while the bags after `walked` are yet to be tried.
 	walking bool
@@ -75,12 +105,24 @@ func (s *search) add(bag store.BagKey, from uint64) {
 		}
 	}
 	switch {
-	case s.walking && bag > s.walked:
+	case s.walking && walksLater(bag, s.walked):
 	case len(s.leads) == maxLeads:
 		s.restart()
 	default:
-		s.leads = append(s.leads, lead{bag: bag, from: from})
+		place := len(s.leads)
+		for place > 0 && s.leads[place-1].bag.Priority() < bag.Priority() {
+			place--
+		}
+		s.leads = slices.Insert(s.leads, place, lead{bag: bag, from: from})
 	}
+}
+
+// mayOutrank reports whether the search may still find a match of a higher priority than this one.
+func (s *search) mayOutrank(q *query, priority uint8) bool {
+	if len(s.leads) > 0 && s.leads[0].bag.Priority() > priority {
+		return true
+	}
+	return s.walking && (s.walked == "" || s.walked.Priority() > priority) && q.priorities().AnyAbove(priority)
 }
 
 // current returns the place to look next, or nil if there is none, the budget is spent

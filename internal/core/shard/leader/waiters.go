@@ -35,8 +35,10 @@ type group struct {
 	free search
 	// present finds any match, for readers and probes.
 	present search
-	// firstTwo finds the oldest match, for updates.
-	firstTwo firstTwo
+	// firstTwos find the oldest match of each priority, for updates.
+	firstTwos map[uint8]*firstTwo
+	// delayed finds delayed matches, for waits. It is nil until there is need.
+	delayed *delayedSearch
 	// signature is that of the latest pick.
 	signature tuple.Signature
 	// census counts matches, for claims ahead. It is nil until there is one.
@@ -108,7 +110,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 			return g
 		}
 	}
-	g := &group{query: newQuery(space, area, slices.Clone(encoded)), key: string(key)}
+	g := &group{query: l.newQuery(space, area, slices.Clone(encoded)), key: string(key)}
 	if i >= 0 {
 		g.class = classes[i]
 	} else {
@@ -202,7 +204,10 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 	if len(l.written) >= trackedBags {
 		clear(l.written)
 	}
-	l.written[bag] += uint64(count)
+	l.written[bag.At(0)] += uint64(count)
+	if bag.Area() == wire.Delayed {
+		l.noteDelayed(bag, first, batch)
+	}
 	l.announce(bag, first, batch)
 }
 
@@ -212,7 +217,8 @@ func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
 	l.waiters.eachMatch(bag, batch, func(g *group, match []byte) {
 		g.free.add(bag, from)
 		g.present.add(bag, from)
-		if g.readers.Len() > 0 {
+		// Readers whose search has not ended get what that finds, which may have a higher priority.
+		if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
 			match, _ = tuple.Cut(match)
 			answerReads(&g.readers, slices.Clone(match))
 		}
@@ -257,8 +263,8 @@ func (g *group) oldest() uint64 {
 func (l *leader) serve(g *group, budget *int) {
 	if unfinished := l.serveTakers(g, budget); unfinished != nil {
 		l.wakeAfter(g, unfinished)
-	} else if !l.serveUndecided(g, budget) {
-		l.wakeAfter(g, &g.present.reader)
+	} else if unfinished := l.serveUndecided(g, budget); unfinished != nil {
+		l.wakeAfter(g, unfinished)
 	}
 }
 

@@ -162,7 +162,7 @@ func (c capturedClaim) record() claimRecord {
 	claim := c.claim
 	return claimRecord{
 		Secret: claim.Secret(), Space: claim.Bag().Space(), Tuple: claim.Tuple,
-		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks,
+		Lease: claim.run.leaseOf(c.alone), Note: claim.Note(), Comebacks: claim.comebacks, Priority: claim.Bag().Priority(),
 	}
 }
 

@@ -40,12 +40,14 @@ func (m *Machine) ClaimsFrom(first, count uint64) iter.Seq[*Claim] {
 // ClaimCount is how many claims are in force.
 func (m *Machine) ClaimCount() int { return m.claims.count }
 
-// Claimed is how many claims are in force from a bag.
-func (m *Machine) Claimed(bag store.BagKey) int {
-	if claimed := m.claims.bag(bag); claimed != nil {
-		return claimed.count
+// Claimed is how many claims are in force from a bag, with all its priorities.
+func (m *Machine) Claimed(bag store.BagKey) (count int) {
+	for part := range m.EachPriority(bag) {
+		if claimed := m.claims.bag(part); claimed != nil {
+			count += claimed.count
+		}
 	}
-	return 0
+	return count
 }
 
 // ClaimedBags yields the bags that have claims in force, in no fixed order.
@@ -53,7 +55,7 @@ func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.clai
 
 // ClaimedMatches is how many claimed jobs match a pattern.
 func (m *Machine) ClaimedMatches(space uint64, pattern *tuple.Pattern) int {
-	return m.claims.countMatches(space, pattern, math.MaxInt)
+	return m.claims.countMatches(space, m.Priorities(space, ""), pattern, math.MaxInt)
 }
 
 // Finished yields how many jobs were finished from each bag, in no fixed order.
@@ -62,7 +64,7 @@ func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m
 // InProgress reports whether a matching job is claimed, or finished with effects
 // still on their way.
 func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
-	if m.claims.countMatches(space, pattern, 1) > 0 {
+	if m.claims.countMatches(space, m.Priorities(space, ""), pattern, 1) > 0 {
 		return true
 	}
 	for _, box := range m.outboxes {
@@ -158,8 +160,8 @@ func (m *Machine) tallyFinished(claims []*Claim) {
 		for alike < len(claims) && claims[alike].run.bag == bag {
 			alike++
 		}
-		if finished := m.ledger.finished; len(finished) < talliedBags && len(bag.key) <= talliedKeyBytes || finished[bag.key] > 0 {
-			finished[bag.key] += uint64(alike)
+		if finished, key := m.ledger.finished, bag.key.Plain(); len(finished) < talliedBags && len(key) <= talliedKeyBytes || finished[key] > 0 {
+			finished[key] += uint64(alike)
 		}
 		claims = claims[alike:]
 	}
@@ -169,7 +171,7 @@ func (m *Machine) expire(charged, orphans []uint64) {
 	const reason = "the claim ran out: its worker died, was cut off or took too long"
 	for _, secret := range charged {
 		if claim := m.claims.get(secret); claim != nil {
-			m.fail(claim, reason)
+			m.fail(claim, reason, 0)
 		}
 	}
 	for _, secret := range orphans {
@@ -178,36 +180,55 @@ func (m *Machine) expire(charged, orphans []uint64) {
 		case claim.Lease().Shared: // any of the worker's jobs may have killed it
 			note := claim.Note()
 			note.Losses++
-			m.handBackAhead(claim, note)
+			m.handBackAhead(claim, note, 0)
 		default:
-			m.fail(claim, reason)
+			m.fail(claim, reason, 0)
 		}
 	}
 }
 
 // fail counts a failed try and reports whether that parked the job.
-func (m *Machine) fail(claim *Claim, reason string) (parked bool) {
+func (m *Machine) fail(claim *Claim, reason string, delayMillis uint64) (parked bool) {
 	if m.OnFail != nil {
-		m.OnFail(claim.Bag(), reason)
+		m.OnFail(claim.Bag().Plain(), reason)
 	}
 	note := claim.Note()
 	note.Failures++
 	if note.Failures >= cmp.Or(claim.Lease().Tries, limits.DefaultTries) {
 		note.Error = reason // only a parked job's error is ever shown
-		m.handBack(claim, inArea(claim.Bag(), wire.Parked), note)
+		m.handBack(claim, claim.Bag().In(wire.Parked), note, 0, 0)
 		return true
 	}
 	note.Error = ""
-	m.handBackAhead(claim, note)
+	m.handBackAhead(claim, note, delayMillis)
 	return false
 }
 
-// handBack ends a claim, stores a new tuple with the same fields, and returns that tuple's number.
-func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note) uint64 {
+// interrupt ends the claim of a job that was stopped. That may be a shutdown, or a time limit which
+// the job will meet every time, so only the first few are free.
+func (m *Machine) interrupt(claim *Claim, reason string, delayMillis uint64) (parked bool) {
+	note := claim.Note()
+	if note.Interruptions >= limits.FreeInterruptions {
+		return m.fail(claim, reason, delayMillis)
+	}
+	note.Interruptions++
+	m.handBack(claim, claim.Bag(), note, delayMillis, 0)
+	return false
+}
+
+// handBack ends a claim, and stores a new tuple with the same fields. With comebacks, that is served ahead of its bag.
+func (m *Machine) handBack(claim *Claim, bag store.BagKey, note wire.Note, delayMillis uint64, comebacks uint8) {
 	m.removeClaim(claim)
-	seq := m.insert(bag, 1, claim.Tuple)
+	var seq uint64
+	if delayMillis > 0 {
+		bag, seq = m.insertDelayed(bag, 1, claim.Tuple, delayMillis, comebacks)
+	} else {
+		seq = m.insert(bag, 1, claim.Tuple)
+		if comebacks > 0 {
+			m.returned.add(bag, returnedSpan{seq, seq + 1, comebacks})
+		}
+	}
 	if note != (wire.Note{}) {
 		m.putNote(bag, seq, note)
 	}
-	return seq
 }

@@ -228,9 +228,12 @@ func (t *claimTable) values() iter.Seq[*Claim] {
 }
 
 // countMatches counts the claimed jobs that match a pattern. It may stop at enough.
-func (t *claimTable) countMatches(space uint64, pattern *tuple.Pattern, enough int) (count int) {
+func (t *claimTable) countMatches(space uint64, priorities Priorities, pattern *tuple.Pattern, enough int) (count int) {
 	if key := store.OnlyBag(space, wire.Waiting, pattern); key != "" {
-		return t.bag(key).countMatches(pattern, enough)
+		for priority := range priorities.Descending {
+			count += t.bag(key.At(priority)).countMatches(pattern, enough-count)
+		}
+		return count
 	}
 	for key, bag := range t.bags {
 		if key.Space() == space && pattern.Admits(key.Signature()) {

@@ -53,25 +53,27 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 	case *command.Out:
 		if m.store.HasColdBags(c.Space) {
 			for _, run := range c.Parcel.Runs {
-				needs.Bag(m.BagOf(c.Space, c.Area, run.Tuples))
+				needs.Bag(m.BagOf(c.Space, c.Area.At(run.Schedule.Priority), run.Tuples))
 			}
 		}
 	case *command.Take:
-		picked = m.bag(c.Space, c.Area, logged.Pick.Signature)
+		picked = m.bag(c.Space, c.Area.At(logged.Pick.Priority), logged.Pick.Signature)
 	case *command.Update:
-		picked = m.target(c.Space, c.Update.Pattern).bag
+		if logged.Pick != nil {
+			picked = m.target(c.Space, c.Update.Pattern).bag.At(logged.Pick.Priority)
+		}
 	case *command.Settle:
 		for i := range c.Requests {
 			needName(&c.Requests[i].Request)
 		}
 		if logged.Pick != nil {
-			picked = m.bag(c.Space(), wire.Waiting, logged.Pick.Signature)
+			picked = m.bag(c.Space(), wire.Waiting.At(logged.Pick.Priority), logged.Pick.Signature)
 		}
 	}
 	needName(command.RequestOf(logged.Command))
 	for _, seen := range logged.SearchHints {
 		if seen.First != 0 {
-			needs.Tuples(m.target(seen.Space, seen.Pattern).bag, seen.First, seen.First+1)
+			needs.Tuples(m.target(seen.Space, seen.Pattern).bag.At(seen.Priority), seen.First, seen.First+1)
 		}
 	}
 	if logged.Pick != nil {

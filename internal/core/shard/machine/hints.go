@@ -2,16 +2,17 @@ package machine
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // searchHints are those of the command that is being run, by what they looked for.
 type searchHints map[sought]*command.SearchHint
 
 type sought struct {
-	space   uint64
-	pattern string
+	space    uint64
+	pattern  string
+	priority uint8
 }
 
 func indexHints(list []command.SearchHint) searchHints {
@@ -20,7 +21,7 @@ func indexHints(list []command.SearchHint) searchHints {
 	}
 	index := make(searchHints, len(list))
 	for i := range list {
-		index[sought{list[i].Space, string(list[i].Pattern)}] = &list[i]
+		index[sought{list[i].Space, string(list[i].Pattern), list[i].Priority}] = &list[i]
 	}
 	return index
 }
@@ -46,19 +47,19 @@ func (m *Machine) UpdatesToSearch(effects command.Command, visit func(space uint
 	}
 }
 
-// hinted returns where to start searching for an effect's match, or nil for the whole bag.
-func (m *Machine) hinted(space uint64, u *wire.Update) *command.Pick {
+// hinted returns where to start searching a bag for an update's match.
+func (m *Machine) hinted(bag store.BagKey, pattern []byte) (from uint64) {
 	if m.searchHints == nil {
-		return nil
+		return 0
 	}
-	seen := m.searchHints[sought{space, string(u.Pattern)}]
+	seen := m.searchHints[sought{bag.Space(), string(pattern), bag.Priority()}]
 	if seen == nil {
-		return nil
+		return 0
 	}
 	if seen.First != 0 {
-		if first, _, count, _ := m.store.Span(m.target(space, u.Pattern).bag, seen.First, 1, limits.TupleBytes); count > 0 && first == seen.First {
-			return &command.Pick{From: first}
+		if first, _, count, _ := m.store.Span(bag, seen.First, 1, limits.TupleBytes); count > 0 && first == seen.First {
+			return first
 		}
 	}
-	return &command.Pick{From: seen.Next}
+	return seen.Next
 }

@@ -25,6 +25,8 @@ type Machine struct {
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
 	// OnFail, if set, sees every failed try. The reason is valid during the call only.
 	OnFail func(bag store.BagKey, reason string)
+	// OnTime, if set, is called when a Promote is applied.
+	OnTime func()
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
 
@@ -138,6 +140,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		m.spill(c)
 	case *command.Elapse:
 		m.elapse(c)
+	case *command.Promote:
+		m.promote(c)
 	case *command.Version:
 		m.ledger.version = max(m.ledger.version, c.Number)
 	case *command.Forget:
@@ -194,7 +198,11 @@ func (m *Machine) diskFull() command.Outcome {
 // storeParcel cannot fail.
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
 	for _, run := range parcel.Runs {
-		m.insert(m.BagOf(space, area, run.Tuples), int(run.Count), run.Tuples)
+		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Schedule.DelayMillis == 0 {
+			m.insert(bag, int(run.Count), run.Tuples)
+		} else {
+			m.insertDelayed(bag, int(run.Count), run.Tuples, run.Schedule.DelayMillis, 0)
+		}
 	}
 	for i := range parcel.Updates {
 		m.applyEffect(space, &parcel.Updates[i])
@@ -205,6 +213,9 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
 	m.unbeaten.update.Pattern = nil
 	first := m.store.Append(bag, count, batch)
+	if bag.Priority() > 0 {
+		m.notePriority(bag)
+	}
 	if len(m.marks) > 0 {
 		m.eraseMarks(bag, batch)
 	}
@@ -233,16 +244,6 @@ func (m *Machine) OnlyBag(space uint64, pattern []byte) store.BagKey {
 	return m.target(space, pattern).bag
 }
 
-// BagVersion returns the version of a bag, or zero for "". An insert raises the bag's tail for
-// good, even if the bag was empty, and between inserts its tuples only become fewer.
-func (m *Machine) BagVersion(bag store.BagKey) command.BagVersion {
-	if bag == "" {
-		return command.BagVersion{}
-	}
-	info := m.store.Bag(bag)
-	return command.BagVersion{Tail: info.Tail, Live: info.Live}
-}
-
 // Dropped reports whether the space is gone.
 func (m *Machine) Dropped(space uint64) bool { return m.ledger.dropped[space] }
 
@@ -256,6 +257,8 @@ func (m *Machine) drop(space uint64) {
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
 	m.dropNotes(space)
+	m.dropPriorities(space)
+	m.dropDelays(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

@@ -91,11 +91,12 @@ func (m *Machine) loadMarks(records []markRecord) {
 	}
 }
 
-// eraseMarks drops the marks that new tuples match, and those that are spent.
+// eraseMarks drops the marks that new tuples match, and those that are spent. A delayed
+// tuple erases the marks of any area, since a wait must not miss it.
 func (m *Machine) eraseMarks(bag store.BagKey, batch []byte) {
 	space, area, signature := bag.Space(), bag.Area(), bag.Signature()
 	for i := range m.marks {
-		if k := &m.marks[i]; k.space == space && k.area == area && k.pattern.Admits(signature) {
+		if k := &m.marks[i]; k.space == space && (k.area == area || area == wire.Delayed) && k.pattern.Admits(signature) {
 			for rest := batch; len(rest) > 0 && k.budget > 0; k.budget-- {
 				if k.pattern.Matches(rest) {
 					k.budget = 0

@@ -34,7 +34,7 @@ func (m *Machine) claimNext(s *settling) {
 		wanted = allPicked
 	}
 	pick := s.decision.Pick
-	haul, bag := command.Outcome{Secret: pick.Secret}, m.bag(s.Space(), wire.Waiting, pick.Signature)
+	haul, bag := command.Outcome{Secret: pick.Secret}, m.bag(s.Space(), wire.Waiting.At(pick.Priority), pick.Signature)
 	m.takePicked(bag, s.Pattern, pick, wanted, &haul)
 	if haul.Count == 0 {
 		return
@@ -64,6 +64,7 @@ func (m *Machine) deal(haul *command.Outcome, count uint64, copies bool, to *com
 			to.Notes[len(to.Notes)-1].Index = uint32(i)
 		}
 	}
+	to.Priority = haul.Priority
 	to.Count, to.Secret, to.Tuples = count, haul.Secret, haul.Tuples[:size:size]
 	haul.Count, haul.Secret, haul.Tuples = haul.Count-count, haul.Secret+count, haul.Tuples[size:]
 	if !copies {

@@ -17,41 +17,41 @@ import (
 
 // A job that has failed or been lost has a note, kept as a record beside its tuple.
 
-// noteBucket is some bags of one space. Jobs may each have a bag of their own, so a count
+// bagBucket is some bags of one space. Jobs may each have a bag of their own, so a count
 // for every bag would make the ledger too large to save whole.
-type noteBucket struct {
+type bagBucket struct {
 	space uint64
 	hash  uint16
 }
 
-const noteBuckets = 1024
+const bagBuckets = 1024
 
-func bucketOf(bag store.BagKey) noteBucket {
-	return noteBucket{bag.Space(), uint16(xxhash.Sum64String(string(bag)) % noteBuckets)}
+func bucketOf(bag store.BagKey) bagBucket {
+	return bagBucket{bag.Space(), uint16(xxhash.Sum64String(string(bag)) % bagBuckets)}
 }
 
-func (b noteBucket) compare(other noteBucket) int {
+func (b bagBucket) compare(other bagBucket) int {
 	return cmp.Or(cmp.Compare(b.space, other.space), cmp.Compare(b.hash, other.hash))
 }
 
 // mostIndexedNotes bounds a noteIndex.
 var mostIndexedNotes = threshold.Of(1<<16, 4)
 
-// noteIndex has the numbers of the waiting jobs that this process has put notes on. While it knows all
+// noteIndex has the numbers of the waiting and delayed jobs that this process has put notes on. While it knows all
 // the notes of a bucket, a take looks only for those, and not in the store for each of its tuples.
 // It is not replicated, and changes no outcome.
 type noteIndex struct {
 	seqs     map[store.BagKey][]uint64 // in order
-	byBucket map[noteBucket]uint64
+	byBucket map[bagBucket]uint64
 	count    int
 }
 
 func (x *noteIndex) add(bag store.BagKey, seq uint64) {
-	if bag.Area() != wire.Waiting || x.count == mostIndexedNotes {
+	if bag.Area() == wire.Parked || x.count == mostIndexedNotes {
 		return
 	}
 	if x.seqs == nil {
-		x.seqs, x.byBucket = map[store.BagKey][]uint64{}, map[noteBucket]uint64{}
+		x.seqs, x.byBucket = map[store.BagKey][]uint64{}, map[bagBucket]uint64{}
 	}
 	x.seqs[bag] = append(x.seqs[bag], seq)
 	x.byBucket[bucketOf(bag)]++
@@ -71,7 +71,7 @@ func (x *noteIndex) remove(bag store.BagKey, seq uint64) {
 		x.seqs[bag] = slices.Delete(seqs, i, i+1)
 	}
 	x.count--
-	decrement(x.byBucket, bucket)
+	subtract(x.byBucket, bucket, 1)
 }
 
 // hasAny reports whether it knows a note in a span.
@@ -82,7 +82,7 @@ func (x *noteIndex) hasAny(bag store.BagKey, span command.Span) bool {
 }
 
 func (m *Machine) dropNotes(space uint64) {
-	inSpace := func(bucket noteBucket, _ uint64) bool { return bucket.space == space }
+	inSpace := func(bucket bagBucket, _ uint64) bool { return bucket.space == space }
 	maps.DeleteFunc(m.ledger.noted, inSpace)
 	maps.DeleteFunc(m.notes.byBucket, inSpace)
 	for bag, seqs := range m.notes.seqs {
@@ -94,7 +94,7 @@ func (m *Machine) dropNotes(space uint64) {
 }
 
 // mayHaveNote reports false only if no tuple of the span has one.
-func (m *Machine) mayHaveNote(bucket noteBucket, bag store.BagKey, span command.Span) bool {
+func (m *Machine) mayHaveNote(bucket bagBucket, bag store.BagKey, span command.Span) bool {
 	return m.ledger.noted[bucket] > m.notes.byBucket[bucket] || m.notes.hasAny(bag, span)
 }
 
@@ -131,14 +131,15 @@ func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {
 
 func (m *Machine) deleteNote(bag store.BagKey, seq uint64) {
 	m.store.Delete(bag.Space(), noteKey(bag, seq))
-	decrement(m.ledger.noted, bucketOf(bag))
+	subtract(m.ledger.noted, bucketOf(bag), 1)
 	m.notes.remove(bag, seq)
 }
 
-func decrement(counts map[noteBucket]uint64, bucket noteBucket) {
-	counts[bucket]--
-	if counts[bucket] == 0 {
-		delete(counts, bucket)
+// subtract lowers a count, and forgets it at zero.
+func subtract[K comparable](counts map[K]uint64, key K, amount uint64) {
+	counts[key] -= amount
+	if counts[key] == 0 {
+		delete(counts, key)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -34,9 +35,14 @@ type ledger struct {
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
 	// noted counts the tuples that have a note, so that most removals need not look for one.
-	noted map[noteBucket]uint64
+	noted map[bagBucket]uint64
 	// spilled are the generations of slot records in the store, oldest first.
 	spilled []generation
+	// priorities has a bit for each priority above 0 that a bucket's signatures have had.
+	priorities map[bagBucket]uint64
+	// delayed and timers count each space's delayed tuples and their timers.
+	delayed, timers map[uint64]uint64
+	time            command.ShardTime
 }
 
 // Save puts all that is only in memory into the store.
@@ -51,8 +57,12 @@ func (m *Machine) Save() {
 		Spilled:  m.ledger.spilled,
 	}
 	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
-	for _, bucket := range slices.SortedFunc(maps.Keys(m.ledger.noted), noteBucket.compare) {
-		record.Noted = append(record.Noted, noteCounter{bucket.space, bucket.hash, m.ledger.noted[bucket]})
+	record.Noted, record.Priorities = listBuckets(m.ledger.noted), listBuckets(m.ledger.priorities)
+	for _, space := range m.TimedSpaces() {
+		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
+	}
+	if m.ledger.time != (command.ShardTime{}) {
+		record.Time = &m.ledger.time
 	}
 	for _, shard := range slices.Sorted(maps.Keys(m.ledger.received)) {
 		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
@@ -75,7 +85,7 @@ func (m *Machine) load() {
 // loadClaims returns their weight.
 func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 	count := 1 + record.More
-	m.claims.add(record.Secret, m.BagOf(record.Space, wire.Waiting, record.Tuple), &record.Lease, count, record.Tuple)
+	m.claims.add(record.Secret, m.BagOf(record.Space, wire.Waiting.At(record.Priority), record.Tuple), &record.Lease, count, record.Tuple)
 	for claim := range m.ClaimsFrom(record.Secret, uint64(count)) {
 		if record.Note != (wire.Note{}) {
 			claim.note = new(record.Note)
@@ -99,19 +109,25 @@ func (m *Machine) loadLedger() {
 		decode(value, &record)
 	}
 	m.ledger = ledger{
-		version:  wire.OrVersion1(record.Version),
-		floor:    record.Floor,
-		spilled:  record.Spilled,
-		dropped:  map[uint64]bool{},
-		received: map[uint32]uint64{},
-		finished: mapTallies(record.Finished),
-		removed:  mapTallies(record.Removed),
-		noted:    map[noteBucket]uint64{},
+		version:    wire.OrVersion1(record.Version),
+		floor:      record.Floor,
+		spilled:    record.Spilled,
+		dropped:    map[uint64]bool{},
+		received:   map[uint32]uint64{},
+		finished:   mapTallies(record.Finished),
+		removed:    mapTallies(record.Removed),
+		noted:      mapBuckets(record.Noted),
+		priorities: mapBuckets(record.Priorities),
+		delayed:    map[uint64]uint64{},
+		timers:     map[uint64]uint64{},
 	}
 	m.loadMarks(record.Marks)
 	m.returned.load(record.Returned)
-	for _, noted := range record.Noted {
-		m.ledger.noted[noteBucket{noted.Space, noted.Hash}] = noted.Value
+	for _, delays := range record.Delays {
+		m.ledger.delayed[delays.Space], m.ledger.timers[delays.Space] = delays.Tuples, delays.Timers
+	}
+	if record.Time != nil {
+		m.ledger.time = *record.Time
 	}
 	for _, space := range record.Dropped {
 		m.ledger.dropped[space] = true
@@ -122,6 +138,21 @@ func (m *Machine) loadLedger() {
 	for _, delivered := range record.Delivered {
 		m.outbox(delivered.Shard).delivered = delivered.Value
 	}
+}
+
+func listBuckets(values map[bagBucket]uint64) (list []bucketValue) {
+	for _, bucket := range slices.SortedFunc(maps.Keys(values), bagBucket.compare) {
+		list = append(list, bucketValue{bucket.space, bucket.hash, values[bucket]})
+	}
+	return list
+}
+
+func mapBuckets(list []bucketValue) map[bagBucket]uint64 {
+	values := map[bagBucket]uint64{}
+	for _, item := range list {
+		values[bagBucket{item.Space, item.Hash}] = item.Value
+	}
+	return values
 }
 
 func listTallies(tallies map[store.BagKey]uint64) (counters []bagCounter) {

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter noteCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter bucketValue delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -50,6 +50,7 @@ type claimRecord struct {
 	Lease     wire.Lease `msg:"l"`
 	Note      wire.Note  `msg:"n"`
 	Comebacks uint8      `msg:"b,omitempty"`
+	Priority  uint8      `msg:"p,omitempty"`
 	// More, in a pack, counts further claims with the next secrets and the same terms. Their tuples follow in Tuple.
 	More int `msg:"m,omitempty"`
 }
@@ -85,17 +86,20 @@ type slotID struct {
 
 // ledgerRecord is a ledger, and where each outbox begins.
 type ledgerRecord struct {
-	Floor     uint64           `msg:"f"`
-	Dropped   []uint64         `msg:"x"`
-	Received  []counter        `msg:"r"`
-	Delivered []counter        `msg:"d"`
-	Finished  []bagCounter     `msg:"j"`
-	Noted     []noteCounter    `msg:"n"`
-	Version   uint32           `msg:"v,omitempty"`
-	Removed   []bagCounter     `msg:"t,omitempty"`
-	Marks     []markRecord     `msg:"m,omitempty"`
-	Returned  []returnedRecord `msg:"a,omitempty"`
-	Spilled   []generation     `msg:"g,omitempty"`
+	Floor      uint64             `msg:"f"`
+	Dropped    []uint64           `msg:"x"`
+	Received   []counter          `msg:"r"`
+	Delivered  []counter          `msg:"d"`
+	Finished   []bagCounter       `msg:"j"`
+	Noted      []bucketValue      `msg:"n"`
+	Version    uint32             `msg:"v,omitempty"`
+	Removed    []bagCounter       `msg:"t,omitempty"`
+	Marks      []markRecord       `msg:"m,omitempty"`
+	Returned   []returnedRecord   `msg:"a,omitempty"`
+	Spilled    []generation       `msg:"g,omitempty"`
+	Priorities []bucketValue      `msg:"p,omitempty"`
+	Delays     []delayCounter     `msg:"l,omitempty"`
+	Time       *command.ShardTime `msg:"c,omitempty"`
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.
@@ -127,7 +131,9 @@ type bagCounter struct {
 	Value uint64
 }
 
-type noteCounter struct {
+type delayCounter struct{ Space, Tuples, Timers uint64 }
+
+type bucketValue struct {
 	Space uint64
 	Hash  uint16
 	Value uint64

@@ -3,6 +3,7 @@
 package machine
 
 import (
+	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -49,19 +50,71 @@ func (z bagCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z bucketValue) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint16(o, z.Hash)
+	o = msgp.AppendUint64(o, z.Value)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bucketValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Hash, bts, err = msgp.ReadUint16Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z bucketValue) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(7)
-	var zb0001Mask uint8 /* 7 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Comebacks == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.More == 0 {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
+	}
+	if z.More == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -97,6 +150,11 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.Comebacks)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendUint8(o, z.Priority)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendInt(o, z.More)
@@ -159,6 +217,12 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Comebacks")
 				return
 			}
+		case "p":
+			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
 		case "m":
 			z.More, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -179,7 +243,7 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.IntSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.IntSize
 	return
 }
 
@@ -222,6 +286,54 @@ func (z *counter) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z counter) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z delayCounter) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendUint64(o, z.Tuples)
+	o = msgp.AppendUint64(o, z.Timers)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *delayCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Tuples, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tuples")
+		return
+	}
+	z.Timers, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Timers")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z delayCounter) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -381,8 +493,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -403,6 +515,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Spilled == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.Priorities == nil {
+		zb0001Len--
+		zb0001Mask |= 0x800
+	}
+	if z.Delays == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Time == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -509,6 +633,43 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Spilled[za0010].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Spilled", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
+			// string "p"
+			o = append(o, 0xa1, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Priorities)))
+			for za0011 := range z.Priorities {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Priorities[za0011].Space)
+				o = msgp.AppendUint16(o, z.Priorities[za0011].Hash)
+				o = msgp.AppendUint64(o, z.Priorities[za0011].Value)
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "l"
+			o = append(o, 0xa1, 0x6c)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Delays)))
+			for za0012 := range z.Delays {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Delays[za0012].Space)
+				o = msgp.AppendUint64(o, z.Delays[za0012].Tuples)
+				o = msgp.AppendUint64(o, z.Delays[za0012].Timers)
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			if z.Time == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Time.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
 					return
 				}
 			}
@@ -672,7 +833,7 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if cap(z.Noted) >= int(zb0009) {
 				z.Noted = (z.Noted)[:zb0009]
 			} else {
-				z.Noted = make([]noteCounter, zb0009)
+				z.Noted = make([]bucketValue, zb0009)
 			}
 			for za0005 := range z.Noted {
 				var zb0010 uint32
@@ -846,6 +1007,101 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "p":
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priorities")
+				return
+			}
+			if cap(z.Priorities) >= int(zb0019) {
+				z.Priorities = (z.Priorities)[:zb0019]
+			} else {
+				z.Priorities = make([]bucketValue, zb0019)
+			}
+			for za0011 := range z.Priorities {
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Priorities", za0011)
+					return
+				}
+				if zb0020 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0020}
+					return
+				}
+				z.Priorities[za0011].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Priorities", za0011, "Space")
+					return
+				}
+				z.Priorities[za0011].Hash, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Priorities", za0011, "Hash")
+					return
+				}
+				z.Priorities[za0011].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Priorities", za0011, "Value")
+					return
+				}
+			}
+		case "l":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delays")
+				return
+			}
+			if cap(z.Delays) >= int(zb0021) {
+				z.Delays = (z.Delays)[:zb0021]
+			} else {
+				z.Delays = make([]delayCounter, zb0021)
+			}
+			for za0012 := range z.Delays {
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delays", za0012)
+					return
+				}
+				if zb0022 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0022}
+					return
+				}
+				z.Delays[za0012].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delays", za0012, "Space")
+					return
+				}
+				z.Delays[za0012].Tuples, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delays", za0012, "Tuples")
+					return
+				}
+				z.Delays[za0012].Timers, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Delays", za0012, "Timers")
+					return
+				}
+			}
+		case "c":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Time = nil
+			} else {
+				if z.Time == nil {
+					z.Time = new(command.ShardTime)
+				}
+				bts, err = z.Time.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Time")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -879,6 +1135,12 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	s += 2 + msgp.ArrayHeaderSize
 	for za0010 := range z.Spilled {
 		s += z.Spilled[za0010].Msgsize()
+	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Priorities) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Delays) * (21 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size)) + 2
+	if z.Time == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Time.Msgsize()
 	}
 	return
 }
@@ -998,54 +1260,6 @@ func (z *namedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *namedRecord) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Outcome.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z noteCounter) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Space)
-	o = msgp.AppendUint16(o, z.Hash)
-	o = msgp.AppendUint64(o, z.Value)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *noteCounter) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	z.Hash, bts, err = msgp.ReadUint16Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	z.Value, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z noteCounter) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size
 	return
 }
 

@@ -21,10 +21,13 @@ func (m *Machine) tallyRemoval(bag store.BagKey, count uint64) {
 	if m.Version() < wire.Version2 || bag.Area() == wire.Loading || len(bag) > talliedKeyBytes {
 		return
 	}
-	m.ledger.removed[bag] += count
+	if bag.Area() == wire.Delayed {
+		bag = bag.Plain()
+	}
+	m.ledger.removed[bag.At(0)] += count
 	if len(m.ledger.removed) > talliedRemovals {
 		maps.DeleteFunc(m.ledger.removed, func(bag store.BagKey, _ uint64) bool {
-			return m.ledger.finished[inArea(bag, wire.Waiting)] == 0
+			return m.ledger.finished[bag.Plain()] == 0
 		})
 	}
 }

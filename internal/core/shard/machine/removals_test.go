@@ -22,12 +22,12 @@ func TestRemovalsAreTalliedFromVersion2AndCampaignsKeepTheirs(t *testing.T) {
 
 	m.ledger.version = wire.Version2
 	m.tallyRemoval(jobs, 7)
-	m.tallyRemoval(inArea(jobs, wire.Parked), 2)
+	m.tallyRemoval(jobs.In(wire.Parked), 2)
 	for i := range 2 * talliedRemovals {
 		m.tallyRemoval(bagOf(i), 1)
 	}
 	removed := maps.Collect(m.Removed())
 	require.LessOrEqual(t, len(removed), talliedRemovals)
 	require.Equal(t, uint64(7), removed[jobs])
-	require.Equal(t, uint64(2), removed[inArea(jobs, wire.Parked)])
+	require.Equal(t, uint64(2), removed[jobs.In(wire.Parked)])
 }

@@ -56,11 +56,12 @@ func firstEndingAfter(list []returnedSpan, seq uint64) int {
 }
 
 // handBackAhead ends a claim, and has its job served before the rest of its bag.
-func (m *Machine) handBackAhead(claim *Claim, note wire.Note) {
-	seq := m.handBack(claim, claim.Bag(), note)
+func (m *Machine) handBackAhead(claim *Claim, note wire.Note, delayMillis uint64) {
+	var comebacks uint8
 	if m.Version() >= wire.Version2 && claim.comebacks < mostComebacks && len(claim.Bag()) <= talliedKeyBytes {
-		m.returned.add(claim.Bag(), returnedSpan{seq, seq + 1, claim.comebacks + 1})
+		comebacks = claim.comebacks + 1
 	}
+	m.handBack(claim, claim.Bag(), note, delayMillis, comebacks)
 }
 
 func (r *returned) add(bag store.BagKey, span returnedSpan) {

@@ -121,11 +121,13 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			m.removeClaim(claim)
 			s.finished = append(s.finished, claim)
 		case group.Ending == wire.EndFail:
-			parked = m.fail(claim, group.Error) || parked
+			parked = m.fail(claim, group.Error, group.DelayMillis) || parked
+		case group.Ending == wire.EndInterrupt:
+			parked = m.interrupt(claim, group.Error, group.DelayMillis) || parked
 		case group.Ending == wire.EndReturn:
-			m.handBackAhead(claim, claim.Note())
+			m.handBackAhead(claim, claim.Note(), group.DelayMillis)
 		default:
-			m.handBack(claim, claim.Bag(), claim.Note())
+			m.handBack(claim, claim.Bag(), claim.Note(), group.DelayMillis, 0)
 		}
 	}
 	return true, parked

@@ -19,7 +19,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area, pick.Signature)
+	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	if c.Lease == nil && !c.Requeue && pick.Bytes >= largeHaulBytes {
 		m.hauls.current = new(store.Haul)
 	}
@@ -33,7 +33,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 	case haul.Count == 0:
 		return command.Outcome{}
 	case c.Requeue:
-		m.insert(inArea(bag, wire.Waiting), int(haul.Count), haul.Tuples)
+		m.insert(bag.In(wire.Waiting), int(haul.Count), haul.Tuples)
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
@@ -47,7 +47,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 const allPicked = math.MaxInt
 
 // takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the
-// match that the pick names in their place.
+// match that the pick names in their place, unless one of a higher priority may have come.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
 	m.comebacks = m.comebacks[:0]
 	if m.hauls.current == nil {
@@ -66,7 +66,11 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 	if haul.Count > 0 {
 		return
 	}
-	if seq, ok := m.firstMatch(bag, m.target(bag.Space(), pattern).pattern, pick.From); ok {
+	parsed := m.target(bag.Space(), pattern).pattern
+	if m.MayBeOutranked(bag, parsed) {
+		return
+	}
+	if seq, ok := m.firstMatch(bag, parsed, pick.From); ok {
 		m.remove(bag, command.Span{First: seq, End: seq + 1}, haul)
 	}
 }
@@ -94,7 +98,10 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 	if times := m.returned.remove(bag, span); times > 0 {
 		m.comebacks = append(m.comebacks, comeback{haul.Count, haul.Count + uint64(count), times})
 	}
-	haul.Count += uint64(count)
+	if bag.Area() == wire.Delayed {
+		subtract(m.ledger.delayed, bag.Space(), uint64(count))
+	}
+	haul.Count, haul.Priority = haul.Count+uint64(count), bag.Priority()
 }
 
 // Copy adds a span's tuples, and the notes on them, to page.
@@ -103,8 +110,4 @@ func (m *Machine) Copy(bag store.BagKey, span command.Span, page *command.Outcom
 	var count int
 	page.Tuples, count = m.store.Read(bag, span.First, span.End, page.Tuples)
 	page.Count += uint64(count)
-}
-
-func inArea(bag store.BagKey, area wire.Area) store.BagKey {
-	return store.NewBagKey(bag.Space(), area, bag.Signature())
 }

@@ -29,32 +29,43 @@ var searchedAtApply = threshold.Of[uint64](1<<15, 2)
 // searching at apply could hold up every replica.
 func (m *Machine) NeedsPick(space uint64, u *wire.Update) bool {
 	target := m.target(space, u.Pattern)
-	return target.pattern.Selective() && m.store.Bag(target.bag).Live > searchedAtApply
+	return target.pattern.Selective() && m.Live(target.bag) > searchedAtApply
 }
 
-// locate finds an update's match. A pick names the match that the leader saw, if any.
+// locate finds an update's match in one bag. A pick names the match that the leader saw, if any.
 // If that has gone and no newer one has come, older ones may remain, so the answer is not sure.
-func (m *Machine) locate(t *target, pick *command.Pick) (seq uint64, found, sure bool) {
-	if pick == nil {
-		pick = &command.Pick{}
+func (m *Machine) locate(bag store.BagKey, pattern *tuple.Pattern, pick *command.Pick) (seq uint64, found, sure bool) {
+	if pick == nil || pick.Priority != bag.Priority() {
+		seq, found = m.firstMatch(bag, pattern, m.hinted(bag, pattern.Encoded))
+		return seq, found, true
 	}
 	for _, span := range pick.Spans {
-		if first, _, count, _ := m.store.Span(t.bag, span.First, 1, limits.TupleBytes); count > 0 && first < span.End {
+		if first, _, count, _ := m.store.Span(bag, span.First, 1, limits.TupleBytes); count > 0 && first < span.End {
 			return first, true, true
 		}
 	}
-	seq, found = m.firstMatch(t.bag, t.pattern, pick.From)
+	seq, found = m.firstMatch(bag, pattern, pick.From)
 	return seq, found, found || len(pick.Spans) == 0
 }
 
-// update replaces a match. The gateway has checked that the update's tuples fit its pattern.
+// update replaces the oldest match of the highest priority, and keeps that priority. The gateway has checked that the update's tuples fit its pattern.
 func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule overflowRule) command.Outcome {
 	target := m.target(space, u.Pattern)
-	seq, found, sure := m.locate(target, pick)
+	var (
+		bag         store.BagKey
+		seq         uint64
+		found, sure bool
+	)
+	for bag = range m.EachPriority(target.bag) {
+		seq, found, sure = m.locate(bag, target.pattern, pick)
+		if found || !sure {
+			break
+		}
+	}
 	var current []byte
 	switch {
 	case found:
-		current, _ = m.store.Read(target.bag, seq, seq+1, nil)
+		current, _ = m.store.Read(bag, seq, seq+1, nil)
 	case sure && len(u.Initial) > 0:
 		current = bytes.Clone(u.Initial)
 	default:
@@ -67,10 +78,10 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	if found && changed {
 		m.comebacks = m.comebacks[:0]
 		// The old tuple lands in current, which next no longer shares.
-		m.remove(target.bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: current[:0]})
+		m.remove(bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: current[:0]})
 	}
 	if changed || !found {
-		m.insert(target.bag, 1, next)
+		m.insert(bag, 1, next)
 	}
 	return command.Outcome{Status: command.Done, Tuples: next, Count: 1, Changed: changed || !found}
 }
@@ -91,7 +102,7 @@ func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 		!command.Replaces(u, last.holder) {
 		return
 	}
-	if outcome := m.update(space, u, m.hinted(space, u), clampOverflow); !outcome.Changed {
+	if outcome := m.update(space, u, nil, clampOverflow); !outcome.Changed {
 		*last = unbeaten{space, *u, outcome.Tuples}
 	}
 }

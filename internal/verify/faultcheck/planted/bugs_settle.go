@@ -46,7 +46,7 @@ var settleBugs = []Bug{
 	},
 	{
 		Name:  "version-ignores-removals",
-		edits: []edit{{"internal/core/shard/machine/machine.go", "Tail: info.Tail, Live: info.Live", "Tail: info.Tail"}},
+		edits: []edit{{"internal/core/shard/machine/priorities.go", ", Live: version.Live + info.Live", ""}},
 		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionChangesWithItsTuplesAndNeverRepeats", "should not contain"},
 	},
 }

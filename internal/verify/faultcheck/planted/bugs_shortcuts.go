@@ -5,9 +5,8 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 // shortcutBugs sit where a shortcut for large bags or for speed meets a promise.
 var shortcutBugs = []Bug{
 	{
-		Name: "second-update-changes-the-newest",
-		edits: []edit{{"internal/core/shard/leader/takes.go", "c.Pick = g.firstTwo.pick()",
-			"c.Pick = g.firstTwo.pick()\nc.Pick.From = l.store.Bag(g.bag).Tail"}},
+		Name:   "second-update-changes-the-newest",
+		edits:  []edit{{"internal/core/shard/leader/oldest.go", "From: s.next,", "From: l.store.Bag(bag).Tail,"}},
 		faults: "", flags: []string{"--workloads=oldest", "--small-thresholds"}, breaks: []verdict.Promise{verdict.Linearizable},
 	},
 	{

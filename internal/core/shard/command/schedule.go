@@ -1,0 +1,24 @@
+package command
+
+//msgp:tuple Promote ShardTime Urgency
+
+// Promote is logged by a leader. It starts the timers of a space's newly delayed tuples, and moves
+// those that are due to the waiting area.
+type Promote struct {
+	Space uint64
+	At    ShardTime
+	// Budget is about how many small tuples it may move.
+	Budget uint32
+}
+
+// ShardTime is a reading of the clock by which a shard's delayed tuples fall due, and of the
+// leader's calendar at that moment. Both count milliseconds.
+type ShardTime struct{ Now, Wall uint64 }
+
+// Urgency is never logged. It waits until the highest priority among the matches is not Known, and
+// answers with that as Outcome.Priority, and with about how many have it as Stock. While that
+// priority is above 0, it answers soon in any case.
+type Urgency struct {
+	Query
+	Known uint8
+}

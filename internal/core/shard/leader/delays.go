@@ -1,0 +1,121 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Delayed tuples fall due by the shard's own clock, which runs on its leader's monotonic time. Each
+// Promote logs a reading, and a new leader goes on from the last one. It adds the time since it
+// applied that entry, or if that is more, the time that its calendar says has passed, which covers
+// restarts. So delays never start again, and a calendar that is wrong cannot hold them up for good.
+
+// promotedPerTick is about how many tuples a node's leaders promote in one tick, together.
+var promotedPerTick = threshold.Of(32768, 2)
+
+// longestSleep is how soon a leader notices that the tuples of all its timers have been cancelled.
+const longestSleep = time.Second
+
+type delays struct {
+	// The shard's clock read `start` at `since`.
+	start uint64
+	since time.Duration
+	// lookAt is when a timer may be due, and promoting counts the Promotes that are not applied yet.
+	lookAt    time.Duration
+	promoting int
+}
+
+func (l *leader) wallMillis() uint64 { return uint64(max(l.host.env.Wall().UnixMilli(), 0)) }
+
+func (l *leader) startShardClock() {
+	last, wall := l.machine.Time(), l.wallMillis()
+	passed := max(uint64((l.now() - l.timeAppliedAt).Milliseconds()), wall-min(wall, last.Wall))
+	l.delays = delays{start: last.Now + passed, since: l.now()}
+}
+
+func (l *leader) shardNow() uint64 {
+	return l.delays.start + uint64((l.now() - l.delays.since).Milliseconds())
+}
+
+// dueSpaces returns the spaces that need a Promote now.
+func (l *leader) dueSpaces() []uint64 {
+	d := &l.delays
+	if d.promoting > 0 || l.now() < d.lookAt {
+		return nil
+	}
+	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())
+	spaces := slices.DeleteFunc(l.machine.TimedSpaces(), func(space uint64) bool {
+		due := max(l.machine.NextDue(space), now)
+		sleep = min(sleep, due-now)
+		return due > now
+	})
+	d.lookAt = l.now() + time.Duration(sleep)*time.Millisecond
+	return spaces
+}
+
+// promoteDue shares one tick's budget among all that is due on this node.
+func (h *Host) promoteDue() {
+	var calls []*call
+	for _, l := range h.leaders {
+		for _, space := range l.dueSpaces() {
+			calls = append(calls, l.newCall(&command.Promote{Space: space, At: command.ShardTime{Now: l.shardNow(), Wall: l.wallMillis()}}))
+		}
+	}
+	for _, c := range calls {
+		c.Command.(*command.Promote).Budget = uint32(promotedPerTick/len(calls) + 1)
+		c.leader.delays.promoting++
+		c.leader.propose(c)
+	}
+}
+
+// noteDelayed has the timer of newly delayed tuples started, and tells the waits that they match.
+func (l *leader) noteDelayed(bag store.BagKey, first uint64, batch []byte) {
+	l.delays.lookAt = 0
+	l.waiters.eachMatch(bag.In(wire.Waiting), batch, func(g *group, _ []byte) {
+		if g.delayed != nil {
+			g.delayed.add(bag, first)
+		}
+		answerWaits(g)
+	})
+}
+
+// answerWaits tells the group's watches of work in progress that there is some.
+func answerWaits(g *group) {
+	for place := g.readers.Front(); place != nil; {
+		c := place.Value.(*call)
+		place = place.Next()
+		if c.inProgress {
+			c.unpark()
+			c.answer(command.Outcome{Status: command.Done})
+		}
+	}
+}
+
+// answerWaitsWithDelayed calls answerWaits if a match is delayed. If it cannot tell yet, it returns the reader that had to stop.
+func (l *leader) answerWaitsWithDelayed(g *group, budget *int) (unfinished *store.Reader) {
+	if !l.machine.HasDelayed(g.space) || g.area != wire.Waiting || !slices.ContainsFunc(g.undecided, func(c *call) bool { return c.inProgress }) {
+		return nil
+	}
+	if g.delayed == nil {
+		g.delayed = new(delayedSearch{query: l.newQuery(g.space, wire.Delayed, g.pattern.Encoded)})
+		g.delayed.restart()
+	}
+	switch s := g.delayed; {
+	case s.findAny(&s.query, l.store, budget) != nil:
+		answerWaits(g)
+	case !s.exhausted():
+		return &s.reader
+	}
+	return nil
+}
+
+// delayedSearch finds any delayed match of a group's pattern.
+type delayedSearch struct {
+	query
+	search
+}

@@ -1,0 +1,58 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A gateway keeps an Urgency call at each shard of an open pattern that its workers claim by, so
+// that it can send them where the highest priority is. The answer is only a guess, and needs no read barrier.
+
+// urgencyCheckEvery is how often those calls are looked at. An answer above priority 0 is repeated as often.
+const urgencyCheckEvery = 100 * time.Millisecond
+
+type urgencies struct {
+	calls   []*call
+	checkAt time.Duration
+}
+
+func (l *leader) serveUrgency(c *call) {
+	c.ticket.Await(c)
+	c.group = l.groupOf(c.Space, c.Area, c.Pattern)
+	c.group.users++
+	l.urgencies.calls = append(l.urgencies.calls, c)
+}
+
+func (l *leader) checkUrgencies() {
+	u := &l.urgencies
+	if l.now() < u.checkAt {
+		return
+	}
+	u.checkAt = l.now() + urgencyCheckEvery
+	u.calls = slices.DeleteFunc(u.calls, func(c *call) bool {
+		answer, ready := l.urgency(c)
+		if ready {
+			c.ticket.Answer(&answer)
+			l.leave(c.group)
+		}
+		return ready
+	})
+}
+
+func (l *leader) urgency(c *call) (answer command.Answer, ready bool) {
+	g, budget := c.group, searchBudget
+	switch {
+	case c.withdrawn:
+		return command.Answer{Outcome: command.Outcome{Status: command.Cancelled}}, true
+	case l.machine.Dropped(c.Space):
+		return command.Answer{Outcome: command.SpaceDropped()}, true
+	}
+	answer.Outcome.Status = command.Done
+	if g.present.mayOutrank(&g.query, 0) && g.present.findAny(&g.query, l.store, &budget) != nil {
+		bag := g.present.leads[0].bag
+		answer.Outcome.Priority, answer.Stock = bag.Priority(), l.store.Bag(bag).Live
+	}
+	return answer, answer.Outcome.Priority > 0 || c.Command.(*command.Urgency).Known > 0
+}
