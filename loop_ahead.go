@@ -2,30 +2,23 @@ package shardline
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/client/depth"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A loop that works ahead has a pipeline: a stock of unstarted jobs on the way in, and
 // settlements on the way out. One request carries a settlement and asks for more stock.
-// Every event takes the lock, changes the state and calls advance, which alone decides what
-// to send. The pipeline has no goroutine of its own: the slots, the connection's reader and one timer drive it.
+// Every event takes the lock, changes the state and calls advance, which alone sends what
+// package depth plans. The pipeline has no goroutine of its own: the slots, the connection's reader and one timer drive it.
 //
 // Only one request at a time asks for jobs, and none while jobs are on their way back, so
 // that a lone worker still runs its jobs in the order of the bag.
 
 const (
-	// linger is how long a finish may wait for others to share its request.
-	// It waits up to askLinger longer for the reply that lets it ask for jobs too, unless
-	// it is one of fullBatch or more, which are worth a request of their own.
-	linger, askLinger = 10 * time.Millisecond, 30 * time.Millisecond
-	fullBatch         = 256
 	// oldestStart is how long after its arrival a job may still start while its shard is silent.
 	oldestStart = 1900 * time.Millisecond
 	// haltLength is how long a loop holds one job at a time after something needed its stock back.
@@ -33,8 +26,6 @@ const (
 	// backlogBytes bounds the finishes that are not yet stored and reported. Each counts
 	// at least finishBytes, which bounds their number too.
 	backlogBytes, finishBytes = 16 << 20, 4 << 10
-
-	never = time.Duration(math.MaxInt64)
 )
 
 var loopEpoch = time.Now()
@@ -71,17 +62,17 @@ type pipeline struct {
 	// hasRoom is set while the pipeline takes room in the crew, so that a suspect waits for it to empty.
 	hasRoom bool
 	// failing is set from a failure to the next finish.
-	failing                             bool
-	lastStart, haltedUntil, scarceUntil time.Duration
+	failing                bool
+	lastStart, haltedUntil time.Duration
 
 	timer *time.Timer
 	due   time.Duration
 }
 
 func newPipeline(l *loop, limit int) *pipeline {
-	p := &pipeline{loop: l, gauge: depth.New(l.slots, limit), due: never}
+	p := &pipeline{loop: l, gauge: depth.New(l.slots, limit), due: depth.Never}
 	p.changed.L = &p.mu
-	p.timer = time.AfterFunc(never, func() { p.update(func(time.Duration) { p.due = never }) })
+	p.timer = time.AfterFunc(depth.Never, func() { p.update(func(time.Duration) { p.due = depth.Never }) })
 	return p
 }
 
@@ -129,7 +120,7 @@ func (p *pipeline) finish(claim *Claim, effects encodedEffects, took time.Durati
 	defer p.mu.Unlock()
 	p.failing = false
 	p.gauge.Job(took, claim.size+effects.size())
-	if len(p.stock)+p.asked == 0 {
+	if len(p.stock)+p.asked == 0 && (p.open == nil || !p.gauge.InBursts()) {
 		return false
 	}
 	p.add(ending{claim, wire.EndFinish, effects, took})
@@ -191,66 +182,48 @@ func (p *pipeline) returnStock() {
 // advance sends what is due, and sets the timer for what will be.
 func (p *pipeline) advance(now time.Duration) {
 	p.returnUnfit(now)
-	target := p.gauge.Depth()
-	batch, wanted := max((target+1)/2, 1), p.wanted(target, now)
-	if s := p.open; s != nil && wanted >= fullBatch && len(s.endings) >= fullBatch/2 {
-		// A large batch takes long to store, and the next jobs need not wait for that.
-		p.ask(wanted)
-		p.open, wanted = s, 0
-	}
-	if s := p.open; s != nil && now >= p.sendTime(batch) {
-		if wanted > 0 && s.space == p.terms.space && s.shard == p.shard {
-			s.asked, wanted = wanted, 0
-		}
-		p.send()
-	}
-	if p.open == nil && p.waiting == 0 && wanted >= min(batch, limits.BatchClaims) && p.takeRoom() {
-		p.ask(wanted)
+	state := p.state(now)
+	if step := p.gauge.Plan(&state, now); step != (depth.Step{}) {
+		p.take(step)
+		state = p.state(now)
 	}
 	if p.hasRoom && len(p.stock)+len(p.unsettled) == 0 {
 		p.hasRoom = false
 		p.loop.crew.room.Release(1)
 	}
-	if due := min(p.watchStock(now), p.nextDeadline(batch, now)); due < p.due {
+	if due := min(p.watchStock(now), p.gauge.Deadline(&state, now)); due < p.due {
 		p.due = due
 		p.timer.Reset(due - now)
 	}
 }
 
-// ask sends a request for jobs that ends no claims.
-func (p *pipeline) ask(jobs int) {
-	p.begin(p.terms.space, p.shard).asked = jobs
-	p.send()
+func (p *pipeline) state(now time.Duration) depth.State {
+	state := depth.State{Stock: len(p.stock), Asked: p.asked, SlotWaits: p.waiting > 0, LastStart: p.lastStart, MayAsk: p.asked == 0 && p.mayAsk(now)}
+	if s := p.open; s != nil {
+		state.Gathered, state.GatheredAt, state.Urgent = len(s.endings), s.opened, s.urgent
+	}
+	return state
 }
 
-// sendTime returns when the open settlement should be sent, if batch finishes are enough for one.
-func (p *pipeline) sendTime(batch int) time.Duration {
-	switch s := p.open; {
-	case s.urgent || len(s.endings) >= min(max(batch, fullBatch), 2*fullBatch):
-		return 0
-	case p.asked > 0:
-		return s.opened + linger + askLinger
-	case len(s.endings) >= batch || len(p.stock) == 0:
-		return 0
+func (p *pipeline) mayAsk(now time.Duration) bool {
+	return p.terms != nil && !p.failing && p.backlog < backlogBytes && !p.halted(now) && p.loop.blocked.Load() == 0 &&
+		!slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.returns })
+}
+
+// take sends the requests of a step.
+func (p *pipeline) take(step depth.Step) {
+	switch gathered := p.open; {
+	case step.Ask == 0 || !p.takeRoom():
+	case !step.Apart && gathered.space == p.terms.space && gathered.shard == p.shard:
+		gathered.asked = step.Ask
 	default:
-		return s.opened + linger
+		p.begin(p.terms.space, p.shard).asked = step.Ask
+		p.send()
+		p.open = gathered
 	}
-}
-
-// wanted returns how many jobs to ask for now.
-func (p *pipeline) wanted(target int, now time.Duration) int {
-	running := now - p.lastStart
-	switch {
-	case p.terms == nil || target == 0 || p.asked > 0 || p.failing || p.backlog >= backlogBytes:
-		return 0
-	case now < p.scarceUntil || p.halted(now) || p.loop.blocked.Load() > 0:
-		return 0
-	case p.waiting == 0 && (running < p.gauge.Delay() || running > p.gauge.Patience()):
-		return 0
-	case slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.returns }):
-		return 0
+	if step.Send {
+		p.send()
 	}
-	return min(target-len(p.stock), limits.BatchClaims)
 }
 
 func (p *pipeline) takeRoom() bool {
@@ -258,23 +231,12 @@ func (p *pipeline) takeRoom() bool {
 	return p.hasRoom
 }
 
-// nextDeadline returns when finishes must leave, or a long job's successor be claimed.
-func (p *pipeline) nextDeadline(batch int, now time.Duration) time.Duration {
-	if p.open != nil {
-		return p.sendTime(batch)
-	}
-	if due := p.lastStart + p.gauge.Delay(); due > now && p.gauge.Depth() > 0 {
-		return due
-	}
-	return never
-}
-
 // watchStock starts to return jobs that have waited too long, and returns when to look again.
 // It first asks their shard a question. During an election a returned job would help
 // nobody, and this worker would lose the job that carries it through.
 func (p *pipeline) watchStock(now time.Duration) time.Duration {
 	if len(p.stock) == 0 {
-		return never
+		return depth.Never
 	}
 	oldest, hold := p.stock[0], p.gauge.Hold()
 	if now < oldest.arrived+hold {

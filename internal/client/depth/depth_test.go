@@ -50,6 +50,27 @@ func TestOneLongJobDoesNotPutOffTheNextClaim(t *testing.T) {
 	require.Zero(t, g.Delay())
 }
 
+func TestQuickRefusalsDoNotDeepenTheLoop(t *testing.T) {
+	g := trained(1, Most, time.Microsecond, 500)
+	for range 100 {
+		g.Grant(g.Depth(), 0)
+		g.Reply(time.Millisecond, 0)
+	}
+	require.Equal(t, leastWindow, g.Depth())
+}
+
+func TestALoopThatOutrunsItsClusterEndsAndReplacesItsJobsInOneRequest(t *testing.T) {
+	slow, fast := trained(1, 16, time.Millisecond, 500), trained(1, 16, time.Microsecond, 500)
+	halfway := State{Stock: 8, Gathered: 8, MayAsk: true}
+	require.Equal(t, Step{Send: true, Ask: 8}, slow.Plan(&halfway, 0))
+	require.Zero(t, fast.Plan(&halfway, 0))
+	require.Equal(t, Step{Send: true, Ask: 16}, fast.Plan(&State{Gathered: 16, SlotWaits: true, MayAsk: true}, 0))
+
+	inALongJob := State{Gathered: 15, MayAsk: true}
+	require.Equal(t, linger, fast.Deadline(&inALongJob, 0))
+	require.True(t, fast.Plan(&inALongJob, linger).Send)
+}
+
 func TestTheDepthDoesNotDrift(t *testing.T) {
 	g, now := trained(1, Most, time.Microsecond, 500), time.Duration(0)
 	load := func(replies int) int {
