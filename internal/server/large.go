@@ -1,0 +1,33 @@
+package server
+
+// overdueBacklog is how many times the usual backlog an overdue frame may meet.
+const overdueBacklog = 6
+
+// largeQueue is the large frames that have been read, and wait for the shards to catch up. Thousands of
+// light users can keep the shards behind for good. So a frame is overdue once as many bytes of
+// small requests have passed it as it has itself.
+type largeQueue struct {
+	frames []clientEvent
+	passed int
+}
+
+// notePassing counts a small request that has gone in.
+func (q *largeQueue) notePassing(size int) {
+	if len(q.frames) > 0 {
+		q.passed += size
+	}
+}
+
+// isDue reports whether the oldest frame may go in. bound is the usual backlog.
+func (q *largeQueue) isDue(backlog, bound int64) bool {
+	return len(q.frames) > 0 && (backlog <= bound || q.passed >= q.frames[0].size && backlog <= overdueBacklog*bound)
+}
+
+func (q *largeQueue) pop() clientEvent {
+	frame := q.frames[0]
+	q.frames[0], q.frames = clientEvent{}, q.frames[1:]
+	if q.passed = max(q.passed-frame.size, 0); len(q.frames) == 0 {
+		q.passed = 0
+	}
+	return frame
+}
