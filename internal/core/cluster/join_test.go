@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -256,4 +257,20 @@ func TestFolderFromBeforeItsNodeJoinedWaitsToBeVouchedFor(t *testing.T) {
 	witness.Start()
 	r.whole(5 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestANodeOfALargeClusterLearnsTheLeadersFromFewOthers(t *testing.T) {
+	const shards = 64
+	r := found(t, 48, cluster.Config{Shards: shards})
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(5 * time.Second)
+	r.Run(time.Second)
+	// With its leader out of reach, the catalog tells the restarted node nothing.
+	id, _ := gateway.Leader(shards)
+	leader := r.nodes[slices.IndexFunc(r.nodes, func(n *testNode) bool { return n.Self() == id })]
+	r.Net.Split([]*world.Machine{gateway.Machine}, []*world.Machine{leader.Machine})
+	gateway.Kill()
+	gateway.Start()
+	r.within(5*time.Second, "it knows every leader", gateway.Ready)
+	assert.Less(t, r.Net.Links(gateway.Machine), 16)
 }

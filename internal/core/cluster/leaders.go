@@ -166,12 +166,32 @@ func (c *Cluster) tickLeaders() {
 // sweepLeaders asks after some of the shards whose leader has stayed unknown. The
 // catalog's leader may be down, and it tells of each leadership only once.
 func (c *Cluster) sweepLeaders() {
+	if len(c.state.Members) > smallCluster {
+		c.askOneGroupForLeaders()
+		return
+	}
 	t := &c.leaders
 	for seen, asked := 0, 0; seen < len(t.groups) && asked < min(t.unknown, searchBatch); seen++ {
 		if t.sweep = (t.sweep + 1) % int(c.state.Shards); t.groups[t.sweep].node == 0 {
 			c.Refresh(uint32(t.sweep))
 			asked++
 		}
+	}
+}
+
+// askOneGroupForLeaders asks the replicas of one shard after all the unknown leaders. If each node asked
+// every shard's own replicas, a cluster that is slow to form would link all its nodes to each other.
+func (c *Cluster) askOneGroupForLeaders() {
+	question := &whoLeads{Version: c.state.Version}
+	for shard := range c.state.Shards {
+		if c.leaders.groups[shard].node == 0 {
+			question.Groups = append(question.Groups, shard)
+		}
+	}
+	shard := question.Groups[c.env.Random()%uint64(len(question.Groups))]
+	c.Refresh(shard)
+	for _, node := range c.state.Groups[shard].Holders() {
+		c.post(NodeID(node), kindWhoLeads, question)
 	}
 }
 

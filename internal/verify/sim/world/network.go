@@ -150,3 +150,13 @@ func (n *Network) closeAll(m *Machine) {
 		}
 	}
 }
+
+// Links counts the machines that one has ever sent to.
+func (n *Network) Links(from *Machine) (count int) {
+	for pair, l := range n.links {
+		if pair[0] == from && l.used {
+			count++
+		}
+	}
+	return count
+}
