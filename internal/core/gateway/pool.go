@@ -13,8 +13,8 @@ import (
 
 // A reservation pool gets reservations for all of one gateway's takers of one open pattern.
 //
-// Every candidate shard either has an unanswered Reserve from the pool, or is about to
-// get its first, or is listed as stocked because its last one succeeded. So no match goes unnoticed. While
+// Every candidate shard either has an unanswered Reserve from the pool, or waits for
+// its first (explore.go), or is listed as stocked because its last one succeeded. So no match goes unnoticed. While
 // takers outnumber the fresh asks, stocked shards are asked again. A dry shard keeps
 // one ask waiting however many takers there are, which is why one out wakes one.
 
@@ -62,11 +62,10 @@ type reservationPool struct {
 	// sources has the shards that have been asked.
 	sources    map[uint32]*source
 	collection collection
-	// firstAsks reaches the shards that have not been asked yet.
-	firstAsks *fanOut
-	usedAt    time.Duration
-	ticking   bool
-	closed    bool
+	unexplored unexplored
+	usedAt     time.Duration
+	ticking    bool
+	closed     bool
 }
 
 // source is one candidate shard.
@@ -97,12 +96,7 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	}
 	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	g.pools[key] = p
-	shards := t.shards
-	p.firstAsks = g.fanOut(len(shards), func(i int) {
-		s := &source{shard: shards[i], window: 1}
-		p.sources[s.shard] = s
-		p.ask(s)
-	})
+	p.startExploring(t.shards)
 	return p
 }
 
@@ -135,6 +129,7 @@ func (p *reservationPool) pump() {
 			p.stock(s)
 		}
 	}
+	p.explore(p.unexplored.width() - p.fresh)
 	if p.fresh == 0 {
 		p.startProbes()
 	}
@@ -202,10 +197,12 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	switch answer.Outcome.Status {
 	case command.Dry:
 		a.parked, s.parked, s.window = true, s.parked+1, 1
+		p.unexplored.misses++
 		p.unstock(s)
 	case command.Done:
 		p.asks.Remove(a.place)
 		p.noteMatch()
+		p.unexplored.misses = 0
 		if !a.parked {
 			s.window = min(s.window+1, maxWindow)
 		}
@@ -219,9 +216,6 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 			p.takers.Front().Value.(*openTake).conclude(s.shard, &answer.Outcome)
 		}
 		return
-	}
-	if p.takers.Len() > 0 {
-		p.firstAsks.advance()
 	}
 	p.pump()
 }
@@ -272,12 +266,14 @@ func (p *reservationPool) tick() {
 		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askPatience {
 			p.age(a)
 			a.source.window = 1
+			p.unexplored.misses++
 		}
 	}
 	if p.closed {
 		return
 	}
 	p.pump()
+	p.explore(1) // even takers that the known shards keep busy must reach the others in the end
 	p.startProbes()
 	switch {
 	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger+poolLingerPerShard*time.Duration(len(p.sources)):
@@ -289,7 +285,6 @@ func (p *reservationPool) tick() {
 
 func (p *reservationPool) close() {
 	p.closed = true
-	p.firstAsks.stop()
 	delete(p.gateway.pools, p.key)
 	for place := p.asks.Front(); place != nil; place = place.Next() {
 		p.gateway.links.Withdraw(place.Value.(*ask).call, nil)

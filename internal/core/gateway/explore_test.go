@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const manyShards = 1024
+
+// newWideRig has a keyed bag of jobs on manyShards.
+func newWideRig(t *testing.T) *rig {
+	r := newRig(t, wire.Version2)
+	keyed := catalog.Space{ID: 1, Name: "keyed", Keys: map[string]int{"job": 1}}
+	r.view = topology.NewView(&catalog.State{Shards: manyShards, Spaces: []catalog.Space{keyed}, ClusterVersion: wire.Version2})
+	for shard := r.placement.Shards; shard < manyShards; shard++ {
+		r.links.OpenServer(shard, rigLeader{r, shard})
+	}
+	return r
+}
+
+// takeCalls ends the turn, and returns all the calls that have been made.
+func (r *rig) takeCalls() (calls []*leaderCall) {
+	r.endTurn()
+	calls, r.calls = r.calls, nil
+	return calls
+}
+
+func TestATakeFromAFullBagAsksFewOfManyShards(t *testing.T) {
+	r := newWideRig(t)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
+	asks := r.takeCalls()
+	require.Len(t, asks, firstWidth)
+	asks[0].answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: 1})
+	offer := w.expectReply().Offer
+	w.repeat(func(request *wire.Request) { request.Attempt = offer })
+	expectCall[*command.Take](r)
+	r.pass(500 * time.Millisecond)
+	r.expectNoCall()
+}
+
+func TestATakeFromAnEmptyBagSoonWaitsOnEveryShard(t *testing.T) {
+	r := newWideRig(t)
+	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
+	asked := map[uint32]bool{}
+	for range manyShards/fanWidth + 2 {
+		asks := r.takeCalls()
+		require.LessOrEqual(t, len(asks), fanWidth)
+		for _, ask := range asks {
+			asked[ask.shard] = true
+			ask.answer(status(command.Dry))
+		}
+	}
+	require.Len(t, asked, manyShards)
+}
+
+func TestSilentShardsKeepATakeFromNoOther(t *testing.T) {
+	r := newWideRig(t)
+	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
+	r.pass(time.Duration(manyShards/fanWidth+3) * askPatience)
+	require.Len(t, r.takeCalls(), manyShards)
+}
