@@ -88,6 +88,12 @@ func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) cons
 	return r
 }
 
+func (r *replica) Preview(index uint64, data []byte) {
+	if previewer, ok := r.Machine.(consensus.Previewer); ok {
+		previewer.Preview(index, data)
+	}
+}
+
 func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 	fetcher, ok := r.Machine.(consensus.Fetcher)
 	return ok && fetcher.Fetch(entries, ready)

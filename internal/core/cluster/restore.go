@@ -173,7 +173,9 @@ func (e *offline) run() {
 	for len(e.queue) > 0 {
 		next := e.queue[0]
 		e.queue = e.queue[1:]
-		next()
+		if next != nil {
+			next()
+		}
 	}
 }
 

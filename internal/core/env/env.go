@@ -31,7 +31,7 @@ type Env interface {
 	Wall() time.Time
 	// Random is unguessable in a server and seeded in a simulation.
 	Random() uint64
-	// Go runs work off the loop and then done on it. Calls may overlap and finish
+	// Go runs work off the loop and then done, unless that is nil, on it. Calls may overlap and finish
 	// in any order. work must not wait for the loop or for other work.
 	Go(work, done func())
 	// Send hands msg over to the node that advertises addr and never blocks.

@@ -58,35 +58,3 @@ func (b *block) restart(seq uint64, t *tuning) {
 	b.packed = packed{first: seq, end: seq, data: b.data[:0], starts: b.starts[:0]}
 	b.removed = b.removed[:0]
 }
-
-// recycle keeps the buffers of a block that has emptied. A queue that is drained
-// as it fills then allocates little.
-func (e *Engine) recycle(blk *block) {
-	if e.mayReuse(blk) {
-		e.keepSpare(&blk.packed)
-	}
-}
-
-// mayReuse reports whether a block's buffers have the usual size, and nothing else may have
-// been given them, such as work off the loop.
-func (e *Engine) mayReuse(blk *block) bool {
-	return !blk.stored && !blk.hauled && e.indexBuilds == 0 && cap(blk.data) == e.tuning.blockBytes
-}
-
-func (e *Engine) keepSpare(p *packed) {
-	if len(e.spare) < e.tuning.spareBlocks {
-		e.spare = append(e.spare, packed{data: p.data[:0], starts: p.starts[:0]})
-	}
-}
-
-// buffersLike returns empty buffers for the block that follows full.
-func (e *Engine) buffersLike(full *packed) (data []byte, starts []uint16) {
-	t := &e.tuning
-	size := min(t.blockBytes, len(full.data)+len(full.data)/8)
-	if last := len(e.spare) - 1; last >= 0 && size == t.blockBytes {
-		spare := e.spare[last]
-		e.spare[last], e.spare = packed{}, e.spare[:last]
-		return spare.data, spare.starts
-	}
-	return make([]byte, 0, size), make([]uint16, 0, min(t.blockTuples, full.slots()+full.slots()/8))
-}

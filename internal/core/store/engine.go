@@ -45,7 +45,7 @@ type Engine struct {
 
 	residents        list.List // of *bag, in the order of eviction
 	emptied          []*bag    // were empty when saved, and leave memory unless refilled
-	spare            []packed  // empty buffers for new blocks
+	spares           spares
 	cachedBytes      int64
 	unsavedBytes     int64
 	savingBytes      int64

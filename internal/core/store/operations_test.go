@@ -55,7 +55,7 @@ func (w *world) operate(g int) {
 		for range pick(w, 0, 0, 3, 40) * int(flagNumber(shape < 2)) {
 			tuples = append(tuples, encode(w.values(shape)...))
 		}
-		require.Equal(w.t, m.append(k, tuples), s.Append(k, len(tuples), bytes.Join(tuples, nil)))
+		require.Equal(w.t, m.append(k, tuples), pick(w, (*Shard).Append, appendPrecut)(s, k, len(tuples), bytes.Join(tuples, nil)))
 	case n < 4:
 		w.checkCollect(g, k, from, from+pick[uint64](w, 1, 1, 1, 2, 5, 20, w.Uint64N(150)), true)
 	case n < 5:

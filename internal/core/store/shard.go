@@ -89,6 +89,15 @@ func (s *Shard) Append(k BagKey, count int, batch []byte) (first uint64) {
 	if count == 0 || s.dead {
 		return s.Bag(k).Tail
 	}
+	b := s.bagToFill(k)
+	first = b.tail
+	b.append(batch)
+	s.appended += b.tail - first
+	return first
+}
+
+// bagToFill returns a bag that is about to get tuples, and makes it if need be.
+func (s *Shard) bagToFill(k BagKey) *bag {
 	b := s.bag(k)
 	if b == nil {
 		b = &bag{id: s.appended + 1}
@@ -99,10 +108,7 @@ func (s *Shard) Append(k BagKey, count int, batch []byte) (first uint64) {
 		b.space.bagCount++
 		b.space.list(b)
 	}
-	first = b.tail
-	b.append(batch)
-	s.appended += b.tail - first
-	return first
+	return b
 }
 
 // Span measures the first live tuples at or after from: up to maxCount and

@@ -39,6 +39,7 @@ type Machine struct {
 	returned returned
 	notes    noteIndex
 	hauls    hauls
+	previews previews
 
 	// answerBytes is the size of the tuples in slots.
 	answerBytes int
@@ -198,10 +199,12 @@ func (m *Machine) diskFull() command.Outcome {
 // storeParcel cannot fail.
 func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parcel) {
 	for _, run := range parcel.Runs {
-		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Schedule.DelayMillis == 0 {
-			m.insert(bag, int(run.Count), run.Tuples)
-		} else {
+		if bag := m.BagOf(space, area.At(run.Schedule.Priority), run.Tuples); run.Schedule.DelayMillis > 0 {
 			m.insertDelayed(bag, int(run.Count), run.Tuples, run.Schedule.DelayMillis, 0)
+		} else if ready := m.takePrecut(run.Tuples); ready != nil {
+			m.insertPrecut(bag, ready[0].pieces)
+		} else {
+			m.insert(bag, int(run.Count), run.Tuples)
 		}
 	}
 	for i := range parcel.Updates {
@@ -209,10 +212,26 @@ func (m *Machine) storeParcel(space uint64, area wire.Area, parcel *command.Parc
 	}
 }
 
-// insert is the only way in which a tuple appears.
-func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
+// storeMessage stores a finish's effects on this shard.
+func (m *Machine) storeMessage(space uint64, message *command.Message) {
+	ready := m.takePrecut(message.Parcel)
+	if ready == nil {
+		m.storeParcel(space, wire.Waiting, m.open(message))
+	}
+	for _, run := range ready {
+		m.insertPrecut(m.BagOf(space, wire.Waiting.At(run.priority), run.pieces[0].Tuples()), run.pieces)
+	}
+}
+
+func (m *Machine) insert(bag store.BagKey, count int, batch []byte) (first uint64) {
+	first = m.store.Append(bag, count, batch)
+	m.inserted(bag, first, count, batch)
+	return first
+}
+
+// inserted follows every way in which a tuple appears.
+func (m *Machine) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
 	m.unbeaten.update.Pattern = nil
-	first := m.store.Append(bag, count, batch)
 	if bag.Priority() > 0 {
 		m.notePriority(bag)
 	}
@@ -222,7 +241,6 @@ func (m *Machine) insert(bag store.BagKey, count int, batch []byte) uint64 {
 	if m.OnInsert != nil {
 		m.OnInsert(bag, first, count, batch)
 	}
-	return first
 }
 
 // BagOf returns the bag of a batch's first tuple.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A finish's effects on other shards happen exactly once because they enter an
@@ -49,7 +48,7 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 		}
 		received++
 		if message := &c.Messages[i]; !m.Dropped(message.Space) {
-			m.storeParcel(message.Space, wire.Waiting, m.open(message))
+			m.storeMessage(message.Space, message)
 		}
 	}
 	m.ledger.received[c.From] = received

@@ -154,7 +154,7 @@ func (m *Machine) storeEffects(s *settling) {
 		local = m.cutEffects(s)
 	}
 	for i := range local {
-		m.storeParcel(s.Space(), wire.Waiting, m.open(&local[i]))
+		m.storeMessage(s.Space(), &local[i])
 	}
 	if len(s.receipts) > 0 {
 		jobs, bags := listJobs(s.finished)

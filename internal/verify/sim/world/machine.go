@@ -252,7 +252,9 @@ func (l *Life) Go(work, done func()) {
 				m.Disk.tripped()
 				return
 			}
-			w.After(m.Disk.delay(), func() { l.Post(done) })
+			if done != nil {
+				w.After(m.Disk.delay(), func() { l.Post(done) })
+			}
 		}
 	}
 	w.After(m.Disk.delay(), run)

@@ -1,0 +1,196 @@
+package machine
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+)
+
+// Most of the time that it takes to apply a batch goes into decompressing its tuples and copying them
+// into blocks. That needs nothing but the entry's bytes, so another core does it while the entry waits
+// for its commit. The loop never waits for that core: it stores the tuples itself if they are not ready.
+//
+// Blocks are found by the bytes that they were made from. So an entry that is replaced, repeated or
+// refused in part merely leaves some unused.
+
+// Smaller entries, and smaller batches in them, are not worth waking another core for.
+var previewedEntryBytes, previewedBatchBytes = threshold.Of(16<<10, 64), threshold.Of(8<<10, 32)
+
+// PreviewBudget bounds the tuples that a node's machines have unpacked and not yet applied.
+type PreviewBudget struct{ held atomic.Int64 }
+
+func (b *PreviewBudget) reserve(size, limit int64) bool {
+	fits := b.held.Add(size) <= limit
+	if !fits {
+		b.held.Add(-size)
+	}
+	return fits
+}
+
+type previews struct {
+	// waiting are in the order of their entries.
+	waiting []*preview
+	// batches are those of the entry that is being applied.
+	batches []precutBatch
+}
+
+// preview is the work on one entry.
+type preview struct {
+	index  uint64
+	budget *PreviewBudget
+	// result is set by the work, unless the loop has set it to tooLate before.
+	result atomic.Pointer[unpacked]
+}
+
+var tooLate = new(unpacked)
+
+type unpacked struct {
+	batches []precutBatch
+	bytes   int64
+}
+
+// precutBatch is the tuples of source, which is a run or a compressed message.
+type precutBatch struct {
+	source []byte
+	runs   []precutRun
+}
+
+type precutRun struct {
+	priority uint8
+	pieces   []store.Precut
+}
+
+// Preview is told of an entry that may be applied later. It returns work to run off the loop, or nil.
+// That unpacks tuples for as long as the budget holds at most limit bytes.
+func (m *Machine) Preview(index uint64, entry []byte, budget *PreviewBudget, limit int64) (work func()) {
+	if len(entry) < previewedEntryBytes {
+		return nil
+	}
+	m.dropPreviews(index)
+	p := &preview{index: index, budget: budget}
+	m.previews.waiting = append(m.previews.waiting, p)
+	return func() {
+		if p.result.Load() == tooLate {
+			return
+		}
+		result := unpack(m.store, entry, func(size int64) bool { return budget.reserve(size, limit) })
+		if inTime := p.result.CompareAndSwap(nil, result); !inTime {
+			budget.held.Add(-result.bytes)
+		}
+	}
+}
+
+// end returns what is ready, and is called once.
+func (p *preview) end() []precutBatch {
+	result := p.result.Swap(tooLate)
+	if result == nil {
+		return nil
+	}
+	p.budget.held.Add(-result.bytes)
+	return result.batches
+}
+
+// dropPreviews ends the previews of the entries from this index on.
+func (m *Machine) dropPreviews(from uint64) {
+	w := &m.previews.waiting
+	for len(*w) > 0 && (*w)[len(*w)-1].index >= from {
+		(*w)[len(*w)-1].end()
+		*w = slices.Delete(*w, len(*w)-1, len(*w))
+	}
+}
+
+// UsePreview says that the entry with this index is applied next.
+func (m *Machine) UsePreview(index uint64) {
+	v := &m.previews
+	for v.batches = nil; len(v.waiting) > 0 && v.waiting[0].index <= index; {
+		v.batches = v.waiting[0].end()
+		v.waiting[0], v.waiting = nil, v.waiting[1:]
+	}
+}
+
+// Close gives back what the machine holds of its node's PreviewBudget.
+func (m *Machine) Close() { m.dropPreviews(0) }
+
+// takePrecut returns the tuples of a run or a compressed message, or nil if they are not ready.
+func (m *Machine) takePrecut(source []byte) (runs []precutRun) {
+	v := &m.previews
+	if at := slices.IndexFunc(v.batches, func(b precutBatch) bool { return bytes.Equal(b.source, source) }); at >= 0 {
+		runs = v.batches[at].runs
+		v.batches = slices.Delete(v.batches, at, at+1)
+	}
+	return runs
+}
+
+func (m *Machine) insertPrecut(bag store.BagKey, pieces []store.Precut) {
+	for i := range pieces {
+		first := m.store.AppendPrecut(bag, &pieces[i])
+		m.inserted(bag, first, pieces[i].Count, pieces[i].Tuples())
+	}
+}
+
+func isDelayed(run command.Run) bool { return run.Schedule.DelayMillis > 0 }
+
+// unpacker has the memory that unpacking reuses.
+type unpacker struct {
+	decoder command.Decoder
+	opener  command.Opener
+}
+
+var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
+
+// unpack runs off the loop. It passes over what it cannot decode, which applying will report.
+func unpack(s *store.Shard, entry []byte, reserve func(size int64) bool) *unpacked {
+	u, result := unpackers.Get().(*unpacker), new(unpacked)
+	defer unpackers.Put(u)
+	admit := func(size int) bool {
+		admitted := size >= previewedBatchBytes && reserve(int64(size))
+		if admitted {
+			result.bytes += int64(size)
+		}
+		return admitted
+	}
+	add := func(source []byte, runs ...command.Run) {
+		if slices.ContainsFunc(runs, isDelayed) {
+			return
+		}
+		batch := precutBatch{source: source}
+		for _, run := range runs {
+			batch.runs = append(batch.runs, precutRun{run.Schedule.Priority, s.Precut(int(run.Count), run.Tuples)})
+		}
+		result.batches = append(result.batches, batch)
+	}
+	addMessages := func(messages []command.Message) {
+		for i := range messages {
+			if message := &messages[i]; message.IsPacked() && admit(message.Size()) {
+				if parcel, err := u.opener.Open(message); err == nil {
+					add(message.Parcel, parcel.Runs...)
+				}
+			}
+		}
+	}
+	var logged command.Logged
+	for _, rest := splitEntry(entry); len(rest) > 0; {
+		var err error
+		if rest, err = u.decoder.Next(&logged, rest); err != nil {
+			break
+		}
+		switch c := logged.Command.(type) {
+		case *command.Settle:
+			addMessages(c.Local)
+		case *command.Deliver:
+			addMessages(c.Messages)
+		case *command.Out:
+			for _, run := range c.Parcel.Runs {
+				if admit(len(run.Tuples)) {
+					add(run.Tuples, run)
+				}
+			}
+		}
+	}
+	return result
+}

@@ -1,0 +1,71 @@
+package store
+
+import "bytes"
+
+// Precut is tuples of one signature that were copied and measured off the loop. If they fill
+// most of a block, appending them takes constant time. Each Precut is appended at most once.
+type Precut struct {
+	// Count is how many tuples there are.
+	Count int
+	// block has no starts if the tuples are too few for a block of their own.
+	block packed
+}
+
+// Tuples are valid until the bag that they were appended to changes again.
+func (p *Precut) Tuples() []byte { return p.block.data }
+
+// Precut copies count checked tuples of one signature into pieces. It may be called off the loop.
+func (s *Shard) Precut(count int, batch []byte) []Precut {
+	e := s.engine
+	pieces := make([]Precut, 0, len(batch)/e.tuning.blockBytes+2)
+	for len(batch) >= e.tuning.blockBytes/2 {
+		var p packed
+		p.data, p.starts = e.buffersFor(count, len(batch))
+		batch = p.fill(batch, &e.tuning)
+		pieces, count = append(pieces, Precut{p.slots(), p}), count-p.slots()
+	}
+	if count > 0 {
+		pieces = append(pieces, Precut{count, packed{data: bytes.Clone(batch)}})
+	}
+	return pieces
+}
+
+// buffersFor returns empty buffers for a block that is filled from count tuples of this many bytes in all.
+func (e *Engine) buffersFor(count, bytes int) (data []byte, starts []uint16) {
+	t, each := &e.tuning, (bytes+count-1)/count
+	slots := min(max(t.blockBytes/each, 1), t.blockTuples)
+	return e.buffers(slots*each, slots)
+}
+
+// AppendPrecut is Append for a Precut, whose memory it may keep.
+func (s *Shard) AppendPrecut(k BagKey, p *Precut) (first uint64) {
+	if p.block.starts == nil || s.dead {
+		return s.Append(k, p.Count, p.Tuples())
+	}
+	b := s.bagToFill(k)
+	first = b.tail
+	b.appendBlock(p.block)
+	s.appended += b.tail - first
+	return first
+}
+
+// appendBlock makes p the open block, and numbers its tuples.
+func (b *bag) appendBlock(p packed) {
+	last := b.openBlock()
+	switch {
+	case last == nil:
+		last = b.addBlock()
+	case last.live == 0:
+		b.shard().engine.recycle(last)
+	default:
+		// It may have been saved inside the bag's record, which has room only for an open block.
+		last.open, last.dirty = false, true
+		b.accountBlock(last)
+		last = b.addBlock()
+	}
+	p.first, p.end = b.tail, b.tail+uint64(p.slots())
+	last.packed, last.live, last.dirty = p, p.slots(), true
+	b.live, b.tail = b.live+uint64(p.slots()), p.end
+	b.accountBlock(last)
+	b.markDirty()
+}
