@@ -30,7 +30,7 @@ func (t Tuple) Bytes(i int) []byte { return t[i].([]byte) }
 // Bool returns field i, a bool.
 func (t Tuple) Bool(i int) bool { return t[i].(bool) }
 
-// Pattern is a tuple whose fields may also be wildcards. Matching is typed: 1, 1.0,
+// Pattern is a tuple whose fields may also be wildcards or ranges. Matching is typed: 1, 1.0,
 // "1" and true all differ.
 type Pattern []any
 
@@ -46,6 +46,13 @@ const (
 	Bytes  = tuple.Bytes
 	Bool   = tuple.Bool
 )
+
+// Range is a pattern field that matches the ints or the floats within bounds. See [Where].
+type Range = tuple.Range
+
+// Where begins a [Range] of [Int] or [Float], as in Where(Float).Ge(-12).Lt(-9). Its methods Gt, Ge,
+// Lt and Le take any integer or float. It needs a lower bound, an upper bound or both. NaN is in no range.
+func Where(kind Wildcard) Range { return tuple.Where(kind) }
 
 func parsePattern(p Pattern) (*tuple.Pattern, error) {
 	encoded, err := tuple.Append(nil, p...)

@@ -18,6 +18,8 @@ TAGS = {"any": WILDCARDS.get, "bytes": base64.b64decode, "float": float, "int": 
 def load(name):
     def untag(entry):
         (tag, value), *others = entry.items()
+        if tag == "any" and others:
+            return shardline.where(WILDCARDS[value], **dict(others))
         return entry if others else TAGS[tag](value)
 
     return json.loads((ROOT / f"testdata/vectors/{name}.json").read_text(), object_hook=untag)
@@ -27,7 +29,7 @@ def test_encoding():
     for vector in load("encoding"):
         fields, encoded = tuple(vector["fields"]), bytes.fromhex(vector["hex"])
         assert encode_pattern(fields) == encoded
-        if not any(isinstance(field, type) for field in fields):
+        if not any(isinstance(field, (type, shardline.Range)) for field in fields):
             assert encode_tuple(fields) == encoded
             # repr tells 1 from 1.0 and True, and 0.0 from -0.0.
             assert repr(decode_tuples({"tuples": encoded}, 1)) == repr([fields])
@@ -55,6 +57,7 @@ def test_requests():
         "claim": _claims.claim("s", encode_pattern(pattern), 1, terms, None),
         "finish": job._finish(None),
         "fail": job._fail("no", None),
+        "top": _operations.top("s", pattern, 1, 10, lowest=True),
         "scan parked": _operations.scan("s", pattern, _wire.PARKED),
     }
     for vector in load("requests"):

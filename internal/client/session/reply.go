@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -105,9 +106,12 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		}
 	}
 	c.reply = *reply
-	if code == errcode.Timeout && c.cause != nil {
+	switch {
+	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
-	} else {
+	case code == errcode.Invalid: // which is all that a node of release 0.1 can say of a range
+		s.end(c, cmp.Or(request.CheckRanges(s.version), reply.Err()))
+	default:
 		s.end(c, reply.Err())
 	}
 }

@@ -75,7 +75,7 @@ type Gateway struct {
 type Stats struct {
 	Clients int
 	// Requests is indexed by wire.Op.
-	Requests [wire.OpSettle + 1]uint64
+	Requests [wire.LastOp + 1]uint64
 	Errors   uint64
 }
 

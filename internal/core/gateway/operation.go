@@ -44,6 +44,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(count)
 	case wire.OpScan:
 		return new(scan)
+	case wire.OpTop:
+		return new(top)
 	case wire.OpWait:
 		return new(wait)
 	case wire.OpRd, wire.OpRdp:

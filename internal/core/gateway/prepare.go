@@ -22,7 +22,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	switch {
 	case r.Op == wire.OpPing:
 		return bind(new(ping), r)
-	case r.Op == 0 || r.Op > wire.OpSettle:
+	case r.Op == 0 || r.Op > wire.LastOp:
 		return bind(&refusal{cause: errcode.New(errcode.Invalid, "unknown operation %d", r.Op)}, r)
 	case r.Slot >= limits.Slots:
 		return bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots)}, r)
@@ -36,6 +36,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	space, known := view.SpaceByID(r.Space)
 	if !known {
 		return bind(new(unknownSpace), r)
+	}
+	if err := r.CheckRanges(view.ClusterVersion); err != nil {
+		return bind(&refusal{cause: err}, r)
 	}
 	p := preparers.Get().(*preparer)
 	defer preparers.Put(p)

@@ -119,7 +119,7 @@ func checkNumeric(pattern *tuple.Pattern, field uint32, key int) error {
 		return errcode.New(errcode.Invalid, "the pattern has no field %d; fields count from 0", field)
 	case field == 0 || int(field) == key:
 		return errcode.New(errcode.Invalid, "field %d places the tuple, so an update cannot change it", field)
-	case !numeric(pattern.Fields[field].Kind):
+	case !pattern.Fields[field].Kind.IsNumber():
 		return errcode.New(errcode.Invalid, "field %d is a %s, not an int or float", field, pattern.Fields[field].Kind)
 	}
 	return nil
@@ -133,5 +133,3 @@ func checkDelta(operand []byte, kind tuple.Kind) error {
 	}
 	return err
 }
-
-func numeric(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Float }

@@ -178,8 +178,11 @@ func (w *world) checkTally(g int, k BagKey) {
 	if r == nil {
 		return
 	}
-	live, last := r.Tally(w.shards[g], k)
-	for ; r.Waiting(); live, last = r.Tally(w.shards[g], k) {
+	fields := tuple.Fields(k.Signature().Pattern(), nil)
+	fields[0] = tuple.Field{Wild: true}
+	p := tuple.MustParsePattern(tuple.AppendFields(nil, fields))
+	live, last := r.Tally(w.shards[g], k, p)
+	for ; r.Waiting(); live, last = r.Tally(w.shards[g], k, p) {
 		w.await(r)
 	}
 	require.True(w.t, last >= k && bytes.Equal(last.signature().Shape(), k.signature().Shape()))

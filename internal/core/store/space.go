@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/google/btree"
@@ -95,11 +94,11 @@ func (s *Shard) NextBag(space uint64, area wire.Area, p *tuple.Pattern, after Ba
 		if p == nil || p.Admits(signature) {
 			return k, true
 		}
-		// Jump to the one key of this shape that p can admit, or to the next shape.
+		// Jump to the next key of this shape that p may admit, or to the next shape.
 		shape := k[:signatureStart+len(signature.Shape())]
 		from = BagKey(prefixEnd([]byte(shape)))
 		if p.AdmitsShape(signature.Shape()) {
-			if first := p.Fields[0].AppendKey(nil); bytes.Compare(first, signature.First()) > 0 {
+			if first := p.NextFirst(signature); first != nil {
 				from = shape + BagKey(first)
 			}
 		}

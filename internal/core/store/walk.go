@@ -38,9 +38,9 @@ func (r *Reader) walkAhead(s *Shard, from BagKey) bool {
 	return false
 }
 
-// Tally counts the tuples of a run of bags, and brings none of them into memory. The run is
+// Tally counts the tuples of the bags in a run that p admits, and brings none into memory. The run is
 // from k to last, and all its bags have k's arity and types. The result is void if r is Waiting.
-func (r *Reader) Tally(s *Shard, k BagKey) (live uint64, last BagKey) {
+func (r *Reader) Tally(s *Shard, k BagKey, p *tuple.Pattern) (live uint64, last BagKey) {
 	sp := s.spaces[k.Space()]
 	if sp == nil || !r.walkAhead(s, k) {
 		return 0, k
@@ -56,7 +56,9 @@ func (r *Reader) Tally(s *Shard, k BagKey) (live uint64, last BagKey) {
 			end = next
 			return false
 		}
-		live, last = live+s.bags[next].live, next
+		if last = next; p.Admits(next.signature()) {
+			live += s.bags[next].live
+		}
 		return true
 	})
 	if sp.coldBags == 0 {
@@ -68,7 +70,9 @@ func (r *Reader) Tally(s *Shard, k BagKey) (live uint64, last BagKey) {
 			var b bag
 			_, err := b.decodeCounts(value)
 			s.engine.fail(err)
-			live, lastCold = live+b.live, append(lastCold[:0], key[homeBytes:]...)
+			if lastCold = append(lastCold[:0], key[homeBytes:]...); p.Admits(lastCold[signatureStart:]) {
+				live += b.live
+			}
 		}
 		return true
 	})

@@ -26,6 +26,8 @@ const (
 	BatchClaims = 1024
 	BatchParked = BatchBytes / ErrorBytes // each parked job comes with its error
 	BatchBytes  = 1 << 20
+	// TopBytes bounds the answer to a top, which is refused rather than cut short.
+	TopBytes = 4 << 20
 	// The reads in a reply may take ReadBytes, and ClaimReadBytes more for each claim.
 	ReadBytes      = 16 << 10
 	ClaimReadBytes = 1 << 10

@@ -16,7 +16,7 @@ func NumberPatterns(pattern []any) [][]any {
 	loose, loosened := slices.Clone(pattern), false
 	fields := tuple.Fields(encoded, nil)
 	for i, field := range fields {
-		if field.Wild && IsNumber(field.Kind) {
+		if field.Wild && !field.IsRange() && field.Kind.IsNumber() {
 			loose[i], loosened = tuple.Any, true
 		}
 	}
@@ -38,9 +38,12 @@ func NumberPatterns(pattern []any) [][]any {
 	return patterns
 }
 
-// otherType returns an int value as a float, or a whole float as an int.
+// otherType returns an int value as a float, a whole float as an int, or a range of the other type.
 func otherType(field tuple.Field) (value any, ok bool) {
 	switch {
+	case field.IsRange():
+		field.Kind = tuple.Int + tuple.Float - field.Kind
+		return field.Value(), true
 	case field.Wild:
 		return nil, false
 	case field.Kind == tuple.Int:
@@ -57,12 +60,9 @@ func otherType(field tuple.Field) (value any, ok bool) {
 // wanted, and only by int against float.
 func DiffersByNumberType(wanted *tuple.Pattern, encoded []byte) bool {
 	for i, field := range tuple.Fields(encoded, nil) {
-		if IsNumber(wanted.Fields[i].Kind) && !IsNumber(field.Kind) {
+		if wanted.Fields[i].Kind.IsNumber() && !field.Kind.IsNumber() {
 			return false
 		}
 	}
 	return !wanted.Matches(encoded)
 }
-
-// IsNumber reports whether kind is int or float.
-func IsNumber(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Float }

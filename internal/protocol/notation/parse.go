@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -128,7 +129,10 @@ func (p *parser) field() (tuple.Field, error) {
 	case p.json:
 	case p.take('?'):
 		kind, err := ParseKind(string(p.word()))
-		return tuple.Field{Kind: kind, Wild: true}, err
+		if err != nil {
+			return tuple.Field{}, err
+		}
+		return p.textBounds(kind)
 	case bytes.HasPrefix(rest, []byte("b'")), bytes.HasPrefix(rest, []byte(`b"`)):
 		p.at++
 		data, err := p.quoted(true)
@@ -241,12 +245,24 @@ func ParsePlain(text []byte, kind tuple.Kind) (tuple.Field, error) {
 // isHex finds floats such as -0x1p3, which strconv accepts.
 func isHex(text []byte) bool { return len(text) > 2 && (text[1]|0x20 == 'x' || text[2]|0x20 == 'x') }
 
+var errBadObject = errors.New(`an object must be {"any":"type"}, {"bytes":"base64"}, {"float":…} or {"int":…}`)
+
 // tagged reads the rest of {"any":…}, {"bytes":…}, {"float":…} or {"int":…}.
 func (p *parser) tagged() (tuple.Field, error) {
+	start := p.at
 	tag, err := p.key()
 	if err != nil {
 		return tuple.Field{}, err
 	}
+	if string(tag) == "any" || slices.Contains(comparisonKeys[:], string(tag)) {
+		p.at = start
+		return p.jsonWildcard()
+	}
+	return p.taggedValue(tag)
+}
+
+// taggedValue reads the rest of an object that holds a value, after its key.
+func (p *parser) taggedValue(tag []byte) (_ tuple.Field, err error) {
 	var value []byte
 	p.skipSpace()
 	quoted := p.atQuote()
@@ -256,12 +272,9 @@ func (p *parser) tagged() (tuple.Field, error) {
 		return tuple.Field{}, err
 	}
 	_, number := NumberKind(value)
-	field, err := tuple.Field{}, errors.New(`an object must be {"any":"type"}, {"bytes":"base64"}, {"float":…} or {"int":…}`)
+	field, err := tuple.Field{}, errBadObject
 	switch tag := string(tag); {
 	case !p.take('}'):
-	case tag == "any" && quoted:
-		field.Wild = true
-		field.Kind, err = ParseKind(string(value))
 	case tag == "bytes" && quoted:
 		field.Kind = tuple.Bytes
 		if field.Data, err = base64.StdEncoding.AppendDecode(nil, value); err != nil {

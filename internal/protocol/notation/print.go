@@ -47,7 +47,7 @@ func AppendPlain(dst []byte, f *tuple.Field) []byte {
 	case f.Wild && f.Kind == tuple.Any:
 		return append(dst, '?')
 	case f.Wild:
-		return append(append(dst, '?'), f.Kind.String()...)
+		return appendTextBounds(append(append(dst, '?'), f.Kind.String()...), f)
 	case f.Kind == tuple.Int:
 		return strconv.AppendInt(dst, int64(f.Bits), 10)
 	case f.Kind == tuple.Float:
@@ -79,7 +79,8 @@ func AppendJSON(dst, batch []byte) []byte {
 func AppendJSONField(dst []byte, f *tuple.Field) []byte {
 	switch {
 	case f.Wild:
-		return append(append(append(dst, `{"any":"`...), f.Kind.String()...), `"}`...)
+		dst = append(append(append(dst, `{"any":"`...), f.Kind.String()...), '"')
+		return append(appendJSONBounds(dst, f), '}')
 	case f.Kind == tuple.String:
 		return AppendQuoted(dst, f.Data)
 	case f.Kind == tuple.Bytes:

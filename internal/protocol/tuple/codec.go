@@ -12,7 +12,7 @@ import (
 )
 
 // Append encodes a tuple or pattern from Go values. Any integer, float, string,
-// byte slice or bool type is a value, and a Kind is a wildcard.
+// byte slice or bool type is a value, a Kind is a wildcard, and a Range is a range.
 func Append(dst []byte, values ...any) ([]byte, error) {
 	if err := checkArity(len(values)); err != nil {
 		return nil, err
@@ -21,7 +21,12 @@ func Append(dst []byte, values ...any) ([]byte, error) {
 	dst = msgp.AppendArrayHeader(dst, uint32(len(values)))
 	for i, value := range values {
 		var ok bool
-		if dst, ok = appendValue(dst, value); !ok {
+		var err error
+		if r, isRange := value.(Range); isRange {
+			if dst, err = r.append(dst); err != nil {
+				return nil, errcode.New(errcode.Invalid, "field %d: %v", i, err)
+			}
+		} else if dst, ok = appendValue(dst, value); !ok {
 			return nil, errcode.New(errcode.Invalid,
 				"field %d: this %T cannot be a field; use a 64-bit int, float, UTF-8 string, bytes or bool", i, value)
 		}

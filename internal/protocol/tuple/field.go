@@ -2,7 +2,7 @@
 //
 // A tuple is a MessagePack array of its fields, and stays in that form from the
 // client's socket to the disk and back. A batch is tuples laid end to end. In a
-// pattern, a wildcard is a one-element array that holds its Kind.
+// pattern, a wildcard is a one-element array that holds its Kind. For ranges, see bounds.go.
 package tuple
 
 import (
@@ -39,7 +39,7 @@ func (k Kind) String() string {
 
 // Field is one decoded field. Data points into the encoded tuple.
 type Field struct {
-	Data []byte // a string or bytes
+	Data []byte // a string or bytes, or a range's encoded bounds
 	Bits uint64 // an int, a float's bits, or 0 or 1 for a bool
 	Kind Kind
 	Wild bool
@@ -70,6 +70,9 @@ func (f *Field) read(b []byte) (rest []byte, err error) {
 			f.Bits = 1
 		}
 	case msgp.ArrayType:
+		if b[0] == rangeHeader {
+			return f.readRange(b)
+		}
 		if len(b) < 2 || b[0] != wildcardHeader || Kind(b[1]) > Bool {
 			return nil, errors.New("an array is neither a value nor a wildcard")
 		}
@@ -88,6 +91,8 @@ const wildcardHeader = 0x91
 // Append encodes f in its shortest form.
 func (f *Field) Append(dst []byte) []byte {
 	switch {
+	case f.IsRange():
+		return append(append(dst, rangeHeader, byte(f.Kind)), f.Data...)
 	case f.Wild:
 		return append(dst, wildcardHeader, byte(f.Kind))
 	case f.Kind == Int:
@@ -126,6 +131,11 @@ func (f *Field) identity() uint64 {
 
 // Accepts reports whether the pattern field f matches the value v.
 func (f *Field) Accepts(v *Field) bool {
+	return f.acceptsUnbounded(v) && (!f.IsRange() || f.Interval().Has(v.Ordinal()))
+}
+
+// acceptsUnbounded is Accepts, but takes a range for the wildcard of its type.
+func (f *Field) acceptsUnbounded(v *Field) bool {
 	if f.Wild {
 		return f.Kind == Any || f.Kind == v.Kind
 	}
@@ -142,9 +152,11 @@ func (f *Field) AppendKey(dst []byte) []byte {
 	return binary.BigEndian.AppendUint64(dst, f.identity())
 }
 
-// Value returns f as an int64, float64, string, []byte or bool, or a wildcard's Kind.
+// Value returns f as an int64, float64, string, []byte or bool, or a wildcard's Kind, or a Range.
 func (f *Field) Value() any {
 	switch {
+	case f.IsRange():
+		return f.rangeValue()
 	case f.Wild:
 		return f.Kind
 	case f.Kind == Int:

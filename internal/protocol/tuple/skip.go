@@ -64,10 +64,14 @@ func SkipFields(b []byte, at, count int) int {
 			return -1
 		}
 		f := forms[b[at]]
-		if f.size == 0 {
+		switch {
+		case f.size != 0:
+			at += int(f.size) + f.length(b, at)
+		case b[at] == rangeHeader:
+			at = skipRange(b, at)
+		default:
 			return -1
 		}
-		at += int(f.size) + f.length(b, at)
 	}
 	if at > len(b) {
 		return -1

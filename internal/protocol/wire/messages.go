@@ -70,6 +70,10 @@ const (
 	OpAdmin                     // Name, Body → Body. See package admin.
 	OpAcknowledge               // a named OpIn's or OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
+	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
+
+	// LastOp is the highest.
+	LastOp = iota
 )
 
 // Area is a part of a space. Patterns see only the area that they ask for.
@@ -133,6 +137,9 @@ type Request struct {
 	Groups []Group `msg:"groups,omitempty,limit=1024"`
 	// After, in an OpWait, are further patterns that must have no work at the same instant. Version 1 ignores them.
 	After Templates `msg:"after,omitempty,omitzero"`
+	// Field is the number that an OpTop ranks by. The highest is best, unless Lowest is set.
+	Field  uint32 `msg:"field,omitempty"`
+	Lowest bool   `msg:"lowest,omitempty"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.

@@ -1590,8 +1590,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(29)
+	var zb0001Mask uint32 /* 29 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1661,33 +1661,41 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Split == false {
+	if z.Field == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Alone == false {
+	if z.Lowest == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Interrupted == false {
+	if z.Split == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.DelayMillis == 0 {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Attempt == nil {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Fresh == false {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Cancel == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Fresh == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1826,26 +1834,36 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "field"
+			o = append(o, 0xa5, 0x66, 0x69, 0x65, 0x6c, 0x64)
+			o = msgp.AppendUint32(o, z.Field)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+			// string "lowest"
+			o = append(o, 0xa6, 0x6c, 0x6f, 0x77, 0x65, 0x73, 0x74)
+			o = msgp.AppendBool(o, z.Lowest)
+		}
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "split"
 			o = append(o, 0xa5, 0x73, 0x70, 0x6c, 0x69, 0x74)
 			o = msgp.AppendBool(o, z.Split)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1858,12 +1876,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -2089,6 +2107,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "After")
 				return
 			}
+		case "field":
+			z.Field, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Field")
+				return
+			}
+		case "lowest":
+			z.Lowest, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lowest")
+				return
+			}
 		case "split":
 			z.Split, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2196,7 +2226,7 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
+	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

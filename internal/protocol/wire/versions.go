@@ -1,5 +1,12 @@
 package wire
 
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
 // A cluster version says what all of a cluster's nodes can follow, and so what requests,
 // logs and data folders may hold. It only ever rises.
 const (
@@ -13,3 +20,16 @@ const (
 
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.
 func OrVersion1(version uint32) uint32 { return max(version, Version1) }
+
+// CheckRanges refuses a request that has a range, or is an OpTop, unless the cluster's version has those.
+func (r *Request) CheckRanges(version uint32) error {
+	if version >= Version2 {
+		return nil
+	}
+	inUpdate := func(u Update) bool { return tuple.HasRange(u.Pattern) }
+	if r.Op == OpTop || tuple.HasRange(r.Pattern) || slices.ContainsFunc(r.Updates, inUpdate) ||
+		slices.ContainsFunc(r.Reads, tuple.HasRange) || slices.ContainsFunc(r.After, tuple.HasRange) {
+		return errcode.New(errcode.Version, "ranges and top need cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
+	}
+	return nil
+}

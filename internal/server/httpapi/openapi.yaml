@@ -300,6 +300,34 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/top:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: top
+      summary: List the best waiting matches, best first. Without max, it lists ten.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern, field]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                field: {$ref: "#/components/schemas/Position"}
+                max: {$ref: "#/components/schemas/Max"}
+                lowest: {type: boolean, default: false, description: Lower is better.}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [tuples], properties: {tuples: {$ref: "#/components/schemas/Tuples"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/parked:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -439,10 +467,15 @@ components:
         - {type: object, additionalProperties: false, required: [int], properties: {int: {anyOf: [{type: integer}, {type: string}]}}}
     Wildcard:
       type: object
+      description: With bounds, which are numbers, it is a range of int or float.
       additionalProperties: false
       required: [any]
       properties:
         any: {type: string, enum: [any, int, float, string, bytes, bool]}
+        gt: {$ref: "#/components/schemas/Value"}
+        ge: {$ref: "#/components/schemas/Value"}
+        lt: {$ref: "#/components/schemas/Value"}
+        le: {$ref: "#/components/schemas/Value"}
     Tuple: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Value"}}
     Tuples: {type: array, items: {$ref: "#/components/schemas/Tuple"}}
     Pattern:

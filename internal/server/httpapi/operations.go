@@ -28,6 +28,7 @@ type readers []func(*members, *wire.Request)
 
 const (
 	defaultPage = 1000
+	defaultTop  = 10
 	// maxMillis is ten years, far from overflowing a time.Duration.
 	maxMillis = 10 * 365 * 24 * 3600 * 1000
 )
@@ -46,6 +47,7 @@ var operations = map[string]operation{
 	"renew":   {wire.OpRenew, readers{readClaim, ignoreID}, printer.replyEmpty},
 	"count":   {wire.OpCount, readers{readPattern, ignoreID}, printer.replyCounts},
 	"scan":    {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
+	"top":     {wire.OpTop, readers{readPattern, readRanking, readMax, defaultMax(defaultTop), ignoreID}, printer.replyTuples},
 	"parked":  {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
 	"requeue": {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
 	"wait":    {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},

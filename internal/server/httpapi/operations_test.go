@@ -21,6 +21,7 @@ const (
 func TestEveryDescribedOperationWorks(t *testing.T) {
 	a := startNode(t)
 	exerciseTuples(a)
+	exerciseRanges(a)
 	exerciseUpdates(a)
 	exerciseClaims(a)
 	exerciseSpaces(a)
@@ -35,6 +36,17 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, described, slices.Collect(maps.Keys(endpoints())))
+}
+
+func exerciseRanges(a *api) {
+	const scores = `"pattern":["r",{"any":"float","lt":-9}]`
+	a.expect("top", `{`+scores+`,"field":1}`, `{"tuples":[]}`)
+	a.expect("out", `{"tuples":[["r",-9.5],["r",-9.0],["r",-11.5]]}`, `{}`)
+	a.expect("top", `{`+scores+`,"field":1}`, `{"tuples":[["r",-9.5],["r",-11.5]]}`)
+	a.expect("top", `{`+scores+`,"field":1,"max":1,"lowest":true}`, `{"tuples":[["r",-11.5]]}`)
+	a.refused("POST", inDefault+"top", `{`+scores+`}`, 400, "invalid", "field")
+	a.expect("in", `{`+scores+`,"max":3}`, `{"tuples":[["r",-9.5],["r",-11.5]]}`)
+	a.expect("in", `{"pattern":["r",{"any":"float","ge":-9,"le":-9}]}`, `{"tuple":["r",-9.0]}`)
 }
 
 func exerciseTuples(a *api) {

@@ -50,6 +50,12 @@ func readStages(m *members, r *wire.Request) {
 
 func readMax(m *members, r *wire.Request) { r.Max = uint32(m.number("max", 1, limits.BatchTuples)) }
 
+func readRanking(m *members, r *wire.Request) {
+	m.require("field")
+	r.Field = uint32(m.number("field", 0, limits.Fields-1))
+	m.decode("lowest", &r.Lowest, "true or false")
+}
+
 // defaultMax sets Max for a request that leaves it out.
 func defaultMax(most uint32) func(*members, *wire.Request) {
 	return func(_ *members, r *wire.Request) {

@@ -20,7 +20,7 @@ func TestOperations(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"out and take": outAndTake, "request IDs": requestIDs, "blocked take": blockedTake, "closed output": closedOutput,
 		"update": update, "claims": claims, "parking": parking, "cancel": cancelJobs, "spaces": manageSpaces,
-		"status": status, "bad input": badInput,
+		"ranges": rangesAndTop, "status": status, "bad input": badInput,
 	})
 }
 
@@ -38,6 +38,19 @@ func outAndTake(s *shell) {
 	s.fails(1, "", "inp", jobs)
 	s.fails(3, "timed out", "in", jobs, "--timeout", "1s")
 	s.fails(3, "timed out", "rd", jobs, "--timeout", "1s")
+}
+
+func rangesAndTop(s *shell) {
+	const scores = `("r", ?int, ?float)`
+	s.ok("out", `("r", 1, -9.5)`, `("r", 2, nan)`, `("r", 3, -11.0)`, `("r", 4, 2.0)`, `("r", 5, -10)`, `("r", 6, -9)`)
+	s.prints(`("r", 3, -11.0)`+"\n"+`("r", 1, -9.5)`, "top", scores, "--field", "2", "--max", "2", "--lowest")
+	s.prints(`["r",4,2.0]`, "top", scores, "-n", "1", "--json")
+	s.prints(`("r", 4, 2.0)`, "top", scores, "--by", "1", "-n", "1")
+	s.fails(2, "only an int or a float", "top", scores, "--by", "0")
+	s.fails(2, "is above", "count", `("r", ?int>5<1, ?float)`)
+	s.sameLines("r,1,-9.5\nr,3,-11.0\nr,5,-10", s.ok("export", `("r", ?int, ?float<-9)`))
+	s.prints("1", "cancel", `("r", ?int>=2<4, ?float<=0)`)
+	s.counts(scores, 3, 0, 0)
 }
 
 func requestIDs(s *shell) {

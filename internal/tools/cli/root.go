@@ -94,7 +94,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Run a campaign:", newLoadCommand(), newWorkCommand(), newGuardCommand(), newWaitCommand(), newExportCommand(),
 		newStatusCommand(), newParkedCommand(), newCancelCommand(), newSpaceCommand())
 	addGroup(root, "Work with tuples:", newOutCommand(), newInCommand(), newRdCommand(), newInpCommand(), newRdpCommand(),
-		newUpdateCommand(), newCountCommand(), newScanCommand())
+		newUpdateCommand(), newCountCommand(), newScanCommand(), newTopCommand())
 	addGroup(root, "Hold jobs by hand:", newClaimCommand(), newFinishCommand(), newReleaseCommand(), newFailCommand(), newRenewCommand())
 	return root
 }

@@ -20,7 +20,7 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 	open := slices.Clone(e.Pattern.Fields)
 	for i, f := range open {
 		if f.Wild && (f.Kind == tuple.Int || f.Kind == tuple.Float) {
-			numbers, open[i].Kind = append(numbers, i), tuple.Any
+			numbers, open[i] = append(numbers, i), tuple.Field{Kind: tuple.Any, Wild: true}
 		} else if i > 0 {
 			open[i] = tuple.Field{Kind: f.Kind, Wild: true} // a value would make the probe build an index
 		}
@@ -77,7 +77,7 @@ func columns(bags [][]byte, mixed tuple.Kind) *tuple.Pattern {
 	for _, bag := range bags[1:] {
 		for i, f := range tuple.MustParsePattern(bag).Fields {
 			if f.Kind != fields[i].Kind {
-				fields[i].Kind = mixed
+				fields[i] = tuple.Field{Kind: mixed, Wild: true}
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -39,7 +38,7 @@ func (r Rules) field(result shardline.Tuple) int {
 // CheckResult refuses a result that its rule cannot apply to.
 func (r Rules) CheckResult(result shardline.Tuple) error {
 	field := r.field(result)
-	if field > 0 && (field >= len(result) || !mismatch.IsNumber(fieldsOf(result)[field].Kind)) {
+	if field > 0 && (field >= len(result) || !fieldsOf(result)[field].Kind.IsNumber()) {
 		return errcode.New(errcode.Invalid, "field %d of a %q tuple must be a number to update it", field, result[0])
 	}
 	return nil

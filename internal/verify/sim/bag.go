@@ -19,7 +19,8 @@ type bag struct {
 	items []*item // by number
 	// nones are the probes that found no match. They are judged at the end, when it is
 	// known who took what.
-	nones []none
+	nones    []none
+	rankings []ranking
 	// sleepers are blocked requests with no time-out.
 	sleepers []*call
 	// namedTakes counts those that have no answer yet.
@@ -103,6 +104,8 @@ func (s *simulation) somePattern(narrow bool) []byte {
 	}
 	if narrow && s.Chance(0.25) {
 		number = max(0, len(s.bag.items)+2-s.Rand.IntN(10))
+	} else if s.hasRanges() && s.Chance(0.4) {
+		number = s.someRange(narrow)
 	}
 	return encode(kind, number, world.Pick(s.World, tuple.String, tuple.String, tuple.String, tuple.Any))
 }
@@ -180,6 +183,10 @@ func (s *simulation) takeByName(t *world.Task, c *client, request wire.Request) 
 }
 
 func (s *simulation) read(t *world.Task, c *client) {
+	if s.hasRanges() && s.Chance(0.25) {
+		s.top(t, c)
+		return
+	}
 	request := wire.Request{Op: world.Pick(s.World, wire.OpRd, wire.OpRdp, wire.OpRdp), Space: s.space, Pattern: s.somePattern(true)}
 	began := s.Now()
 	for _, it := range s.matched(&request, began, s.block(c, request).wait(t)) {
@@ -236,6 +243,7 @@ func (s *simulation) auditBag(t *world.Task, c *client) {
 			return fmt.Sprintf("%.12v exists %d times; stored at %v, refused %v, taken from %v", decodeAll(it.encoded), copies, it.stored, it.refused, it.takeBegan)
 		})
 	}
+	s.auditRankings()
 	byArrival := slices.SortedStableFunc(slices.Values(s.bag.items), func(a, b *item) int { return cmp.Compare(a.stored, b.stored) })
 	for _, n := range s.bag.nones {
 		// "None" is wrong if at every moment of the probe some match was surely there.

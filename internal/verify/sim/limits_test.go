@@ -209,11 +209,11 @@ func FuzzFrames(f *testing.F) {
 	job, jobs := encode("job", 1, 0.5), encode("job", tuple.Int, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: jobs, Field: 2, Operand: job, Initial: job}
 	attempt := &wire.Attempt{Number: math.MaxUint32, Shard: 1}
-	for op := wire.OpOut; op <= wire.OpSettle; op++ {
+	for op := wire.OpOut; op <= wire.LastOp; op++ {
 		plain := wire.Request{Op: op, Pattern: jobs, Tuples: job, Updates: []wire.Update{best}, Claim: &wire.ClaimID{}}
 		plain.Reads, plain.Groups = jobReads, []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{0, 0}, TupleBytes: uint32(len(job)), Updates: 1}}
 		odd := wire.Request{
-			Op: op, Name: "a", Pattern: encode(tuple.Any, 1, tuple.Any), Max: 2, Attempt: attempt, Split: true,
+			Op: op, Name: "a", Pattern: encode(tuple.Any, 1, tuple.Where(tuple.Float).Gt(0)), Field: 2, Max: 2, Attempt: attempt, Split: true,
 			Lease: &wire.Lease{Millis: 1000}, Updates: []wire.Update{addTo(1, 1)}, Claim: &wire.ClaimID{},
 		}
 		f.Add(wire.Append(nil, &plain), wire.Append(nil, &odd))

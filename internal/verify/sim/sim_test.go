@@ -58,7 +58,7 @@ func TestSimulation(t *testing.T) {
 	if *seeds >= 60 {
 		for _, rare := range []string{
 			"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
-			"reads checked", "groups refused: claim_lost", "groups refused: invalid",
+			"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
 		} {
 			require.Positive(t, counts[rare], "no run reached: %s", rare)
 		}

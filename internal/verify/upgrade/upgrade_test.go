@@ -102,6 +102,11 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 	require.NoError(t, f.replace(1, present))
 	c.awaitProgress("with two nodes upgraded")
 
+	for _, addr := range f.Addrs()[1:3] { // an upgraded node, and a released one
+		f.requireRefusal("need cluster version 2", present, "inp", `(?, ?int>5)`, "--addr", addr)
+		f.requireRefusal("need cluster version 2", present, "top", `(?, ?int)`, "--addr", addr)
+	}
+
 	// A new gateway keeps what version 2 adds from the released replica.
 	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
 	_, holder := claimShared(t, f.Addrs()[0])

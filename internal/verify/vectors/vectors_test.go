@@ -79,6 +79,7 @@ func TestRequests(t *testing.T) {
 			{Kind: wire.Add, Pattern: encode(t, `("done", ?int)`), Field: 1, Operand: encode(t, `(1)`), Initial: encode(t, `("done", 0)`)},
 		}},
 		"fail":        {Op: wire.OpFail, Claim: claim, Error: "no"},
+		"top":         {Op: wire.OpTop, Pattern: job, Field: 1, Max: 10, Lowest: true},
 		"scan parked": {Op: wire.OpScan, Area: wire.Parked, Pattern: job},
 	}
 	for _, v := range load(t, "requests") {

@@ -18,6 +18,7 @@ from typing import Any
 from . import _wire, errors
 from ._call import Call, ignore
 from ._clock import Clock
+from ._fields import needs_ranges
 from ._holdings import Holdings, Then
 from ._stream import Stream
 from ._watchdog import Patience
@@ -297,6 +298,8 @@ class Engine:
         elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
             message = "ending several claims at once needs every node to run a later release"
             self._end(call, errors.VersionMismatch(message))
+        elif code == "invalid" and self.cluster_version == 1 and needs_ranges(request):
+            self._end(call, errors.VersionMismatch("ranges and top need cluster version 2"))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import sys
 from collections.abc import Sequence
 from functools import lru_cache
@@ -10,6 +11,7 @@ from typing import Any
 import msgpack
 
 from . import _wire
+from ._ranges import Range
 from .errors import Invalid, InvalidField, TooLarge
 
 Tuple = tuple[Any, ...]
@@ -25,7 +27,7 @@ _WILDCARDS: dict[type, tuple[int]] = {
     bytes: (4,),
     bool: (5,),
 }
-WILDCARD_TYPES = {encoded: kind for kind, encoded in _WILDCARDS.items()}
+_WILDCARD_TYPES = {code: kind for kind, (code,) in _WILDCARDS.items()}
 _ALWAYS_FITS = frozenset({float, str, bytes, bool})
 INT_BITS = 64
 _MIN_INT, _MAX_INT = -(1 << 63), (1 << 63) - 1
@@ -56,14 +58,73 @@ def encode_pattern(fields: Sequence[object]) -> bytes:
 
 
 def _encode_pattern(fields: Sequence[object]) -> bytes:
-    return _pack(
-        [
-            _wildcard(position, field)
-            if field is ... or isinstance(field, type)
-            else _value(position, field)
-            for position, field in enumerate(as_fields(fields))
-        ]
-    )
+    return _pack([_pattern_field(*each) for each in enumerate(as_fields(fields))])
+
+
+def _pattern_field(position: int, field: object) -> object:
+    if field is ... or isinstance(field, type):
+        return _wildcard(position, field)
+    if isinstance(field, Range):
+        return (*_WILDCARDS[field.kind], field.gt, field.ge, field.lt, field.le)
+    return _value(position, field)
+
+
+def decode_pattern(pattern: bytes) -> list[object]:
+    return [
+        field if not isinstance(field, tuple) else _decode_wildcard(*field)
+        for field in msgpack.unpackb(pattern, use_list=False)
+    ]
+
+
+def _decode_wildcard(code: int, *bounds: float | None) -> object:
+    kind = _WILDCARD_TYPES[code]
+    return Range(kind, *bounds) if bounds else kind
+
+
+def where(
+    kind: type,
+    *,
+    gt: float | None = None,
+    ge: float | None = None,
+    lt: float | None = None,
+    le: float | None = None,
+) -> Range:
+    """In a pattern, match the ints or the floats within bounds. NaN is in no range.
+
+    Give a lower bound (gt or ge), an upper bound (lt or le), or both.
+    """
+    if kind not in (int, float):
+        raise InvalidField(f"a range is of int or float, not of {kind!r}")
+    gt, ge, lt, le = map(_bound, (gt, ge, lt, le))
+    lows, highs = ([b for b in side if b is not None] for side in ((gt, ge), (lt, le)))
+    if not lows + highs or len(lows) > 1 or len(highs) > 1:
+        raise Invalid("a range needs a lower bound (gt or ge), an upper bound (lt or le), or both")
+    if lows and highs and lows > highs:
+        raise Invalid(f"a range's lower bound, {lows[0]}, is above its upper bound, {highs[0]}")
+    return Range(kind, gt, ge, lt, le)
+
+
+def _bound(bound: object) -> float | None:
+    if bound is None:
+        return None
+    try:
+        number = _value(0, bound)
+    except InvalidField:
+        number = None
+    if isinstance(number, bool) or not isinstance(number, (int, float)) or math.isnan(number):
+        raise InvalidField(f"a range's bound must be a 64-bit int or a float, not {bound!r}")
+    return number
+
+
+def needs_ranges(request: _wire.Message) -> bool:
+    """Return whether release 0.1 calls a request invalid for want of ranges and top."""
+    patterns = [
+        *filter(None, [request.get("pattern")]),
+        *request.get("after", ()),
+        *(update["pattern"] for update in request.get("updates", ())),
+    ]
+    fields = (field for each in patterns for field in decode_pattern(each))
+    return request["op"] == _wire.TOP or any(isinstance(field, Range) for field in fields)
 
 
 # Only these are cached, because equal numbers of different types must be encoded differently.
@@ -132,7 +193,7 @@ def _value(position: int, value: Any) -> object:
         item = value.item()
         if not isinstance(item, numpy.generic):  # a longdouble would lose digits
             return _value(position, item)
-    if value is ... or isinstance(value, type):
+    if value is ... or isinstance(value, (type, Range)):
         raise InvalidField(f"field {position} is a wildcard, but a tuple holds values only")
     advice = "use int, float, str, bytes or bool"
     if position == 0 and isinstance(value, (tuple, list)):

@@ -131,6 +131,18 @@ def counts(reply: Message) -> Counts:
     return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
 
 
+def top(
+    space: str, pattern: Fields, field: int | None, limit: int, lowest: bool
+) -> Call[list[Tuple]]:
+    request: Message = {"op": _wire.TOP, "pattern": encode_pattern(pattern)}
+    position = len(pattern) - 1 if field is None else field
+    if not hasattr(position, "__index__") or not 0 <= position < len(pattern):
+        raise Invalid(f"the pattern has no field {field!r}; fields count from 0")
+    request["max"] = positive("limit", limit, _wire.MAX_BATCH_TUPLES)
+    request["field"], request["lowest"] = operator.index(position), bool(lowest)
+    return new_call(space, request, many)
+
+
 def requeue(space: str, pattern: Fields) -> Call[int]:
     """Put back one batch of parked jobs."""
     request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern)}

@@ -3,15 +3,15 @@
 from __future__ import annotations
 
 import base64
+import dataclasses
 import itertools
 from typing import Any
 
-import msgpack
-
 from . import _operations, _wire
 from ._call import Steps
-from ._fields import ANY, WILDCARD_TYPES, Tuple, encode_pattern
+from ._fields import ANY, Tuple, decode_pattern, encode_pattern
 from ._operations import Fields
+from ._ranges import Range
 from .errors import ShardlineError
 
 _NUMBERS = (int, float)
@@ -22,7 +22,7 @@ _MOST_SPELLED_OUT = 4
 
 def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     """Return a waiting tuple that differs from pattern only by int against float."""
-    wanted = _decode(pattern)
+    wanted = decode_pattern(pattern)
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
@@ -77,9 +77,10 @@ def has_waiters(space: str, pattern: bytes, timeout: float) -> Steps[bool]:
 def _bags_of(space_id: int, patterns: list[bytes], listing: dict[str, Any]) -> list[dict[str, Any]]:
     return [
         bag
-        for wanted in map(_decode, patterns)
+        for wanted in map(decode_pattern, patterns)
         for bag in listing["bags"]
-        if bag["space"] == space_id and _admits(wanted, _decode(base64.b64decode(bag["pattern"])))
+        if bag["space"] == space_id
+        and _admits(wanted, decode_pattern(base64.b64decode(bag["pattern"])))
     ]
 
 
@@ -90,17 +91,19 @@ def _list_bags(space: str, timeout: float | None = None) -> Steps[tuple[int, dic
 
 
 def describe(pattern: bytes) -> str:
-    shown = (f.__name__ if isinstance(f, type) else repr(f) for f in _decode(pattern))
+    shown = (f.__name__ if isinstance(f, type) else repr(f) for f in decode_pattern(pattern))
     return f"({', '.join(shown)})"
 
 
-def _decode(pattern: bytes) -> Fields:
-    fields = msgpack.unpackb(pattern, use_list=False)
-    return [WILDCARD_TYPES[field] if isinstance(field, tuple) else field for field in fields]
-
-
 def _kind(field: object) -> type:
+    if isinstance(field, Range):
+        return field.kind
     return field if isinstance(field, type) else type(field)
+
+
+def _allows(field: object, value: object) -> bool:
+    """Return whether a pattern's field would match a value, if it were of the right type."""
+    return value in field if isinstance(field, Range) else isinstance(field, type) or field == value
 
 
 def _spellings(wanted: Fields) -> list[Fields]:
@@ -111,6 +114,8 @@ def _spellings(wanted: Fields) -> list[Fields]:
             spellings.append([field])
         elif isinstance(field, type) or sum(len(s) > 1 for s in spellings) == _MOST_SPELLED_OUT:
             spellings.append([ANY])
+        elif isinstance(field, Range):
+            spellings.append([dataclasses.replace(field, kind=kind) for kind in _NUMBERS])
         elif isinstance(field, _NUMBERS) and abs(field) < 1 << 63 and field == int(field):
             spellings.append([int(field), float(field)])
         else:
@@ -121,8 +126,7 @@ def _spellings(wanted: Fields) -> list[Fields]:
 def _is_twin(wanted: Fields, found: Tuple) -> bool:
     numeric = [(f, value) for f, value in zip(wanted, found, strict=True) if _kind(f) in _NUMBERS]
     return any(_kind(field) is not type(value) for field, value in numeric) and all(
-        type(value) in _NUMBERS and (isinstance(field, type) or field == value)
-        for field, value in numeric
+        type(value) in _NUMBERS and _allows(field, value) for field, value in numeric
     )
 
 
@@ -130,5 +134,5 @@ def _admits(wanted: Fields, bag: Fields) -> bool:
     return (
         len(wanted) == len(bag)
         and all(_kind(w) in (ANY, _kind(b)) for w, b in zip(wanted, bag, strict=True))
-        and (isinstance(wanted[0], type) or encode_pattern(wanted[:1]) == encode_pattern(bag[:1]))
+        and (_allows(wanted[0], bag[0]) or encode_pattern(wanted[:1]) == encode_pattern(bag[:1]))
     )

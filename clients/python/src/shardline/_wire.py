@@ -35,16 +35,17 @@ HEADER_BYTES = 4
     ADMIN,
     ACKNOWLEDGE,
     SETTLE,
-) = range(1, 21)
+    TOP,
+) = range(1, 22)
 ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
 WAITING, PARKED = range(2)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
-# The cluster version that has SETTLE.
+# The cluster version that has SETTLE, TOP and ranges.
 SETTLE_VERSION = 2
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
-READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, WAIT})
+READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT})
 
 MAX_FIELDS = 64
 MAX_TUPLE_BYTES = 1 << 20

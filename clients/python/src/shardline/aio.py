@@ -235,6 +235,16 @@ class Space:
                 for found in _operations.many(scan.pop()):
                     yield found
 
+    async def top(
+        self,
+        *pattern: object,
+        field: int | None = None,
+        limit: int = 10,
+        lowest: bool = False,
+        timeout: float | None = None,
+    ) -> list[Tuple]:
+        return await self._run(_operations.top(self.name, pattern, field, limit, lowest), timeout)
+
     async def parked(
         self, *pattern: object, timeout: float | None = None
     ) -> AsyncIterator[ParkedJob]:

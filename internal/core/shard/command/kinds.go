@@ -37,6 +37,7 @@ const (
 	KindHome        Kind = 72
 	KindInspect     Kind = 73
 	KindBagVersions Kind = 74
+	KindTop         Kind = 75
 	KindUrgency     Kind = 80
 )
 
@@ -74,6 +75,7 @@ var makers = [128]func() Command{
 	KindHome:        func() Command { return new(Home) },
 	KindInspect:     func() Command { return new(Inspect) },
 	KindBagVersions: func() Command { return new(BagVersions) },
+	KindTop:         func() Command { return new(Top) },
 }
 
 //revive:disable:exported
@@ -110,3 +112,4 @@ func (*Hold) Kind() Kind        { return KindHold }
 func (*Home) Kind() Kind        { return KindHome }
 func (*Inspect) Kind() Kind     { return KindInspect }
 func (*BagVersions) Kind() Kind { return KindBagVersions }
+func (*Top) Kind() Kind         { return KindTop }

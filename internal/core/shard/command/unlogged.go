@@ -2,7 +2,7 @@ package command
 
 // A leader answers these commands without logging them.
 
-//msgp:tuple Read Watch Recheck Reserve Decline Count Scan Hold Home Inspect BagVersions
+//msgp:tuple Read Watch Recheck Reserve Decline Count Scan Top Hold Home Inspect BagVersions
 
 // Read returns a match.
 type Read struct {
@@ -50,6 +50,13 @@ type Scan struct {
 	Cursor []byte `msg:",zerocopy"`
 	Max    uint32
 	Split  bool
+}
+
+// Top reads the Max matches whose Field is highest, or else Lowest, and gives the best first.
+type Top struct {
+	Query
+	Field, Max uint32
+	Lowest     bool
 }
 
 // Hold says that the workers of Claims are connected and those of Orphans are gone. It

@@ -44,6 +44,8 @@ func (l *leader) runBulk(c *call) {
 		l.count(c, asked.Cursor)
 	case *command.Scan:
 		l.scan(c, asked)
+	case *command.Top:
+		l.top(c, asked)
 	case *command.Inspect:
 		report := l.inspect()
 		c.ticket.Answer(new(report))

@@ -76,7 +76,7 @@ func (h *Host) promoteDue() {
 // noteDelayed has the timer of newly delayed tuples started, and tells the waits that they match.
 func (l *leader) noteDelayed(bag store.BagKey, first uint64, batch []byte) {
 	l.delays.lookAt = 0
-	l.waiters.eachMatch(bag.In(wire.Waiting), batch, func(g *group, _ []byte) {
+	l.waiters.eachMatch(bag.In(wire.Waiting), batch, func(g *group, _ []byte, _ uint64) {
 		if g.delayed != nil {
 			g.delayed.add(bag, first)
 		}

@@ -28,7 +28,7 @@ type job struct {
 	returned bool
 }
 
-// query matches one tag, and one key unless that is negative.
+// query matches one tag, and one key or one of keyRanges.
 type query struct {
 	tag string
 	key int64
@@ -36,7 +36,12 @@ type query struct {
 
 const modelTries = 2
 
-func (q query) matches(j job) bool { return j.tag == q.tag && (q.key < 0 || j.key == q.key) }
+func (q query) matches(j job) bool {
+	keys, isRange := keyRanges[q.key]
+	return j.tag == q.tag && (j.key == q.key || isRange && keys.low <= j.key && j.key <= keys.high)
+}
+
+func (q query) lowestKey() int64 { return max(q.key, keyRanges[q.key].low) }
 
 func matching(jobs []job, q query) (items []item) {
 	for _, j := range jobs {
@@ -122,7 +127,7 @@ func (m *model) requeue(q query) int {
 
 // add raises the serial of the oldest match, or of a new tuple.
 func (m *model) add(q query, amount int64) []item {
-	next := item{q.tag, q.key, 0}
+	next := item{q.tag, q.lowestKey(), 0}
 	for _, old := range takeFrom(&m.waiting, q, 1) {
 		next = old.item
 	}

@@ -146,7 +146,7 @@ func (p *pager) count() (count uint64) {
 			// This does not wait, so that all the areas are counted at one instant.
 			count, p.passed = count+p.shard.Bag(p.at.bag).Live, true
 		default:
-			if live, last := p.reader.Tally(p.shard, p.at.bag); !p.reader.Waiting() {
+			if live, last := p.reader.Tally(p.shard, p.at.bag, p.pattern); !p.reader.Waiting() {
 				count, p.at.bag, p.passed, p.budget = count+live, last, true, p.budget-tallyCost
 			}
 		}

@@ -43,7 +43,7 @@ type property struct {
 func (p *property) query(anyKey bool) query {
 	q := query{[]string{"a", "b"}[p.random.IntN(2)], p.random.Int64N(4)}
 	if anyKey && p.random.IntN(2) == 0 {
-		q.key = -1
+		q.key = min(-1, 1-p.random.Int64N(6))
 	}
 	return q
 }
@@ -95,8 +95,7 @@ func (p *property) step() {
 			p.endClaim()
 		}
 	case 11:
-		q = p.query(false)
-		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(3), Initial: encode(q.tag, q.key, 0)}
+		add := wire.Update{Kind: wire.Add, Pattern: q.pattern(), Field: 2, Operand: encode(3), Initial: encode(q.tag, q.lowestKey(), 0)}
 		p.change(&command.Update{Update: add},
 			func(*command.Answer) []item { return m.add(q, 3) })
 	case 12:
@@ -198,6 +197,8 @@ func (p *property) compareReads(q query) {
 	require.Equal(p.t,
 		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q))},
 		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked)})
+
+	p.compareTop(q, waiting)
 
 	scan := command.Scan{Query: queryOf(q.pattern()), Max: 7}
 	require.Equal(p.t, waiting, p.scan(scan))

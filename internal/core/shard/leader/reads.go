@@ -44,7 +44,7 @@ func (l *leader) serveUnlogged(c *call) {
 		l.answerHold(c, asked)
 	case *command.Renew:
 		l.answerRenew(c, asked)
-	case *command.Inspect, *command.Count, *command.Scan:
+	case *command.Inspect, *command.Count, *command.Scan, *command.Top:
 		l.serveBulk(c)
 	}
 }

@@ -199,7 +199,9 @@ func (l *leader) release(held *reservation) {
 		l.reservations.bags[held.bag] = reserved{spans, others.tuples - held.count}
 	}
 	for _, span := range held.spans {
-		if left, count := l.store.Read(held.bag, span.First, span.End, nil); count > 0 {
+		if left, count := l.store.Read(held.bag, span.First, span.End, nil); uint64(count) == span.End-span.First {
+			l.announceRun(held.bag, span.First, count, left)
+		} else if count > 0 {
 			l.announce(held.bag, span.First, left)
 		}
 	}

@@ -261,7 +261,7 @@ func encode(values ...any) []byte {
 
 func (q query) pattern() []byte {
 	if q.key < 0 {
-		return encode(q.tag, tuple.Int, tuple.Int)
+		return encode(q.tag, keyRanges[q.key].field, tuple.Int)
 	}
 	return encode(q.tag, q.key, tuple.Int)
 }

@@ -27,6 +27,9 @@ type group struct {
 	class *class
 	key   string
 	place *list.Element // in waiters.all
+	// set is nil unless the pattern has a range, and inSet is the group's place in it.
+	set   *rangeSet
+	inSet int
 
 	// Any match answers the readers. The peekers are reads that do not block. Only a search
 	// answers them, so they get the oldest match, which is the one that an update would change.
@@ -51,11 +54,13 @@ type group struct {
 	isAwake, isIdle, isUnsure bool
 }
 
-// class is the groups whose patterns have the same types and bind the same fields.
+// class is the groups whose patterns have the same types, and values and ranges in the same fields.
 type class struct {
 	family  string
 	pattern *tuple.Pattern // of any one of them
 	groups  map[string]*group
+	// sets has the groups again, by their values, if the class has ranges.
+	sets map[string]*rangeSet
 }
 
 type waiters struct {
@@ -71,6 +76,9 @@ type waiters struct {
 	// applying is set in the middle of an entry, whose later commands may take what
 	// its earlier ones stored.
 	applying bool
+	// rangedGroups counts the groups with ranges, and contested is what only one of several was woken for.
+	rangedGroups int
+	contested    []contested
 
 	dropAt time.Duration
 	fields []tuple.Field
@@ -89,20 +97,26 @@ func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
 func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	w := &l.waiters
 	w.fields = tuple.Fields(encoded, w.fields)
-	fields, bound := w.fields, uint64(0)
+	fields, bound, ranged := w.fields, uint64(0), uint64(0)
 	for i := range fields {
 		if !fields[i].Wild {
 			bound |= 1 << i
+		} else if fields[i].IsRange() {
+			ranged |= 1 << i
 		}
 	}
 	w.key = tuple.AppendBoundKey(appendFamily(w.key[:0], space, area, len(fields)), fields, bound&1)
 	family := w.key
 	w.key = tuple.AppendBoundKey(w.key, fields, bound&^1)
+	boundKey := w.key[len(family):]
+	if ranged != 0 {
+		w.key = appendRangeKey(w.key, fields)
+	}
 	key := w.key[len(family):]
 
 	classes := w.families[string(family)]
 	i := slices.IndexFunc(classes, func(c *class) bool {
-		return c.pattern.Bound == bound &&
+		return c.pattern.Bound == bound && c.pattern.Ranged == ranged &&
 			slices.EqualFunc(c.pattern.Fields, fields, func(a, b tuple.Field) bool { return a.Kind == b.Kind })
 	})
 	if i >= 0 {
@@ -114,10 +128,14 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	if i >= 0 {
 		g.class = classes[i]
 	} else {
-		g.class = &class{family: string(family), pattern: g.pattern, groups: map[string]*group{}}
+		g.class = &class{family: string(family), pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
 		w.families[g.class.family] = append(classes, g.class)
 	}
 	g.class.groups[g.key] = g
+	if ranged != 0 {
+		g.class.addRanged(g, boundKey)
+		w.rangedGroups++
+	}
 	g.place = w.all.PushBack(g)
 	g.free.restart()
 	g.present.restart()
@@ -148,6 +166,10 @@ func (l *leader) dropIdleGroups() {
 			continue
 		}
 		w.all.Remove(g.place)
+		if g.set != nil {
+			g.class.removeRanged(g)
+			w.rangedGroups--
+		}
 		if delete(g.class.groups, g.key); len(g.class.groups) > 0 {
 			continue
 		}
@@ -161,9 +183,11 @@ func (l *leader) dropIdleGroups() {
 	w.idle = w.idle[:0]
 }
 
-// eachMatch visits the groups that match tuples of a batch, with each such tuple. A
-// group that matches the whole bag is visited with the first tuple only.
-func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit func(*group, []byte)) {
+// matchVisitor is given a batch from a match of g on. The batch's first `skipped` tuples are no matches.
+type matchVisitor = func(g *group, match []byte, skipped uint64)
+
+// eachMatch visits, at least once, each group that matches a tuple of a batch.
+func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit matchVisitor) {
 	if len(w.families) == 0 {
 		return
 	}
@@ -174,8 +198,10 @@ func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit func(*group, [
 		for _, class := range w.families[string(family)] {
 			switch {
 			case !class.pattern.AdmitsShape(signature.Shape()):
+			case class.pattern.Ranged != 0:
+				w.eachRanged(class, batch, visit)
 			case !class.pattern.Selective():
-				visit(class.groups[""], batch)
+				visit(class.groups[""], batch, 0)
 			default:
 				w.eachSelective(class, batch, visit)
 			}
@@ -183,12 +209,12 @@ func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit func(*group, [
 	}
 }
 
-func (w *waiters) eachSelective(class *class, batch []byte, visit func(*group, []byte)) {
+func (w *waiters) eachSelective(class *class, batch []byte, visit matchVisitor) {
 	for len(batch) > 0 {
 		fields, rest, _ := tuple.Read(batch, w.fields)
 		w.fields, w.key = fields, tuple.AppendBoundKey(w.key[:0], fields, class.pattern.Bound&^1)
 		if g := class.groups[string(w.key)]; g != nil {
-			visit(g, batch)
+			visit(g, batch, 0)
 		}
 		batch = rest
 	}
@@ -208,24 +234,29 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 	if bag.Area() == wire.Delayed {
 		l.noteDelayed(bag, first, batch)
 	}
-	l.announce(bag, first, batch)
+	l.announceRun(bag, first, count, batch)
 }
 
 // announce tells the waiters of tuples that are new or free again. They are at or
 // after `from` in their bag.
 func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
-	l.waiters.eachMatch(bag, batch, func(g *group, match []byte) {
-		g.free.add(bag, from)
-		g.present.add(bag, from)
-		// Readers whose search has not ended get what that finds, which may have a higher priority.
-		if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
-			match, _ = tuple.Cut(match)
-			answerReads(&g.readers, slices.Clone(match))
-		}
+	l.waiters.eachMatch(bag, batch, func(g *group, match []byte, skipped uint64) {
+		g.tell(bag, from+skipped, match)
 		if g.takers.Len() > 0 {
 			l.wake(g)
 		}
 	})
+}
+
+// tell gives g a lead, and its readers the first tuple of match.
+func (g *group) tell(bag store.BagKey, from uint64, match []byte) {
+	g.free.add(bag, from)
+	g.present.add(bag, from)
+	// Readers whose search has not ended get what that finds, which may have a higher priority.
+	if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
+		match, _ = tuple.Cut(match)
+		answerReads(&g.readers, slices.Clone(match))
+	}
 }
 
 func (l *leader) wake(g *group) {
@@ -238,10 +269,11 @@ func (l *leader) wake(g *group) {
 
 // serveAwake serves the awake groups, beginning with the one that has waited longest.
 func (l *leader) serveAwake() {
-	awake := l.waiters.awake
-	l.waiters.awake = nil
+	awake, contested := l.waiters.awake, l.waiters.contested
+	l.waiters.awake, l.waiters.contested = nil, nil
 	slices.SortStableFunc(awake, func(a, b *group) int { return cmp.Compare(a.oldest(), b.oldest()) })
 	budget := 8 * searchBudget
+	l.host.Stats.Searches += uint64(len(awake))
 	for _, g := range awake {
 		g.isAwake = false
 		slice := min(budget, searchBudget)
@@ -249,6 +281,7 @@ func (l *leader) serveAwake() {
 		l.serve(g, &slice)
 		budget += slice
 	}
+	l.wakeRivals(contested)
 }
 
 func (g *group) oldest() uint64 {

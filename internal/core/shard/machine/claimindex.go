@@ -47,7 +47,7 @@ func (b *claimedBag) indexFor(pattern *tuple.Pattern) *claimIndex {
 	if i := slices.IndexFunc(b.indexes, func(x *claimIndex) bool { return x.bound == bound }); i >= 0 {
 		return b.indexes[i]
 	}
-	if b.count < indexedClaims || len(b.indexes) >= claimIndexes {
+	if bound == 0 || b.count < indexedClaims || len(b.indexes) >= claimIndexes {
 		return nil
 	}
 	x := &claimIndex{bound: bound, counts: make(map[string]int, b.count)}

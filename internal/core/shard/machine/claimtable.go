@@ -254,7 +254,10 @@ func (b *claimedBag) countMatches(pattern *tuple.Pattern, enough int) (count int
 		return b.count
 	}
 	if index := b.indexFor(pattern); index != nil {
-		return index.count(pattern)
+		// The index knows nothing of ranges, so with those it can only rule out a match.
+		if withValues := index.count(pattern); withValues == 0 || len(pattern.LaterRanges()) == 0 {
+			return withValues
+		}
 	}
 	for claim := range b.all {
 		if pattern.Matches(claim.Tuple) {

@@ -1,0 +1,134 @@
+package leader_test
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+var ints = tuple.Where(tuple.Int)
+
+// keyRanges are what a query's key stands for if it is negative.
+var keyRanges = map[int64]struct {
+	field     any
+	low, high int64
+}{
+	-1: {tuple.Int, 0, 1 << 62}, -2: {ints.Ge(2), 2, 1 << 62}, -3: {ints.Lt(2), 0, 1}, -4: {ints.Gt(0).Le(2.5), 1, 2},
+}
+
+// compareTop ranks by the key, in which many are equal, or by the serial.
+func (p *property) compareTop(q query, waiting []item) {
+	top := &command.Top{Query: queryOf(q.pattern()), Field: 1 + p.random.Uint32N(2), Max: 1 + p.random.Uint32N(6), Lowest: p.random.IntN(2) == 0}
+	best := slices.SortedStableFunc(slices.Values(waiting), func(a, b item) int {
+		if !top.Lowest {
+			a, b = b, a
+		}
+		return []int{cmp.Compare(a.key, b.key), cmp.Compare(a.serial, b.serial)}[top.Field-1]
+	})
+	require.Equal(p.t, best[:min(len(best), int(top.Max))], itemsOf(p.do(top)))
+}
+
+func (r *rig) blockOn(key, serial any) *command.Answer {
+	return r.send(r.request(&command.Take{Pattern: encode("job", key, serial)}))
+}
+
+func TestOneOutWakesOneOfManyOverlappingRanges(t *testing.T) {
+	r := newRig(t, 1)
+	var takers []*command.Answer
+	for i := range 2000 {
+		takers = append(takers, r.blockOn(ints.Gt(-i), tuple.Int))
+	}
+	r.settle()
+	for i := range 3 {
+		before := r.host.Stats.Searches
+		r.do(r.request(outOf(jobNumber(1), jobNumber(2))))
+		require.Equal(t, []item{jobNumber(1), jobNumber(2)}, slices.Concat(itemsOf(takers[2*i]), itemsOf(takers[2*i+1])))
+		require.EqualValues(t, 2, r.host.Stats.Searches-before)
+	}
+}
+
+func TestATupleThatItsOldestTakerLeavesGoesToAnother(t *testing.T) {
+	r := newRig(t, 1)
+	wide, narrow := r.blockOn(ints.Ge(0), tuple.Int), r.blockOn(ints.Le(5), tuple.Int)
+	for i := range 20 {
+		r.blockOn(ints.Gt(100+i), tuple.Int)
+	}
+	offer := r.do(&command.Reserve{Query: queryOf(encode("job", ints.Ge(1).Le(1), tuple.Int))})
+	last := r.blockOn(ints.Ge(7), tuple.Int)
+	r.do(r.request(outOf(jobNumber(1), jobNumber(7))))
+	require.Equal(t, []item{jobNumber(1)}, itemsOf(wide))
+	require.Equal(t, []item{jobNumber(7)}, itemsOf(last))
+	require.Equal(t, command.Dry, offer.Outcome.Status)
+
+	// The oldest taker of job 3 is woken for it, but finds job -1 first, which came in a batch too large to be shared out.
+	batch := []item{jobNumber(-1)}
+	for range 40 {
+		batch = append(batch, item{"job", 6, 0})
+	}
+	rival := r.blockOn(ints.Ge(2).Le(4), tuple.Int)
+	r.settle()
+	r.send(r.request(outOf(batch...)))
+	r.do(r.request(outOf(jobNumber(3))))
+	require.Equal(t, []item{jobNumber(-1)}, itemsOf(narrow))
+	require.Equal(t, []item{jobNumber(3)}, itemsOf(rival))
+}
+
+// No taker may stay blocked beside a match, whatever ranges wait and however the tuples come.
+func TestBlockedRangesGetEveryMatch(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed)
+		field := func() any {
+			low := r.random.IntN(30)
+			return []any{tuple.Int, low % 4, ints.Gt(low), ints.Le(low), ints.Ge(low).Lt(low + 3)}[r.random.IntN(5)]
+		}
+		blocked, stored := map[*command.Answer]*tuple.Pattern{}, 0
+		for range 150 {
+			for range r.random.IntN(8) {
+				pattern := encode("job", field(), field())
+				asked := []command.Command{r.request(&command.Take{Pattern: pattern}), &command.Read{Query: queryOf(pattern)}}
+				blocked[r.send(asked[r.random.IntN(5)/4])] = tuple.MustParsePattern(pattern)
+			}
+			for range r.random.IntN(3) {
+				items := make([]item, []int{1, 1, 1, 2, 3, 1, 2, 18}[r.random.IntN(8)])
+				run := command.Run{Count: uint32(len(items))}
+				for range items {
+					run.Tuples = append(run.Tuples, encode("job", r.random.IntN(30), r.random.IntN(30))...)
+				}
+				r.send(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+				stored += len(items)
+			}
+			r.settle()
+			left := (&property{rig: r}).scan(command.Scan{Query: queryOf(anyJob.pattern()), Max: 1000})
+			for answer, pattern := range blocked {
+				if answer.Outcome.Status == command.Done {
+					require.True(t, pattern.Matches(answer.Outcome.Tuples))
+					delete(blocked, answer)
+					continue
+				}
+				isMatch := func(it item) bool { return pattern.Matches(encode(it.tag, it.key, it.serial)) }
+				require.False(t, slices.ContainsFunc(left, isMatch), "a call is blocked beside a match")
+			}
+		}
+		require.Positive(t, stored)
+	}
+}
+
+func TestATopThatIsTooLargeIsRefused(t *testing.T) {
+	r := newRig(t, 1)
+	for i := range 5 {
+		large := encode("a", i, bytes.Repeat([]byte{1}, limits.TupleBytes-20))
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: large}}}}))
+	}
+	top := &command.Top{Query: queryOf(encode("a", tuple.Int, tuple.Bytes)), Field: 1, Max: 4}
+	require.EqualValues(t, 4, r.do(top).Outcome.Count)
+	top.Max++
+	require.EqualValues(t, errcode.TooLarge, r.do(top).Outcome.Code)
+}

@@ -1,0 +1,102 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// A Top searches each bag in bands of values, the best band first, until no value that is left could
+// still be among the best. The store says where to cut a band so that it touches few blocks, and the
+// cuts change only how long the answer takes: every value is in one band, and each band is searched
+// oldest first. The work is done a page at a time, like a scan's, but stays with the leader.
+
+// offerCost is the budget that keeping a tuple among the best uses up.
+const offerCost = 16
+
+// bandGrowth is how many times more blocks each band touches than the last.
+const bandGrowth = 4
+
+type topSearch struct {
+	*pager
+	asked *tuple.Pattern
+	best  *tuple.Best
+
+	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
+	bag        store.BagKey
+	band, rest tuple.Interval
+	blocks     int
+	// inBand is the pattern of what is wanted of band, which is narrowed. The pager's is that of wanted.
+	inBand           *tuple.Pattern
+	narrowed, wanted tuple.Interval
+}
+
+func (l *leader) top(c *call, asked *command.Top) {
+	if c.top == nil {
+		p, ranking := l.newPager(c, nil), asked.Ranking()
+		c.top = &topSearch{pager: p, asked: p.pattern, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind)}
+		c.ticket.Await(c)
+	}
+	t := c.top
+	t.budget = pageBudget
+	l.fillPage(t.pager, t.search, func() {
+		if t.ended || t.isTooLarge() {
+			l.answerPage(c, &command.Answer{Outcome: command.BestOutcome(t.best)})
+		} else {
+			l.host.bulk.calls = append(l.host.bulk.calls, c)
+		}
+	})
+}
+
+func (t *topSearch) isTooLarge() bool { return t.best.Bytes() > limits.TopBytes }
+
+func (t *topSearch) search() {
+	for !t.isTooLarge() && t.more() {
+		if t.at.bag != t.bag {
+			t.beginBag()
+		}
+		t.narrow()
+		t.at.from, t.passed = t.reader.Find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
+		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
+			t.nextBand()
+		}
+	}
+}
+
+func (t *topSearch) offer(_ uint64, match []byte) bool {
+	if t.best.Offer(match) {
+		t.budget -= offerCost
+	}
+	return t.budget > 0 && !t.isTooLarge()
+}
+
+// beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.
+func (t *topSearch) beginBag() {
+	t.bag, t.band, t.rest, t.blocks = t.at.bag, tuple.NoNumber, t.best.Wanted(), t.best.Most
+	for _, r := range t.asked.Ranges {
+		if r.Field == t.best.Field {
+			t.rest = t.rest.Intersect(r.Interval)
+		}
+	}
+	if t.best.Field == 0 || !t.shard.MayBeLarge(t.bag) {
+		t.band, t.rest = t.rest, tuple.NoNumber
+	}
+}
+
+func (t *topSearch) nextBand() {
+	t.rest = t.rest.Intersect(t.best.Wanted())
+	t.band, t.rest = t.shard.CutBand(t.bag, tuple.Ranking{Field: t.best.Field, Most: t.blocks, Lowest: t.best.Lowest}, t.rest, &t.budget)
+	t.at.from, t.passed, t.blocks = 0, false, bandGrowth*t.blocks
+}
+
+// narrow keeps the patterns to the values that are still wanted.
+func (t *topSearch) narrow() {
+	wanted := t.best.Wanted()
+	if t.best.Field == 0 && wanted != t.wanted {
+		t.pattern, t.wanted = t.asked.Within(0, wanted), wanted
+	}
+	if narrowed := t.band.Intersect(wanted); t.inBand == nil || narrowed != t.narrowed {
+		t.inBand, t.narrowed = t.asked.Within(t.best.Field, narrowed), narrowed
+	}
+}

@@ -1,0 +1,96 @@
+package tuple
+
+import (
+	"bytes"
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// Ranking asks for the Most tuples whose Field, a number, is highest or else Lowest.
+type Ranking struct {
+	Field, Most int
+	Lowest      bool
+}
+
+// Best keeps the best of the tuples that it is offered. Among equals, the first to be offered wins.
+type Best struct {
+	Ranking
+	kept    worstFirst
+	wanted  Interval
+	bytes   int
+	offered uint64
+}
+
+// NewBest returns an empty Best for a field of this kind.
+func NewBest(r Ranking, kind Kind) *Best { return &Best{Ranking: r, wanted: EveryNumber(kind)} }
+
+// Wanted returns the values that could still be among the best. It only narrows, and never has NaN.
+func (b *Best) Wanted() Interval { return b.wanted }
+
+// Bytes is the size of the tuples that are kept.
+func (b *Best) Bytes() int { return b.bytes }
+
+// Offer copies a checked tuple if it is among the best so far, and reports whether it is.
+func (b *Best) Offer(t []byte) bool {
+	value := OrdinalAt(t, b.Field)
+	if !b.wanted.Has(value) {
+		return false
+	}
+	b.offered++
+	entry := ranked{b.rank(value), b.offered, bytes.Clone(t)}
+	if b.bytes += len(t); len(b.kept) < b.Most {
+		heap.Push(&b.kept, entry)
+	} else {
+		b.bytes, b.kept[0] = b.bytes-len(b.kept[0].tuple), entry
+		heap.Fix(&b.kept, 0)
+	}
+	switch worst := b.rank(b.kept[0].rank); {
+	case len(b.kept) < b.Most:
+	case b.Lowest:
+		b.wanted = b.wanted.Below(worst)
+	default:
+		b.wanted = b.wanted.Above(worst)
+	}
+	return true
+}
+
+// rank turns a value into a number that is lower for better values, and back.
+func (r *Ranking) rank(value Ordinal) Ordinal {
+	if r.Lowest {
+		return value
+	}
+	return ^value
+}
+
+// Batch returns the tuples, best first, and ends the use of b.
+func (b *Best) Batch() (batch []byte, count int) {
+	slices.SortFunc(b.kept, ranked.compare)
+	batch = make([]byte, 0, b.bytes)
+	for _, entry := range b.kept {
+		batch = append(batch, entry.tuple...)
+	}
+	return batch, len(b.kept)
+}
+
+type ranked struct {
+	rank    Ordinal
+	arrival uint64
+	tuple   []byte
+}
+
+func (a ranked) compare(b ranked) int {
+	if a.rank != b.rank {
+		return cmp.Compare(a.rank, b.rank)
+	}
+	return cmp.Compare(a.arrival, b.arrival)
+}
+
+// worstFirst is a heap that never shrinks.
+type worstFirst []ranked
+
+func (h *worstFirst) Len() int           { return len(*h) }
+func (h *worstFirst) Less(i, j int) bool { return (*h)[i].compare((*h)[j]) > 0 }
+func (h *worstFirst) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *worstFirst) Push(entry any)     { *h = append(*h, entry.(ranked)) }
+func (h *worstFirst) Pop() any           { panic("tuple: the best are never popped") }
