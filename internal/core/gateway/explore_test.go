@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -17,12 +18,16 @@ const manyShards = 1024
 // newWideRig has a keyed bag of jobs on manyShards.
 func newWideRig(t *testing.T) *rig {
 	r := newRig(t, wire.Version2)
-	keyed := catalog.Space{ID: 1, Name: "keyed", Keys: map[string]int{"job": 1}}
-	r.view = topology.NewView(&catalog.State{Shards: manyShards, Spaces: []catalog.Space{keyed}, ClusterVersion: wire.Version2})
+	r.showCatalog(nil)
 	for shard := r.placement.Shards; shard < manyShards; shard++ {
 		r.links.OpenServer(shard, rigLeader{r, shard})
 	}
 	return r
+}
+
+func (r *rig) showCatalog(members []catalog.Member) {
+	keyed := catalog.Space{ID: 1, Name: "keyed", Keys: map[string]int{"job": 1}}
+	r.view = topology.NewView(&catalog.State{Shards: manyShards, Members: members, Spaces: []catalog.Space{keyed}, ClusterVersion: wire.Version2})
 }
 
 // takeCalls ends the turn, and returns all the calls that have been made.
@@ -66,4 +71,33 @@ func TestSilentShardsKeepATakeFromNoOther(t *testing.T) {
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
 	r.pass(time.Duration(manyShards/fanWidth+3) * askPatience)
 	require.Len(t, r.takeCalls(), manyShards)
+}
+
+func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
+	r := newWideRig(t)
+	members := make([]catalog.Member, 64)
+	for i := range members {
+		members[i] = catalog.Member{ID: uint64(i + 1), Addr: fmt.Sprint("host", i, ":7400"), State: catalog.Active}
+	}
+	r.showCatalog(members)
+	r.connect(1).send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+	table := r.gateway.stockTables[queryKey{space: 1, pattern: string(anyJob)}]
+	var watches []*leaderCall
+	for len(watches) < manyShards {
+		table.uses++
+		r.pass(surveyEvery)
+		for _, call := range r.takeCalls() {
+			if _, ok := call.command.(*command.Urgency); ok {
+				watches = append(watches, call)
+			}
+		}
+	}
+	shards, waiting := map[uint32]bool{}, 0
+	for _, call := range watches {
+		if shards[call.shard] = true; !call.withdrawn {
+			waiting++
+		}
+	}
+	require.Len(t, shards, manyShards)
+	require.Equal(t, fanWidth, waiting)
 }

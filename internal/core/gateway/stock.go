@@ -71,6 +71,8 @@ type stockTable struct {
 	// watching is set once the shards are asked for their urgency. urgentShards counts them by priority, apart from 0.
 	watching     bool
 	urgentShards [limits.Priority + 1]int
+	// watched have a call for their urgency, oldest first, and unwatched get one in this order.
+	watched, unwatched []uint32
 }
 
 // stock is a shard's last word, less the claims sent there since.
@@ -118,6 +120,7 @@ func (s *stockTable) tick() {
 		s.usedAt = g.env.Now()
 		s.watchUrgency()
 	}
+	s.moveWatch()
 	if uses >= busyUses && s.count != nil && len(s.near.stocks)+len(s.far.stocks) > 0 {
 		s.survey()
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
@@ -17,6 +18,8 @@ const (
 	urgencyLife = 250 * time.Millisecond
 	// At most watchingTables keep such calls. While workers are busy with long jobs, they last for watchLinger.
 	watchingTables, watchLinger = 64, time.Hour
+	// watchersPerShard is how many gateways watch a shard on average, where not all do.
+	watchersPerShard = 4
 )
 
 // urgency is the highest priority on a shard, and how many jobs have it, less the claims sent there since.
@@ -35,8 +38,29 @@ func (s *stockTable) watchUrgency() {
 	}
 	s.watching = true
 	g.watchingTables++
-	for _, shard := range s.shards {
+	s.unwatched = slices.Concat(s.shards[s.surveyed:], s.shards[:s.surveyed])
+}
+
+// moveWatch is called at each of the table's ticks. A waiting call must be pinged, so many gateways cannot all
+// watch many shards. Each then watches a window that moves round them, and keeps those that have urgent jobs.
+func (s *stockTable) moveWatch() {
+	if len(s.unwatched) == 0 {
+		return
+	}
+	gateways := max(len(s.gateway.cluster.View().Gateways()), 1)
+	width, count := max(fanWidth, watchersPerShard*len(s.shards)/gateways), 1
+	if width >= len(s.shards) {
+		count = len(s.unwatched)
+	}
+	for _, shard := range s.unwatched[:count] {
 		s.askUrgency(s.stock(shard))
+	}
+	s.watched, s.unwatched = append(s.watched, s.unwatched[:count]...), s.unwatched[count:]
+	calm := slices.IndexFunc(s.watched, func(shard uint32) bool { return s.stocks[shard].urgency.priority == 0 })
+	if calm >= 0 && len(s.watched)-calm > width {
+		shard := s.watched[calm]
+		s.gateway.links.Withdraw(s.stocks[shard].urgency.call, nil)
+		s.unwatched, s.watched = append(s.unwatched, shard), slices.Delete(s.watched, calm, calm+1)
 	}
 }
 
@@ -57,7 +81,7 @@ func (s *stockTable) stopWatching() {
 		return
 	}
 	s.gateway.watchingTables--
-	for _, shard := range s.shards {
+	for _, shard := range s.watched {
 		s.gateway.links.Withdraw(s.stocks[shard].urgency.call, nil)
 	}
 }
@@ -91,7 +115,7 @@ func (s *stockTable) moreUrgent(here *stock) (best *stock) {
 	if !s.anyAbove(least) {
 		return nil
 	}
-	for _, shard := range s.shards {
+	for _, shard := range s.watched {
 		k := s.stocks[shard]
 		if p := s.priority(k); p > least || p == least && best != nil && k.urgency.jobs > best.urgency.jobs {
 			best, least = k, p
