@@ -60,13 +60,13 @@ func (c *Config) complete() error {
 	return nil
 }
 
-// checkpointBytes returns how much log, and how much unsaved state, call for a checkpoint.
-// The second is well before a small store would stop for one. The first is larger, because
+// checkpointBytes returns how much log calls for a small checkpoint and for a large one, and how much
+// unsaved state does. The last is well before a small store would stop for one. The others are larger, because
 // a campaign's results are mostly collected before they need saving.
-func (c *Config) checkpointBytes() (log, unsaved int64) {
+func (c *Config) checkpointBytes() (log, mostLog, unsaved int64) {
 	const largestDefault = 64 << 20
 	unsaved = min(c.MemoryBytes/16, largestDefault)
-	return cmp.Or(c.LogBytes, 6*unsaved), cmp.Or(c.LogBytes, unsaved)
+	return cmp.Or(c.LogBytes, 6*unsaved), cmp.Or(c.LogBytes, 16*unsaved), cmp.Or(c.LogBytes, unsaved)
 }
 
 // open makes one attempt. damage is what the attempt before it found.
@@ -102,12 +102,12 @@ func (c *Cluster) openReplicas() error {
 	if c.engine, err = c.openStore(); err != nil {
 		return err
 	}
-	logBytes, unsavedBytes := config.checkpointBytes()
+	logBytes, mostLogBytes, unsavedBytes := config.checkpointBytes()
 	c.host, err = consensus.Open(c.env, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
 		Repair: c.me.mayRepair(), Headers: headers, SaveHeaders: f.writeHeaders,
 		MemoryDir: config.MemoryDir, Headroom: headroom, Log: c.log,
-		CheckpointBytes: logBytes, UnsavedBytes: unsavedBytes,
+		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})
 	if err != nil {

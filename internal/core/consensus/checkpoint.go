@@ -62,19 +62,24 @@ func (c *checkpoints) noteApplied(tick int) {
 // RefusedRoom reports that checkpoints fail because the disk or a quota is full.
 func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom }
 
+// logPerUnsavedByte makes large checkpoints rarer. A deep queue that turns over quickly is written
+// whole by each of them, however soon it follows the last.
+const logPerUnsavedByte = 12
+
 // logLimit is how much log calls for a checkpoint. Until then the log cannot be released, so it must fit on the disk.
 func (h *Host) logLimit() int64 {
 	const least = 8 << 20
+	limit := min(max(logPerUnsavedByte*h.engine.Unsaved(), h.config.CheckpointBytes), h.config.MostCheckpointBytes)
 	if t := &h.retention; t.freeKnown {
-		return min(h.config.CheckpointBytes, max(t.freeBytes/retainedShare, least))
+		return min(limit, max(t.freeBytes/retainedShare, least))
 	}
-	return h.config.CheckpointBytes
+	return limit
 }
 
-// unsavedLimit is up to twice as high while tuples are being taken, since those that are unsaved
-// may well go the same way before they need saving.
-func (h *Host) unsavedLimit() int64 {
-	return h.config.UnsavedBytes + min(h.engine.Drained(), h.config.UnsavedBytes)
+// unsavedToKeep is the unsaved state that does not count towards a checkpoint. While tuples are
+// being taken, those that are unsaved may well go the same way before they need saving.
+func (h *Host) unsavedToKeep() int64 {
+	return min(h.engine.Drained(), 2*h.config.UnsavedBytes)
 }
 
 func (h *Host) tickLimit() int {
@@ -97,7 +102,7 @@ func (h *Host) checkpointDue() bool {
 		return true
 	default:
 		nears := func(amount, limit int64) bool { return amount >= limit*int64(100-c.early)/100 }
-		return c.unsaved && (h.engine.Backlogged() || nears(h.engine.Unsaved(), h.unsavedLimit()) ||
+		return c.unsaved && (h.engine.Backlogged() || nears(h.engine.Unsaved()-h.unsavedToKeep(), h.config.UnsavedBytes) ||
 			nears(int64(h.log.Stats().SyncedBytes-c.logBytes), h.logLimit()) || nears(int64(h.ticks-c.unsavedSince), int64(h.tickLimit())))
 	}
 }

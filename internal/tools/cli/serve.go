@@ -80,7 +80,7 @@ func (o *serveOptions) keptFlags() *pflag.FlagSet {
 	set.Var((*sizeFlag)(&config.MemoryBytes), "memory", "memory that the node may use")
 	set.Var((*pathFlag)(&config.Node.MemoryDir), "memory-dir", "a folder that a reboot empties, for telling a restart from a reboot (default under /dev/shm)")
 	set.DurationVar(&config.Node.RebuildAfter, "rebuild-after", 0, "how long a node may be down before its replicas are rebuilt elsewhere (default 1m)")
-	set.Var((*sizeFlag)(&config.Node.LogBytes), "log-size", "how much Raft log calls for a checkpoint (default 384 MiB)")
+	set.Var((*sizeFlag)(&config.Node.LogBytes), "log-size", "how much Raft log calls for a checkpoint (default 384 MiB to 1 GiB)")
 	set.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	set.BoolVar(&o.logJSON, "log-json", false, "write the log as JSON Lines")
 	return set
