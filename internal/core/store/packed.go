@@ -43,11 +43,15 @@ func (p *packed) slot(seq uint64) int {
 
 // tuples returns the slots [from, end), which must not be empty.
 func (p *packed) tuples(from, end int) []byte {
-	stop := len(p.data)
+	// A drain asks for whole blocks, whose starts have long left the processor's cache.
+	start, stop := 0, len(p.data)
+	if from > 0 {
+		start = int(p.starts[from])
+	}
 	if end < p.slots() {
 		stop = int(p.starts[end])
 	}
-	return p.data[p.starts[from]:stop:stop]
+	return p.data[start:stop:stop]
 }
 
 // fillStep is how many tuples are measured at once, and so bounds those measured in vain at a block's end.
