@@ -21,7 +21,7 @@ import (
 // Router finds leaders and reaches nodes.
 type Router interface {
 	Self() topology.NodeID
-	// Send copies a batch, which is head followed by tail.
+	// Send takes a batch, which is head followed by tail. It copies head, and may keep tail, which never changes.
 	Send(to topology.NodeID, head, tail []byte)
 	Leader(shard uint32) (topology.NodeID, bool)
 	Refresh(shard uint32)

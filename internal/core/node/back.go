@@ -48,10 +48,15 @@ func (b *back) work() (more bool) {
 
 // Send makes the back a link.Router. What it sends to its own node is for the gateway.
 func (b *back) Send(to cluster.NodeID, head, tail []byte) {
-	if to == b.Self() {
-		b.Deliver(to, bytes.Join([][]byte{head, tail}, nil))
-	} else {
+	switch {
+	case to != b.Self():
 		b.SendPacket(to, cluster.NewPacket(head, tail))
+	case len(tail) > 0 && link.IsForGateway(head):
+		// A tail is large, and the front has more time to copy it.
+		head := bytes.Clone(head)
+		b.post(func() { b.front.links.Receive(to, bytes.Join([][]byte{head, tail}, nil)) })
+	default:
+		b.Deliver(to, bytes.Join([][]byte{head, tail}, nil))
 	}
 }
 
