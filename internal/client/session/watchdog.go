@@ -13,6 +13,8 @@ const (
 	// Each answered ping doubles the wait, up to blockedPingEvery.
 	pingAfter        = 250 * time.Millisecond
 	blockedPingEvery = 3500 * time.Millisecond
+	// postponeStep is the least by which a request puts the timer off.
+	postponeStep = 20 * time.Millisecond
 	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
 	// of what a ping costs a node, and this way one waking answers many clients.
 	pingBeat = 100 * time.Millisecond
@@ -42,9 +44,8 @@ var (
 	errMoved  = errors.New("the node is cut off from its cluster")
 )
 
-// watchdog notices a node that has gone silent. Its one timer is left running
-// between requests, so a busy connection pays for four firings a second rather
-// than for a timer per request.
+// watchdog notices a node that has gone silent. Its one timer is left running between requests.
+// A busy connection keeps putting it off, which is cheaper than the goroutine that each firing starts.
 type watchdog struct {
 	timer *time.Timer
 	due   time.Duration
@@ -64,12 +65,16 @@ func (c *connection) wakeAt(due, at time.Duration) {
 
 // expectReply notes that a request has just been queued.
 func (c *connection) expectReply(at time.Duration) {
-	if c.askedAt <= time.Duration(c.heardAt.Load()) {
+	heardAt := time.Duration(c.heardAt.Load())
+	isFirst := c.askedAt <= heardAt
+	if isFirst {
 		c.askedAt = at
 		c.unansweredBytes = len(*c.queued)
 	}
 	c.pingEvery = pingAfter
-	if c.due > at+pingAfter {
+	// With nothing else unanswered, an earlier firing would find nothing to do.
+	isNeedless := isFirst && c.pingedAt <= heardAt && c.due < at+pingAfter-postponeStep
+	if isNeedless || c.due > at+pingAfter {
 		c.wakeAt(at+pingAfter, at)
 	}
 }
