@@ -54,7 +54,14 @@ func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, 
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	s.unlockAndFlush()
+	conn := s.conn
+	readsOwn := conn != nil && conn.unattended
+	if readsOwn {
+		conn.unattended = false
+	}
+	if s.unlockAndFlush(); readsOwn {
+		s.readOwnReply(ctx, conn, c)
+	}
 	return s.await(ctx, c)
 }
 
@@ -105,9 +112,13 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	select {
 	case <-c.done:
-	case <-ctx.Done():
-		if !s.awaitOutcome(c, ctx.Err()) {
-			return wire.Reply{}, outcomeUnknown(ctx.Err())
+	default:
+		select {
+		case <-c.done:
+		case <-ctx.Done():
+			if !s.awaitOutcome(c, ctx.Err()) {
+				return wire.Reply{}, outcomeUnknown(ctx.Err())
+			}
 		}
 	}
 	reply, err := c.reply, c.err

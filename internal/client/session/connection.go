@@ -38,10 +38,20 @@ type connection struct {
 	// heardAt is when the node last sent anything.
 	heardAt atomic.Int64
 	watchdog
+	// unattended is set while nobody reads, and resume wakes the session's own goroutine to do so.
+	unattended bool
+	resume     chan struct{}
+	// callerReads belongs to whoever reads. interrupt is nil if the socket has no deadlines.
+	callerReads bool
+	interrupt   func()
+	reply       wire.Reply
 }
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.socket.Read(p)
+	for n == 0 && c.wasInterrupted(err) && !c.callerReads {
+		n, err = c.socket.Read(p)
+	}
 	if n > 0 {
 		c.heardAt.Store(int64(now()))
 	}
@@ -62,6 +72,7 @@ func (c *connection) startWriting() *[]byte {
 	if c == nil || c.writing || c.queued == nil {
 		return nil
 	}
+	c.attend()
 	frames := c.queued
 	c.queued, c.writing = nil, true
 	return frames
@@ -122,6 +133,7 @@ func (s *Session) drop(conn *connection, why error) {
 		s.conn, s.unreachable = nil, why
 		s.hint.attempt = nil
 		conn.timer.Stop()
+		conn.attend()
 	}
 	s.mu.Unlock()
 	_ = conn.raw.Close() // it may be closed already
