@@ -194,11 +194,8 @@ func (p *pipeline) restock(s *settlement, claims []Claim, hint *wire.Attempt, no
 		p.shard = hint.Shard
 	}
 	// With a hint, the node may not have looked for jobs here.
-	if s.asked == 0 || len(claims) == 0 && hint != nil && len(s.endings) > 0 {
-		return
-	}
-	if p.gauge.Grant(s.asked, len(claims)); len(claims) == 0 {
-		p.gauge.Pause(now)
+	if s.asked > 0 && (len(claims) > 0 || hint == nil || len(s.endings) == 0) {
+		p.gauge.Grant(s.asked, len(claims), now)
 	}
 }
 

@@ -53,7 +53,7 @@ func TestOneLongJobDoesNotPutOffTheNextClaim(t *testing.T) {
 func TestQuickRefusalsDoNotDeepenTheLoop(t *testing.T) {
 	g := trained(1, Most, time.Microsecond, 500)
 	for range 100 {
-		g.Grant(g.Depth(), 0)
+		g.Grant(g.Depth(), 0, 0)
 		g.Reply(time.Millisecond, 0)
 	}
 	require.Equal(t, leastWindow, g.Depth())

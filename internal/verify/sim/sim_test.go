@@ -25,8 +25,21 @@ var (
 )
 
 func TestSimulation(t *testing.T) {
+	playSeeds(t, sim.Run,
+		"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
+		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid")
+}
+
+func TestLoopsThatWorkAhead(t *testing.T) {
+	playSeeds(t, sim.RunLoops,
+		"jobs started from a stock", "unstarted jobs returned", "unstarted jobs lost with their loop", "background endings refused",
+		"loops stopped", "suspects run alone", "killers parked", "reads checked")
+}
+
+// playSeeds plays the seeds that the flags name. Together, enough of them must reach each rare event.
+func playSeeds(t *testing.T, run func(uint64, io.Writer) (sim.Report, error), rareEvents ...string) {
 	if *seed != 0 {
-		_, err := sim.Run(*seed, os.Stdout)
+		_, err := run(*seed, os.Stdout)
 		require.NoError(t, err)
 		return
 	}
@@ -37,9 +50,9 @@ func TestSimulation(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *first; seed < *first+*seeds; seed++ {
 		group.Go(func() error {
-			report, err := sim.Run(seed, nil)
+			report, err := run(seed, nil)
 			if err != nil {
-				t.Errorf("seed %d failed %v\nreplay: go test ./internal/verify/sim -run Simulation -seed %d", seed, err, seed)
+				t.Errorf("seed %d failed %v\nreplay: go test ./internal/verify/sim -run %s -seed %d", seed, err, t.Name(), seed)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -56,10 +69,7 @@ func TestSimulation(t *testing.T) {
 		t.Logf("%10d %s", counts[name], name)
 	}
 	if *seeds >= 60 {
-		for _, rare := range []string{
-			"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
-			"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
-		} {
+		for _, rare := range rareEvents {
 			require.Positive(t, counts[rare], "no run reached: %s", rare)
 		}
 	}
@@ -69,10 +79,12 @@ func TestReplayIsExact(t *testing.T) {
 	for seed := *first; seed < *first+max(*seeds/10, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			once, err := sim.Run(seed, nil)
-			again, errAgain := sim.Run(seed, io.Discard)
-			require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))
-			require.Equal(t, once, again)
+			for _, run := range []func(uint64, io.Writer) (sim.Report, error){sim.Run, sim.RunLoops} {
+				once, err := run(seed, nil)
+				again, errAgain := run(seed, io.Discard)
+				require.Equal(t, fmt.Sprint(err), fmt.Sprint(errAgain))
+				require.Equal(t, once, again)
+			}
 		})
 	}
 }

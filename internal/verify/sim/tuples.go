@@ -40,8 +40,12 @@ func describe(r *wire.Request) string {
 }
 
 // scan returns every match in the run's space, page by page.
-func (c *client) scan(t *world.Task, pattern ...any) (tuples [][]any) {
-	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Pattern: encode(pattern...), Max: 50, Split: true}
+func (c *client) scan(t *world.Task, pattern ...any) [][]any {
+	return c.scanArea(t, wire.Waiting, pattern...)
+}
+
+func (c *client) scanArea(t *world.Task, area wire.Area, pattern ...any) (tuples [][]any) {
+	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Area: area, Pattern: encode(pattern...), Max: 50, Split: true}
 	for rest := [][]byte{nil}; len(rest) > 0; {
 		request.Cursor = rest[0]
 		reply := c.do(t, request)

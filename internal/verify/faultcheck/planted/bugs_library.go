@@ -7,7 +7,13 @@ var aheadOnly = []string{"--workloads=ahead", "--jobs=2000"}
 // aheadBriefly is for a bug that only the final audit reports.
 var aheadBriefly = append([]string{"--duration=20s"}, aheadOnly...)
 
-// libraryBugs are in the Go library's loop, its reads and FinishMany.
+const claimsFile = "internal/core/shard/machine/claims.go"
+
+func inSimulatedLoops(says string) goTest {
+	return goTest{"./internal/verify/sim", "TestLoopsThatWorkAhead", says}
+}
+
+// libraryBugs are in the Go library's loop, its reads and FinishMany, and in the rules that the cluster keeps for loops.
 var libraryBugs = []Bug{
 	{
 		Name:  "batch-gives-a-job-its-neighbours-results",
@@ -48,5 +54,25 @@ var libraryBugs = []Bug{
 		Name:  "loop-starts-a-lost-job",
 		edits: []edit{{"loop_ahead.go", " || now-p.stock[0].arrived >= p.loop.startLimit", ""}, {"loop_suspects.go", " || clock()-claim.arrived > l.startLimit", ""}},
 		test:  goTest{".", "TestAWorkerThatIsCutOffStartsNoLostJob", "started after another worker had done it"},
+	},
+	{
+		Name:  "finish-waits-behind-a-long-job",
+		edits: []edit{{"internal/client/depth/plan.go", "return g.sendTime(s, g.Depth())", "return Never"}},
+		test:  inSimulatedLoops("a loop kept a finish for"),
+	},
+	{
+		Name:  "killer-charges-its-neighbours",
+		edits: []edit{{claimsFile, "case claim.Lease().Shared:", "case false:"}},
+		test:  inSimulatedLoops("was charged for the company that it kept"),
+	},
+	{
+		Name:  "suspect-stays-shared",
+		edits: []edit{{claimsFile, "if c.Alone {", "if false {"}},
+		test:  inSimulatedLoops("the loops did not end their campaign"),
+	},
+	{
+		Name:  "claim-ahead-empties-the-bag",
+		edits: []edit{{"internal/core/shard/leader/ahead.go", "return min(c.want, max(0, free-claimed+1)/2)", "return c.want"}},
+		test:  inSimulatedLoops("jobs ahead, of at most"),
 	},
 }

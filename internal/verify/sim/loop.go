@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/depth"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// These are the rules of "Worker loops" in docs/concepts.md that package depth does not decide.
+const (
+	loopLease     = time.Second
+	haltLength    = time.Second
+	suspectLosses = 2
+)
+
+// loop is a worker that works ahead, as the libraries' loops do. This file has its slots, and
+// pipeline.go its unstarted jobs and background requests.
+type loop struct {
+	pipeline
+	// running counts the slots that have a job's turn, and suspects those that run alone or wait to.
+	running, suspects int
+}
+
+// loopJob is a job that a loop holds.
+type loopJob struct {
+	heldJob
+	losses  uint32
+	arrived time.Duration
+}
+
+// runLoop is the life of one worker, which ends when it dies or has stopped and holds nothing.
+func (sc *screening) runLoop(t *world.Task) {
+	s := sc.s
+	slots, limit := world.Pick(s.World, 1, 1, 3), world.Pick(s.World, 1, 8, depth.Most, depth.Most)
+	l := &loop{pipeline: pipeline{
+		sc: sc, c: s.newClient(), gauge: depth.New(slots, limit), limit: limit, due: depth.Never,
+		terms: wire.Request{
+			Space: s.space, Pattern: encode("job", tuple.Int), Reads: jobReads,
+			Lease: &wire.Lease{Millis: uint64(loopLease.Milliseconds()), Tries: screeningTries, Shared: true},
+		},
+	}}
+	s.After(s.Between(0, 5*time.Second), l.befall)
+	for range slots {
+		s.Spawn(func(t *world.Task) {
+			l.serve(t)
+			slots--
+		})
+	}
+	t.Await(forever, func() bool { return slots == 0 })
+	l.advance()
+	t.Await(forever, func() bool { return l.unsettled == 0 })
+}
+
+// befall cuts the worker off for about a lease, kills it or tells it to stop. A stopped
+// worker stays connected, so a claim that it kept would never run out.
+func (l *loop) befall() {
+	switch s := l.sc.s; {
+	case s.paused || l.isOver():
+	case s.Chance(0.5):
+		l.c.offlineUntil = s.Now() + s.Between(loopLease/2, 3*loopLease)
+		l.c.hangUp()
+		s.After(s.Between(0, 10*time.Second), l.befall)
+	case s.Chance(0.5):
+		s.counts["loops stopped"]++
+		l.stopped = true
+		l.advance()
+	default:
+		l.die()
+	}
+}
+
+func (l *loop) die() {
+	l.sc.s.counts["unstarted jobs lost with their loop"] += len(l.stock)
+	l.c.die()
+}
+
+func (l *loop) serve(t *world.Task) {
+	for !l.isOver() {
+		job := l.next(t)
+		if job == nil {
+			job = l.claim(t)
+		}
+		for job != nil {
+			job = l.run(t, job)
+		}
+	}
+}
+
+// claim waits for a job from the bag.
+func (l *loop) claim(t *world.Task) *loopJob {
+	if t.Await(forever, func() bool { return l.suspects == 0 }); l.isOver() {
+		return nil
+	}
+	l.blocked++
+	defer func() { l.blocked-- }()
+	request := l.terms
+	request.Op = wire.OpClaim
+	before, sentAt := l.sc.s.known(), l.sc.s.Now()
+	return firstOf(l.receive(&request, before, sentAt, l.c.start(request, time.Second).wait(t)))
+}
+
+func firstOf(jobs []*loopJob) *loopJob {
+	if len(jobs) == 0 {
+		return nil
+	}
+	return jobs[0]
+}
+
+// run runs a job if it may start, and returns the next job if it has one at hand.
+func (l *loop) run(t *world.Task, job *loopJob) *loopJob {
+	s, isSuspect := l.sc.s, job.losses >= suspectLosses
+	if isSuspect {
+		l.suspects++
+		defer func() { l.suspects-- }()
+	}
+	l.awaitTurn(t, isSuspect)
+	l.running++
+	defer func() { l.running-- }()
+	if !l.mayStart(t, job, isSuspect) {
+		return nil
+	}
+
+	began := s.Now()
+	t.Sleep(0, l.sc.jobLength())
+	if slices.Contains(l.sc.killers, job.number) {
+		l.die()
+	}
+	switch {
+	case l.c.dead:
+		return nil
+	case l.finishLater(job, s.Now()-began):
+		return l.next(t)
+	default:
+		return l.finish(t, job)
+	}
+}
+
+// awaitTurn keeps a suspect apart from the loop's other jobs and their finishes.
+func (l *loop) awaitTurn(t *world.Task, isSuspect bool) {
+	t.Await(forever, func() bool {
+		if !isSuspect {
+			return l.suspects == 0
+		}
+		l.halt()
+		return l.running == 0 && l.unsettled == 0
+	})
+}
+
+// mayStart asks the cluster about a suspect, and about a job that has waited for a whole lease.
+func (l *loop) mayStart(t *world.Task, job *loopJob, isSuspect bool) bool {
+	switch {
+	case l.isOver():
+		l.end(t, job, wire.Request{Op: wire.OpRelease})
+		l.c.forget(job.heldJob)
+		return false
+	case isSuspect:
+		l.sc.s.counts["suspects run alone"]++
+		l.sc.runsAlone[job.number]++
+	case l.sc.s.Now()-job.arrived <= loopLease:
+		return true
+	}
+	return l.end(t, job, wire.Request{Op: wire.OpRenew, Alone: isSuspect}).Code == ""
+}
+
+// finish waits for a job's finish, which claims the next job unless the loop is over.
+func (l *loop) finish(t *world.Task, job *loopJob) *loopJob {
+	s, request := l.sc.s, l.terms
+	if l.isOver() {
+		request = wire.Request{}
+	}
+	request.Op = wire.OpFinish
+	r, before, sentAt := s.addRun(&request, job.number), s.known(), s.Now()
+	reply := l.end(t, job, request)
+	l.c.forget(job.heldJob)
+	if s.endRun(r, reply.Code, &before); !r.accepted {
+		return nil
+	}
+	next := firstOf(l.receive(&request, before, sentAt, reply))
+	if next != nil && next.losses < suspectLosses {
+		l.resume(next)
+	}
+	return next
+}
+
+// end makes a request about one claim, which only the claim's loss may refuse.
+func (p *pipeline) end(t *world.Task, job *loopJob, request wire.Request) *wire.Reply {
+	request.Space, request.Claim = p.terms.Space, &job.claim
+	reply := p.c.insist(t, request)
+	if reply.Code != "" && reply.Code != codeDied && reply.Code != string(errcode.ClaimLost) {
+		p.sc.s.unexpected("a loop's "+opNames[request.Op], reply)
+	}
+	return reply
+}
+
+// receive checks the jobs of a reply. A request that was sent again may get its first answer, so their age then counts from the request.
+func (p *pipeline) receive(request *wire.Request, before knowledge, sentAt time.Duration, reply *wire.Reply) (jobs []*loopJob) {
+	arrived := p.sc.s.Now()
+	if p.c.conn == nil || p.c.conn.since > sentAt {
+		arrived = sentAt
+	}
+	for _, held := range p.sc.s.claimed(request, before, reply) {
+		jobs = append(jobs, &loopJob{heldJob: held, arrived: arrived})
+	}
+	for _, note := range reply.Notes {
+		jobs[note.Index].losses = note.Losses
+		p.sc.checkTries(jobs[note.Index].number, note)
+	}
+	return jobs
+}
