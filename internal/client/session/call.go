@@ -54,14 +54,7 @@ func (s *Session) Call(ctx context.Context, request *wire.Request) (wire.Reply, 
 	if err != nil {
 		return wire.Reply{}, err
 	}
-	conn := s.conn
-	readsOwn := conn != nil && conn.unattended
-	if readsOwn {
-		conn.unattended = false
-	}
-	if s.unlockAndFlush(); readsOwn {
-		s.readOwnReply(ctx, conn, c)
-	}
+	s.unlockAndFlush()
 	return s.await(ctx, c)
 }
 
@@ -112,13 +105,9 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	select {
 	case <-c.done:
-	default:
-		select {
-		case <-c.done:
-		case <-ctx.Done():
-			if !s.awaitOutcome(c, ctx.Err()) {
-				return wire.Reply{}, outcomeUnknown(ctx.Err())
-			}
+	case <-ctx.Done():
+		if !s.awaitOutcome(c, ctx.Err()) {
+			return wire.Reply{}, outcomeUnknown(ctx.Err())
 		}
 	}
 	reply, err := c.reply, c.err

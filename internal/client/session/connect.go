@@ -169,10 +169,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 		return nil, nil, err
 	}
 	raw = tcpio.Wrap(raw)
-	conn := &connection{addr: addr, raw: raw, socket: raw, resume: make(chan struct{}, 1)}
-	if raw.SetReadDeadline(time.Time{}) == nil {
-		conn.interrupt = conn.interruptRead
-	}
+	conn := &connection{addr: addr, raw: raw, socket: raw}
 	conn.reader = bufio.NewReaderSize(conn, readBufferBytes)
 	if config := s.config.TLS; config != nil {
 		if config.ServerName == "" {

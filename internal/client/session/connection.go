@@ -38,20 +38,10 @@ type connection struct {
 	// heardAt is when the node last sent anything.
 	heardAt atomic.Int64
 	watchdog
-	// unattended is set while nobody reads, and resume wakes the session's own goroutine to do so.
-	unattended bool
-	resume     chan struct{}
-	// callerReads belongs to whoever reads. interrupt is nil if the socket has no deadlines.
-	callerReads bool
-	interrupt   func()
-	reply       wire.Reply
 }
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.socket.Read(p)
-	for n == 0 && c.wasInterrupted(err) && !c.callerReads {
-		n, err = c.socket.Read(p)
-	}
 	if n > 0 {
 		c.heardAt.Store(int64(now()))
 	}
@@ -72,7 +62,6 @@ func (c *connection) startWriting() *[]byte {
 	if c == nil || c.writing || c.queued == nil {
 		return nil
 	}
-	c.attend()
 	frames := c.queued
 	c.queued, c.writing = nil, true
 	return frames
@@ -133,7 +122,6 @@ func (s *Session) drop(conn *connection, why error) {
 		s.conn, s.unreachable = nil, why
 		s.hint.attempt = nil
 		conn.timer.Stop()
-		conn.attend()
 	}
 	s.mu.Unlock()
 	_ = conn.raw.Close() // it may be closed already

@@ -18,40 +18,27 @@ const putBackPause = 500 * time.Millisecond
 
 // readReplies serves conn until it fails.
 func (s *Session) readReplies(conn *connection) error {
+	var reply wire.Reply
 	for {
-		if err := s.readReply(conn); err != nil {
+		body, err := wire.ReadFrame(conn.reader, replyBytes)
+		if err != nil {
 			return err
 		}
+		reply = wire.Reply{}
+		if err := wire.Decode(body, &reply); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if s.conn == conn {
+			s.receiving = true
+			s.receive(&reply)
+		}
+		next := s.afterReply
+		s.receiving, s.afterReply = false, nil
+		if s.unlockAndFlushLater(); next != nil {
+			next()
+		}
 	}
-}
-
-func (s *Session) readReply(conn *connection) error {
-	body, err := wire.ReadFrame(conn.reader, replyBytes)
-	if err != nil {
-		return err
-	}
-	conn.reply = wire.Reply{}
-	if err := wire.Decode(body, &conn.reply); err != nil {
-		return err
-	}
-	s.mu.Lock()
-	wasBusy := !s.idle()
-	if s.conn == conn {
-		s.receiving = true
-		s.receive(&conn.reply)
-	}
-	next := s.afterReply
-	s.receiving, s.afterReply = false, nil
-	stepsBack := !conn.callerReads && wasBusy && s.idle() && next == nil && s.conn == conn && conn.interrupt != nil &&
-		conn.reader.Buffered() == 0 && !conn.pongDue && conn.due <= now()+pingAfter
-	conn.unattended = stepsBack
-	if s.unlockAndFlushLater(); next != nil {
-		next()
-	}
-	if stepsBack {
-		<-conn.resume
-	}
-	return nil
 }
 
 func (s *Session) receive(reply *wire.Reply) {

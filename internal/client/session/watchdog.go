@@ -82,7 +82,6 @@ func (c *connection) expectReply(at time.Duration) {
 // watch runs when conn's timer fires.
 func (s *Session) watch(conn *connection) {
 	s.mu.Lock()
-	conn.attend()
 	silent := s.conn == conn && !s.checkNode(conn, now())
 	s.unlockAndFlush()
 	if silent {
