@@ -15,7 +15,7 @@ func TestWithSmallThresholds(t *testing.T) {
 	if threshold.Small {
 		t.Skip("every test of this process has them")
 	}
-	tests := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^(TestSimulation|TestAWorker.*|TestAJob.*|FuzzFrames)$", "-first=1001", "-seeds=12")
+	tests := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^(TestSimulation|TestLoopsThatWorkAhead|TestAWorker.*|TestAJob.*|FuzzFrames)$", "-first=1001", "-seeds=12")
 	tests.Env = append(os.Environ(), threshold.Variable+"=1")
 	output, err := tests.CombinedOutput()
 	require.NoError(t, err, "replay with %s=1:\n%s", threshold.Variable, output)
