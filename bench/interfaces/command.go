@@ -64,6 +64,8 @@ func (d cliDoor) do(ctx context.Context, op string, input []byte) (got []byte, t
 		keep(run(nil, op, pattern, "--format", "jsonl"))
 	case "work":
 		run(nil, op, pattern, "--until-done", "--", "sh", "-c", `echo "('result', $1)"`)
+	case "work ahead":
+		run(nil, "work", pattern, "--until-done", "--ahead", "--", "sh", "-c", `echo "('result', $1)"`)
 	default:
 		err = errors.ErrUnsupported
 	}

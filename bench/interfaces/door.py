@@ -46,6 +46,8 @@ def call(space: shardline.Space, op: str, tuples: Tuples) -> Tuples | None:
             for job in space.jobs(*ITEMS, until_done=True):
                 with job:
                     job.out("result", job.tuple[1])
+        case "work ahead":
+            space.work(lambda job: job.out("result", job.tuple[1]), *ITEMS, until_done=True)
         case _:
             return None
     return got

@@ -66,7 +66,11 @@ func (d goDoor) call(ctx context.Context, op string, tuples []shardline.Tuple) (
 			got = append(got, t)
 		}
 		return got, nil
-	case "work":
+	case "work", "work ahead":
+		var options []shardline.Option
+		if op == "work" {
+			options = append(options, shardline.WithAhead(0))
+		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		left := len(tuples)
@@ -75,7 +79,7 @@ func (d goDoor) call(ctx context.Context, op string, tuples []shardline.Tuple) (
 				stop()
 			}
 			return finishing(job), nil
-		})
+		}, options...)
 	}
 	return nil, errors.ErrUnsupported
 }

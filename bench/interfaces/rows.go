@@ -28,6 +28,8 @@ type shape struct {
 	name               string
 	count, size, calls int
 	binary             bool
+	// letters replaces the usual alphabet.
+	letters []rune
 }
 
 var (
@@ -38,16 +40,26 @@ var (
 	batch     = shape{name: "50,000 small", count: 50_000, size: 30, calls: 7}
 	wideBatch = shape{name: "200 of 16 KiB", count: 200, size: 16 << 10, calls: 7}
 	jobs      = shape{name: "300 jobs", count: 300, size: 30, calls: 3}
+	handful   = shape{name: "10 small", count: 10, size: 20, calls: 50}
+	blobs     = shape{name: "4,000 of 512 bytes", count: 4000, size: 512, calls: 7, binary: true}
+	chinese   = shape{name: "8,000 in Chinese", count: 8000, size: 300, calls: 7, letters: []rune("分子对接筛选受体配能量")}
+	fewJobs   = shape{name: "3 jobs", count: 3, size: 30, calls: 7}
+	manyJobs  = shape{name: "2,000 jobs", count: 2000, size: 30, calls: 3}
+	largeJobs = shape{name: "100 jobs of 32 KiB", count: 100, size: 32 << 10, calls: 3}
 )
 
 // alphabet makes text of which about a tenth needs an escape or several bytes.
 var alphabet = []rune(strings.Repeat("CNOcno()=#123456 ", 3) + "\"\\\n,é分")
 
 func (s shape) draw(random *rand.Rand) (tuples []shardline.Tuple) {
+	letters := alphabet
+	if s.letters != nil {
+		letters = s.letters
+	}
 	for range s.count {
 		text := []byte{'C'}
 		for len(text) < s.size {
-			text = append(text, string(alphabet[random.IntN(len(alphabet))])...)
+			text = append(text, string(letters[random.IntN(len(letters))])...)
 		}
 		text = append(text, 'O')
 		var payload any = string(text)
@@ -89,8 +101,8 @@ func rows() (all []row) {
 			all = append(all, r)
 		}
 	}
-	add(row{op: "out", answer: none, left: same}, tiny, kibibyte, largeText, largeData, batch, wideBatch)
-	add(row{op: "in", stocked: true, answer: same, left: none}, tiny, kibibyte, largeText, largeData, batch, wideBatch)
+	add(row{op: "out", answer: none, left: same}, tiny, kibibyte, largeText, largeData, handful, batch, wideBatch, blobs, chinese)
+	add(row{op: "in", stocked: true, answer: same, left: none}, tiny, kibibyte, largeText, largeData, handful, batch, wideBatch, blobs, chinese)
 	add(row{op: "open in", stocked: true, answer: same, left: none}, tiny)
 	add(row{op: "rd", stocked: true, answer: same, left: same}, tiny, largeText)
 	add(row{op: "inp", stocked: true, answer: same, left: none}, tiny)
@@ -98,10 +110,11 @@ func rows() (all []row) {
 	add(row{op: "update", answer: counted, left: counted}, tiny)
 	add(row{op: "claim and finish", stocked: true, answer: same, left: done}, tiny, largeText)
 	add(row{op: "count", stocked: true, answer: counted, left: same}, batch)
-	add(row{op: "scan", stocked: true, answer: same, left: same}, batch, wideBatch)
-	add(row{op: "load", answer: none, left: same}, batch, wideBatch)
-	add(row{op: "export", stocked: true, answer: same, left: same}, batch, wideBatch)
-	add(row{op: "work", stocked: true, answer: none, left: done}, jobs)
+	add(row{op: "scan", stocked: true, answer: same, left: same}, handful, batch, wideBatch, chinese)
+	add(row{op: "load", answer: none, left: same}, handful, batch, wideBatch, chinese)
+	add(row{op: "export", stocked: true, answer: same, left: same}, handful, batch, wideBatch, chinese)
+	add(row{op: "work", stocked: true, answer: none, left: done}, fewJobs, jobs, largeJobs)
+	add(row{op: "work ahead", stocked: true, answer: none, left: done}, fewJobs, manyJobs, largeJobs)
 	return all
 }
 
