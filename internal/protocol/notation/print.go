@@ -117,10 +117,7 @@ func appendFloat(dst []byte, x float64) []byte {
 func AppendQuoted(dst, s []byte) []byte {
 	dst = append(dst, '"')
 	for len(s) > 0 {
-		plain := 0
-		for plain < len(s) && s[plain] >= ' ' && s[plain] <= '~' && s[plain] != '"' && s[plain] != '\\' {
-			plain++
-		}
+		plain := plainPrefix(s)
 		if dst, s = append(dst, s[:plain]...), s[plain:]; len(s) == 0 {
 			break
 		}
@@ -135,7 +132,7 @@ func AppendQuoted(dst, s []byte) []byte {
 			dst = append(dst, `\r`...)
 		case r == '\t':
 			dst = append(dst, `\t`...)
-		case strconv.IsPrint(r):
+		case r == utf8.RuneError:
 			dst = utf8.AppendRune(dst, r)
 		default:
 			for _, unit := range utf16.AppendRune(nil, r) {
