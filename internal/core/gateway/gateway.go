@@ -65,7 +65,9 @@ type Gateway struct {
 	movedAt time.Duration
 	// lastWaitPoll is when the latest of the waits that are pausing will look again.
 	lastWaitPoll time.Duration
-	reply        wire.Reply
+	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
+	earlyPollsUntil time.Duration
+	reply           wire.Reply
 
 	// Stats counts what the gateway has done.
 	Stats Stats

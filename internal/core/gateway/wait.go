@@ -15,6 +15,10 @@ import (
 // that they would look more often than once in waitPollGap.
 const waitPollEvery, waitPollGap = 100 * time.Millisecond, 500 * time.Microsecond
 
+// A short campaign should not take a whole waitPollEvery. So a wait's first pauses double from firstWaitPause,
+// as long as this node averages no more than one such early look in earlyPollGap.
+const firstWaitPause, earlyPollGap = 4 * time.Millisecond, 4 * time.Millisecond
+
 // wait ends when, at one instant, no stage has a match that is waiting or in progress, and no load
 // of a stage's tuples is unfinished just before or just after that. The stages are the request's
 // pattern and those of its After.
@@ -22,6 +26,8 @@ type wait struct {
 	readOnly
 	work, loads probeScope
 	seat        probeSeat
+	// pause is the last that it has asked for.
+	pause time.Duration
 }
 
 func (o *wait) check(p *preparer) error {
@@ -69,6 +75,12 @@ func (o *wait) start() {
 
 func (o *wait) lookAgain() {
 	g, now := o.gateway, o.gateway.env.Now()
+	o.pause = min(max(2*o.pause, firstWaitPause), waitPollEvery)
+	if o.pause < waitPollEvery && g.earlyPollsUntil <= now+waitPollEvery {
+		g.earlyPollsUntil = max(g.earlyPollsUntil, now) + earlyPollGap
+		o.after(o.pause, o.start)
+		return
+	}
 	g.lastWaitPoll = max(g.lastWaitPoll+waitPollGap, now+waitPollEvery)
 	o.after(g.lastWaitPoll-now, o.start)
 }

@@ -62,6 +62,21 @@ func TestASilentNodesTakersHoldUpAMatchOnlyOnce(t *testing.T) {
 	})
 }
 
+func TestTheWaitForAShortCampaignEndsSoonAfterIt(t *testing.T) {
+	t.Parallel()
+	playOnSmallCluster(t, 1, 1, 1, func(s *simulation, task *world.Task, c *client) {
+		job := encode("job", 1)
+		c.must(task, wire.Request{Op: wire.OpOut, Tuples: job})
+		wait := c.start(wire.Request{Op: wire.OpWait, Space: s.space, Pattern: job}, forever)
+		task.Sleep(10*time.Millisecond, 10*time.Millisecond)
+		s.require(wait.open(), "the wait ended before its job", s.openCalls)
+		c.must(task, wire.Request{Op: wire.OpIn, Pattern: job})
+		if reply := wait.wait(task); reply.Code != "" || s.Now()-wait.began > 50*time.Millisecond {
+			s.Failf("the wait was answered with %q after %v", reply.Code, s.Now()-wait.began)
+		}
+	})
+}
+
 func TestEveryNodeOfARingServes(t *testing.T) {
 	t.Parallel()
 	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
