@@ -42,3 +42,15 @@ func TestAReplicaInDoubtAttestsNothing(t *testing.T) {
 	w.run(time.Second)
 	require.Zero(t, follower.host.AttestTerm(0))
 }
+
+func TestHearsayOfASupersededProcessConfirmsNothing(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1)
+	w.write(0, 1, 100)
+	w.until("all to apply", 100*ms, w.settled)
+	leader, follower := w.leader(0).host, w.follower(0).host
+	word := follower.AttestTerm(0)
+	word.IsHearsay = true
+	require.True(t, leader.replicas[0].ConfirmedBy(word))
+	leader.LearnStart(follower.config.Self, word.Start+1)
+	require.False(t, leader.replicas[0].ConfirmedBy(word))
+}

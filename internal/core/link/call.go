@@ -24,6 +24,8 @@ type Call struct {
 	index     int
 	bytes     int
 	withdrawn bool
+	// check is set if a witness is to confirm the answer.
+	check *witnessedCheck
 }
 
 // Shard is where the call goes.
@@ -33,12 +35,15 @@ func (c *Call) Shard() uint32 { return c.stream.shard }
 func (c *Call) Waiting() bool { return c.id != 0 }
 
 // Call sends c to a shard's leader, and again to each new one, until it is
-// answered. c must not change meanwhile. A nil handler ignores the answer.
+// answered. c is the link's meanwhile. A nil handler ignores the answer.
 func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
 	s := l.stream(shard)
 	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
 	l.account(s, call.bytes)
 	l.number(call)
+	if check, ok := c.(*command.BagVersions); ok {
+		l.seekWitness(s, call, check)
+	}
 	s.calls = append(s.calls, call)
 	if !s.isBusy {
 		s.isBusy = true

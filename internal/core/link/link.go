@@ -83,6 +83,8 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 		l.forward(from, h, batch)
 	case h.Flags&isEcho != 0:
 		l.receiveEcho(sender, &h)
+	case h.Flags&isForWitness != 0:
+		l.receiveWitnessBatch(sender, &h)
 	case h.Flags&isAnswer != 0:
 		l.receiveAnswers(sender.node, &h, batch[headerBytes:])
 	default:
@@ -119,6 +121,8 @@ const (
 	isEcho
 	// isGateways marks both directions of a stream whose caller is a gateway.
 	isGateways
+	// isForWitness marks a question to a witness, and its reply. See witness.go.
+	isForWitness
 )
 
 // header starts a batch. Pairs of a call's number and its command or answer follow.

@@ -27,8 +27,9 @@ type network struct {
 	random  uint64
 	view    *topology.View
 
-	a, b, c *node
-	flying  []packet
+	// outsider holds no replica.
+	a, b, c, outsider *node
+	flying            []packet
 	// cut, if set, picks the packets that run loses.
 	cut func(packet) bool
 }
@@ -42,7 +43,7 @@ type packet struct {
 func newNetwork(t *testing.T) *network {
 	state := &catalog.State{Shards: 1, Groups: []catalog.Group{{Voters: []uint64{1, 2, 3}}}}
 	n := &network{t: t, now: time.Second, view: topology.NewView(state)}
-	n.a, n.b, n.c = n.newNode(1), n.newNode(2), n.newNode(3)
+	n.a, n.b, n.c, n.outsider = n.newNode(1), n.newNode(2), n.newNode(3), n.newNode(4)
 	n.elect(n.b)
 	return n
 }
@@ -55,7 +56,7 @@ func (n *network) Random() uint64 {
 	return n.random
 }
 
-func (n *network) nodes() []*node { return []*node{n.a, n.b, n.c} }
+func (n *network) nodes() []*node { return []*node{n.a, n.b, n.c, n.outsider} }
 
 // elect has leader serve the shard, and tells every node. It does not depose the last leader.
 func (n *network) elect(leader *node) {
@@ -130,6 +131,9 @@ type node struct {
 	id        topology.NodeID
 	leader    topology.NodeID
 	refreshes int
+	// word is what it attests, and checks are the version checks that it has served.
+	word   consensus.TermAttestation
+	checks []command.BagVersions
 
 	server *Server
 	// served and withdrawn name the calls that came and that were given up, in order.
@@ -180,6 +184,8 @@ func (n *node) Serve(ticket Ticket, attestation consensus.TermAttestation, encod
 	switch asked := asked.(type) {
 	case *command.Read:
 		name = string(asked.Pattern)
+	case *command.BagVersions:
+		name, n.checks = "check", append(n.checks, *asked)
 	case *command.Out:
 		name = asked.Name
 	}

@@ -65,6 +65,8 @@ type stream struct {
 	// routedAt is when the route last changed or carried something.
 	routedAt, echoAt time.Duration
 
+	witness *witness
+
 	isBusy, isDirty, isStuck bool
 }
 
@@ -229,6 +231,7 @@ func (l *Links) Tick() {
 		if silence >= suspectAfter*l.patience() {
 			l.router.Refresh(s.shard)
 		}
+		l.tickWitness(s)
 		if s.epoch != 0 {
 			l.tickRoute(s)
 		}
@@ -287,8 +290,13 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		} else if isSharable(&l.answer.Outcome) {
 			s.shared = l.answer.Outcome.Tuples
 		}
-		if call := l.find(id); call != nil {
-			if l.answer.Outcome.Status != command.Dry {
+		call, isNotice := l.find(id), l.answer.Outcome.Status == command.Dry
+		switch {
+		case call == nil:
+		case isNotice && call.check != nil:
+			l.hearVersions(call, l.answer.Versions)
+		default:
+			if !isNotice {
 				l.forget(call)
 			}
 			if call.handler != nil {

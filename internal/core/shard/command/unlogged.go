@@ -2,7 +2,7 @@ package command
 
 // A leader answers these commands without logging them.
 
-//msgp:tuple Read Watch Recheck Reserve Decline Count Scan Top Hold Home Inspect BagVersions
+//msgp:tuple Read Watch Recheck Reserve Decline Count Scan Top Hold Home Inspect BagVersions Attestation
 
 // Read returns a match.
 type Read struct {
@@ -16,7 +16,13 @@ type Read struct {
 type BagVersions struct {
 	Space    uint64
 	Patterns [][]byte
+	// Expects is a follower's word that the caller is fetching by itself, or zero. A leader that
+	// relies on it sends the versions in a Dry notice, and no answer.
+	Expects Attestation
 }
+
+// Attestation is a follower's word, as in consensus.TermAttestation.
+type Attestation struct{ Replica, Term, Start uint64 }
 
 // Watch is a waiting Read that also sends Dry, with a token, when it starts to wait.
 type Watch struct {

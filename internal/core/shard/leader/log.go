@@ -184,7 +184,12 @@ const barriersInFlight = 4
 // confirm serves a read that has just arrived, as soon as that is safe.
 func (l *leader) confirm(c *call, attestation consensus.TermAttestation) {
 	c.follows = l.lastNoticeFor(c)
-	if l.raft.ConfirmedBy(attestation) {
+	isConfirmed := l.raft.ConfirmedBy(attestation)
+	if check, ok := c.Command.(*command.BagVersions); ok && !isConfirmed {
+		word := check.Expects
+		c.needsWitness = l.raft.ConfirmedBy(consensus.TermAttestation{Replica: word.Replica, Term: word.Term, IsHearsay: true, Start: consensus.Start(word.Start)})
+	}
+	if isConfirmed || c.needsWitness {
 		l.host.Stats.Reads++
 		l.serveConfirmed(c)
 	} else {

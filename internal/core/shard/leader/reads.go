@@ -54,7 +54,11 @@ func (l *leader) answerVersions(c *call, patterns [][]byte) {
 	for i, pattern := range patterns {
 		versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
 	}
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Versions: versions})
+	status := command.Done
+	if c.needsWitness {
+		status = command.Dry
+	}
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}, Versions: versions})
 }
 
 // answerRead gives a Read or Watch of c.group the outcome that it has at this instant.

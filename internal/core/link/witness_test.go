@@ -1,0 +1,78 @@
+package link
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+func (n *node) AttestTerm(uint32) consensus.TermAttestation { return n.word }
+
+// sendVersions has the leader rely on the attestation that its last check expects.
+func (n *node) sendVersions() {
+	n.tickets["check"].Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Versions: []command.BagVersion{{Tail: 1}}})
+}
+
+func (n *node) lastExpected() command.Attestation { return n.checks[len(n.checks)-1].Expects }
+
+// findWitness plays the outsider's first check, which the leader must confirm itself.
+func (n *network) findWitness() (witness *node) {
+	n.a.word, n.c.word = consensus.TermAttestation{Replica: 1, Term: 7, Start: 5}, consensus.TermAttestation{Replica: 3, Term: 7, Start: 5}
+	n.outsider.send(&command.BagVersions{})
+	n.run()
+	require.Zero(n.t, n.b.lastExpected())
+	n.b.answer("check", "")
+	n.run()
+	return n.nodes()[n.outsider.stream(shard).witness.node-1]
+}
+
+func TestACheckEndsWhenItsLeaderAndItsWitnessHaveBothSpoken(t *testing.T) {
+	for _, witnessIsFirst := range []bool{true, false} {
+		n := newNetwork(t)
+		witness := n.findWitness()
+		check := n.outsider.send(&command.BagVersions{})
+		for _, p := range n.take() {
+			p.deliver()
+		}
+		require.Equal(t, command.Attestation{Replica: witness.word.Replica, Term: 7, Start: 5}, n.b.lastExpected())
+		n.b.sendVersions()
+		replies := n.take()
+		require.Len(t, replies, 2)
+		if (replies[0].from == witness) != witnessIsFirst {
+			replies[0], replies[1] = replies[1], replies[0]
+		}
+		replies[0].deliver()
+		require.Empty(t, check.answers)
+		replies[1].deliver()
+		require.Equal(t, []string{""}, check.answers)
+		require.False(t, check.Waiting())
+	}
+}
+
+func TestACheckIsSentAgainUnlessItsWitnessAgrees(t *testing.T) {
+	for name, change := range map[string]func(n *network, witness *node){
+		"it is in a later term":  func(_ *network, witness *node) { witness.word.Term++ },
+		"it is another process":  func(_ *network, witness *node) { witness.word.Start++ },
+		"it has lost its folder": func(_ *network, witness *node) { witness.word = consensus.TermAttestation{} },
+		"it is silent":           func(n *network, witness *node) { n.cut = between(n.outsider, witness) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			change(n, n.findWitness())
+			check := n.outsider.send(&command.BagVersions{})
+			n.run()
+			n.b.sendVersions()
+			n.pass(witnessPatience)
+			n.b.sendVersions() // a late copy
+			n.run()
+			require.Empty(t, check.answers, "it ended without a majority")
+			require.Zero(t, n.b.lastExpected())
+			n.b.answer("check", "confirmed")
+			n.run()
+			require.Equal(t, []string{"confirmed"}, check.answers)
+		})
+	}
+}
