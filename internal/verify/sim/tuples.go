@@ -31,7 +31,7 @@ func decodeAll(batch []byte) (tuples [][]any) {
 
 var opNames = []string{
 	wire.OpPing: "ping", "space", "out", "in", "inp", "rd", "rdp", "update", "claim", "finish", "release", "fail", "renew",
-	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle",
+	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle", "top",
 }
 
 func describe(r *wire.Request) string {
