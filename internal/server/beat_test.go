@@ -18,8 +18,9 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 	}
 	campaign := []stream{{1400, 1400 * ms, 5 * ms}, {1400, 0, ms}}
 	for name, test := range map[string]struct {
-		streams     []stream
-		beat, paced bool
+		streams []stream
+		beat    bool
+		gap     time.Duration
 	}{
 		"long jobs":                 {streams: campaign, beat: true},
 		"long jobs and a collector": {streams: append([]stream{{500, 0, 2 * ms}}, campaign...), beat: true},
@@ -27,7 +28,8 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 		"a lone worker":             {streams: []stream{{1000, 0, ms}}},
 		"a few short jobs":          {streams: []stream{{1000, 20 * ms, 3 * ms}}},
 		"a trickle":                 {streams: []stream{{100, time.Hour, ms}}},
-		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 5 * ms}}, paced: true},
+		"more than one core serves": {streams: []stream{{50_000, 200 * ms, 5 * ms}}, gap: mostReadGap},
+		"many very short jobs":      {streams: []stream{{50_000, 8 * ms, 2 * ms}}, gap: ms / 2},
 		"a few quick readers":       {streams: []stream{{50_000, 0, ms / 2}}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,7 +45,7 @@ func TestOnlyClientsInNoHurryGetABeat(t *testing.T) {
 				beat = d.tick()
 			}
 			require.Equal(t, test.beat, beat)
-			require.Equal(t, test.paced, d.readGap() > 0)
+			require.InDelta(t, test.gap, d.readGap(), float64(test.gap)/100)
 			for range 50 {
 				beat = d.tick()
 			}
