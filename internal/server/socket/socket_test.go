@@ -149,6 +149,11 @@ func TestOutputKeepsItsOrderThroughABacklogAndEndsAfterIt(t *testing.T) {
 					p.stage(piece)
 				}
 			}
+			if turn%20 == 0 {
+				own := random([]int{largePiece, joinedBytes + 1}[turn/20%2])
+				want = append(want, own...)
+				p.writer.StageOwn(p.conn, own)
+			}
 			p.writer.Release(turn%3 == 0)
 		}
 		p.writer.StageEnd(p.conn)

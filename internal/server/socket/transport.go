@@ -52,6 +52,9 @@ type transport struct {
 	backlog  [][]byte
 	draining bool
 	ending   bool
+	// gathered is what has been written since gatherIn, if gathering is set.
+	gathering bool
+	gathered  []byte
 }
 
 func (t *transport) init(conn net.Conn) {
@@ -88,10 +91,38 @@ func (t *transport) Write(p []byte) (int, error) {
 	if t.closed.Load() || t.ending {
 		return 0, net.ErrClosed
 	}
+	if t.gathering {
+		t.gathered = append(t.gathered, p...)
+	} else {
+		t.writeOrKeep(p)
+	}
+	return len(p), nil
+}
+
+// gatherIn has writes appended to buffer until writeGathered. It must come after Conn.Buffer.
+func (t *transport) gatherIn(buffer []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.gathering, t.gathered = true, buffer
+}
+
+// writeGathered makes one write of those since gatherIn, and gives the buffer back.
+func (t *transport) writeGathered() (buffer []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	buffer, t.gathering, t.gathered = t.gathered, false, nil
+	if len(buffer) > 0 && !t.closed.Load() {
+		t.writeOrKeep(buffer)
+	}
+	return buffer
+}
+
+// writeOrKeep copies to the backlog what the kernel does not take at once. It needs mu.
+func (t *transport) writeOrKeep(p []byte) {
 	rest := p
 	if !t.draining {
 		if rest = p[t.writeNow(p):]; len(rest) == 0 {
-			return len(p), nil
+			return
 		}
 		t.draining = true
 		go t.drain()
@@ -104,7 +135,6 @@ func (t *transport) Write(p []byte) (int, error) {
 			t.backlog = append(t.backlog, slices.Clone(chunk))
 		}
 	}
-	return len(p), nil
 }
 
 // writeNow returns how much of p the kernel took without waiting. Errors are left

@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -8,8 +9,12 @@ import (
 const (
 	// A turn with at most inlineBytes may be written by the stager itself.
 	inlineBytes = 32 << 10
-	// From largePiece on, a write of its own costs less than copying.
+	// From largePiece on, the stager is spared the copying.
 	largePiece = 32 << 10
+	// Pieces are joined into writes of up to joinedBytes. Beyond that, another write costs less than copying.
+	joinedBytes = 256 << 10
+	// TLS cuts more than smallestRecord into records, and would write each by itself.
+	smallestRecord = 1 << 10
 	// Buffers that grew past keptBytes are not kept for the next turn.
 	keptBytes = 8 << 20
 )
@@ -37,6 +42,7 @@ type Writer struct {
 	flushing batch
 	touched  []*Conn
 	joined   []byte
+	sealed   []byte
 }
 
 type batch struct {
@@ -166,24 +172,25 @@ func (w *Writer) takeReleased() bool {
 func (w *Writer) flush(b *batch) {
 	data := b.data
 	for _, r := range b.records {
-		if r.size == 0 {
-			if w.write(r.conn); r.own == nil {
-				r.conn.transport.end()
-			} else {
-				r.conn.send(r.own)
-			}
+		piece := r.own
+		if piece == nil {
+			piece, data = data[:r.size], data[r.size:]
+		}
+		if len(piece) == 0 {
+			w.write(r.conn)
+			r.conn.transport.end()
 			continue
 		}
 		if len(r.conn.pieces) == 0 {
 			w.touched = append(w.touched, r.conn)
 		}
-		r.conn.pieces, data = append(r.conn.pieces, data[:r.size]), data[r.size:]
+		r.conn.pieces = append(r.conn.pieces, piece)
 	}
 	for _, c := range w.touched {
 		w.write(c)
 	}
 	clear(w.touched)
-	w.touched, w.joined = w.touched[:0], trimmed(w.joined)
+	w.touched = w.touched[:0]
 	w.budget.used.Add(-int64(b.size))
 	w.unwritten.Add(-int64(b.size))
 	b.reset()
@@ -191,25 +198,43 @@ func (w *Writer) flush(b *batch) {
 
 func (w *Writer) write(c *Conn) {
 	const keptPieces = 64
-	if len(c.pieces) == 0 {
-		return
+	for rest := c.pieces; len(rest) > 0; {
+		var data []byte
+		data, rest = w.join(rest)
+		w.send(c, data)
 	}
-	data := c.pieces[0]
-	if len(c.pieces) > 1 {
-		w.joined = w.joined[:0]
-		for _, piece := range c.pieces {
-			w.joined = append(w.joined, piece...)
-		}
-		data = w.joined
-	}
-	c.send(data)
 	clear(c.pieces)
 	if c.pieces = c.pieces[:0]; cap(c.pieces) > keptPieces {
 		c.pieces = nil
 	}
 }
 
-func (c *Conn) send(staged []byte) {
-	_, _ = c.Stream().Write(staged) // a broken connection is its reader's to report
-	c.staged.Add(-int64(len(staged)))
+// join returns the first pieces as one, which is valid until the next call.
+func (w *Writer) join(pieces [][]byte) (data []byte, rest [][]byte) {
+	count, size := 1, len(pieces[0])
+	for ; count < len(pieces) && size+len(pieces[count]) <= joinedBytes; count++ {
+		size += len(pieces[count])
+	}
+	if count == 1 {
+		return pieces[0], pieces[1:]
+	}
+	w.joined = w.joined[:0]
+	for _, piece := range pieces[:count] {
+		w.joined = append(w.joined, piece...)
+	}
+	return w.joined, pieces[count:]
+}
+
+// send ignores failures, since a broken connection is its reader's to report.
+func (w *Writer) send(c *Conn, data []byte) {
+	if c.secure == nil || len(data) <= smallestRecord {
+		_, _ = c.Stream().Write(data)
+	} else {
+		for chunk := range slices.Chunk(data, joinedBytes) {
+			c.transport.gatherIn(w.sealed[:0])
+			_, _ = c.secure.Write(chunk)
+			w.sealed = c.transport.writeGathered()
+		}
+	}
+	c.staged.Add(-int64(len(data)))
 }
