@@ -8,7 +8,7 @@
 //
 // A bag is the tuples of one signature and priority in one area of one space, in order of
 // arrival. Each has a sequence number that is never reused in its bag. Numbers
-// and results are the same on every replica. Block boundaries, caches and
+// and results are the same on every replica. Block boundaries, caches, extents and
 // indexes are local, and change only how long an answer takes.
 //
 // Pebble's files are checked for damage in the background (scrub.go), and compacted where

@@ -58,6 +58,8 @@ type Engine struct {
 
 	indexes       []*index
 	coarseIndexes []*coarseIndex
+	extents       []*extents
+	sifts         sifts
 	undeleted     [][]byte // records of indexes whose deletion failed
 	buildTurn     int
 	hasher        hasher
@@ -160,6 +162,7 @@ func (e *Engine) Tick() {
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
 		e.sequential.nextPeriod()
 		e.expireIndexes()
+		e.expireExtents()
 		e.retryDeletions()
 		e.sweep()
 		if len(e.writes) == 0 {

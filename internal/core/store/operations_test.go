@@ -32,10 +32,19 @@ func (w *world) values(shape int) []any {
 func (w *world) loosen(values []any, keep uint64) *tuple.Pattern {
 	for i, f := range tuple.Fields(encode(values...), nil) {
 		if keep&(1<<i) == 0 {
-			values[i] = pick(w, tuple.Any, f.Kind)
+			values[i] = pick[any](w, tuple.Any, f.Kind, w.rangeNear(f))
 		}
 	}
 	return pattern(values...)
+}
+
+// rangeNear returns a range that has or just misses a number, and a wildcard for any other value.
+func (w *world) rangeNear(f tuple.Field) any {
+	if x, _ := f.Value().(float64); !f.Kind.IsNumber() || math.IsNaN(x) {
+		return f.Kind
+	}
+	value, all := f.Value(), tuple.Where(f.Kind)
+	return pick(w, all.Ge(value).Le(value), all.Gt(value), all.Le(value), all.Lt(3), all.Gt(297))
 }
 
 func (w *world) operate(g int) {
@@ -146,6 +155,11 @@ func (w *world) checkFind(g int, k BagKey, p *tuple.Pattern, from uint64) {
 			return
 		}
 		require.Equal(w.t, w.models[g].matches(k, p, from, next), got)
+		if len(p.Ranges) > 0 && w.IntN(8) == 0 { // a sifted match may go before it is visited
+			for _, later := range w.models[g].matches(k, p, next, next+w.Uint64N(100)) {
+				w.checkCollect(g, k, later.seq, later.seq+w.Uint64N(2), true)
+			}
+		}
 		if r.Waiting() {
 			waits++
 			require.Less(w.t, waits, 10_000, "the reader is starved")
@@ -179,8 +193,9 @@ func (w *world) checkTally(g int, k BagKey) {
 		return
 	}
 	fields := tuple.Fields(k.Signature().Pattern(), nil)
-	fields[0] = tuple.Field{Wild: true}
-	p := tuple.MustParsePattern(tuple.AppendFields(nil, fields))
+	values, _, _ := tuple.Decode(k.Signature().Pattern())
+	values[0] = w.rangeNear(fields[0])
+	p := pattern(values...)
 	live, last := r.Tally(w.shards[g], k, p)
 	for ; r.Waiting(); live, last = r.Tally(w.shards[g], k, p) {
 		w.await(r)
@@ -188,7 +203,7 @@ func (w *world) checkTally(g int, k BagKey) {
 	require.True(w.t, last >= k && bytes.Equal(last.signature().Shape(), k.signature().Shape()))
 	var want uint64
 	for _, other := range w.models[g].keys() {
-		if k <= other && other <= last {
+		if k <= other && other <= last && p.Admits(other.signature()) {
 			want += w.models[g].info(other).Live
 		}
 	}

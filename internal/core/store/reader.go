@@ -20,7 +20,8 @@ type Reader struct {
 	// walked is the bags that were last read ahead.
 	walked keyRange
 	// places is what remains of the last look into an index on disk.
-	places *candidates
+	places  *candidates
+	sifting sifting
 	// lacking is what the present call wants read, however small the bag's share of the cache. spanned is
 	// the tuples that a large span had found when it last had to wait.
 	lacking amount

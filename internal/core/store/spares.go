@@ -19,7 +19,7 @@ func (e *Engine) recycle(blk *block) {
 // mayReuse reports whether a block's buffers have the usual size, and nothing else may have
 // been given them, such as work off the loop.
 func (e *Engine) mayReuse(blk *block) bool {
-	return !blk.stored && !blk.hauled && e.indexBuilds == 0 && cap(blk.data) == e.tuning.blockBytes
+	return !blk.stored && !blk.hauled && e.indexBuilds+e.sifts.running == 0 && cap(blk.data) == e.tuning.blockBytes
 }
 
 func (e *Engine) keepSpare(p *packed) {

@@ -38,14 +38,14 @@ func (b *Best) Offer(t []byte) bool {
 		return false
 	}
 	b.offered++
-	entry := ranked{b.rank(value), b.offered, bytes.Clone(t)}
+	entry := ranked{b.Rank(value), b.offered, bytes.Clone(t)}
 	if b.bytes += len(t); len(b.kept) < b.Most {
 		heap.Push(&b.kept, entry)
 	} else {
 		b.bytes, b.kept[0] = b.bytes-len(b.kept[0].tuple), entry
 		heap.Fix(&b.kept, 0)
 	}
-	switch worst := b.rank(b.kept[0].rank); {
+	switch worst := b.Rank(b.kept[0].rank); {
 	case len(b.kept) < b.Most:
 	case b.Lowest:
 		b.wanted = b.wanted.Below(worst)
@@ -55,8 +55,8 @@ func (b *Best) Offer(t []byte) bool {
 	return true
 }
 
-// rank turns a value into a number that is lower for better values, and back.
-func (r *Ranking) rank(value Ordinal) Ordinal {
+// Rank turns a value into a number that is lower for better values, and back.
+func (r *Ranking) Rank(value Ordinal) Ordinal {
 	if r.Lowest {
 		return value
 	}

@@ -15,8 +15,9 @@ import (
 // offerCost is the budget that keeping a tuple among the best uses up.
 const offerCost = 16
 
-// bandGrowth is how many times more blocks each band touches than the last.
-const bandGrowth = 4
+// The first band is cut as if each block that it touches had bestPerBlock of the best, as when values
+// grow with time. Each further band touches bandGrowth times more blocks.
+const bestPerBlock, bandGrowth = 64, 4
 
 type topSearch struct {
 	*pager
@@ -54,7 +55,11 @@ func (t *topSearch) isTooLarge() bool { return t.best.Bytes() > limits.TopBytes 
 func (t *topSearch) search() {
 	for !t.isTooLarge() && t.more() {
 		if t.at.bag != t.bag {
-			t.beginBag()
+			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.bag)
+			if t.reader.Waiting() {
+				return
+			}
+			t.beginBag(isLarge)
 		}
 		t.narrow()
 		t.at.from, t.passed = t.reader.Find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
@@ -72,14 +77,14 @@ func (t *topSearch) offer(_ uint64, match []byte) bool {
 }
 
 // beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.
-func (t *topSearch) beginBag() {
-	t.bag, t.band, t.rest, t.blocks = t.at.bag, tuple.NoNumber, t.best.Wanted(), t.best.Most
+func (t *topSearch) beginBag(isLarge bool) {
+	t.bag, t.band, t.rest, t.blocks = t.at.bag, tuple.NoNumber, t.best.Wanted(), 1+t.best.Most/bestPerBlock
 	for _, r := range t.asked.Ranges {
 		if r.Field == t.best.Field {
 			t.rest = t.rest.Intersect(r.Interval)
 		}
 	}
-	if t.best.Field == 0 || !t.shard.MayBeLarge(t.bag) {
+	if !isLarge {
 		t.band, t.rest = t.rest, tuple.NoNumber
 	}
 }

@@ -1,0 +1,253 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// A search with a range begins on the loop, like any other. If matches prove rare, it goes on by
+// sifting: several cores read the stretches that the extents do not rule out, and return the matches
+// themselves, so that no block enters the cache. They also return the extents of all that they read.
+//
+// Sealed stretches never gain a tuple, so what a round of sifting found includes every match that its
+// stretch will ever hold. The loop only has to check that each is still there.
+
+const (
+	// denseGap is the most tuples between matches at which scanning on the loop is the better way.
+	denseGap = 32
+	// siftedMatchCost is the budget for a match that sifting found. A take must still read its block.
+	siftedMatchCost = 8
+	// siftGrowth is how much wider a round may be than the last, so that an early match ends a search cheaply.
+	siftGrowth = 4
+)
+
+// sifting is a Reader's state for searches with ranges.
+type sifting struct {
+	bag BagKey
+	// waste is how many tuples have been passed, less denseGap for each match.
+	waste int
+	// The next round has this many pieces, which each read this many sequence numbers.
+	pieces int
+	width  uint64
+	last   *sifted
+}
+
+// sifted is what one round found.
+type sifted struct {
+	stretch
+	pattern *tuple.Pattern
+	matches []siftedMatch
+	// The disk was read as this bag had it after so many saves.
+	bag   *bag
+	saves uint64
+	// isRepeat says that a checkpoint had outdated the round before it.
+	isRepeat bool
+}
+
+type siftedMatch struct {
+	seq   uint64
+	tuple []byte
+}
+
+// runRanged is the search for a pattern with a range after its first field.
+func (f *search) runRanged(visit visitor) {
+	b, s := f.bag, new(sifting)
+	shortScan := b.shard().engine.tuning.shortScan
+	if f.reader != nil {
+		s = &f.reader.sifting
+	}
+	if s.bag != b.key {
+		*s = sifting{bag: b.key, pieces: 1, width: 2*shortScan + 1}
+	}
+	counted := func(seq uint64, t []byte) bool {
+		s.waste = max(s.waste-denseGap, 0)
+		return visit(seq, t)
+	}
+	for f.next < b.tail && !f.over() {
+		switch budget := f.budget; {
+		case s.last.serves(f):
+			f.visitSifted(s, counted)
+		case f.prefersIndex(s):
+			f.runIndexed(counted)
+			s.waste += budget - f.budget
+		default:
+			f.scanOrSift(s, counted)
+		}
+		s.waste = min(s.waste, 4*int(shortScan)+1)
+	}
+	if f.next >= b.tail {
+		*s = sifting{}
+	}
+}
+
+// prefersIndex reports whether the pattern's values seem to lead to its matches sooner than its ranges do.
+func (f *search) prefersIndex(s *sifting) bool {
+	b, bound, t := f.bag, f.pattern.Bound&^1, &f.bag.shard().engine.tuning
+	helps := func(x *index) bool { return x.built() && x.bound&^bound == 0 }
+	return bound != 0 && (b.weight() <= t.smallBagTuples || s.waste <= 2*int(t.shortScan) && slices.ContainsFunc(b.indexes, helps))
+}
+
+// scanOrSift scans a little of the next stretch that may hold a match, or has the reader wait for a round.
+func (f *search) scanOrSift(s *sifting, visit visitor) {
+	b, shortScan := f.bag, f.bag.shard().engine.tuning.shortScan
+	next := b.nextStretch(f.pattern, f.next, &f.budget)
+	s.waste += int(next.from - f.next)
+	f.skipTo(next.from)
+	if f.reader != nil && s.waste > int(shortScan/2) && f.next+shortScan < b.sealedEnd() {
+		f.sift(s)
+		return
+	}
+	f.scan(min(next.end, b.tail, next.from+shortScan/2+1), visit)
+	s.waste += int(f.next - next.from)
+}
+
+func (b *bag) sealedEnd() uint64 {
+	if last := b.openBlock(); last != nil {
+		return last.lo
+	}
+	return b.tail
+}
+
+// serves reports whether f can go on from these findings, which may be nil. After a checkpoint each
+// match would have to be fetched, so the round is repeated instead, but only once.
+func (found *sifted) serves(f *search) bool {
+	return found != nil && found.from <= f.next && f.next < found.end && f.pattern.Narrows(found.pattern) &&
+		(found.isCurrent(f.bag) || found.isRepeat)
+}
+
+// isCurrent reports whether memory still has every change that the round did not see on disk.
+func (found *sifted) isCurrent(b *bag) bool { return found.bag == b && found.saves == b.saves }
+
+// visitSifted takes f to the end of the last round, unless it is over first.
+func (f *search) visitSifted(s *sifting, visit visitor) {
+	found := s.last
+	first, _ := slices.BinarySearchFunc(found.matches, f.next, func(m siftedMatch, seq uint64) int { return int(m.seq - seq) })
+	for _, m := range found.matches[first:] {
+		if f.over() {
+			return
+		}
+		s.waste += int(m.seq - f.next)
+		f.skipTo(m.seq)
+		f.budget--
+		if f.pattern.InRanges(m.tuple) && f.isStillThere(found, m.seq) {
+			f.budget -= siftedMatchCost
+			f.declined = !visit(m.seq, m.tuple)
+		} else if f.reader.Waiting() {
+			return
+		}
+		f.skipTo(m.seq + 1)
+	}
+	if !f.declined {
+		s.waste, s.last = s.waste+int(found.end-f.next), nil
+		f.skipTo(found.end)
+	}
+}
+
+// isStillThere also reports false if the reader must wait.
+func (f *search) isStillThere(found *sifted, seq uint64) bool {
+	b := f.bag
+	i := b.position(seq)
+	if inMemory := i < len(b.blocks) && b.blocks[i].lo <= seq; !inMemory && found.isCurrent(b) {
+		return true
+	}
+	return f.tupleAt(seq) != nil
+}
+
+// sift makes the reader wait for a round that begins at f.next.
+func (f *search) sift(s *sifting) {
+	b, r := f.bag, f.reader
+	found := &sifted{stretch: stretch{f.next, f.next}, pattern: f.pattern, bag: b, saves: b.saves}
+	found.isRepeat = s.last != nil && !s.last.isCurrent(b)
+	pieces := b.planRound(f.pattern, f.next, s.pieces, s.width)
+	r.pause(b.key, 0)
+	running := len(pieces)
+	for _, p := range pieces {
+		b.shard().engine.queueSift(p, func() {
+			if running--; running == 0 {
+				s.endRound(found, pieces)
+				r.resume()
+			}
+		})
+	}
+}
+
+// planRound shares out the sealed stretches from seq on that may hold a match. There is at least one.
+func (b *bag) planRound(p *tuple.Pattern, seq uint64, most int, width uint64) (pieces []*siftPiece) {
+	src, limit, unbudgeted := b.source(), b.sealedEnd(), math.MaxInt
+	for len(pieces) < most && seq < limit {
+		piece := &siftPiece{pattern: p, source: src, storedEnd: b.durableEnd, room: siftRoom(&b.shard().engine.tuning)}
+		for left := width; left > 0 && seq < limit; {
+			next := b.nextStretch(p, seq, &unbudgeted)
+			if next.from < limit {
+				next.end = min(next.end, limit, next.from+left)
+				piece.plan(b, next)
+				left -= next.end - next.from
+			}
+			seq = min(next.end, limit)
+		}
+		piece.end, pieces = seq, append(pieces, piece)
+	}
+	return pieces
+}
+
+// endRound keeps the matches up to where the first piece stopped short, and sizes the next round.
+func (s *sifting) endRound(found *sifted, pieces []*siftPiece) {
+	b, whole, fullest := found.bag, true, 0
+	for _, p := range pieces {
+		b.learnFrom(p)
+		if !whole {
+			continue
+		}
+		found.matches, found.end = append(found.matches, p.matches...), p.end
+		if whole, fullest = p.used < p.room, max(fullest, p.used); !whole {
+			s.pieces, s.width = max(s.pieces/2, 1), max(p.numbers/2, 1)
+		}
+	}
+	if t := &b.shard().engine.tuning; whole {
+		s.pieces = min(siftGrowth*s.pieces, t.indexCores)
+		if siftGrowth*fullest < siftRoom(t) {
+			s.width = min(siftGrowth*s.width, uint64(t.segmentTuples))
+		}
+	}
+	s.last = found
+}
+
+// learnFrom keeps a piece's extents, and counts what an index of the pattern's values would have saved.
+func (b *bag) learnFrom(p *siftPiece) {
+	if b.place == nil || len(p.stretches) == 0 {
+		return
+	}
+	for i, r := range p.pattern.LaterRanges() {
+		b.addExtents(r.Field, p.extents[i])
+	}
+	if bound := p.pattern.Bound &^ 1; bound != 0 {
+		b.noteWaste(b.index(bound), bound, &search{barren: p.barren}, p.stretches[0].from)
+	}
+}
+
+// sifts are the pieces that run, and those that wait for a core.
+type sifts struct {
+	running int
+	queue   []func()
+}
+
+func (e *Engine) queueSift(p *siftPiece, done func()) {
+	start := func() {
+		e.sifts.running++
+		e.readOffLoop(p.run, func() {
+			if e.sifts.running--; len(e.sifts.queue) > 0 {
+				next := e.sifts.queue[0]
+				e.sifts.queue[0], e.sifts.queue = nil, e.sifts.queue[1:]
+				next()
+			}
+			done()
+		})
+	}
+	if e.sifts.running < e.tuning.indexCores {
+		start()
+	} else {
+		e.sifts.queue = append(e.sifts.queue, start)
+	}
+}
