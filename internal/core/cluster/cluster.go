@@ -177,6 +177,8 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *leaders) { c.learnLeaders(m.Leaders) })
 	case kindHandover:
 		decode(c, body, c.onHandover)
+	case kindSuccession:
+		decode(c, body, func(m *succession) { c.onSuccession(from, m) })
 	case kindSurvey:
 		decode(c, body, func(m *survey) { c.post(from, kindCondition, c.condition(m.ID)) })
 	case kindCondition:

@@ -39,6 +39,7 @@ const (
 	kindBackupReply                 // backupReply
 	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
 	kindTiming                      // timing
+	kindSuccession                  // succession
 )
 
 // envelope starts every message, so that none is taken for another cluster's or

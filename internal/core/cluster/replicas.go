@@ -39,6 +39,7 @@ type replica struct {
 	settle    *catalog.Change
 	// informed is set once the catalog has been read in this term, and reading while that read is open.
 	informed, reading bool
+	courtship         courtship
 
 	load      float64
 	commands  uint64
@@ -202,16 +203,29 @@ func (r *replica) sampleLoad() {
 // handOver starts a transfer to the first of successors, from offset on, that can
 // take it, and reports whether any of them is there to take it.
 func (r *replica) handOver(successors []uint64, offset int) (possible bool) {
-	c := r.c
+	var able []uint64
 	for i := range successors {
-		id := NodeID(successors[(i+offset)%len(successors)])
-		if p := c.peers.byID[id]; p != nil && p.watched && !p.down && !p.resigning {
-			if possible = true; c.host.Transfer(r.group, id) == nil {
-				break
-			}
+		if id := successors[(i+offset)%len(successors)]; r.c.mayTakeOver(id) {
+			able = append(able, id)
 		}
 	}
-	return possible
+	if len(able) == 0 {
+		return false
+	}
+	if waits := r.awaitsIndexes(able); waits {
+		return true
+	}
+	for _, id := range able {
+		if err := r.c.host.Transfer(r.group, NodeID(id)); err == nil {
+			break
+		}
+	}
+	return true
+}
+
+func (c *Cluster) mayTakeOver(id uint64) bool {
+	p := c.peers.byID[NodeID(id)]
+	return p != nil && p.watched && !p.down && !p.resigning
 }
 
 func (c *Cluster) onHandover(m *leaders) {
