@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -34,6 +35,11 @@ func OnlyBag(space uint64, area wire.Area, p *tuple.Pattern) BagKey {
 // Is reports whether k is the key that NewBagKey would return.
 func (k BagKey) Is(space uint64, area wire.Area, s tuple.Signature) bool {
 	return len(k) > signatureStart && k.Space() == space && wire.Area(k[spaceBytes]) == area && string(k[signatureStart:]) == string(s)
+}
+
+// IsAlike reports whether two bags differ at most in the value of their first field.
+func (k BagKey) IsAlike(other BagKey) bool {
+	return strings.HasPrefix(string(other), string(k[:signatureStart+len(k.signature().Shape())]))
 }
 
 // Space returns the ID of the bag's space.

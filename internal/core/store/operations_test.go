@@ -79,6 +79,9 @@ func (w *world) operate(g int) {
 		require.Equal(w.t, m.nextBag(space, k.Area(), p, after), next)
 		require.Equal(w.t, next != "", found)
 		w.checkTally(g, k)
+		if p != nil {
+			w.checkWalk(g, space, k.Area(), p)
+		}
 		if w.IntN(20) == 0 && shape < 2 {
 			s.WantIndex(k, pick[uint64](w, 2, 4))
 		}
@@ -185,6 +188,35 @@ func (w *world) checkSpan(g int, k BagKey, from uint64, maxCount, maxBytes int) 
 		maxCount = count
 	}
 	require.Equal(w.t, results(m.span(k, from, maxCount, maxBytes)), results(first, end, count, bytes))
+}
+
+// checkWalk changes and saves bags in the middle of a walk, which must still pass none that has a match.
+func (w *world) checkWalk(g int, space uint64, area wire.Area, p *tuple.Pattern) {
+	s, m, r := w.shards[g], w.models[g], w.reader(g)
+	for at, found := BagKey(""), r != nil; found; {
+		var next BagKey
+		if next, found = r.NextBag(s, space, area, p, at); r.Waiting() {
+			w.await(r)
+			continue
+		}
+		for k := m.nextBag(space, area, p, at); k != next; k = m.nextBag(space, area, p, k) {
+			require.NotEmpty(w.t, k, "there is no bag %q", next)
+			require.Empty(w.t, m.matches(k, p, 0, math.MaxUint64), "bag %q was passed", k)
+		}
+		if at = next; found {
+			require.Equal(w.t, m.info(at), s.Bag(at))
+		}
+		if t := encode(w.values(2)...); w.IntN(3) == 0 {
+			k := NewBagKey(space, area, keyOf(space, t).Signature())
+			require.Equal(w.t, m.append(k, [][]byte{t}), s.Append(k, 1, t))
+			if w.IntN(8) == 0 && !slices.Contains(w.replacing[:], true) {
+				w.checkpoint()
+				w.env.settle()
+				w.engine.Tick()
+				w.engine.Tick()
+			}
+		}
+	}
 }
 
 func (w *world) checkTally(g int, k BagKey) {

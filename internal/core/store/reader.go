@@ -18,7 +18,7 @@ type Reader struct {
 	bag     BagKey
 	fetched uint64
 	// walked is the bags that were last read ahead.
-	walked keyRange
+	walked walk
 	// places is what remains of the last look into an index on disk.
 	places  *candidates
 	sifting sifting

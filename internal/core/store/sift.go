@@ -21,6 +21,8 @@ const (
 	siftedMatchCost = 8
 	// siftGrowth is how much wider a round may be than the last, so that an early match ends a search cheaply.
 	siftGrowth = 4
+	// piecesPerCore keeps the cores from idling while a round's slowest piece ends.
+	piecesPerCore = 4
 )
 
 // sifting is a Reader's state for searches with ranges.
@@ -206,7 +208,7 @@ func (s *sifting) endRound(found *sifted, pieces []*siftPiece) {
 		}
 	}
 	if t := &b.shard().engine.tuning; whole {
-		s.pieces = min(siftGrowth*s.pieces, t.indexCores)
+		s.pieces = min(siftGrowth*s.pieces, piecesPerCore*t.indexCores)
 		if siftGrowth*fullest < siftRoom(t) {
 			s.width = min(siftGrowth*s.width, uint64(t.segmentTuples))
 		}

@@ -24,6 +24,8 @@ type siftPiece struct {
 	extents [][]extent
 	// numbers counts the sequence numbers that were read, and barren the tuples in blocks that lack the pattern's values.
 	numbers, barren uint64
+
+	column []tuple.Ordinal
 }
 
 // A piece's room is in bytes read. A byte that it keeps counts as keptByteCost of those.
@@ -98,16 +100,20 @@ func (s *siftPiece) read(p *packed, removed mask, left *stretch) {
 		return
 	}
 	first, stop := p.slot(part.from), p.slot(part.end)
+	var batch []byte
+	if first < stop {
+		batch = p.tuples(first, stop)
+	}
 	for i, r := range s.pattern.LaterRanges() {
+		s.column = tuple.AppendOrdinals(s.column[:0], batch, r.Field)
 		values, numbers := tuple.NoNumber, tuple.EveryNumber(s.pattern.Fields[r.Field].Kind)
 		for slot, run := removed.liveRun(first, stop); slot < run; slot, run = removed.liveRun(run, stop) {
-			for ; slot < run; slot++ {
-				value := tuple.OrdinalAt(p.data[p.starts[slot]:], r.Field)
+			for j, value := range s.column[slot-first : run-first] {
 				if numbers.Has(value) {
 					values = values.Including(tuple.Interval{Low: value, High: value})
 				}
 				if r.Has(value) && i == 0 {
-					s.consider(p, slot)
+					s.consider(p, slot+j)
 				}
 			}
 		}

@@ -79,14 +79,18 @@ func (s *Shard) NextBag(space uint64, area wire.Area, p *tuple.Pattern, after Ba
 	if sp == nil || sp.bagCount == 0 {
 		return "", false
 	}
+	return sp.nextBag(area, p, after, sp.firstCold)
+}
+
+func (sp *space) nextBag(area wire.Area, p *tuple.Pattern, after BagKey, firstCold func(from, end BagKey) BagKey) (BagKey, bool) {
 	var arity tuple.Signature
 	if p != nil {
 		arity = tuple.Signature{byte(len(p.Fields))}
 	}
-	prefix := NewBagKey(space, area, arity)
+	prefix := NewBagKey(sp.id, area, arity)
 	from, end := max(prefix, after+"\x00"), BagKey(prefixEnd([]byte(prefix)))
 	for {
-		k := sp.firstCold(from, sp.firstListed(from, end))
+		k := firstCold(from, sp.firstListed(from, end))
 		if k == end {
 			return "", false
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Ordinal is a number's place among the values of its kind, so that ints and floats are compared in
@@ -49,14 +51,40 @@ const float64Lead = 0xcb
 
 // OrdinalAt returns the ordinal of a checked tuple's field, which is a number.
 func OrdinalAt(t []byte, field int) Ordinal {
+	return ordinalOf(t[offsetOf(t, field):])
+}
+
+func offsetOf(t []byte, field int) int {
 	_, at := Header(t)
-	if t = t[SkipFields(t, at, field):]; t[0] == float64Lead {
-		return floatOrdinal(math.Float64frombits(binary.BigEndian.Uint64(t[1:])))
+	return SkipFields(t, at, field)
+}
+
+func ordinalOf(number []byte) Ordinal {
+	if number[0] == float64Lead {
+		return floatOrdinal(math.Float64frombits(binary.BigEndian.Uint64(number[1:])))
 	}
-	var f Field
-	_, err := f.read(t)
+	if n, _, err := msgp.ReadInt64Bytes(number); err == nil {
+		return Ordinal(n) ^ signBit
+	}
+	x, _, err := msgp.ReadFloat64Bytes(number)
 	mustBeChecked(err)
-	return f.Ordinal()
+	return floatOrdinal(x)
+}
+
+// AppendOrdinals appends OrdinalAt for each tuple of a checked batch. It is quick while they are alike.
+func AppendOrdinals(dst []Ordinal, batch []byte, field int) []Ordinal {
+	var layout Layout
+	for len(batch) > 0 {
+		size, count := layout.Run(batch, len(batch))
+		dst = append(dst, OrdinalAt(batch, field))
+		if count > 1 { // All but the first are known to fit one stencil.
+			for at := size + offsetOf(batch[size:], field); at < count*size; at += size {
+				dst = append(dst, ordinalOf(batch[at:]))
+			}
+		}
+		batch = batch[count*size:]
+	}
+	return dst
 }
 
 // Interval is the ordinals from Low to High, both included.

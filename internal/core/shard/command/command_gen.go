@@ -537,6 +537,82 @@ func (z Attestation) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BagSpans) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBytes(o, z.Signature)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Spans[za0001].First)
+		o = msgp.AppendUint64(o, z.Spans[za0001].End)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BagSpans) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Signature, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signature")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Spans")
+		return
+	}
+	if cap(z.Spans) >= int(zb0002) {
+		z.Spans = (z.Spans)[:zb0002]
+	} else {
+		z.Spans = make([]Span, zb0002)
+	}
+	for za0001 := range z.Spans {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Spans[za0001].First, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "First")
+			return
+		}
+		z.Spans[za0001].End, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans", za0001, "End")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BagSpans) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z BagVersion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2294,8 +2370,8 @@ func (z Patience) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBytes(o, z.Signature)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
@@ -2308,6 +2384,19 @@ func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.Bytes)
 	o = msgp.AppendUint64(o, z.Secret)
 	o = msgp.AppendUint8(o, z.Priority)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.More)))
+	for za0002 := range z.More {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBytes(o, z.More[za0002].Signature)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.More[za0002].Spans)))
+		for za0003 := range z.More[za0002].Spans {
+			// array header, size 2
+			o = append(o, 0x92)
+			o = msgp.AppendUint64(o, z.More[za0002].Spans[za0003].First)
+			o = msgp.AppendUint64(o, z.More[za0002].Spans[za0003].End)
+		}
+	}
 	return
 }
 
@@ -2319,8 +2408,8 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Signature, bts, err = msgp.ReadBytesZC(bts)
@@ -2381,13 +2470,77 @@ func (z *Pick) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Priority")
 		return
 	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "More")
+		return
+	}
+	if cap(z.More) >= int(zb0004) {
+		z.More = (z.More)[:zb0004]
+	} else {
+		z.More = make([]BagSpans, zb0004)
+	}
+	for za0002 := range z.More {
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More", za0002)
+			return
+		}
+		if zb0005 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+			return
+		}
+		z.More[za0002].Signature, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More", za0002, "Signature")
+			return
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More", za0002, "Spans")
+			return
+		}
+		if cap(z.More[za0002].Spans) >= int(zb0006) {
+			z.More[za0002].Spans = (z.More[za0002].Spans)[:zb0006]
+		} else {
+			z.More[za0002].Spans = make([]Span, zb0006)
+		}
+		for za0003 := range z.More[za0002].Spans {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More", za0002, "Spans", za0003)
+				return
+			}
+			if zb0007 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				return
+			}
+			z.More[za0002].Spans[za0003].First, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More", za0002, "Spans", za0003, "First")
+				return
+			}
+			z.More[za0002].Spans[za0003].End, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "More", za0002, "Spans", za0003, "End")
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pick) Msgsize() (s int) {
-	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+	s = 1 + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0002 := range z.More {
+		s += 1 + msgp.BytesPrefixSize + len(z.More[za0002].Signature) + msgp.ArrayHeaderSize + (len(z.More[za0002].Spans) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	}
 	return
 }
 

@@ -1,6 +1,6 @@
 package command
 
-//msgp:tuple Decision Pick SearchHint Span
+//msgp:tuple Decision Pick BagSpans SearchHint Span
 //msgp:ignore Logged
 
 // Logged is a command as a log entry holds it.
@@ -34,6 +34,14 @@ type Pick struct {
 	Secret uint64
 	// Priority is that of the tuples' bag.
 	Priority uint8
+	// More are a Take's tuples in further bags of that priority. Nothing is taken in their place.
+	More []BagSpans
+}
+
+// BagSpans names tuples of one bag.
+type BagSpans struct {
+	Signature []byte `msg:",zerocopy"`
+	Spans     []Span
 }
 
 // SearchHint is what the leader saw of the matches of an update in one bag: before

@@ -28,7 +28,7 @@ func oneOfEachInVersion1() []Command {
 }
 
 func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
-	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
+	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0, nil}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
 	for _, c := range oneOfEachInVersion1() {
 		for _, version := range []uint32{wire.Version1, wire.Version2} {
 			call := Append(nil, c, version)

@@ -27,13 +27,17 @@ var keyRanges = map[int64]struct {
 // compareTop ranks by the key, in which many are equal, or by the serial.
 func (p *property) compareTop(q query, waiting []item) {
 	top := &command.Top{Query: queryOf(q.pattern()), Field: 1 + p.random.Uint32N(2), Max: 1 + p.random.Uint32N(6), Lowest: p.random.IntN(2) == 0}
+	require.Equal(p.t, bestOf(waiting, top), itemsOf(p.do(top)))
+}
+
+func bestOf(waiting []item, top *command.Top) []item {
 	best := slices.SortedStableFunc(slices.Values(waiting), func(a, b item) int {
 		if !top.Lowest {
 			a, b = b, a
 		}
 		return []int{cmp.Compare(a.key, b.key), cmp.Compare(a.serial, b.serial)}[top.Field-1]
 	})
-	require.Equal(p.t, best[:min(len(best), int(top.Max))], itemsOf(p.do(top)))
+	return best[:min(len(best), int(top.Max))]
 }
 
 func (r *rig) blockOn(key, serial any) *command.Answer {
@@ -89,7 +93,7 @@ func TestBlockedRangesGetEveryMatch(t *testing.T) {
 			low := r.random.IntN(30)
 			return []any{tuple.Int, low % 4, ints.Gt(low), ints.Le(low), ints.Ge(low).Lt(low + 3)}[r.random.IntN(5)]
 		}
-		blocked, stored := map[*command.Answer]*tuple.Pattern{}, 0
+		blocked := map[*command.Answer]*tuple.Pattern{}
 		for range 150 {
 			for range r.random.IntN(8) {
 				pattern := encode("job", field(), field())
@@ -103,7 +107,6 @@ func TestBlockedRangesGetEveryMatch(t *testing.T) {
 					run.Tuples = append(run.Tuples, encode("job", r.random.IntN(30), r.random.IntN(30))...)
 				}
 				r.send(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
-				stored += len(items)
 			}
 			r.settle()
 			left := (&property{rig: r}).scan(command.Scan{Query: queryOf(anyJob.pattern()), Max: 1000})
@@ -117,7 +120,6 @@ func TestBlockedRangesGetEveryMatch(t *testing.T) {
 				require.False(t, slices.ContainsFunc(left, isMatch), "a call is blocked beside a match")
 			}
 		}
-		require.Positive(t, stored)
 	}
 }
 
@@ -131,4 +133,41 @@ func TestATopThatIsTooLargeIsRefused(t *testing.T) {
 	require.EqualValues(t, 4, r.do(top).Outcome.Count)
 	top.Max++
 	require.EqualValues(t, errcode.TooLarge, r.do(top).Outcome.Code)
+}
+
+func TestTopAndRangesInADeepBag(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	run, all := command.Run{Count: deepTuples}, make([]item, deepTuples)
+	for i := range all {
+		all[i] = item{"a", int64(i / 7), r.random.Int64N(deepTuples / 3)}
+		run.Tuples = append(run.Tuples, encode("a", all[i].key, all[i].serial)...)
+	}
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+	r.checkpoint()
+	r.restart()
+	for round := range 4 {
+		r.loopReads.Store(0)
+		for _, most := range []uint32{1, 10, 700} {
+			for field := range uint32(2) {
+				top := &command.Top{Query: queryOf(query{"a", -1}.pattern()), Field: 1 + field, Max: most, Lowest: round%2 == 0}
+				require.Equal(t, bestOf(all, top), itemsOf(r.do(top)))
+			}
+		}
+		// Taking the lowest scores leaves minima that are no longer reached.
+		low := encode("a", tuple.Int, ints.Lt(10+10*round))
+		isHigh := func(it item) bool { return it.serial >= int64(10+10*round) }
+		want := slices.DeleteFunc(slices.Clone(all), isHigh)
+		require.Equal(t, want, (&property{rig: r}).scan(command.Scan{Query: queryOf(low), Max: 9, Split: true}))
+		require.Zero(t, r.loopReads.Load())
+		for len(want) > 0 {
+			taken := itemsOf(r.do(r.request(&command.Take{Pattern: low, Patience: command.Probe, Max: 1000})))
+			require.NotEmpty(t, taken)
+			require.Equal(t, want[:len(taken)], taken)
+			want = want[len(taken):]
+		}
+		if all = slices.DeleteFunc(all, func(it item) bool { return !isHigh(it) }); round == 1 {
+			r.checkpoint()
+		}
+	}
 }

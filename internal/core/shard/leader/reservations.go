@@ -40,6 +40,8 @@ type reservation struct {
 	tail uint64
 	// fallback is where the next match can be, if these tuples are replaced before they are taken.
 	fallback uint64
+	// more are the same taker's reservations in further bags. They end with this one.
+	more []*reservation
 
 	token     uint64
 	offeredAt time.Duration
@@ -184,6 +186,9 @@ func (l *leader) release(held *reservation) {
 		return
 	}
 	held.ended = true
+	for _, part := range held.more {
+		l.release(part)
+	}
 	others := l.reservations.bags[held.bag]
 	spans := others.spans
 	for _, span := range held.spans {

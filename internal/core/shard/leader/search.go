@@ -14,8 +14,8 @@ import (
 // searchBudget is about how many tuples one search may examine in a turn.
 var searchBudget = threshold.Of(8192, 16)
 
-// bagCost is the budget that finding the next bag uses up, since that may read the disk.
-var bagCost = threshold.Of(256, 2)
+// bagCost is the budget that finding the next bag and bringing it into memory use up.
+var bagCost = threshold.Of(64, 2)
 
 // maxLeads bounds a search's list. Past it, the search starts again.
 var maxLeads = threshold.Of(64, 2)

@@ -53,7 +53,7 @@ func (l *leader) top(c *call, asked *command.Top) {
 func (t *topSearch) isTooLarge() bool { return t.best.Bytes() > limits.TopBytes }
 
 func (t *topSearch) search() {
-	for !t.isTooLarge() && t.more() {
+	for t.narrow(); !t.isTooLarge() && t.more(); t.narrow() {
 		if t.at.bag != t.bag {
 			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.bag)
 			if t.reader.Waiting() {
@@ -98,8 +98,8 @@ func (t *topSearch) nextBand() {
 // narrow keeps the patterns to the values that are still wanted.
 func (t *topSearch) narrow() {
 	wanted := t.best.Wanted()
-	if t.best.Field == 0 && wanted != t.wanted {
-		t.pattern, t.wanted = t.asked.Within(0, wanted), wanted
+	if wanted != t.wanted {
+		t.pattern, t.wanted = t.asked.Within(t.best.Field, wanted), wanted
 	}
 	if narrowed := t.band.Intersect(wanted); t.inBand == nil || narrowed != t.narrowed {
 		t.inBand, t.narrowed = t.asked.Within(t.best.Field, narrowed), narrowed

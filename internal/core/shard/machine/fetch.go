@@ -58,6 +58,11 @@ func (m *Machine) addNeeds(needs *store.Needs, logged *command.Logged) {
 		}
 	case *command.Take:
 		picked = m.bag(c.Space, c.Area.At(logged.Pick.Priority), logged.Pick.Signature)
+		for _, more := range logged.Pick.More {
+			for _, span := range more.Spans {
+				needs.Tuples(m.bag(c.Space, c.Area.At(logged.Pick.Priority), more.Signature), span.First, span.End)
+			}
+		}
 	case *command.Update:
 		if logged.Pick != nil {
 			picked = m.target(c.Space, c.Update.Pattern).bag.At(logged.Pick.Priority)

@@ -19,19 +19,44 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
 	if c.Lease == nil && !c.Requeue && pick.Bytes >= largeHaulBytes {
 		m.hauls.current = new(store.Haul)
 	}
-	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
-	if haul.Count == 0 {
-		m.hauls.current = nil
+	haul := m.takeFromBag(c, pick)
+	for _, more := range pick.More {
+		part := m.takeFromBag(c, &command.Pick{
+			Signature: more.Signature, Spans: more.Spans, From: math.MaxUint64, Secret: pick.Secret + haul.Count, Priority: pick.Priority,
+		})
+		join(&haul, &part)
 	}
-	switch {
-	case haul.Count == 0 && c.Patience == command.Once:
+	if haul.Count > 0 {
+		return haul
+	}
+	m.hauls.current = nil
+	if c.Patience == command.Once {
 		return command.Outcome{Status: command.Missed}
+	}
+	return command.Outcome{}
+}
+
+// join adds to a take's outcome what it took from a further bag.
+func join(haul, part *command.Outcome) {
+	if haul.Count == 0 {
+		*haul = *part
+		return
+	}
+	for _, note := range part.Notes {
+		note.Index += uint32(haul.Count)
+		haul.Notes = append(haul.Notes, note)
+	}
+	haul.Tuples, haul.Count = append(haul.Tuples, part.Tuples...), haul.Count+part.Count
+}
+
+func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outcome {
+	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
+	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
+	switch {
 	case haul.Count == 0:
-		return command.Outcome{}
 	case c.Requeue:
 		m.insert(bag.In(wire.Waiting), int(haul.Count), haul.Tuples)
 		return command.Outcome{Status: command.Done, Count: haul.Count}

@@ -1,0 +1,38 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// If tuples begin with an ID, each has a bag of its own. A batched take that empties its bag therefore
+// goes on to the next ones, for as long as they have the same types and priority.
+
+// gatherBudget is the bulk work of a node's turn after which takes go to no further bag.
+var gatherBudget = threshold.Of(65536, 32)
+
+// gather adds the matches of further bags to a Take that has its Pick.
+func (l *leader) gather(c *call) {
+	first, g := c.held, c.held.group
+	if g.bag != "" || first.count == 0 || l.logVersion() < wire.Version2 {
+		return
+	}
+	allowed := gatherBudget - l.host.bulk.spent
+	budget := allowed
+	for count, bytes := first.count, first.bytes; count < c.want && bytes < limits.BatchBytes; {
+		at := g.free.current(&g.query, l.store, &budget)
+		if at == nil || !at.bag.IsAlike(first.bag) {
+			break
+		}
+		// It starts with the bytes so far, so that the whole batch keeps to the limit.
+		part := &reservation{group: g, bag: at.bag, bytes: bytes}
+		if l.reserve(g, part, c.want-count, &budget); part.count > 0 {
+			g.users++
+			count, bytes, first.more = count+part.count, part.bytes, append(first.more, part)
+			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})
+		}
+	}
+	l.host.bulk.spent += allowed - budget
+}
