@@ -160,12 +160,9 @@ func (l *leader) scan(c *call, scan *command.Scan) {
 	var first lead
 	l.fillPage(p, func() {
 		for p.more() && page.Count < uint64(scan.Max) && len(page.Tuples) < limits.BatchBytes {
-			at := p.at
-			for _, span := range p.nextSpans(int(uint64(scan.Max)-page.Count), limits.BatchBytes-len(page.Tuples)) {
-				if page.Count == 0 {
-					first = lead{bag: at.bag, from: cmp.Or(at.from, span.First)}
-				}
-				l.machine.Copy(at.bag, span, &page)
+			at, wasEmpty := p.at, page.Count == 0
+			if seq := p.copyNext(&page, uint64(scan.Max)); wasEmpty && page.Count > 0 {
+				first = lead{bag: at.bag, from: cmp.Or(at.from, seq)}
 			}
 		}
 	}, func() {
@@ -189,24 +186,26 @@ func (p *pager) split(covered uint64, most int) (cursors [][]byte) {
 	return append(cursors, p.cursorOf(from, p.until))
 }
 
-// nextSpans moves past some of the current bag's matches, and returns them.
-func (p *pager) nextSpans(maxCount, maxBytes int) (spans []command.Span) {
-	until := cmp.Or(p.until, math.MaxUint64)
+// copyNext moves past some of the current bag's matches, and adds them to a page of up to `most`.
+// It returns the number of the first.
+func (p *pager) copyNext(page *command.Outcome, most uint64) (first uint64) {
+	bag, until := p.at.bag, cmp.Or(p.until, math.MaxUint64)
 	if p.pattern.Selective() {
 		p.find(func(seq uint64, match []byte) bool {
 			if seq >= until {
 				return false
 			}
-			spans, maxBytes = append(spans, command.Span{First: seq, End: seq + 1}), maxBytes-len(match)
-			return len(spans) < maxCount && maxBytes > 0
+			first = cmp.Or(first, seq)
+			p.machine.CopyMatch(bag, seq, match, page)
+			return page.Count < most && len(page.Tuples) < limits.BatchBytes
 		})
-		return spans
+		return first
 	}
-	maxCount = int(min(uint64(maxCount), until-p.at.from))
-	if first, end, count, _ := p.reader.Span(p.shard, p.at.bag, p.at.from, maxCount, maxBytes); count == 0 {
+	first, end, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(most-page.Count, until-p.at.from)), limits.BatchBytes-len(page.Tuples))
+	if count == 0 {
 		p.passed = !p.reader.Waiting()
 	} else if p.at.from = end; first < until {
-		spans = []command.Span{{First: first, End: min(end, until)}}
+		p.machine.Copy(bag, command.Span{First: first, End: min(end, until)}, page)
 	}
-	return spans
+	return first
 }

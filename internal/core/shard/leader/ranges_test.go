@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 var ints = tuple.Where(tuple.Int)
@@ -170,4 +172,18 @@ func TestTopAndRangesInADeepBag(t *testing.T) {
 			r.checkpoint()
 		}
 	}
+}
+
+func TestReplicasDoNotSearchADeepBagForARangeWhosePickHasGone(t *testing.T) {
+	t.Parallel()
+	r := newDeepRig(t)
+	r.do(r.request(outOf(item{"a", -1, 0})))
+	negativeOrFirst := encode("a", ints.Le(0), ints.Lt(1))
+	offer := r.do(&command.Reserve{Query: queryOf(negativeOrFirst)})
+	r.do(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: query{"a", 0}.pattern(), Field: 2, Operand: encode(5)}}))
+	r.checkpoint()
+	r.pass(100*time.Millisecond, 20*time.Millisecond) // which empties the cache
+	r.loopReads.Store(0)
+	require.Equal(t, []item{{"a", -1, 0}}, itemsOf(r.do(r.request(&command.Take{Pattern: negativeOrFirst, Token: offer.Token}))))
+	require.Less(t, r.loopReads.Load(), int64(3))
 }

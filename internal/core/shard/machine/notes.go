@@ -110,17 +110,23 @@ func (m *Machine) visitNotes(bag store.BagKey, span command.Span, out *command.O
 			return
 		}
 		span.First = seq + 1
-		if !m.mayHaveNote(bucket, bag, command.Span{First: seq, End: seq + 1}) {
-			continue
-		}
-		if value, ok := m.store.Get(bag.Space(), noteKey(bag, seq)); ok {
-			var note wire.Note
-			decode(value, &note)
+		if note, ok := m.noteOn(bucket, bag, seq); ok {
 			note.Index = uint32(index)
 			out.Notes = append(out.Notes, note)
 			visit(seq)
 		}
 	}
+}
+
+func (m *Machine) noteOn(bucket bagBucket, bag store.BagKey, seq uint64) (note wire.Note, ok bool) {
+	if !m.mayHaveNote(bucket, bag, command.Span{First: seq, End: seq + 1}) {
+		return note, false
+	}
+	value, ok := m.store.Get(bag.Space(), noteKey(bag, seq))
+	if ok {
+		decode(value, &note)
+	}
+	return note, ok
 }
 
 func (m *Machine) putNote(bag store.BagKey, seq uint64, note wire.Note) {

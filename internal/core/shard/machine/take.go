@@ -92,12 +92,18 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 		return
 	}
 	parsed := m.target(bag.Space(), pattern).pattern
-	if m.MayBeOutranked(bag, parsed) {
+	if m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick.From) {
 		return
 	}
 	if seq, ok := m.firstMatch(bag, parsed, pick.From); ok {
 		m.remove(bag, command.Span{First: seq, End: seq + 1}, haul)
 	}
+}
+
+// isLongSearch reports whether a search for a range is one to leave to the leader, which alone has the means to make it quick.
+func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, from uint64) bool {
+	info := m.store.Bag(bag)
+	return len(pattern.LaterRanges()) > 0 && info.Live > searchedAtApply && info.Tail-min(from, info.Tail) > searchedAtApply
 }
 
 // firstMatch searches without a budget, so that all replicas find the same tuple.
@@ -127,6 +133,17 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 		subtract(m.ledger.delayed, bag.Space(), uint64(count))
 	}
 	haul.Count, haul.Priority = haul.Count+uint64(count), bag.Priority()
+}
+
+// CopyMatch is Copy for one tuple that a search has found. It does not need the tuple's block.
+func (m *Machine) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *command.Outcome) {
+	if len(m.ledger.noted) > 0 {
+		if note, ok := m.noteOn(bucketOf(bag), bag, seq); ok {
+			note.Index = uint32(page.Count)
+			page.Notes = append(page.Notes, note)
+		}
+	}
+	page.Tuples, page.Count = append(page.Tuples, match...), page.Count+1
 }
 
 // Copy adds a span's tuples, and the notes on them, to page.
