@@ -54,6 +54,7 @@ type coarseIndex struct {
 	storedTuples              uint64
 	written                   bool // the disk may hold some of it
 	unhurried                 bool // no search here has asked for it yet
+	blockWasCached            bool // the first block that the last lookup named
 	building, spilling        bool
 	merging                   int       // while building, how many of the last segments may be replaced
 	stride                    uint64    // the numbers that one piece of building is expected to cover
@@ -138,7 +139,7 @@ func (f *search) visitPlaces(places *candidates, visit visitor) {
 }
 
 // fetchPlaces returns the reader's places if they are of use, and otherwise makes it wait
-// for them, and for the block of the first.
+// for them, and for the block of the first unless the last lookup's was in memory anyway.
 func (c *coarseIndex) fetchPlaces(hash uint32, f *search) *candidates {
 	r, b := f.reader, f.bag
 	if p := r.places; p != nil && p.index == c && p.hash == hash && p.from <= f.next && f.next < p.end {
@@ -147,16 +148,20 @@ func (c *coarseIndex) fetchPlaces(hash uint32, f *search) *candidates {
 	}
 	places := &candidates{index: c, hash: hash, from: f.next, seqs: make([]uint64, 0, maxCandidates)}
 	prefix, storedEnd, src, saves := c.diskKey(kindPosting), c.storedEnd, b.source(), b.saves
+	readsBlock := !c.blockWasCached
 	r.await(b.shard().engine, b.key, 0, func(v *view) (func(), error) {
 		var first []*block
 		err := places.searchDisk(v, prefix, storedEnd)
-		if err == nil && len(places.seqs) > 0 {
+		if err == nil && len(places.seqs) > 0 && readsBlock {
 			err = src.read(v, max(places.seqs[0], places.from), storedEnd, func(blk *block) bool {
 				first = append(first, blk)
 				return false
 			})
 		}
-		return func() { r.places = places; b.adopt(first, saves) }, err
+		return func() {
+			r.places, c.blockWasCached = places, len(places.seqs) > 0 && b.inMemory(places.seqs[0])
+			b.adopt(first, saves)
+		}, err
 	})
 	return nil
 }

@@ -27,23 +27,33 @@ type fetches struct {
 }
 
 func (e *Engine) fetch(f fetch) {
-	if e.fetches.running == parallelFetches {
-		e.fetches.queue = append(e.fetches.queue, f)
+	e.fetches.queue = append(e.fetches.queue, f)
+	e.startFetches()
+}
+
+// startFetches gives a free place its share of the queue. Fetches that run together open each table only once.
+func (e *Engine) startFetches() {
+	q := &e.fetches
+	if q.running == parallelFetches || len(q.queue) == 0 {
 		return
 	}
-	e.fetches.running++
-	var keep func()
+	share := slices.Clone(q.queue[:min(1+len(q.queue)/parallelFetches, readsPerFetch)])
+	clear(q.queue[:len(share)])
+	q.queue = q.queue[len(share):]
+	q.running++
+	keeps := make([]func(), len(share))
 	e.readOffLoop(func(v *view) (err error) {
-		keep, err = f.read(v)
+		for i := 0; i < len(share) && err == nil; i++ {
+			keeps[i], err = share[i].read(v)
+		}
 		return err
 	}, func() {
-		if e.fetches.running--; len(e.fetches.queue) > 0 {
-			next := e.fetches.queue[0]
-			e.fetches.queue[0], e.fetches.queue = fetch{}, e.fetches.queue[1:]
-			e.fetch(next)
+		q.running--
+		e.startFetches()
+		for i, f := range share {
+			keeps[i]()
+			f.done()
 		}
-		keep()
-		f.done()
 	})
 }
 

@@ -149,12 +149,7 @@ func (f *search) visitSifted(s *sifting, visit visitor) {
 
 // isStillThere also reports false if the reader must wait.
 func (f *search) isStillThere(found *sifted, seq uint64) bool {
-	b := f.bag
-	i := b.position(seq)
-	if inMemory := i < len(b.blocks) && b.blocks[i].lo <= seq; !inMemory && found.isCurrent(b) {
-		return true
-	}
-	return f.tupleAt(seq) != nil
+	return !f.bag.inMemory(seq) && found.isCurrent(f.bag) || f.tupleAt(seq) != nil
 }
 
 // sift makes the reader wait for a round that begins at f.next.

@@ -40,23 +40,23 @@ func TestOneOutWakesTheOldestTakerOnly(t *testing.T) {
 	require.LessOrEqual(t, bags.WakeUps, uint64(takers))
 }
 
-func TestABatchIsTheOldestMatchesOfOneSignature(t *testing.T) {
+func TestABatchIsTheOldestMatchesOfBagsWithTheSameTypes(t *testing.T) {
 	c := start(t, 3)
 	const bags, each, most = 2 * shards, 7, 5
 	var tuples []shardline.Tuple
 	for i := range bags * each {
-		tuples = append(tuples, shardline.Tuple{i % bags, i / bags})
+		tuples = append(tuples, shardline.Tuple{i % bags, i / bags, []any{true, "other"}[i%bags%2]})
 	}
 	require.NoError(t, c.client.OutMany(c.inTime(), tuples))
 	oldest := map[int64]int64{}
 	for left := len(tuples); left > 0; {
-		batch, err := c.client.InMany(c.inTime(), shardline.Pattern{shardline.Int, shardline.Int}, most)
+		batch, err := c.client.InMany(c.inTime(), shardline.Pattern{shardline.Int, shardline.Int, shardline.Any}, most)
 		require.NoError(t, err)
 		require.NotEmpty(t, batch)
 		require.LessOrEqual(t, len(batch), most)
-		bag := batch[0].Int(0)
 		for _, taken := range batch {
-			require.Equal(t, shardline.Tuple{bag, oldest[bag]}, taken)
+			bag := taken.Int(0)
+			require.Equal(t, shardline.Tuple{bag, oldest[bag], batch[0][2]}, taken)
 			oldest[bag]++
 		}
 		left -= len(batch)
