@@ -1,0 +1,81 @@
+package store
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+const siftedTuples, rareGap = 200_000, 5000
+
+var rare = pattern("r", tuple.Int, tuple.Where(tuple.Float).Lt(-9))
+
+// newSiftRig has ("r", i, score) on disk, where every rareGap'th score is low and most others are NaN.
+func newSiftRig(t *testing.T) (*rig, BagKey) {
+	r := memoryRig(t, 64<<20)
+	var batch []byte
+	for i := range siftedTuples {
+		score := []float64{math.NaN(), math.NaN(), 1}[i%3]
+		if (i+1)%rareGap == 0 {
+			score = -10
+		}
+		batch = append(batch, encode("r", i, score)...)
+	}
+	k := keyOf(1, batch)
+	r.shard.Append(k, siftedTuples, batch)
+	r.checkpoint()
+	r.reopen()
+	return r, k
+}
+
+// sift returns the numbers of up to `most` matches.
+func (r *rig) sift(reader *Reader, k BagKey, p *tuple.Pattern, from uint64, most int) (seqs []uint64) {
+	for done := false; !done && len(seqs) < most; r.settle() {
+		budget := 8192
+		from, done = reader.Find(r.shard, k, p, from, &budget, func(seq uint64, _ []byte) bool {
+			seqs = append(seqs, seq)
+			return len(seqs) < most
+		})
+	}
+	return seqs
+}
+
+func TestExtentsSpareBlocksThatHaveOnlyNaNBesideOtherValues(t *testing.T) {
+	r, k := newSiftRig(t)
+	require.Len(t, r.sift(new(Reader), k, rare, 0, math.MaxInt), siftedTuples/rareGap)
+	require.Zero(t, r.engine.coldReads)
+	seqs, cost := r.find(k, rare)
+	require.Len(t, seqs, siftedTuples/rareGap)
+	require.Less(t, cost, siftedTuples/3)
+	_, cost = r.find(k, pattern("r", tuple.Int, tuple.Where(tuple.Float).Gt(1)))
+	require.Less(t, cost, siftedTuples/20)
+}
+
+func TestAMatchThatWasTakenAndSavedAfterSiftingIsNotFound(t *testing.T) {
+	r, k := newSiftRig(t)
+	var reader Reader
+	for last := uint64(0); last < siftedTuples/2; last += 2 * rareGap {
+		require.Equal(t, []uint64{last + rareGap}, r.sift(&reader, k, rare, last+1, 1))
+		r.shard.Remove(k, last+2*rareGap, last+2*rareGap+1, nil)
+		r.checkpoint()
+		r.engine.tuning.cacheBytes = 0
+		r.tick()
+		r.tick()
+	}
+}
+
+func TestMoreSearchesThanCoresAllEnd(t *testing.T) {
+	r, k := newSiftRig(t)
+	readers, from, ended := make([]Reader, 9), make([]uint64, 9), make([]bool, 9)
+	for found := 0; found < len(readers)*siftedTuples/rareGap; r.settle() {
+		require.Contains(t, ended, false)
+		for i := range readers {
+			budget := 8192
+			from[i], ended[i] = readers[i].Find(r.shard, k, rare, from[i], &budget, func(uint64, []byte) bool { found++; return true })
+		}
+		require.LessOrEqual(t, r.engine.sifts.running, r.tuning.indexCores)
+	}
+}
