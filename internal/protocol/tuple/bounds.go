@@ -61,7 +61,7 @@ func (r Range) append(dst []byte) ([]byte, error) {
 	start := len(dst)
 	dst = append(dst, rangeHeader, byte(r.kind))
 	for _, bound := range r.bounds {
-		ok := true
+		var ok bool
 		if bound == nil {
 			dst = msgp.AppendNil(dst)
 		} else if dst, ok = appendValue(dst, bound); !ok {

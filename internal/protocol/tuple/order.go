@@ -176,10 +176,10 @@ func (f *Field) nearest(kind Kind) Field {
 
 // compareNumbers compares ints and floats exactly, with no rounding. Neither is NaN.
 func compareNumbers(a, b *Field) int {
-	switch {
-	case a.Kind == b.Kind:
+	if a.Kind == b.Kind {
 		return cmp.Compare(a.Ordinal(), b.Ordinal())
-	case a.Kind == Int:
+	}
+	if a.Kind == Int {
 		return -compareNumbers(b, a)
 	}
 	x, n := a.Float(), int64(b.Bits)
