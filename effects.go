@@ -11,6 +11,8 @@ type Effects struct {
 	Outs []Tuple
 	// Batch holds more tuples to write, if it is not nil.
 	Batch *Batch
+	// Scheduled holds more tuples to write, each with its own priority and delay.
+	Scheduled []Scheduled
 	// Updates need [Update.OrCreate], and cannot be a [Swap].
 	Updates []Update
 }
@@ -21,11 +23,15 @@ type encodedEffects struct {
 	updates []wire.Update
 }
 
-func (e *encoder) encodeEffects(effects *Effects) (encodedEffects, error) {
+// encodeEffects gives the Outs and Batch the usual schedule.
+func (e *encoder) encodeEffects(effects *Effects, usual wire.Schedule) (encodedEffects, error) {
 	if len(effects.Updates) > limits.Updates {
 		return encodedEffects{}, errcode.New(errcode.TooLarge, "%d updates are more than the limit of %d", len(effects.Updates), limits.Updates)
 	}
 	encoded := encodedEffects{e.encodeAll(effects.Outs, effects.Batch), e.encodeUpdates(effects.Updates)}
+	if len(effects.Scheduled) > 0 || usual != (wire.Schedule{}) {
+		encoded.tuples = e.encodeScheduled(encoded.tuples, usual, effects.Scheduled)
+	}
 	return encoded, e.err
 }
 

@@ -18,7 +18,7 @@ func (c *Client) FinishMany(ctx context.Context, claims []*Claim, effects Effect
 	}
 	e := newEncoder()
 	defer e.release()
-	results, err := e.encodeEffects(&effects)
+	results, err := e.encodeEffectsWith(&effects, opts)
 	if err != nil {
 		return err
 	}

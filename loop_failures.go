@@ -12,16 +12,15 @@ import (
 
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 const (
 	// censusWait bounds the count that helps to judge a failure.
 	censusWait = 10 * time.Second
-	// A failed job rests for firstRest before its next try, and twice as long after each further one.
-	firstRest, longestRest = 200 * time.Millisecond, 2 * time.Second
-	// mostResting is how many failed jobs may rest at once. The slots wait for more.
-	mostResting = 1024
+	// A failed job is delayed for firstBackOff before its next try, and twice as long after each further one.
+	firstBackOff, longestBackOff = 200 * time.Millisecond, 2 * time.Second
 	// headlineBytes is how much of a long error's beginning is kept with its end.
 	headlineBytes = 512
 )
@@ -47,32 +46,22 @@ func (l *loop) charge(claim *Claim, took time.Duration, cause error) (health.Ver
 		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
 	}
 	verdict := l.judge(claim, took, cause)
-	switch {
-	case !verdict.CostsTry:
+	if !verdict.CostsTry {
 		return verdict, l.release(claim, cause)
-	case l.isLastTry(claim) || l.lease.Detached || l.lease.MaxAgeMillis > 0 && took+longestRest+oldestStart > l.maxAge():
-		return verdict, l.fail(claim, cause) // there is no next try, or the claim might not last
-	default:
-		return verdict, l.failAfterRest(claim, cause)
 	}
+	return verdict, l.fail(claim, cause, WithDelay(l.backOff(claim)))
 }
 
-func (l *loop) maxAge() time.Duration { return time.Duration(l.lease.MaxAgeMillis) * time.Millisecond }
-
-// failAfterRest keeps a failed job's claim for a while, because it will be the next job
-// to be served. The slot goes on meanwhile.
-func (l *loop) failAfterRest(claim *Claim, cause error) error {
-	if !l.crew.room.TryAcquire(1) { // a job runs alone, or waits to
-		return l.fail(claim, cause)
+// backOff returns how long a failed job is delayed, since it will then be the next to be served.
+func (l *loop) backOff(claim *Claim) time.Duration {
+	if l.isLastTry(claim) || l.client.session.ClusterVersion() < wire.Version2 {
+		return 0
 	}
-	l.resting <- struct{}{}
-	l.background.Go(func() {
-		defer l.crew.room.Release(1)
-		pace.Sleep(l.claiming, min(firstRest<<min(claim.Failures, 8), longestRest))
-		<-l.resting
-		l.stopOn(l.fail(claim, cause))
-	})
-	return nil
+	delay := min(firstBackOff<<min(claim.Failures, 8), longestBackOff)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backOffEnd = max(l.backOffEnd, clock()+delay)
+	return delay
 }
 
 func (l *loop) isLastTry(claim *Claim) bool {
@@ -100,7 +89,8 @@ func (l *loop) census() *health.Census {
 	if err != nil {
 		return nil
 	}
-	c := &health.Census{Waiting: counts.Waiting, Claimed: counts.Claimed, Parked: counts.Parked, Own: max(own, l.hold(0)), At: time.Now()}
+	c := &health.Census{Waiting: counts.Waiting, Claimed: counts.Claimed, Parked: counts.Parked, At: time.Now()}
+	c.Own = max(own, l.hold(0)) + counts.Delayed
 	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
 	return c
 }

@@ -163,8 +163,10 @@ type head struct {
 func (s *settlement) couldMatch(pattern []tuple.Field) bool {
 	summary := &s.summary
 	for _, e := range s.endings[summary.endings:] {
-		for rest := e.effects.tuples; len(rest) > 0; _, rest = tuple.Cut(rest) {
-			summary.note(rest)
+		for rest := e.effects.tuples; len(rest) > 0; rest, _ = msgp.Skip(rest) { // the library has encoded them
+			if !wire.StartsWithSchedule(rest) {
+				summary.note(rest)
+			}
 		}
 		for _, u := range e.effects.updates {
 			summary.note(u.Pattern)

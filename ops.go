@@ -31,6 +31,9 @@ func (c *Client) out(ctx context.Context, tuples []Tuple, batch *Batch, opts []O
 	if err := applyOptions(&request, opts); err != nil {
 		return err
 	}
+	if err := requireSchedules(ctx, c.session, &request); err != nil {
+		return err
+	}
 	_, err := c.call(ctx, &request)
 	return err
 }
@@ -113,12 +116,14 @@ type Counts struct {
 	Waiting int64 `json:"waiting"`
 	Claimed int64 `json:"claimed"`
 	Parked  int64 `json:"parked"`
+	// Delayed is the part of Claimed that is tuples which are not due yet.
+	Delayed int64 `json:"delayed"`
 }
 
 // Count counts the matches. A count over several shards is not one instant.
 func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
 	reply, err := c.match(ctx, &wire.Request{Op: wire.OpCount}, p, nil)
-	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked)}, err
+	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked), int64(reply.Delayed)}, err
 }
 
 // Requeue puts the parked jobs that match back in the bag with a clean record, and

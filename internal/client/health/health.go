@@ -39,7 +39,7 @@ type Failure struct {
 // Census is a count of the campaign's jobs, made while the failed one is still held.
 type Census struct {
 	Waiting, Claimed, Parked int64
-	// Own is the most jobs that this worker held at any time during the count.
+	// Own is the most jobs that this worker held at any time during the count, and the delayed ones, which no other holds.
 	Own int64
 	// OthersWait is set if another worker is waiting for a job.
 	OthersWait bool

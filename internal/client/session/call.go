@@ -243,7 +243,7 @@ func (s *Session) giveUp(c *call, cause error) {
 // cancellable reports whether a node may hold op until it hears Cancel.
 func cancellable(op wire.Op) bool {
 	switch op {
-	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue,
+	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
 		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpWait:
 		return true
 	default:

@@ -125,8 +125,8 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 	s.outstanding--
 	named := request.Name != ""
 	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 {
-		out := wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.Tuples}
-		if request.Area != wire.Parked { // which cannot be written to
+		out := wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.WriteBack()}
+		if request.Area == wire.Loading { // the other areas cannot be written to
 			out.Area = request.Area
 		}
 		s.start(&out, true).putsBack = true

@@ -63,7 +63,7 @@ func (r *router) routeTuples(batch []byte) error {
 	)
 	for index, rest := 0, batch; len(rest) > 0; index++ {
 		var err error
-		for len(rest) > 0 && wire.StartsWithSchedule(rest) {
+		for wire.StartsWithSchedule(rest) {
 			if schedule, rest, err = wire.CutSchedule(rest); err != nil {
 				return err
 			}

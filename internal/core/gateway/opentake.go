@@ -44,7 +44,7 @@ const (
 // homePollEvery is how often a waiting named take looks whether a twin has won.
 const homePollEvery = 500 * time.Millisecond
 
-// openTake is an in, inp, claim or requeue whose match may be on several shards.
+// openTake is an in, inp, claim, requeue or move whose match may be on several shards.
 type openTake struct {
 	Request
 	state takeState
@@ -62,12 +62,9 @@ type openTake struct {
 }
 
 func (t *openTake) start() {
-	switch t.Op {
-	case wire.OpRequeue:
-		t.Area = wire.Parked
-	case wire.OpClaim:
+	t.Area = t.takenArea()
+	if t.Op == wire.OpClaim {
 		t.stock = t.gateway.stockTableFor(&t.Request)
-	default:
 	}
 	switch {
 	case t.Name != "":

@@ -80,6 +80,8 @@ type Request struct {
 	placement tuple.Placement
 	// route is that of the request's pattern, or nil.
 	*route
+	// move is set for an OpMove.
+	move *command.Move
 	// digest covers a named request's arguments. If a shard refuses it, the request runs again with otherDigest, unless that is 0.
 	digest, otherDigest uint64
 
@@ -139,7 +141,7 @@ func (r *Request) batch(asked uint32) uint32 {
 
 // probes reports whether the request ends when there is no match.
 func (r *Request) probes() bool {
-	return r.Op == wire.OpInp || r.Op == wire.OpRdp || r.Op == wire.OpRequeue
+	return r.Op == wire.OpInp || r.Op == wire.OpRdp || r.Op == wire.OpRequeue || r.Op == wire.OpMove
 }
 
 // lease is the terms of the claims that the request makes. Only a settle can work ahead.

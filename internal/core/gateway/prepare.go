@@ -34,6 +34,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		return bind(new(unknownSpace), r)
 	}
 	space, known := view.SpaceByID(r.Space)
+	if target := targetOf(r); known && target != r.Space {
+		_, known = view.SpaceByID(target)
+	}
 	if !known {
 		return bind(new(unknownSpace), r)
 	}
@@ -90,6 +93,11 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	}
 	if err := p.checkReads(r); err != nil {
 		return nil, err
+	}
+	if r.Op == wire.OpMove {
+		if err := r.checkMove(p.view); err != nil {
+			return nil, err
+		}
 	}
 	r.digest, r.otherDigest = r.digests()
 	return r, r.operation.check(p)
@@ -167,6 +175,9 @@ func (r *Request) computeDigest(op wire.Op, reads wire.Templates) uint64 {
 	fixed := binary.BigEndian.AppendUint32([]byte{byte(op), byte(r.Area)}, max(r.Max, 1))
 	if r.Claim != nil {
 		fixed = binary.BigEndian.AppendUint64(fixed, r.Claim.Secret)
+	}
+	if r.move != nil {
+		fixed = wire.Append(fixed, r.move)
 	}
 	for i := range r.Updates {
 		fixed = wire.Append(fixed, &r.Updates[i])

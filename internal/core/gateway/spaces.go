@@ -54,7 +54,7 @@ func (o *spaceLookup) confirmCachedSpace(asked uint32) {
 type unknownSpace struct{ Request }
 
 func (o *unknownSpace) start() {
-	if o.gateway.cluster.View().WasSpace(o.Space) {
+	if o.gateway.cluster.View().WasSpace(o.Space) || o.gateway.cluster.View().WasSpace(targetOf(o.Request.Request)) {
 		o.conclude(0, new(command.SpaceDropped()))
 		return
 	}

@@ -24,13 +24,13 @@ func (o *blocking) cancel() {
 
 func (o *blocking) answered(a *command.Answer) { o.conclude(o.shards[0], &a.Outcome) }
 
-// directedTake is an in, inp, claim or requeue on one shard.
+// directedTake is an in, inp, claim, requeue or move on one shard.
 type directedTake struct{ blocking }
 
 func (o *directedTake) start() { o.send(o.takeCommand()) }
 
 func (r *Request) takeCommand() *command.Take {
-	take := &command.Take{Request: r.identity(), Area: r.Area, Pattern: r.Pattern, Max: r.batch(r.Max)}
+	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
 	if r.probes() {
 		take.Patience = command.Probe
 	}
@@ -38,7 +38,7 @@ func (r *Request) takeCommand() *command.Take {
 	case wire.OpClaim:
 		take.Lease = new(r.lease())
 	case wire.OpRequeue:
-		take.Area, take.Requeue = wire.Parked, true
+		take.Requeue = true
 	default:
 	}
 	return take

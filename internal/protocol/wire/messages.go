@@ -63,7 +63,7 @@ const (
 	OpRelease                   // Claim
 	OpFail                      // Claim, Error → Changed (the job was parked)
 	OpRenew                     // Claim, Alone
-	OpCount                     // Pattern → Count (waiting), Claimed, Parked
+	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern
 	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
@@ -71,6 +71,7 @@ const (
 	OpAcknowledge               // a named OpIn's or OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
+	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -144,6 +145,9 @@ type Request struct {
 	Split bool `msg:"split,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
 	Alone bool `msg:"alone,omitempty"`
+	// ToSpace and ToPriority are where an OpMove puts its matches. One that is absent stays as it is.
+	ToSpace    uint64 `msg:"to_space,omitempty"`
+	ToPriority *uint8 `msg:"to_priority,omitempty"`
 	// Interrupted makes an OpRelease an EndInterrupt, with Error. Version 1 ignores it.
 	Interrupted bool `msg:"interrupted,omitempty"`
 	// DelayMillis, in an OpRelease or OpFail, is as in a Group. Version 1 ignores it.

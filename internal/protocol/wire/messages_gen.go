@@ -1590,8 +1590,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1677,25 +1677,33 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Interrupted == false {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.DelayMillis == 0 {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Attempt == nil {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Fresh == false {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Cancel == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Fresh == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
+	}
+	if z.Cancel == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1854,16 +1862,30 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Alone)
 		}
 		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+			// string "to_space"
+			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.ToSpace)
+		}
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "to_priority"
+			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
+			if z.ToPriority == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o = msgp.AppendUint8(o, *z.ToPriority)
+			}
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -1876,12 +1898,12 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
@@ -2131,6 +2153,29 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Alone")
 				return
 			}
+		case "to_space":
+			z.ToSpace, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ToSpace")
+				return
+			}
+		case "to_priority":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.ToPriority = nil
+			} else {
+				if z.ToPriority == nil {
+					z.ToPriority = new(uint8)
+				}
+				*z.ToPriority, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ToPriority")
+					return
+				}
+			}
 		case "interrupted":
 			z.Interrupted, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2226,7 +2271,13 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
+	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 12
+	if z.ToPriority == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint8Size
+	}
+	s += 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

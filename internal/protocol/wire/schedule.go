@@ -11,8 +11,8 @@ import (
 // up to the next one or the end of their group. It is a map where a tuple is an array, so a node
 // that does not know schedules refuses the request, and stores nothing without its schedule.
 
-// StartsWithSchedule reports whether the next item of a batch, which is not empty, is a Schedule.
-func StartsWithSchedule(batch []byte) bool { return batch[0]&0xf0 == 0x80 }
+// StartsWithSchedule reports whether the next item of a batch is a Schedule.
+func StartsWithSchedule(batch []byte) bool { return len(batch) > 0 && batch[0]&0xf0 == 0x80 }
 
 // CutSchedule checks the Schedule that a batch starts with, and returns it and what follows.
 func CutSchedule(batch []byte) (s Schedule, rest []byte, err error) {
@@ -21,6 +21,17 @@ func CutSchedule(batch []byte) (s Schedule, rest []byte, err error) {
 	}
 	return s, rest, s.Check()
 }
+
+// Before returns a batch that gives tuples this schedule. Without a priority or delay, that is tuples itself.
+func (s Schedule) Before(tuples []byte) []byte {
+	if s == (Schedule{}) || len(tuples) == 0 {
+		return tuples
+	}
+	return append(Append(make([]byte, 0, s.Msgsize()+len(tuples)), &s), tuples...)
+}
+
+// WriteBack returns the batch that stores a take's tuples again, with their priority.
+func (r *Reply) WriteBack() []byte { return Schedule{Priority: r.Priority}.Before(r.Tuples) }
 
 // NewSchedule checks a priority and a delay, which it rounds up.
 func NewSchedule(priority int, delay time.Duration) (Schedule, error) {
@@ -51,13 +62,20 @@ func priorityError(priority int) error {
 }
 
 // Inside a cluster, the high bits of an Area hold a priority, so that each priority has its own bags.
-const priorityShift = 4
+// In a query, exceptBit says that this priority is left out.
+const priorityShift, exceptBit = 4, 8
 
 // At returns the part of an area that has one priority.
 func (a Area) At(priority uint8) Area { return a.Whole() | Area(priority)<<priorityShift }
 
-// Whole undoes At.
-func (a Area) Whole() Area { return a & (1<<priorityShift - 1) }
+// Except returns the rest of an area, for a query.
+func (a Area) Except(priority uint8) Area { return a.At(priority) | exceptBit }
+
+// Excludes reports whether Except has left out this priority.
+func (a Area) Excludes(priority uint8) bool { return a == a.Except(priority) }
+
+// Whole undoes At and Except.
+func (a Area) Whole() Area { return a & (exceptBit - 1) }
 
 // Priority is the one that At was given.
 func (a Area) Priority() uint8 { return uint8(a >> priorityShift) }

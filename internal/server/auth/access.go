@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -27,6 +28,8 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkAdmin(r, catalog)
 	case r.Op.Writes() && g.Role != ReadWrite && g.Role != Admin:
 		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
+	case r.ToSpace != 0:
+		return cmp.Or(g.checkID(r.Space, catalog), g.checkID(r.ToSpace, catalog))
 	default:
 		return g.checkID(r.Space, catalog)
 	}

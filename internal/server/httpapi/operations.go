@@ -34,22 +34,23 @@ const (
 )
 
 var operations = map[string]operation{
-	"out":     {wire.OpOut, readers{requireTuples, readTuples, readID}, printer.replyEmpty},
+	"out":     {wire.OpOut, readers{requireTuples, readTuples, readSchedule, readID}, printer.replyEmpty},
 	"in":      {wire.OpIn, readers{readPattern, readMax, readID}, printer.replyTuples},
 	"inp":     {wire.OpInp, readers{readPattern, readMax, readID}, printer.replyTuples},
 	"rd":      {wire.OpRd, readers{readPattern, ignoreID}, printer.replyTuples},
 	"rdp":     {wire.OpRdp, readers{readPattern, ignoreID}, printer.replyTuples},
 	"update":  {wire.OpUpdate, readers{readUpdate, readID}, printer.replyUpdate},
 	"claim":   {wire.OpClaim, readers{readPattern, readLease, readTemplates, readID}, printer.replyClaims},
-	"finish":  {wire.OpFinish, readers{readTuples, readUpdates, readFinished, readID}, printer.replyEmpty},
-	"release": {wire.OpRelease, readers{readClaim, readID}, printer.replyEmpty},
-	"fail":    {wire.OpFail, readers{readClaim, readError, readID}, printer.replyFail},
+	"finish":  {wire.OpFinish, readers{readTuples, readSchedule, readUpdates, readFinished, readID}, printer.replyEmpty},
+	"release": {wire.OpRelease, readers{readClaim, readDelay, readID}, printer.replyEmpty},
+	"fail":    {wire.OpFail, readers{readClaim, readError, readDelay, readID}, printer.replyFail},
 	"renew":   {wire.OpRenew, readers{readClaim, ignoreID}, printer.replyEmpty},
 	"count":   {wire.OpCount, readers{readPattern, ignoreID}, printer.replyCounts},
 	"scan":    {wire.OpScan, readers{readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyPage},
 	"top":     {wire.OpTop, readers{readPattern, readRanking, readMax, defaultMax(defaultTop), ignoreID}, printer.replyTuples},
 	"parked":  {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
 	"requeue": {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
+	"move":    {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
 	"wait":    {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},
 }
 
@@ -120,6 +121,16 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 		if request.Space, err = x.session.SpaceID(ctx, name); err != nil {
 			return nil, err
 		}
+		if request.Op == wire.OpMove && len(request.Body) > 0 {
+			if request.ToSpace, err = x.session.LookUpSpace(ctx, string(request.Body)); err != nil {
+				return nil, err
+			}
+		}
+		if request.DelayMillis > 0 { // version 1 would ignore it
+			if err := x.session.Require(ctx, wire.Version2); err != nil {
+				return nil, err
+			}
+		}
 		switch {
 		case (request.Claim != nil || len(request.Groups) > 0) && request.Space != claimSpace:
 			x.session.ForgetSpace(name)
@@ -144,7 +155,7 @@ func (x *exchange) putBack(request *wire.Request, reply *wire.Reply) bool {
 	switch {
 	case request.Name != "" || len(reply.Tuples) == 0:
 	case request.Op == wire.OpIn || request.Op == wire.OpInp:
-		undo = append(undo, wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.Tuples})
+		undo = append(undo, wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.WriteBack()})
 	case request.Op == wire.OpClaim:
 		for _, claim := range reply.Claims {
 			undo = append(undo, wire.Request{Op: wire.OpRelease, Space: request.Space, Claim: &claim})
@@ -170,8 +181,12 @@ func (x *exchange) insist(request *wire.Request) {
 			time.Sleep(time.Second)
 			continue
 		} else if request.Op == wire.OpOut && code != errcode.NoSpace {
+			tuples := request.Tuples
+			if wire.StartsWithSchedule(tuples) {
+				_, tuples, _ = wire.CutSchedule(tuples) // putBack has encoded it
+			}
 			slog.Error("could not put back tuples taken by an HTTP client that hung up",
-				"error", err, "tuples", string(newPrinter(false).appendTuples(nil, request.Tuples)))
+				"error", err, "tuples", string(newPrinter(false).appendTuples(nil, tuples)))
 		}
 		return
 	}

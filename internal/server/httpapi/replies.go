@@ -54,7 +54,11 @@ func (printer) replyFail(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 }
 
 func (printer) replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
-	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d}`, reply.Count, reply.Claimed, reply.Parked)
+	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d,"delayed":%d}`, reply.Count, reply.Claimed, reply.Parked, reply.Delayed)
+}
+
+func (printer) replyMoved(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"moved":%d}`, reply.Count)
 }
 
 func (p printer) replyPage(_ *wire.Request, reply *wire.Reply) json.RawMessage {
@@ -95,6 +99,9 @@ func (p printer) appendJobs(dst []byte, request *wire.Request, reply *wire.Reply
 		dst = p(append(dst, `"tuple":`...), batch)
 		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
 			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
+		}
+		if reply.Priority > 0 {
+			dst = fmt.Appendf(dst, `,"priority":%d`, reply.Priority)
 		}
 		if len(request.Reads) > 0 {
 			dst, reads = p.appendReads(dst, reads, len(request.Reads))

@@ -81,6 +81,27 @@ func readTuples(m *members, r *wire.Request) {
 	})
 }
 
+func readDelay(m *members, r *wire.Request) {
+	r.DelayMillis = m.number("delay_ms", 0, uint64(limits.Delay.Milliseconds()))
+}
+
+func readPriority(m *members) uint8 { return uint8(m.number("priority", 0, limits.Priority)) }
+
+// readSchedule gives the tuples that have been read their priority and delay.
+func readSchedule(m *members, r *wire.Request) {
+	var delayed wire.Request
+	readDelay(m, &delayed)
+	r.Tuples = wire.Schedule{Priority: readPriority(m), DelayMillis: delayed.DelayMillis}.Before(r.Tuples)
+}
+
+// readTarget leaves the name of a move's space in Body, for callInSpace to look up.
+func readTarget(m *members, r *wire.Request) {
+	if m.raw("priority") != nil {
+		r.ToPriority = new(readPriority(m))
+	}
+	r.Body = []byte(m.text("to_space"))
+}
+
 func readLease(m *members, r *wire.Request) {
 	r.Max = uint32(m.number("max", 1, limits.BatchClaims))
 	shortest, longest := uint64(limits.MinLease.Milliseconds()), uint64(limits.MaxLease.Milliseconds())

@@ -50,8 +50,14 @@ func (s Space) Scan(ctx context.Context, area wire.Area, pattern []byte) iter.Se
 	return session.Pages(ctx, wire.Request{Area: area, Pattern: pattern}, s.Start)
 }
 
-// RemoveAll takes and discards matches until there is none, and counts them.
+// RemoveAll takes and discards matches until there is none, and counts them. With the waiting ones go the
+// delayed ones, and those go first, so that none escapes by falling due.
 func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (removed uint64, err error) {
+	if area == wire.Waiting && s.Session.ClusterVersion() >= wire.Version2 {
+		if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {
+			return removed, err
+		}
+	}
 	for {
 		reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples})
 		if err != nil || reply.Count == 0 {

@@ -53,6 +53,11 @@ func (f *clientFlags) withCaller(cmd *cobra.Command, limit deadline, do func(con
 		}
 		return do(ctx, func(ctx context.Context, request wire.Request) (wire.Reply, error) {
 			request.Space = id
+			if wire.StartsWithSchedule(request.Tuples) {
+				if err := space.Session.Require(ctx, wire.Version2); err != nil {
+					return wire.Reply{}, err
+				}
+			}
 			return space.Session.Call(ctx, &request)
 		})
 	})

@@ -47,6 +47,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	set.Bool("no-header", false, "the first row is data")
 	set.StringVar((*string)(&o.Notes), "notes", "", "skip or load the rows that look like notes, units or sums (default: ask)")
 	set.IntVar(&o.Skip, "skip", 0, "ignore this many lines at the top")
+	scheduled := addScheduleFlags(cmd, "rows")
 	abandon := set.Bool("abandon", false, "load nothing, and stop wait from waiting for interrupted loads of the name in --as")
 	dryRun := set.Bool("dry-run", false, "check the file and print its tuples, without a cluster")
 	cmd.MarkFlagsMutuallyExclusive("header", "no-header")
@@ -55,9 +56,11 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 		if *abandon {
 			return abandonLoads(cmd, flags, o.As, paths)
 		}
-		if err := readLayoutFlags(cmd, &o.Options); err != nil {
+		schedule, err := scheduled.schedule()
+		if err := cmp.Or(err, readLayoutFlags(cmd, &o.Options)); err != nil {
 			return err
 		}
+		o.Schedule = schedule
 		if len(paths) == 0 && isTerminal(os.Stdin) {
 			return errors.New("name a file to load, or pipe one in")
 		} else if len(paths) == 0 {

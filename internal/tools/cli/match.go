@@ -68,7 +68,7 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 				return nil
 			}
 			if !named {
-				if _, outErr := call(ctx, wire.Request{Op: wire.OpOut, Tuples: reply.Tuples}); outErr == nil {
+				if _, outErr := call(ctx, wire.Request{Op: wire.OpOut, Tuples: reply.WriteBack()}); outErr == nil {
 					return fmt.Errorf("%w; what was taken has been put back", err)
 				}
 			}

@@ -18,10 +18,14 @@ func newOutCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	flags, id := addClientFlags(cmd), addIDFlag(cmd)
+	flags, id, scheduled := addClientFlags(cmd), addIDFlag(cmd), addScheduleFlags(cmd, "tuples")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		schedule, err := scheduled.schedule()
+		if err != nil {
+			return err
+		}
 		var batch []byte
-		err := eachTupleText(cmd, args, func(text []byte) (err error) {
+		err = eachTupleText(cmd, args, func(text []byte) (err error) {
 			batch, err = appendParsed(batch, text)
 			return err
 		})
@@ -30,7 +34,7 @@ func newOutCommand() *cobra.Command {
 		}
 		return flags.withCaller(cmd, flags.bounded, func(ctx context.Context, call caller) error {
 			if len(batch) > 0 {
-				if _, err := call(ctx, wire.Request{Op: wire.OpOut, Tuples: batch, Name: *id}); err != nil {
+				if _, err := call(ctx, wire.Request{Op: wire.OpOut, Tuples: schedule.Before(batch), Name: *id}); err != nil {
 					return err
 				}
 			}

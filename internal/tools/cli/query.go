@@ -13,15 +13,14 @@ import (
 )
 
 func newCountCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "count PATTERN", Short: "Count the waiting matches; with --json, also the claimed and parked"}
+	cmd := &cobra.Command{Use: "count PATTERN", Short: "Count the waiting matches; with --json, also the claimed, parked and delayed"}
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
 			counts, err := client.Count(ctx, valuesOf(pattern.Encoded))
 			if err != nil {
 				return err
 			}
-			answer := map[string]any{"waiting": counts.Waiting, "claimed": counts.Claimed, "parked": counts.Parked}
-			return flags.report(cmd, answer, "%d", counts.Waiting)
+			return flags.report(cmd, counts, "%d", counts.Waiting)
 		})
 	})
 }
@@ -54,7 +53,7 @@ func newScanCommand() *cobra.Command {
 func newWaitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait PATTERN",
-		Short: "Wait until no match is waiting, claimed or being loaded",
+		Short: "Wait until no match is waiting, claimed, delayed or being loaded",
 		Long:  "Wait until the campaign is over: every match is finished or parked, and no load of them is unfinished.",
 	}
 	after := addAfterFlag(cmd)
@@ -82,8 +81,8 @@ func newWaitCommand() *cobra.Command {
 func newCancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "cancel PATTERN",
-		Short:   "Remove every waiting match, and print how many",
-		Long:    "Remove every waiting match, and print how many. Claimed jobs run on, and parked ones stay.",
+		Short:   "Remove every waiting or delayed match, and print how many",
+		Long:    "Remove every waiting or delayed match, and print how many. Claimed jobs run on, and parked ones stay.",
 		Example: `  shardline cancel '("job", ?int, ?string, "kinase")'`,
 	}
 	return removeCommand(cmd, wire.Waiting)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // sampleSize is how many rows of a plan are remembered, to recognise an edited file.
@@ -38,9 +39,16 @@ type plan struct {
 	Shape *shape `json:"shape,omitempty"`
 	// Offset is added to a row's place in the file to give its number.
 	Offset uint64 `json:"offset,omitempty"`
+	// Priority and DelayMillis are the rows'. A resumed load must repeat them, since they are part of each request.
+	Priority    uint8  `json:"priority,omitempty"`
+	DelayMillis uint64 `json:"delay_ms,omitempty"`
 
 	// turn makes the request ID of a new plan's record. Of concurrent plans with one turn, only one is recorded.
 	turn string
+}
+
+func (p *plan) schedule() wire.Schedule {
+	return wire.Schedule{Priority: p.Priority, DelayMillis: p.DelayMillis}
 }
 
 // run names the plan's marker. Plans that version 0.1 made have one each.
@@ -154,6 +162,7 @@ func (h *history) decide(pattern []byte, o Options) ([]*plan, error) {
 		return h.unfinished(same), nil
 	}
 	p := &plan{File: h.file, Pattern: pattern, Rows: h.seen.rows, Digest: h.seen.sum(), First: h.first, Sample: h.sample}
+	p.Priority, p.DelayMillis = o.Schedule.Priority, o.Schedule.DelayMillis
 	switch {
 	case same != nil:
 		p.Copy = same.Copy + 1

@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -38,6 +40,8 @@ type Options struct {
 	Number bool
 	// Again loads a file in full even if it was loaded before.
 	Again bool
+	// Schedule is that of the new rows. Those of an interrupted load keep the one in its plan.
+	Schedule wire.Schedule
 	// Progress, if set, starts a stage of so many bytes (-1 if unknown). The bytes are
 	// then written to its result as they are read.
 	Progress func(stage string, bytes int64) io.WriteCloser
@@ -141,6 +145,11 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 // Load loads files, of which "-" is standard input. Several need Options.As. Unless its
 // error is Unfinished, a load that fails has written no row.
 func Load(ctx context.Context, space bulk.Space, paths []string, o Options) (_ []Result, err error) {
+	if o.Schedule != (wire.Schedule{}) {
+		if err := space.Session.Require(ctx, wire.Version2); err != nil {
+			return nil, err
+		}
+	}
 	l, results, release, err := newLoad(paths, o)
 	if err != nil {
 		return nil, err
@@ -164,6 +173,7 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) (_ [
 	if err := l.plan(ctx); err != nil {
 		return nil, err
 	}
+	l.noteOtherSchedules()
 	if err := l.write(ctx); err != nil {
 		return nil, Unfinished{err}
 	}
@@ -234,6 +244,21 @@ func (l *load) decide(run string) (fresh []*plan, err error) {
 		}
 	}
 	return fresh, nil
+}
+
+// noteOtherSchedules says where rows do not get the priority and delay that this load was given.
+func (l *load) noteOtherSchedules() {
+	for _, f := range l.files {
+		plans := f.parts
+		if len(plans) == 0 && l.Schedule != (wire.Schedule{}) {
+			plans = f.past.prefixes
+		}
+		if i := slices.IndexFunc(plans, func(p *plan) bool { return p.schedule() != l.Schedule }); i >= 0 {
+			f.result.Notes = append(f.result.Notes, fmt.Sprintf(
+				"the rows of its earlier load keep that load's priority of %d and delay of %v; 'shardline move' changes priorities",
+				plans[i].Priority, time.Duration(plans[i].DelayMillis)*time.Millisecond))
+		}
+	}
 }
 
 // precedents returns the earlier plans whose shape the load should follow, its own files' first.

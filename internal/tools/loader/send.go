@@ -44,7 +44,7 @@ func (l *load) send(ctx context.Context, f *file) error {
 		} else if len(batch) < batchBytes {
 			return nil
 		}
-		request := wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: batch}
+		request := wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: part.schedule().Before(batch)}
 		group.Go(func() error {
 			_, err := l.space.Call(ctx, request)
 			return err

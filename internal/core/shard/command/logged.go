@@ -25,6 +25,8 @@ type Take struct {
 	Requeue  bool
 	// Token is that of a reservation to take first, or 0.
 	Token uint64
+	// Move, unless it is nil, says where the tuples go.
+	Move *Move
 }
 
 // Update changes the oldest match of a pattern.

@@ -1,6 +1,6 @@
 package command
 
-//msgp:tuple Promote ShardTime Urgency
+//msgp:tuple Promote ShardTime Urgency Move SpaceKey
 
 // Promote is logged by a leader. It starts the timers of a space's newly delayed tuples, and moves
 // those that are due to the waiting area.
@@ -21,4 +21,20 @@ type ShardTime struct{ Now, Wall uint64 }
 type Urgency struct {
 	Query
 	Known uint8
+}
+
+// Move is where a Take puts its tuples. The answer comes once they are all stored there.
+type Move struct {
+	// Space may be the Take's own. Shards and Keys are its placement.
+	Space  uint64
+	Shards uint32
+	Keys   []SpaceKey
+	// Priority is nil if the tuples keep theirs.
+	Priority *uint8
+}
+
+// SpaceKey is one entry of a tuple.Placement's Keys.
+type SpaceKey struct {
+	Name  string
+	Field int
 }

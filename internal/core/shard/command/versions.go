@@ -18,7 +18,7 @@ func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
 	case *Take:
-		later = c.Lease != nil && c.Lease.Shared
+		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
 	case *Settle:
 		later = c.Lease.Shared || c.Lease.Ahead || !c.fitsV1()
 	case *Renew:

@@ -32,7 +32,9 @@ func (l *leader) pauseLeasesOfFinishes() {
 	}
 	for _, sender := range l.senders.active {
 		for _, finish := range sender.finishes {
-			l.holdNextJobs(finish)
+			if finish.call.Kind == command.KindSettle {
+				l.holdNextJobs(finish)
+			}
 		}
 	}
 }

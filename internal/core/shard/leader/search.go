@@ -32,7 +32,7 @@ type query struct {
 
 func (l *leader) newQuery(space uint64, area wire.Area, pattern []byte) query {
 	parsed := tuple.MustParsePattern(pattern)
-	return query{space, area, parsed, store.OnlyBag(space, area, parsed), l.machine}
+	return query{space, area, parsed, store.OnlyBag(space, area.Whole(), parsed), l.machine}
 }
 
 // priorities are those that a match may have.
@@ -42,7 +42,7 @@ func (q *query) priorities() machine.Priorities { return q.machine.Priorities(q.
 // If r has to wait, it returns instead what to give as `after` next time.
 func (q *query) nextBag(r *store.Reader, s *store.Shard, after store.BagKey) (store.BagKey, bool) {
 	for priority := range q.priorities().Descending {
-		if after != "" && priority > after.Priority() {
+		if after != "" && priority > after.Priority() || q.area.Excludes(priority) {
 			continue
 		}
 		if q.bag != "" {

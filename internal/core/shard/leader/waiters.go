@@ -57,6 +57,7 @@ type group struct {
 // class is the groups whose patterns have the same types, and values and ranges in the same fields.
 type class struct {
 	family  string
+	area    wire.Area
 	pattern *tuple.Pattern // of any one of them
 	groups  map[string]*group
 	// sets has the groups again, by their values, if the class has ranges.
@@ -90,7 +91,7 @@ func newWaiters() waiters {
 }
 
 func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
-	return append(binary.BigEndian.AppendUint64(dst, space), byte(area), byte(arity))
+	return append(binary.BigEndian.AppendUint64(dst, space), byte(area.Whole()), byte(arity))
 }
 
 // groupOf returns the group of a pattern, making it if need be.
@@ -116,7 +117,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 
 	classes := w.families[string(family)]
 	i := slices.IndexFunc(classes, func(c *class) bool {
-		return c.pattern.Bound == bound && c.pattern.Ranged == ranged &&
+		return c.area == area && c.pattern.Bound == bound && c.pattern.Ranged == ranged &&
 			slices.EqualFunc(c.pattern.Fields, fields, func(a, b tuple.Field) bool { return a.Kind == b.Kind })
 	})
 	if i >= 0 {
@@ -128,7 +129,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	if i >= 0 {
 		g.class = classes[i]
 	} else {
-		g.class = &class{family: string(family), pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
+		g.class = &class{family: string(family), area: area, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
 		w.families[g.class.family] = append(classes, g.class)
 	}
 	g.class.groups[g.key] = g
@@ -197,7 +198,7 @@ func (w *waiters) eachMatch(bag store.BagKey, batch []byte, visit matchVisitor) 
 	for _, family := range [...][]byte{anyFirst, append(anyFirst, signature.First()...)} {
 		for _, class := range w.families[string(family)] {
 			switch {
-			case !class.pattern.AdmitsShape(signature.Shape()):
+			case !class.pattern.AdmitsShape(signature.Shape()) || class.area.Excludes(bag.Priority()):
 			case class.pattern.Ranged != 0:
 				w.eachRanged(class, batch, visit)
 			case !class.pattern.Selective():

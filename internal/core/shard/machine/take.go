@@ -19,7 +19,10 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return command.Refuse(errcode.New(errcode.Overloaded,
 			"shard %d already has %d claims, which is its limit", m.shard, limits.ShardClaims))
 	}
-	if c.Lease == nil && !c.Requeue && pick.Bytes >= largeHaulBytes {
+	if c.Move != nil && m.Dropped(c.Move.Space) {
+		return command.SpaceDropped()
+	}
+	if c.Lease == nil && !c.Requeue && c.Move == nil && pick.Bytes >= largeHaulBytes {
 		m.hauls.current = new(store.Haul)
 	}
 	haul := m.takeFromBag(c, pick)
@@ -50,6 +53,9 @@ func join(haul, part *command.Outcome) {
 		haul.Notes = append(haul.Notes, note)
 	}
 	haul.Tuples, haul.Count = append(haul.Tuples, part.Tuples...), haul.Count+part.Count
+	for _, receipt := range part.Receipts { // a move's; a later message to a shard arrives after the earlier ones
+		haul.Receipts = append(slices.DeleteFunc(haul.Receipts, func(r command.Receipt) bool { return r.Shard == receipt.Shard }), receipt)
+	}
 }
 
 func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outcome {
@@ -57,6 +63,8 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
 	switch {
 	case haul.Count == 0:
+	case c.Move != nil:
+		return m.move(bag, c.Move, &haul)
 	case c.Requeue:
 		m.insert(bag.In(wire.Waiting), int(haul.Count), haul.Tuples)
 		return command.Outcome{Status: command.Done, Count: haul.Count}

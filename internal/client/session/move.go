@@ -1,0 +1,31 @@
+package session
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// movedAtOnce keeps one step of a move short for the other users of its shard.
+const movedAtOnce = 16384
+
+// Move repeats an OpMove until it finds no match, and counts what it moved. request names its
+// spaces. If it fails after moving some, the error is an OutcomeUnknown.
+func (s *Session) Move(ctx context.Context, request wire.Request) (moved int, err error) {
+	request.Op, request.Max = wire.OpMove, movedAtOnce
+	err = s.Require(ctx, wire.Version2)
+	for err == nil {
+		var reply wire.Reply
+		if reply, err = s.Call(ctx, new(request)); reply.Count == 0 {
+			break
+		}
+		moved += int(reply.Count)
+	}
+	if err != nil && moved > 0 {
+		// The error's own code could promise that nothing changed.
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after moving %d tuples: %v", moved, err), ctx.Err())
+	}
+	return moved, err
+}

@@ -1,0 +1,65 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A move is a take whose tuples are stored again by the same entry: in another bag of this shard, or
+// in the outbox if their new space places them elsewhere. So each tuple moves exactly once, and
+// a move that has been cut short can simply be asked for again.
+
+// move stores a haul where it is to go. Only tuples that stay in their space keep their notes.
+func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcome) command.Outcome {
+	outcome, priority := command.Outcome{Status: command.Done, Count: haul.Count}, from.Priority()
+	if to.Priority != nil {
+		priority = *to.Priority
+	}
+	if to.Space == from.Space() {
+		m.insertHaul(from.At(priority), haul)
+		return outcome
+	}
+	m.tallyRemoval(from, haul.Count)
+	runs := place(to, from.Signature(), haul)
+	for _, shard := range slices.Sorted(maps.Keys(runs)) {
+		runs[shard].Schedule.Priority = priority
+		parcel := command.Parcel{Shard: shard, Runs: []command.Run{*runs[shard]}}
+		if shard == m.shard {
+			m.storeParcel(to.Space, wire.Waiting, &parcel)
+		} else {
+			// It is not compressed, so that its bytes do not depend on a replica's build.
+			outcome.Receipts = append(outcome.Receipts, m.post(command.Message{Shard: shard, Space: to.Space, Parcel: m.encode(&parcel)}))
+		}
+	}
+	return outcome
+}
+
+// place splits a haul, whose tuples have one signature, by their shards in another space.
+func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
+	placement := tuple.Placement{Space: to.Space, Shards: to.Shards, Keys: map[string]int{}}
+	for _, key := range to.Keys {
+		placement.Keys[key.Name] = key.Field
+	}
+	fields := tuple.Fields(haul.Tuples, nil)
+	if placement.KeyField(fields) == 0 {
+		return map[uint32]*command.Run{placement.Shard(fields, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
+	}
+	runs := map[uint32]*command.Run{}
+	for rest := haul.Tuples; len(rest) > 0; {
+		var next []byte
+		next, rest = tuple.Cut(rest)
+		fields = tuple.Fields(next, fields)
+		shard := placement.Shard(fields, signature)
+		if runs[shard] == nil {
+			runs[shard] = new(command.Run)
+		}
+		run := runs[shard]
+		run.Count, run.Tuples = run.Count+1, append(run.Tuples, next...)
+	}
+	return runs
+}
