@@ -4,8 +4,6 @@ from __future__ import annotations
 
 import signal
 import socket
-from collections import Counter
-from collections.abc import Hashable
 
 from . import _wire
 from .errors import Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Unavailable
@@ -13,12 +11,8 @@ from .errors import Closed, DiskFull, LoopError, OutcomeUnknown, Overloaded, Una
 # The cluster's own troubles, which must not park a good job.
 TROUBLES = (DiskFull, OutcomeUnknown, Overloaded, Unavailable)
 _CAUSE_BYTES = 1000
-# How often this process may cancel one started job at no cost, and how many jobs it remembers.
-_FREE_CANCELLATIONS, _REMEMBERED_JOBS = 3, 100_000
 # The statuses with which a signal handler usually exits.
 _CLEAN_EXITS = (None, 0, *(128 + number for number in (signal.SIGINT, signal.SIGTERM)))
-
-_cancellations: Counter[Hashable] = Counter()
 
 
 def is_jobs_error(error: BaseException | None) -> bool:
@@ -26,17 +20,13 @@ def is_jobs_error(error: BaseException | None) -> bool:
     return isinstance(error, Exception) and not isinstance(error, (Closed, LoopError, *TROUBLES))
 
 
-def note_interruption(error: BaseException, job: Hashable) -> bool:
-    """Return whether an error that is not the job's own must still count as its failure."""
-    if isinstance(error, SystemExit):
-        return error.code not in _CLEAN_EXITS
-    if isinstance(error, (Exception, KeyboardInterrupt, GeneratorExit)):
-        return False
-    # A cancellation may be a shutdown, or a time limit that this job will meet every time.
-    if len(_cancellations) > _REMEMBERED_JOBS:
-        _cancellations.clear()
-    _cancellations[job] += 1
-    return _cancellations[job] > _FREE_CANCELLATIONS
+def is_failed_exit(error: BaseException) -> bool:
+    return isinstance(error, SystemExit) and error.code not in _CLEAN_EXITS
+
+
+def is_cancellation(error: BaseException) -> bool:
+    """Return whether error may be a shutdown, or a time limit that the job will meet every time."""
+    return not isinstance(error, (Exception, SystemExit, KeyboardInterrupt, GeneratorExit))
 
 
 def describe(error: BaseException, skipped_frames: int = 0) -> str:

@@ -31,8 +31,8 @@ class Call(Generic[T]):
     # released unless the caller pops it soon.
     spare: list[Message] | None = None
 
-    # For a fail: answer at once, and send it after this long unless the claim ends sooner.
-    delay = 0.0
+    # For a request with keys that an earlier cluster version would ignore: the one that it needs.
+    needs_version = 1
 
     # The rest is the engine's.
     deadline = math.inf

@@ -94,12 +94,18 @@ class Campaign:
         self._began = time.monotonic()
         # The stages that are not yet known to have had a job.
         self._unbegun = [*options.after, options.pattern]
+        self._not_idle_before = -math.inf
+
+    def expect_job_in(self, delay: float) -> None:
+        """Keep the loop from counting as idle while a job that failed in it is delayed."""
+        self._not_idle_before = max(self._not_idle_before, time.monotonic() + delay)
 
     def claim(self, most: int, terms: Callable[[], Message]) -> Steps[list[Claimed]]:
         """Wait for jobs. Return none if the loop is done or idle, which `check_end` confirms."""
         options = self.options
         idle_timeout = options.idle_timeout
-        idle_at = time.monotonic() + (math.inf if idle_timeout is None else idle_timeout)
+        idle_at = max(time.monotonic(), self._not_idle_before)
+        idle_at += math.inf if idle_timeout is None else idle_timeout
         while True:
             try:
                 granted = yield from self._claim_while_busy(most, terms, idle_at)

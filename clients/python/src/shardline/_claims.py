@@ -11,7 +11,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
-from . import _blame, _client, _operations, _reads, _wire
+from . import _blame, _client, _operations, _reads, _schedule, _wire
 from ._call import Call, Steps, T, ignore, seconds
 from ._client import Client
 from ._fields import Tuple, decode_tuples, encode_pattern
@@ -64,6 +64,7 @@ class Claimed(NamedTuple):
     reads: tuple[Answer, ...] = ()
     # The lease in seconds, or 0 if the claim is detached or named, and so can outlive its job.
     lease: float = 0
+    priority: int = 0
 
     @property
     def identity(self) -> int:
@@ -142,9 +143,9 @@ def granted(reply: Message) -> list[Claimed]:
         return []
     space, lease, count = reply["space"], reply.get("lease", 0), len(claims)
     reads = _reads.decode(reply["reads"], count) if "reads" in reply else [()] * count
-    jobs = []
+    jobs, priority = [], reply.get("priority", 0)
     for index, fields in enumerate(decode_tuples(reply, count)):
-        jobs.append(Claimed(space, claims[index], fields, 0, 0, reads[index], lease))
+        jobs.append(Claimed(space, claims[index], fields, 0, 0, reads[index], lease, priority))
     for note in reply.get("notes", ()):
         index = note.get("index", 0)
         jobs[index] = jobs[index]._replace(failures=note["failures"], losses=note.get("losses", 0))
@@ -216,6 +217,8 @@ class BaseJob(Results):
     """The job's fields. Empty for a job that came from `resume`."""
     failures: int
     """How many earlier tries failed."""
+    priority: int
+    """The job's own."""
     reads: Tuple
     """A tuple for each pattern of `reads=`. Outside a loop, it is None if nothing matched."""
     # It is set last, so a job whose construction was interrupted has none.
@@ -232,6 +235,7 @@ class BaseJob(Results):
         self.tuple = claimed.fields
         self.reads = claimed.reads
         self.failures = claimed.failures
+        self.priority = claimed.priority
         self._claimed = claimed
         self._loop = loop
         self._started_at = time.monotonic()
@@ -295,40 +299,57 @@ class BaseJob(Results):
             self._loop.claim_next_with(self._claimed, call)
         return call
 
-    def _release(self, name: str | None) -> Call[bool]:
-        return new_call(None, self._request(_wire.RELEASE), self._note_end, name)
+    def _release(self, name: str | None, delay: float = 0) -> Call[bool]:
+        return self._give_back(self._request(_wire.RELEASE), name, delay)
 
-    def _fail(self, reason: object, name: str | None) -> Call[bool]:
+    def _fail(self, reason: object, name: str | None, delay: float = 0) -> Call[bool]:
         request = self._request(_wire.FAIL)
         request["error"] = _blame.clip(reason)
-        return new_call(None, request, self._note_end, name)
+        return self._give_back(request, name, delay)
+
+    def _give_back(self, request: Message, name: str | None, delay: float) -> Call[bool]:
+        call = new_call(None, request, self._note_end, name)
+        if delay != 0:
+            request["delay_ms"] = _schedule.delay_millis(delay)
+            call.needs_version = _wire.SETTLE_VERSION
+        return call
 
     def _renew(self) -> Call[None]:
         return new_call(None, self._request(_wire.RENEW), ignore)
 
     def _fail_or_pass_over(
-        self, reason: object, name: str | None, timeout: float | None, way: _Way = _Way.TOLD
+        self,
+        reason: object,
+        name: str | None,
+        timeout: float | None,
+        way: _Way = _Way.TOLD,
+        delay: float = 0,
     ) -> Steps[bool]:
         """Fail the job, unless its loop doubts this machine. Return whether that parked it."""
-        call, loop = self._fail(reason, name), self._loop
+        call, loop = self._fail(reason, name, delay), self._loop
         # A name must be repeated with the same request.
         if loop is not None and name is None and not self._ended:
             verdict = yield from self._releasing_on_error(
                 loop.judge(self, str(reason), may_end_loop=way is _Way.RAISED)
             )
             if verdict is not Verdict.CHARGE:
-                call = self._release(None)
+                call = self._release(None, delay)
             elif way is _Way.CAUGHT:
-                loop.back_off(self, call)
+                call.request["delay_ms"] = loop.back_off_millis(self)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         parked: bool = yield call
         if loop is not None:
             yield from loop.after_failure()
         return parked
 
-    def _hand_back(self) -> Steps[None]:
-        """Release the job on the way out, without waiting long or hiding the cause."""
+    def _hand_back(self, cause: BaseException | None = None) -> Steps[None]:
+        """Release the job on the way out, without waiting long or hiding the cause.
+
+        The cluster counts a job's cancellations, and takes all but the first few for failures.
+        """
         call = self._release(None)
+        if cause is not None and _blame.is_cancellation(cause):
+            call.request |= {"interrupted": True, "error": _blame.describe(cause)}
         call.timeout = _HAND_BACK_SECONDS
         with suppress(ShardlineError):
             yield call
@@ -375,9 +396,8 @@ class BaseJob(Results):
         timeout = None
         if not _blame.is_jobs_error(error):
             timeout = _HAND_BACK_SECONDS
-            is_failure = _blame.note_interruption(error, self._claimed.identity)
-            if not is_failure:
-                yield from self._hand_back()
+            if not _blame.is_failed_exit(error):
+                yield from self._hand_back(error)
                 return
         way = _Way.CAUGHT if goes_on else _Way.RAISED
         with suppress(Refused, OutcomeUnknown, Timeout, Unavailable):

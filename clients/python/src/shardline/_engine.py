@@ -15,7 +15,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from . import _wire, errors
+from . import _schedule, _wire, errors
 from ._call import Call, ignore
 from ._clock import Clock
 from ._fields import needs_ranges
@@ -31,9 +31,12 @@ _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
 _MAX_HINTS = 256
+_NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
 _RUN_TO_THE_END = _wire.CLAIM_ENDINGS | {_wire.OUT}
-_CANCELLABLE = _wire.TAKES | (_wire.READS - {_wire.SPACE}) | {_wire.UPDATE, _wire.REQUEUE}
+_CANCELLABLE = (
+    _wire.TAKES | (_wire.READS - {_wire.SPACE}) | {_wire.UPDATE, _wire.REQUEUE, _wire.MOVE}
+)
 
 
 class Engine:
@@ -70,10 +73,6 @@ class Engine:
         if self.closing:
             call.ended = True
             self._tell(call, errors.Closed("the client is closed"))
-        elif call.delay:
-            call.ended = True
-            self.holdings.fail_later(call.request, call.delay)
-            self._tell(call, {})
         else:
             self._start(call)
             if call.until_done:
@@ -100,7 +99,6 @@ class Engine:
             return
         self.closing = True
         self._close_by = self.clock.now + SETTLE_SECONDS
-        self.holdings.fail_all_now()
         ending = set()
         for call in list(self._calls):
             op = call.request["op"]
@@ -243,6 +241,9 @@ class Engine:
             if request["op"] == _wire.PING:  # a greeting: reaching this point is its answer
                 self._end(call, {})
                 continue
+            if call.needs_version > self.cluster_version:
+                self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+                continue
             slot = self._free_slots.pop() if self._free_slots else len(self._slots)
             self._slots[slot] = call
             self._seq += 1
@@ -300,10 +301,16 @@ class Engine:
             self._end(call, errors.VersionMismatch(message))
         elif code == "invalid" and self.cluster_version == 1 and needs_ranges(request):
             self._end(call, errors.VersionMismatch("ranges and top need cluster version 2"))
+        elif code == "invalid" and self._lacks_schedules_for(request):
+            self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
+
+    def _lacks_schedules_for(self, request: Message) -> bool:
+        is_old = self.cluster_version < _wire.SETTLE_VERSION
+        return is_old and (request["op"] == _wire.MOVE or _schedule.is_in(request))
 
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True

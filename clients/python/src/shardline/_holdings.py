@@ -3,10 +3,9 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from functools import partial
 from typing import Any
 
-from . import _wire, errors
+from . import _schedule, _wire, errors
 from ._blame import with_host
 from ._call import Call, ignore
 from ._clock import Clock
@@ -29,7 +28,6 @@ class Holdings:
         # How many outs wait to be tried again.
         self.retrying = 0
         self._clock, self._start = clock, start
-        self._delayed_fails: dict[ClaimID, Message] = {}
 
     def note(self, request: Message, reply: Message) -> None:
         """Keep track of the claims that a final reply grants or ends."""
@@ -37,7 +35,6 @@ class Holdings:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
                 self._forget(request["claim"])
-                self._delayed_fails.pop(request["claim"], None)
         elif "groups" in request:
             self._note_settled(request, reply)
         if "claims" in reply:
@@ -71,10 +68,6 @@ class Holdings:
         self._forget(claim)
         self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
 
-    def fail_later(self, request: Message, delay: float) -> None:
-        self._delayed_fails[request["claim"]] = request
-        self._clock.after(delay, partial(self._fail_now, request["claim"]))
-
     def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
         """Nothing can end this claim any more, so it runs out as if its worker had died."""
 
@@ -86,14 +79,6 @@ class Holdings:
                 self._start(request | {"error": with_host(reason)}, ignore)
 
         self._clock.after(lease, run_out)
-
-    def fail_all_now(self) -> None:
-        for claim in list(self._delayed_fails):
-            self._fail_now(claim)
-
-    def _fail_now(self, claim: ClaimID) -> None:
-        if claim in self._delayed_fails:
-            self._start(self._delayed_fails.pop(claim), ignore)
 
     def keep_spare(self, spare: list[Message], reply: Message) -> None:
         """Offer a job that was claimed ahead, and release it unless it is collected soon."""
@@ -144,4 +129,5 @@ class Holdings:
             else:
                 then(out)
 
-        self._start({"op": _wire.OUT, "space": space, "tuples": taken["tuples"]}, answered)
+        batch = _schedule.encode(taken.get("priority", 0), 0) + taken["tuples"]
+        self._start({"op": _wire.OUT, "space": space, "tuples": batch}, answered)

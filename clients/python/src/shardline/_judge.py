@@ -12,7 +12,7 @@ from ._claims import Claimed
 from ._health import Doubt, Failure, Health, Verdict
 from .errors import WorkerFailing
 
-_FIRST_BACK_OFF_SECONDS, _LONGEST_BACK_OFF_SECONDS = 0.2, 2.0
+_FIRST_BACK_OFF_MILLIS, _LONGEST_BACK_OFF_MILLIS = 200, 2000
 
 
 class Judge:
@@ -44,6 +44,7 @@ class Judge:
         options, held_before = self._campaign.options, count_held()
         counts = yield from self._campaign.count()
         held = max(1, held_before, count_held())
+        held += 0 if counts is None else counts.delayed  # no other worker holds those either
         others_wait = False
         if counts is not None and counts.waiting == 0 and counts.claimed <= held:
             others_wait = yield from _survey.has_waiters(
@@ -53,12 +54,13 @@ class Judge:
         self.must_stop |= verdict is Verdict.STOP
         return verdict, self._health.pause_seconds(doubt, counts)
 
-    def back_off_seconds(self, job: Claimed) -> float:
-        """Return how long to keep a failed job before counting its try."""
+    def back_off_millis(self, job: Claimed) -> int:
+        """Return how long to delay a job that is being failed. Cluster version 1 ignores it."""
         if job.failures + 1 >= self._tries:
-            return 0.0
-        doubled = _FIRST_BACK_OFF_SECONDS * (1 << min(job.failures, 16))
-        return min(doubled, _LONGEST_BACK_OFF_SECONDS)
+            return 0
+        delay = min(_FIRST_BACK_OFF_MILLIS << min(job.failures, 16), _LONGEST_BACK_OFF_MILLIS)
+        self._campaign.expect_job_in(delay / 1000)
+        return delay
 
     def check_end(self) -> Steps[None]:
         """Raise if the loop may not end as done."""

@@ -6,11 +6,10 @@ import math
 import os
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import _claims, _client
-from ._call import Call, Steps, ignore
+from ._call import Call, Steps
 from ._campaign import Campaign, Options
 from ._claims import BaseJob, Claimed
 from ._comebacks import Comebacks
@@ -18,15 +17,13 @@ from ._health import Verdict
 from ._judge import Judge
 from ._neighbours import neighbours
 from ._wire import Message
-from .errors import ClaimLost, ShardlineError, Timeout, WorkerFailing
+from .errors import ClaimLost, Timeout, WorkerFailing
 
 Job = TypeVar("Job", bound=BaseJob)
 
 # A loop that asks for its next job within this long of ending one is prompt.
 _PROMPT_SECONDS = 0.02
 _TURN_POLL_SECONDS = 0.02
-# How long counting a try may take.
-_FAIL_SECONDS = 2.0
 # A job whose turn has not come after this long goes back in the bag.
 TURN_SECONDS = 60.0
 # A running job may be waiting for this loop's work, so a loop gives way for only this long.
@@ -59,8 +56,6 @@ class JobLoop:
         self._spare: list[Message] = []
         self._spare_asked_at = -math.inf
         self._pause = 0.0
-        # When each failed job's try will be counted, and the request that does it.
-        self._backing_off: list[tuple[float, Message]] = []
 
     def __reduce__(self) -> tuple[Any, ...]:
         self._is_passed_on = True
@@ -78,8 +73,6 @@ class JobLoop:
         while self._started < self.options.limit:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
-                if (yield from self._end_back_offs()):
-                    continue
                 yield from self._judge.check_end()
                 break
             job = new_job(granted[0], self)
@@ -97,7 +90,6 @@ class JobLoop:
     def stop(self) -> Steps[None]:
         """End the claims that the loop still holds in the background."""
         neighbours.loops.discard(id(self))
-        yield from self._end_back_offs()
         for claimed in self._resume():
             yield from BaseJob(claimed)._hand_back()
 
@@ -194,27 +186,8 @@ class JobLoop:
             self._pause = pause
         return verdict
 
-    def back_off(self, job: BaseJob, fail: Call[Any]) -> None:
-        """Have the engine keep a failed job for a while, and count its try in the background."""
-        if self._pid == _client.pid:
-            fail.delay = self._judge.back_off_seconds(job._claimed)
-            self._backing_off = self._still_backing_off()
-            if fail.delay:
-                self._backing_off.append((time.monotonic() + fail.delay, dict(fail.request)))
-
-    def _still_backing_off(self) -> list[tuple[float, Message]]:
-        since = time.monotonic() - _FAIL_SECONDS
-        return [(due, request) for due, request in self._backing_off if due > since]
-
-    def _end_back_offs(self) -> Steps[bool]:
-        """Count those tries now, and return whether there were any."""
-        pending, self._backing_off = self._still_backing_off(), []
-        for _, request in pending if self._pid == _client.pid else ():
-            call = Call(request, ignore)
-            call.timeout = _FAIL_SECONDS
-            with suppress(ShardlineError):
-                yield call
-        return bool(pending)
+    def back_off_millis(self, job: BaseJob) -> int:
+        return self._judge.back_off_millis(job._claimed)
 
     def after_failure(self) -> Steps[None]:
         """A process that was only passed the job has no next turn at which to pause or stop."""
@@ -222,9 +195,7 @@ class JobLoop:
             yield from self._rest()
 
     def _count_held(self) -> int:
-        now = time.monotonic()
-        failed = sum(due > now for due, _ in self._backing_off)
-        return failed + neighbours.count_running(id(self))
+        return neighbours.count_running(id(self))
 
     def _rest(self) -> Steps[None]:
         pause, self._pause = self._pause, 0.0

@@ -7,9 +7,10 @@ import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeVar
 
-from . import _wire
-from ._call import Call, ignore, seconds
+from . import _schedule, _wire
+from ._call import Call, Steps, ignore, seconds
 from ._fields import Tuple, decode_tuples, encode_pattern, encode_tuple
+from ._progress import Progress
 from ._wire import Message
 from .errors import Invalid, InvalidField, TooLarge
 from .updates import Update
@@ -17,13 +18,21 @@ from .updates import Update
 T = TypeVar("T")
 Fields = Sequence[object]
 
+# One step of a move is short for the other users of its shard.
+_MOVED_AT_ONCE = 16384
 
-class Counts(NamedTuple):
-    """How many matches there are in each state."""
 
+class _States(NamedTuple):
     waiting: int
     claimed: int
     parked: int
+
+
+class Counts(_States):
+    """How many matches there are in each state. As a tuple, it is these three."""
+
+    delayed = 0
+    """The part of `claimed` that is tuples which are not due yet."""
 
 
 class Updated(NamedTuple):
@@ -46,8 +55,8 @@ class Batch:
 
     LIMITS = f"{_wire.MAX_REQUEST_TUPLES} tuples and {_wire.MAX_REQUEST_BYTES} bytes"
 
-    def __init__(self) -> None:
-        self.encoded = bytearray()
+    def __init__(self, schedule: bytes = b"") -> None:
+        self.encoded = bytearray(schedule)
         self.count = 0
 
     def has_room(self, size: int, count: int = 1) -> bool:
@@ -74,23 +83,29 @@ def greeting(space: str) -> Call[None]:
     return call
 
 
-def out(space: str, fields: Fields, name: str | None) -> Call[None]:
-    return new_call(space, {"op": _wire.OUT, "tuples": encode_tuple(fields)}, ignore, name)
+def out(
+    space: str, fields: Fields, name: str | None, priority: int = 0, delay: float = 0
+) -> Call[None]:
+    tuples = _schedule.encode(priority, delay) + encode_tuple(fields)
+    return new_call(space, {"op": _wire.OUT, "tuples": tuples}, ignore, name)
 
 
-def out_many(space: str, tuples: Iterable[Fields], name: str | None) -> list[Call[int]]:
+def out_many(
+    space: str, tuples: Iterable[Fields], name: str | None, priority: int = 0, delay: float = 0
+) -> list[Call[int]]:
     """Check every tuple before any is sent, and split them into requests that fit.
 
     Each call's result is the number of tuples that it stored.
     """
-    batches = [Batch()]
+    schedule = _schedule.encode(priority, delay)
+    batches = [Batch(schedule)]
     for index, fields in enumerate(tuples):
         try:
             encoded = encode_tuple(fields)
         except (Invalid, TooLarge) as error:
             raise type(error)(f"tuple {index}: {error}") from None
         if not batches[-1].has_room(len(encoded)):
-            batches.append(Batch())
+            batches.append(Batch(schedule))
         batches[-1].add(encoded)
     if name is not None and len(batches) > 1:
         raise TooLarge(f"one request ID may cover {Batch.LIMITS}")
@@ -128,7 +143,9 @@ def count(space: str, pattern: Fields) -> Call[Counts]:
 
 
 def counts(reply: Message) -> Counts:
-    return Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
+    found = Counts(reply.get("count", 0), reply.get("claimed", 0), reply.get("parked", 0))
+    found.delayed = reply.get("delayed", 0)
+    return found
 
 
 def top(
@@ -148,6 +165,29 @@ def requeue(space: str, pattern: Fields) -> Call[int]:
     request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern)}
     request["max"] = _wire.MAX_BATCH_TUPLES
     return new_call(space, request, lambda reply: int(reply.get("count", 0)))
+
+
+def move(
+    space: str, pattern: Fields, priority: int | None, to_space: str | None, timeout: float | None
+) -> Steps[int]:
+    """Move one batch after another, until none is left."""
+    request: Message = {"op": _wire.MOVE, "pattern": encode_pattern(pattern), "max": _MOVED_AT_ONCE}
+    limit = None if timeout is None else seconds("timeout", timeout)
+    if priority is not None:
+        request["to_priority"] = _schedule.check_priority(priority)
+    if to_space is not None:
+        finding = lookup(to_space)
+        finding.timeout = limit
+        request["to_space"] = yield finding
+    with Progress("tuples were moved") as moved:
+        while True:
+            call = new_call(space, dict(request), lambda reply: int(reply.get("count", 0)))
+            call.timeout = limit
+            batch: int = yield call
+            if batch == 0:
+                break
+            moved.count += batch
+    return moved.count
 
 
 def scan(space: str, pattern: Fields, area: int) -> Call[Message]:

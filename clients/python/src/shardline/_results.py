@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable
 from typing import Any
 
-from . import _client, _operations, _wire
+from . import _client, _operations, _schedule, _wire
 from ._fields import INT_BITS, Tuple, as_fields, encode_checked, encode_tuple
 from ._operations import Batch, Fields
 from ._wire import MAX_REQUEST_BYTES, MAX_REQUEST_TUPLES, Message
@@ -31,8 +31,11 @@ class Results:
         self._most_plain = MAX_REQUEST_BYTES // _PLAIN_BYTES
         self._updates: list[Message] = []
 
-    def out(self, *fields: object) -> None:
-        """Add a tuple to write when the job is finished."""
+    def out(self, *fields: object, priority: int = 0, delay: float = 0) -> None:
+        """Add a tuple to write when the job is finished, as `Space.out` would."""
+        if priority != 0 or delay != 0:
+            self._add(_schedule.enclose(_schedule.encode(priority, delay), encode_tuple(fields)), 1)
+            return
         # Calls cost a short job more than its work does. So a plain tuple, which cannot change
         # or fail to encode, is checked here and encoded later with the others.
         value: Any
@@ -52,13 +55,14 @@ class Results:
                 return
         self._add(encode_tuple(fields), 1)
 
-    def out_many(self, tuples: Iterable[Fields]) -> None:
+    def out_many(self, tuples: Iterable[Fields], *, priority: int = 0, delay: float = 0) -> None:
         """Add several tuples to write when the job is finished. A refusal adds none."""
-        batch = Results()
+        schedule, batch = _schedule.encode(priority, delay), Results()
         add = batch.out
         for fields in tuples:
             add(*(fields if type(fields) is tuple else as_fields(fields)))
-        self._add_all(batch)
+        encoded = _schedule.enclose(schedule, batch._tuples)
+        self._add(encoded, batch._encoded_count)
 
     def update(self, change: Update) -> None:
         """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""

@@ -36,11 +36,12 @@ HEADER_BYTES = 4
     ACKNOWLEDGE,
     SETTLE,
     TOP,
-) = range(1, 22)
+    MOVE,
+) = range(1, 23)
 ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
 WAITING, PARKED = range(2)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
-# The cluster version that has SETTLE, TOP and ranges.
+# The cluster version that has SETTLE, TOP, MOVE, ranges and schedules.
 SETTLE_VERSION = 2
 
 TAKES = frozenset({IN, INP, CLAIM})
@@ -62,6 +63,8 @@ MAX_SETTLE_GROUPS = 1024
 MAX_SETTLE_UPDATES = 1024
 MAX_BATCH_TUPLES = 65536
 MAX_BATCH_CLAIMS = 1024
+MAX_PRIORITY = 9
+MAX_DELAY_DAYS = 366
 DEFAULT_TRIES = 5
 _DEFAULT_LEASE_MS, _LEAST_LEASE_MS = 10_000, 1000
 MAX_SLOTS = 16384

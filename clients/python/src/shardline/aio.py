@@ -66,15 +66,26 @@ class Space:
         await asyncio.to_thread(self._client.close)
 
     async def out(
-        self, *fields: object, id: str | None = None, timeout: float | None = None
+        self,
+        *fields: object,
+        priority: int = 0,
+        delay: float = 0,
+        id: str | None = None,
+        timeout: float | None = None,
     ) -> None:
-        await self._run(_operations.out(self.name, fields, id), timeout)
+        await self._run(_operations.out(self.name, fields, id, priority, delay), timeout)
 
     async def out_many(
-        self, tuples: Iterable[Fields], *, id: str | None = None, timeout: float | None = None
+        self,
+        tuples: Iterable[Fields],
+        *,
+        priority: int = 0,
+        delay: float = 0,
+        id: str | None = None,
+        timeout: float | None = None,
     ) -> None:
         with Progress("tuples were stored") as stored:
-            for call in _operations.out_many(self.name, tuples, id):
+            for call in _operations.out_many(self.name, tuples, id, priority, delay):
                 stored.count += await self._run(call, timeout)
 
     async def take(
@@ -265,6 +276,15 @@ class Space:
                 moved.count += batch
         return moved.count
 
+    async def move(
+        self,
+        *pattern: object,
+        priority: int | None = None,
+        to_space: str | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        return await self._drive(_operations.move(self.name, pattern, priority, to_space, timeout))
+
     async def wait(
         self, *pattern: object, after: Stages = (), timeout: float | None = None
     ) -> None:
@@ -345,13 +365,15 @@ class Job(BaseJob):
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
         await self._run(self._finish(id), timeout)
 
-    async def release(self, *, id: str | None = None, timeout: float | None = None) -> None:
-        await self._run(self._release(id), timeout)
+    async def release(
+        self, *, delay: float = 0, id: str | None = None, timeout: float | None = None
+    ) -> None:
+        await self._run(self._release(id, delay), timeout)
 
     async def fail(
-        self, reason: str, *, id: str | None = None, timeout: float | None = None
+        self, reason: str, *, delay: float = 0, id: str | None = None, timeout: float | None = None
     ) -> bool:
-        return await self._drive(self._fail_or_pass_over(reason, id, timeout))
+        return await self._drive(self._fail_or_pass_over(reason, id, timeout, delay=delay))
 
     async def renew(self, *, timeout: float | None = None) -> None:
         await self._run(self._renew(), timeout)

@@ -90,8 +90,8 @@ class Failures:
             await self._pass_over(job, pause)
 
     async def _charge(self, job: Held, reason: str) -> None:
-        await self._tasks.sleep(self._judge.back_off_seconds(job.claimed))
-        await self._finisher.end(job, _wire.FAIL, error=reason)
+        delay = self._judge.back_off_millis(job.claimed)
+        await self._finisher.end(job, _wire.FAIL, error=reason, delay_ms=delay)
 
     async def _pass_over(self, job: Held, pause: float) -> None:
         await self._finisher.end(job, _wire.RELEASE)

@@ -18,11 +18,12 @@ from .. import _blame, _wire
 from .._campaign import Campaign, Options
 from .._claims import Claimed
 from .._client import Client
-from .._fields import Tuple, decode_all
+from .._fields import Tuple
 from .._health import Slots
 from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
+from .._schedule import tuples_of
 from ..aio import Space
 from ..errors import (
     DiskFull,
@@ -356,7 +357,15 @@ class Supervisor:
             return
         pack, now = _wire.packer.pack, time.monotonic()
         encoded = [
-            pack((job.claimed.fields, job.claimed.reads, job.claimed.failures, expires_at))
+            pack(
+                (
+                    job.claimed.fields,
+                    job.claimed.reads,
+                    job.claimed.failures,
+                    job.claimed.priority,
+                    expires_at,
+                )
+            )
             for job in jobs
         ]
         first = self._next_serial
@@ -447,7 +456,7 @@ class Supervisor:
             return
         try:
             for job in jobs:
-                on_finish(Finish(job.claimed.fields, decode_all(job.tuples), error))
+                on_finish(Finish(job.claimed.fields, tuples_of(job.tuples), error))
         except BaseException as raised:
             self._tasks.stop(raised)
 
