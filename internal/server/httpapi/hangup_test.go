@@ -33,11 +33,11 @@ func TestAReplyThatCannotBeSentIsUndoneUnlessItHasAnID(t *testing.T) {
 	a.ok("out", `{"tuples":[["job",1],["job",2]]}`)
 	for _, operation := range []string{"in", "inp", "claim"} {
 		h.ServeHTTP(brokenPipe{httptest.NewRecorder()}, post(t.Context(), operation, `{`+anyJob+`,"max":2}`))
-		a.expect("count", `{`+anyJob+`}`, `{"waiting":2,"claimed":0,"parked":0}`)
+		a.expect("count", `{`+anyJob+`}`, `{"waiting":2,"claimed":0,"parked":0,"delayed":0}`)
 	}
 	const named = `{"pattern":["job",2],"id":"take"}`
 	h.ServeHTTP(brokenPipe{httptest.NewRecorder()}, post(t.Context(), "in", named))
-	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0}`)
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 	a.expect("in", named, `{"tuple":["job",2]}`)
 }
 

@@ -23,6 +23,8 @@ paths:
               properties:
                 tuple: {$ref: "#/components/schemas/Tuple"}
                 tuples: {$ref: "#/components/schemas/Tuples"}
+                priority: {$ref: "#/components/schemas/Priority"}
+                delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -187,6 +189,8 @@ paths:
                 tuple: {$ref: "#/components/schemas/Tuple"}
                 tuples: {$ref: "#/components/schemas/Tuples"}
                 updates: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Update"}}
+                priority: {$ref: "#/components/schemas/Priority"}
+                delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -208,6 +212,7 @@ paths:
               required: [claim]
               properties:
                 claim: {$ref: "#/components/schemas/ClaimID"}
+                delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -230,6 +235,7 @@ paths:
               properties:
                 claim: {$ref: "#/components/schemas/ClaimID"}
                 error: {type: string, description: The first 4 KiB are kept.}
+                delay_ms: {$ref: "#/components/schemas/Delay"}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -372,6 +378,30 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Requeued"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/move:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: move
+      summary: Give a batch of waiting matches another priority or space.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                priority: {$ref: "#/components/schemas/Priority"}
+                to_space: {type: string}
+                max: {$ref: "#/components/schemas/Max"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Moved"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/wait:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -500,6 +530,8 @@ components:
     Exact: {type: boolean, default: false, description: "Print large ints and whole floats as objects, which JavaScript can send back unchanged."}
     Max: {type: integer, minimum: 1, maximum: 65536, description: The most that the reply may hold; up to 1024 for a claim.}
     ClaimID: {type: string}
+    Priority: {type: integer, minimum: 0, maximum: 9, description: The highest is served first.}
+    Delay: {type: integer, minimum: 0, maximum: 31622400000, description: Milliseconds until the tuples appear.}
     Position: {type: integer, minimum: 0, maximum: 63}
     UpdateKind: {type: string, enum: [add, keep_max, keep_min, swap]}
     Keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Position"}}
@@ -541,6 +573,7 @@ components:
         claim: {$ref: "#/components/schemas/ClaimID"}
         tuple: {$ref: "#/components/schemas/Tuple"}
         failures: {type: integer}
+        priority: {type: integer, description: Given if it is above 0.}
         reads:
           type: array
           description: For each of the request's reads, a tuple, null for no match, or false if it was not read in time.
@@ -562,11 +595,12 @@ components:
     Counts:
       type: object
       additionalProperties: false
-      required: [waiting, claimed, parked]
+      required: [waiting, claimed, parked, delayed]
       properties:
         waiting: {type: integer}
         claimed: {type: integer}
         parked: {type: integer}
+        delayed: {type: integer, description: The part of claimed that is not due yet.}
     Page:
       type: object
       additionalProperties: false
@@ -595,6 +629,12 @@ components:
       required: [requeued]
       properties:
         requeued: {type: integer}
+    Moved:
+      type: object
+      additionalProperties: false
+      required: [moved]
+      properties:
+        moved: {type: integer}
     Space:
       type: object
       additionalProperties: false

@@ -24,6 +24,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseRanges(a)
 	exerciseUpdates(a)
 	exerciseClaims(a)
+	exerciseSchedules(a)
 	exerciseSpaces(a)
 
 	spec, err := description()
@@ -64,7 +65,7 @@ func exerciseTuples(a *api) {
 		a.expect("in", `{`+anyJob+`,"id":"take"}`, `{"tuple":["job",1]}`)
 	}
 	a.refused("POST", inDefault+"out", `{"tuple":["job",9],"id":"load"}`, 409, "id_mismatch", "")
-	a.expect("count", `{`+anyJob+`}`, `{"waiting":3,"claimed":0,"parked":0}`)
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":3,"claimed":0,"parked":0,"delayed":0}`)
 
 	type page struct {
 		Tuples [][]any
@@ -116,6 +117,29 @@ func exerciseClaims(a *api) {
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
 	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)
+}
+
+func exerciseSchedules(a *api) {
+	const tasks = `"pattern":["task",{"any":"int"}]`
+	a.expect("out", `{"tuple":["task",1]}`, `{}`)
+	a.expect("out", `{"tuples":[["task",2]],"priority":5}`, `{}`)
+	a.expect("out", `{"tuple":["task",3],"priority":9,"delay_ms":31622400000}`, `{}`)
+	a.refused("POST", inDefault+"out", `{"tuple":["task",4],"priority":10}`, 413, "too_large", "limit of 9")
+	a.refused("POST", inDefault+"out", `{"tuple":["task",4],"delay_ms":-1}`, 400, "invalid", "delay_ms")
+	a.expect("count", `{`+tasks+`}`, `{"waiting":2,"claimed":1,"parked":0,"delayed":1}`)
+	claim := func(priority string) string {
+		reply := a.ok("claim", `{`+tasks+`}`)
+		require.Contains(a.t, reply, priority)
+		return `{"claim":"` + decode[job](a.t, reply).Claim + `",`
+	}
+	a.expect("finish", claim(`"priority":5`)+`"tuple":["task",5],"priority":1}`, `{}`)
+	a.expect("fail", claim(`"priority":1`)+`"delay_ms":3600000}`, `{"parked":false}`)
+	a.expect("move", `{`+tasks+`,"priority":7}`, `{"moved":1}`)
+	a.expect("move", `{`+tasks+`,"priority":7}`, `{"moved":0}`)
+	a.refused("POST", inDefault+"move", `{`+tasks+`}`, 400, "invalid", "a priority or another space")
+	a.refused("POST", inDefault+"move", `{`+tasks+`,"to_space":"missing"}`, 404, "no_space", "missing")
+	a.expect("release", claim(`"priority":7`)+`"delay_ms":3600000}`, `{}`)
+	a.expect("count", `{`+tasks+`}`, `{"waiting":0,"claimed":3,"parked":0,"delayed":3}`)
 }
 
 func exerciseSpaces(a *api) {
@@ -182,7 +206,7 @@ func TestBadRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	a.refused("POST", inDefault+"in", `{`+anyJob+`,"max":65537}`, 413, "too_large", "65536")
 	a.refused("POST", inDefault+"take", `{`+anyJob+`}`, 404, "invalid", "inp")
 	a.refused("GET", inDefault+"in", ``, 405, "invalid", "POST")
-	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0}`)
+	a.expect("count", `{"pattern":["job",{"any":"any"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 }
 
 // The manual's shell examples make one script, and its comments are what that prints.

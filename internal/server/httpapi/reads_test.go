@@ -64,12 +64,12 @@ func TestClaimsAreFinishedOrRefusedTogether(t *testing.T) {
 	a.refused("POST", inDefault+"finish", finish(jobs[0], jobs[2], ""), 409, "claim_lost", "")
 	a.refused("POST", inDefault+"finish", finish(jobs[0], jobs[1], `,"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1}]`),
 		400, "invalid", "initial")
-	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":2,"parked":0}`)
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":2,"parked":0,"delayed":0}`)
 
 	for range 2 {
 		a.expect("finish", finish(jobs[0], jobs[1], `,"id":"both"`), `{}`)
 	}
 	a.refused("POST", inDefault+"finish", finish(jobs[0], jobs[2], `,"id":"both"`), 409, "id_mismatch", "")
-	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0}`)
+	a.expect("count", `{`+anyJob+`}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 	a.expect("inp", `{"pattern":["result",1],"max":9}`, `{"tuples":[["result",1]]}`)
 }

@@ -138,7 +138,7 @@ func (s *shell) untilPrints(part string, args ...string) {
 
 func (s *shell) counts(pattern string, waiting, claimed, parked int) {
 	s.Helper()
-	require.JSONEq(s, fmt.Sprintf(`{"waiting":%d,"claimed":%d,"parked":%d}`, waiting, claimed, parked), s.ok("count", pattern, "--json"))
+	require.JSONEq(s, fmt.Sprintf(`{"waiting":%d,"claimed":%d,"parked":%d,"delayed":0}`, waiting, claimed, parked), s.ok("count", pattern, "--json"))
 }
 
 func (s *shell) write(name, content string) string {

@@ -107,5 +107,6 @@ func brokenMachine(s *shell) {
 	worker := s.start("work", jobs, "-j", "4", "--until-done", "--", s.script("echo no GPU >&2; exit 127"))
 	worker.exits(4)
 	require.Contains(s, worker.stderr.String(), "seems broken")
+	s.untilPrints("20", "count", jobs) // the jobs that cost a try are delayed for a moment
 	s.counts(jobs, 20, 0, 0)
 }

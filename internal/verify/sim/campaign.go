@@ -48,7 +48,7 @@ func (s *simulation) startCampaign() {
 
 func (s *simulation) load(t *world.Task, c *client) {
 	s.prepareParams(t, c)
-	if reply := c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("job", s.jobs.loaded)}); reply.Code != "" {
+	if reply := c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: s.someSchedule().Before(encode("job", s.jobs.loaded))}); reply.Code != "" {
 		s.unexpected("the out of a job", reply)
 	}
 	s.jobs.loaded++
@@ -116,6 +116,7 @@ func (s *simulation) settle(t *world.Task, c *client, job heldJob, next *wire.Re
 	defer c.forget(job)
 	request := wire.Request{Op: world.Pick(s.World, wire.OpRelease, wire.OpFail), Space: s.space, Claim: &job.claim}
 	if !s.paused && s.Chance(0.1) {
+		request.DelayMillis = s.someSchedule().DelayMillis
 		if reply := c.do(t, request); reply.Code != "" && reply.Code != codeDied && reply.Code != string(errcode.ClaimLost) {
 			s.unexpected("handing a job back", reply)
 		}
@@ -153,6 +154,9 @@ func (c *client) forget(job heldJob) {
 
 // addRun appends a job's effects to a request.
 func (s *simulation) addRun(request *wire.Request, job int64) *run {
+	if s.schedules.used {
+		request.Tuples = wire.Append(request.Tuples, &wire.Schedule{Priority: s.someSchedule().Priority})
+	}
 	for part := range parts {
 		request.Tuples = append(request.Tuples, encode("result", job, len(s.jobs.runs), part)...)
 	}

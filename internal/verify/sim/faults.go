@@ -65,7 +65,9 @@ var passingFaults = []mishap{
 	{"stuck disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.Stuck) }},
 	{"nearly full disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.NearlyFull) }},
 	{"full disk", func(s *simulation, t *world.Task, v *server) { s.raise(t, &v.Disk.Full) }},
-	{"clock jump", func(s *simulation, _ *world.Task, v *server) { v.Skew = s.Between(0, 4*time.Hour) - 2*time.Hour }},
+	{"clock jump", func(s *simulation, _ *world.Task, v *server) {
+		v.Skew, s.schedules.clockJumped = s.Between(0, 4*time.Hour)-2*time.Hour, true
+	}},
 	{"client trouble", (*simulation).troubleClients},
 }
 

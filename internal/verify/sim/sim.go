@@ -63,11 +63,12 @@ type simulation struct {
 	paused, stopped bool
 	busy            int
 
-	nemesis nemesis
-	copies  copies
-	bag     bag
-	jobs    campaign
-	hot     hotTuples
+	nemesis   nemesis
+	copies    copies
+	bag       bag
+	jobs      campaign
+	hot       hotTuples
+	schedules schedules
 }
 
 // Run plays one seed, and tells its story to log unless that is nil.
@@ -103,6 +104,7 @@ func (s *simulation) play(t *world.Task) {
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
 	s.startBag()
+	s.startSchedules(t, operator)
 	s.startCampaign()
 	s.startHotTuples(t, operator)
 	s.actor(s.newClient(), s.churnSpaces)

@@ -20,6 +20,10 @@ func encode(values ...any) []byte {
 
 func decodeAll(batch []byte) (tuples [][]any) {
 	for len(batch) > 0 {
+		if wire.StartsWithSchedule(batch) {
+			_, batch, _ = wire.CutSchedule(batch) // a bad one ends the batch
+			continue
+		}
 		values, rest, err := tuple.Decode(batch)
 		if err != nil {
 			panic(err)
@@ -31,7 +35,7 @@ func decodeAll(batch []byte) (tuples [][]any) {
 
 var opNames = []string{
 	wire.OpPing: "ping", "space", "out", "in", "inp", "rd", "rdp", "update", "claim", "finish", "release", "fail", "renew",
-	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle", "top",
+	"count", "scan", "wait", "requeue", "admin", "acknowledge", "settle", "top", "move",
 }
 
 func describe(r *wire.Request) string {

@@ -34,9 +34,9 @@ def encode(priority: int, delay: float) -> bytes:
     """Return a checked schedule, which is empty for plain tuples."""
     if priority == 0 and delay == 0:
         return b""
-    encoded: bytes = _wire.packer.pack(
-        {"priority": check_priority(priority), "delay_ms": delay_millis(delay)}
-    )
+    keys = {"priority": check_priority(priority), "delay_ms": delay_millis(delay)}
+    # Zeros are left out, because a named request must have the same bytes from every client.
+    encoded: bytes = _wire.packer.pack({key: value for key, value in keys.items() if value})
     return encoded
 
 

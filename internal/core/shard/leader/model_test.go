@@ -2,15 +2,17 @@ package leader_test
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // model is a naive tuple space of (tag, key, serial) tuples, with claims and named requests.
 type model struct {
-	waiting, parked []job
-	claims          map[uint64]job
-	answers         map[string][]item
+	// waiting and parked are in order of priority.
+	waiting, parked, delayed []job
+	claims                   map[uint64]job
+	answers                  map[string][]item
 	// ranks is set from version 2 on, when jobs that come back are served first.
 	ranks bool
 	// far is what was sent to the other shard.
@@ -26,6 +28,60 @@ type job struct {
 	item
 	failures uint32
 	returned bool
+	priority uint8
+}
+
+// The high bits of an item's serial say what priority and delay it is written with.
+const priorityShift, delayedBit, modelDelay = 40, 1 << 44, 200 * time.Millisecond
+
+func (it item) with(priority uint8) item {
+	return item{it.tag, it.key, it.serial | int64(priority)<<priorityShift}
+}
+
+func (it item) delayed() item { return item{it.tag, it.key, it.serial | delayedBit} }
+
+func (it item) schedule() wire.Schedule {
+	if it.serial < 0 {
+		return wire.Schedule{}
+	}
+	return wire.Schedule{Priority: uint8(it.serial >> priorityShift & 15), DelayMillis: uint64(it.serial / delayedBit * modelDelay.Milliseconds())}
+}
+
+// enqueue puts a job behind those of its priority.
+func enqueue(jobs *[]job, j job) {
+	place := len(*jobs)
+	for place > 0 && (*jobs)[place-1].priority < j.priority {
+		place--
+	}
+	*jobs = slices.Insert(*jobs, place, j)
+}
+
+func (m *model) put(j job, delayed bool) {
+	if delayed {
+		m.delayed = append(m.delayed, j)
+	} else {
+		enqueue(&m.waiting, j)
+	}
+}
+
+func (m *model) promote() {
+	for _, j := range m.delayed {
+		enqueue(&m.waiting, j)
+	}
+	m.delayed = nil
+}
+
+// move gives the matches that lack it this priority.
+func (m *model) move(q query, priority uint8) (moved int) {
+	for _, j := range slices.Clone(m.waiting) {
+		if q.matches(j) && j.priority != priority {
+			at := slices.Index(m.waiting, j)
+			m.waiting, j.priority, j.returned = slices.Delete(m.waiting, at, at+1), priority, false
+			enqueue(&m.waiting, j)
+			moved++
+		}
+	}
+	return moved
 }
 
 // query matches one tag, and one key or one of keyRanges.
@@ -63,7 +119,7 @@ func (m *model) once(name string, op func() []item) []item {
 
 func (m *model) out(items ...item) []item {
 	for _, it := range items {
-		m.waiting = append(m.waiting, job{item: it})
+		m.put(job{item: it, priority: it.schedule().Priority}, it.schedule().DelayMillis > 0)
 	}
 	return nil
 }
@@ -81,16 +137,23 @@ func takeFrom(jobs *[]job, q query, most int) (taken []job) {
 
 func (m *model) take(q query, most int) []item { return matching(m.serve(q, most), q) }
 
-// serve takes the returned jobs before the others.
+// serve takes jobs of the highest priority only, and the returned ones before the others.
 func (m *model) serve(q query, most int) (taken []job) {
-	m.waiting = slices.DeleteFunc(m.waiting, func(j job) bool {
-		if len(taken) == most || !q.matches(j) || !j.returned {
-			return false
-		}
-		taken = append(taken, j)
-		return true
-	})
-	return append(taken, takeFrom(&m.waiting, q, most-len(taken))...)
+	first := slices.IndexFunc(m.waiting, q.matches)
+	if first < 0 {
+		return nil
+	}
+	highest := m.waiting[first].priority
+	for _, returned := range []bool{true, false} {
+		m.waiting = slices.DeleteFunc(m.waiting, func(j job) bool {
+			if len(taken) == most || !q.matches(j) || j.returned != returned || j.priority != highest {
+				return false
+			}
+			taken = append(taken, j)
+			return true
+		})
+	}
+	return taken
 }
 
 func (m *model) claim(q query, secret uint64) []item {
@@ -102,7 +165,7 @@ func (m *model) claim(q query, secret uint64) []item {
 }
 
 // end ends a claim, and hands its job back unless it is finished.
-func (m *model) end(secret uint64, ending wire.Ending) (held bool) {
+func (m *model) end(secret uint64, ending wire.Ending, delayed bool) (held bool) {
 	j, held := m.claims[secret]
 	delete(m.claims, secret)
 	j.returned = m.ranks && ending != wire.EndRelease
@@ -112,28 +175,30 @@ func (m *model) end(secret uint64, ending wire.Ending) (held bool) {
 	switch {
 	case !held || ending == wire.EndFinish:
 	case j.failures >= modelTries:
-		m.parked = append(m.parked, j)
+		enqueue(&m.parked, j)
 	default:
-		m.waiting = append(m.waiting, j)
+		m.put(j, delayed)
 	}
 	return held
 }
 
 func (m *model) requeue(q query) int {
-	taken := matching(takeFrom(&m.parked, q, 1000), q)
-	m.out(taken...)
+	taken := takeFrom(&m.parked, q, 1000)
+	for _, j := range taken {
+		enqueue(&m.waiting, job{item: j.item, priority: j.priority})
+	}
 	return len(taken)
 }
 
-// add raises the serial of the oldest match, or of a new tuple.
+// add raises the serial of the first match, or of a new tuple.
 func (m *model) add(q query, amount int64) []item {
-	next := item{q.tag, q.lowestKey(), 0}
+	next := job{item: item{q.tag, q.lowestKey(), 0}}
 	for _, old := range takeFrom(&m.waiting, q, 1) {
-		next = old.item
+		next.item, next.priority = old.item, old.priority
 	}
 	next.serial += amount
-	m.out(next)
-	return []item{next}
+	enqueue(&m.waiting, next)
+	return []item{next.item}
 }
 
 func (m *model) claimed(q query) (count int) {

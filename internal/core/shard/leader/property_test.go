@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -14,10 +16,11 @@ import (
 // TestAShardBehavesLikeTheModel runs random commands, retries, checkpoints and restarts,
 // before and after the log reaches version 2.
 func TestAShardBehavesLikeTheModel(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(36) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			p := &property{rig: newRig(t, seed), model: &model{claims: map[uint64]job{}, answers: map[string][]item{}}}
+			p.schedules = seed >= 12
 			for step := range 2500 {
 				if step == 500*int(seed%6) {
 					p.startCampaign(0, 0)
@@ -38,6 +41,8 @@ type property struct {
 	retries []func()
 	// merged are the requests of the last merged Settle, which the next one repeats.
 	merged []settlement
+	// schedules is set if the run uses priorities, delays and moves once it has version 2.
+	schedules bool
 }
 
 func (p *property) query(anyKey bool) query {
@@ -48,11 +53,62 @@ func (p *property) query(anyKey bool) query {
 	return q
 }
 
+func (p *property) schedulesOneIn(n int) bool {
+	return p.schedules && p.model.ranks && p.random.IntN(n) == 0
+}
+
+func (p *property) priority() uint8 { return []uint8{0, 1, 5, 9}[p.random.IntN(4)] }
+
+// repeat runs a take until it finds nothing, and counts what it took.
+func (p *property) repeat(take *command.Take) (total int) {
+	for {
+		count := p.do(p.request(take)).Outcome.Count
+		if count == 0 {
+			return total
+		}
+		total += int(count)
+	}
+}
+
+// steer lets time pass, cancels delayed tuples, or moves tuples.
+func (p *property) steer(q query) {
+	m, take := p.model, &command.Take{Patience: command.Probe, Pattern: q.pattern(), Max: 3}
+	switch p.random.IntN(3) {
+	case 0:
+		p.pass(2*modelDelay, env.TickInterval)
+		m.promote()
+	case 1:
+		take.Area = wire.Delayed
+		require.Len(p.t, takeFrom(&m.delayed, q, 1000), p.repeat(take))
+	default:
+		priority := p.priority()
+		take.Area, take.Move, take.Max = wire.Waiting.Except(priority), &command.Move{Space: space, Priority: &priority}, 1000
+		// A move takes returned jobs first, as any take does.
+		slices.SortStableFunc(m.waiting, func(a, b job) int {
+			ahead := func(j job) bool { return j.returned && q.matches(j) && j.priority != priority }
+			if a.priority != b.priority || ahead(a) == ahead(b) {
+				return int(b.priority) - int(a.priority)
+			} else if ahead(a) {
+				return -1
+			}
+			return 1
+		})
+		require.Equal(p.t, m.move(q, priority), p.repeat(take))
+	}
+}
+
 func (p *property) items() (items []item) {
 	for range 1 + p.random.IntN(4) {
 		q := p.query(false)
 		p.serial += 1000
-		items = append(items, item{q.tag, q.key, p.serial})
+		it := item{q.tag, q.key, p.serial}
+		if p.schedulesOneIn(2) {
+			it = it.with(p.priority())
+		}
+		if p.schedulesOneIn(8) {
+			it = it.delayed()
+		}
+		items = append(items, it)
 	}
 	return items
 }
@@ -74,6 +130,9 @@ func (p *property) change(c command.Command, expect func(*command.Answer) []item
 
 func (p *property) step() {
 	m, q := p.model, p.query(true)
+	if p.schedulesOneIn(25) {
+		p.steer(q)
+	}
 	take := &command.Take{Patience: command.Probe, Pattern: q.pattern()}
 	switch p.random.IntN(16) {
 	case 0, 1, 2:
@@ -83,7 +142,7 @@ func (p *property) step() {
 		take.Max = 1 + p.random.Uint32N(5)
 		p.change(take, func(*command.Answer) []item { return m.take(q, int(take.Max)) })
 	case 5, 6, 7:
-		take.Lease = &wire.Lease{Tries: modelTries}
+		take.Lease = &wire.Lease{Tries: modelTries, Millis: uint64(time.Hour.Milliseconds())}
 		p.change(take, func(a *command.Answer) []item {
 			p.secrets = append(p.secrets, a.Outcome.Secret)
 			return m.claim(q, a.Outcome.Secret)
@@ -107,7 +166,7 @@ func (p *property) step() {
 	case 14:
 		if p.random.IntN(4) == 0 {
 			take.Area, take.Requeue, take.Max = wire.Parked, true, 1000
-			require.EqualValues(p.t, m.requeue(q), p.do(p.request(take)).Outcome.Count)
+			require.Equal(p.t, m.requeue(q), p.repeat(take))
 		}
 	default:
 		switch p.random.IntN(10) {
@@ -125,13 +184,17 @@ func (p *property) endClaim() {
 	}
 	secret, ending := p.recentClaim(), []wire.Ending{wire.EndFinish, wire.EndRelease, wire.EndFail}[p.random.IntN(3)]
 	c := settleOne(ending, secret)
+	delayed := p.schedulesOneIn(3)
+	if delayed {
+		c.Groups[0].DelayMillis = uint64(modelDelay.Milliseconds())
+	}
 	var results []item
 	if ending == wire.EndFinish {
 		results = p.items()
 		c = settleOne(ending, secret, parcels(results...)...)
 	}
 	p.change(c, func(a *command.Answer) []item {
-		held := p.model.end(secret, ending)
+		held := p.model.end(secret, ending, delayed)
 		require.Equal(p.t, held, a.Outcome.Status == command.Done)
 		if held {
 			p.model.out(results...)
@@ -157,7 +220,7 @@ func (p *property) endClaims() {
 		if g.ending == wire.EndFinish {
 			g.near, g.far = p.items(), slices.Concat(p.items(), farResults(p.serial)[:p.random.IntN(20)])
 		}
-		if !p.model.end(g.claims[0], g.ending) {
+		if !p.model.end(g.claims[0], g.ending, false) {
 			lost = append(lost, i)
 		} else {
 			p.model.far = append(p.model.far, g.far...)
@@ -195,8 +258,14 @@ func (p *property) compareReads(q query) {
 
 	count := p.do(&command.Count{Query: queryOf(q.pattern())})
 	require.Equal(p.t,
-		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q))},
-		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked)})
+		[]int{len(waiting), p.model.claimed(q), len(matching(p.model.parked, q)), len(matching(p.model.delayed, q))},
+		[]int{int(count.Outcome.Count), int(count.Claimed), int(count.Parked), int(count.Delayed)})
+
+	// A watch that has been told Dry stays, and is answered later.
+	watch := p.do(&command.Watch{Query: queryOf(q.pattern()), InProgress: true})
+	if len(waiting)+p.model.claimed(q)+len(matching(p.model.delayed, q)) > 0 {
+		require.Equal(p.t, command.Done, watch.Outcome.Status)
+	}
 
 	p.compareTop(q, waiting)
 

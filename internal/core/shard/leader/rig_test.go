@@ -31,7 +31,9 @@ type rig struct {
 	random *rand.Rand
 	fs     vfs.FS
 	now    time.Duration
-	work   []background
+	// skew is how wrong the calendar is.
+	skew time.Duration
+	work []background
 	// loopReads counts reads of tables that were not made by work off the loop.
 	loopReads atomic.Int64
 	offLoop   atomic.Bool
@@ -70,7 +72,7 @@ func newRig(t testing.TB, seed uint64) *rig {
 }
 
 func (r *rig) Now() time.Duration                         { return r.now }
-func (r *rig) Wall() time.Time                            { return time.Unix(1e9, 0).Add(r.now) }
+func (r *rig) Wall() time.Time                            { return time.Unix(1e9, 0).Add(r.now + r.skew) }
 func (r *rig) Random() uint64                             { return r.random.Uint64() }
 func (r *rig) Go(work, done func())                       { r.work = append(r.work, background{work, done}) }
 func (r *rig) Disk() vfs.FS                               { return r.fs }
@@ -269,7 +271,7 @@ func (q query) pattern() []byte {
 func parcels(items ...item) []command.Parcel {
 	var parcel command.Parcel
 	for _, it := range items {
-		parcel.Runs = append(parcel.Runs, command.Run{Count: 1, Tuples: encode(it.tag, it.key, it.serial)})
+		parcel.Runs = append(parcel.Runs, command.Run{Count: 1, Tuples: encode(it.tag, it.key, it.serial), Schedule: it.schedule()})
 	}
 	return []command.Parcel{parcel}
 }

@@ -28,6 +28,7 @@ var Bugs = slices.Concat(
 	memberBugs,
 	startBugs,
 	repairBugs,
+	scheduleBugs,
 	settleBugs,
 	shortcutBugs,
 	storeBugs,

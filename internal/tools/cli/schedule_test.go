@@ -1,0 +1,68 @@
+package cli_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSchedules(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"priorities": priorities, "delays": delays, "resumed load": resumedLoadKeepsItsPriority, "move": moveJobs,
+	})
+}
+
+func priorities(s *shell) {
+	s.ok("out", `("job", 1, "a")`, `("next", 0)`)
+	s.ok("load", s.write("urgent.csv", "2,b\n"), "--as", "job", "--priority", "3")
+	s.ok("out", `("job", 3, "c")`, "--priority", "9")
+	s.fails(2, "from 0 to 9", "out", `("job", 4, "d")`, "--priority", "10")
+	s.prints(`("job", 3, "c")`, "rd", jobs)
+	s.sameLines("job,3,c\njob,2,b\njob,1,a", s.ok("export", jobs))
+	s.ok("work", jobs, "--until-done", "--priority", "5", "--", "sh", "-c", `printf 'next\t%s\n' "$1"`)
+	s.prints(`("next", 3)`+"\n"+`("next", 2)`+"\n"+`("next", 1)`+"\n"+`("next", 0)`, "scan", `("next", ?int)`)
+}
+
+func delays(s *shell) {
+	s.ok("out", `("job", 1, "a")`, "--delay", "1h")
+	s.ok("out", `("job", 2, "b")`, "--delay", "50ms")
+	s.fails(2, "366 days", "out", `("job", 3, "c")`, "--delay", "9000h")
+	s.ok("release", s.claim(), "--delay", "1h")
+	require.JSONEq(s, `{"waiting":0,"claimed":2,"parked":0,"delayed":2}`, s.ok("count", jobs, "--json"))
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "300ms")
+	s.prints("2", "cancel", jobs)
+	s.ok("wait", jobs)
+}
+
+func resumedLoadKeepsItsPriority(s *shell) {
+	load := []string{"load", s.write("jobs.csv", rows(0, manyRows)), "--as", "job"}
+	p := s.start(append(load, "--priority", "4")...)
+	s.until(func() bool { return s.ok("count", jobs) != "0" })
+	_ = p.Process.Kill() // it may have won the race
+	_ = p.Wait()
+	resumed := s.start(append(load, "--priority", "2")...)
+	resumed.exits(0)
+	require.Contains(s, resumed.stderr.String(), "priority of 4")
+	s.counts(jobs, manyRows, 0, 0)
+	s.prints("0", "move", jobs, "--priority", "4")
+}
+
+func moveJobs(s *shell) {
+	s.ok("load", s.write("jobs.csv", rows(0, manyRows)), "--as", "job")
+	s.prints("1", "move", `("job", 17, ?string)`, "--priority", "1")
+	s.prints(`("job", 17, "CCO")`, "rd", jobs)
+	s.fails(2, "priority", "move", jobs)
+
+	keyed := s.space + "-keyed"
+	s.ok("space", "create", keyed, "--key", "job:1")
+	p := s.start("move", jobs, "--to-space", keyed)
+	s.until(func() bool { return s.ok("count", jobs) != fmt.Sprint(manyRows) })
+	_ = p.Process.Kill() // it may have won the race
+	_ = p.Wait()
+	s.ok("move", jobs, "--to-space", keyed)
+	s.counts(jobs, 0, 0, 0)
+	s.space = keyed
+	s.untilPrints(fmt.Sprint(manyRows), "count", jobs) // the killed move's last batch may still be on its way
+	s.prints("1", "move", `("job", 17, ?string)`, "--priority", "0")
+}

@@ -1,0 +1,70 @@
+package planted
+
+// scheduleBugs are in priorities, delays and moves.
+var scheduleBugs = []Bug{
+	{
+		Name:  "lower-priority-is-served-first",
+		edits: []edit{{"internal/core/shard/leader/search.go", "s.leads[place-1].bag.Priority() < bag.Priority()", "false"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
+	},
+	{
+		Name:  "restart-forgets-a-claims-priority",
+		edits: []edit{{"internal/core/shard/machine/persist.go", "wire.Waiting.At(record.Priority)", "wire.Waiting"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
+	},
+	{
+		Name:  "promotion-forgets-failures",
+		edits: []edit{{"internal/core/shard/machine/delays.go", "m.putNote(bag, seq, note)", "_ = seq"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
+	},
+	{
+		Name:  "hand-off-passes-a-higher-priority",
+		edits: []edit{{"internal/core/shard/machine/take.go", "if m.MayBeOutranked(bag, parsed) {", "if false {"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAHandOffDoesNotPassAHigherPriority", "Not equal"},
+	},
+	{
+		Name:  "searching-read-takes-a-lower-priority",
+		edits: []edit{{"internal/core/shard/leader/waiters.go", "len(g.undecided) == 0 ||", "true ||"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAReadThatIsStillSearchingIgnoresALowerPriority", "Not equal"},
+	},
+	{
+		Name:  "copy-ignores-a-higher-priority",
+		edits: []edit{{"internal/core/shard/machine/priorities.go", "info := m.store.Bag(part)", "info := m.store.Bag(part)\nif part.Priority() > 0 {\ncontinue\n}"}},
+		test:  goTest{"./internal/core/shard/leader", "TestABagsVersionCoversAllItsPriorities", "Should not be"},
+	},
+	{
+		Name:  "delay-restarts-with-a-new-leader",
+		edits: []edit{{"internal/core/shard/leader/delays.go", "start: last.Now + passed,", "start: last.Now + 0*passed,"}},
+		test:  goTest{"./internal/core/shard/leader", "TestADelayDoesNotRestartWithANewLeader", "did not fall due"},
+	},
+	{
+		Name:  "wait-misses-a-newly-delayed-tuple",
+		edits: []edit{{"internal/core/shard/machine/marks.go", " || area == wire.Delayed", ""}},
+		test:  goTest{"./internal/core/shard/leader", "TestAWaitHearsOfATupleThatIsDelayedAfterItBegan", "Not equal"},
+	},
+	{
+		Name:  "wait-overlooks-delayed-tuples",
+		edits: []edit{{"internal/core/shard/leader/delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "was overlooked"},
+	},
+	{
+		Name:  "tuple-falls-due-early",
+		edits: []edit{{"internal/core/shard/machine/delays.go", "(c.At.Now+t.delay)/timerStep", "(c.At.Now+t.delay/2)/timerStep"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "fell due early"},
+	},
+	{
+		Name:  "move-loses-priorities",
+		edits: []edit{{"internal/core/shard/machine/move.go", "runs[shard].Schedule.Priority = priority", ""}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "priorities were not kept"},
+	},
+	{
+		Name:  "move-is-answered-before-its-tuples-arrive",
+		edits: []edit{{"internal/core/shard/machine/move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"}},
+		test:  goTest{"./internal/core/shard/leader", "TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived", "Not equal"},
+	},
+	{
+		Name:  "workers-stay-while-urgent-jobs-wait",
+		edits: []edit{{"internal/core/gateway/urgency.go", "if !s.anyAbove(least) {", "if true {"}},
+		test:  goTest{"./internal/verify/sim", "TestUrgentJobsReachAWorkerOnAnotherShard", "urgent jobs waited"},
+	},
+}

@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
+)
+
+// In half of the runs, the campaign's jobs and results have priorities, its jobs have delays, and a client
+// keeps changing their priorities. The campaign's own audit and waits then cover those. Another client plays
+// rounds that each have one right result, with tuples ("urgent", number, priority, true).
+
+type schedules struct {
+	used bool
+	// clockJumped is set once a calendar has been wrong, after which a tuple may fall due early.
+	clockJumped bool
+	// elsewhere is a keyed space that tuples are moved to.
+	elsewhere uint64
+}
+
+var anyUrgent = encode("urgent", tuple.Int, tuple.Int, true)
+
+func (s *simulation) startSchedules(t *world.Task, c *client) {
+	s.schedules.used = s.supports == nil && s.Chance(0.5)
+	if !s.schedules.used {
+		return
+	}
+	s.schedules.elsewhere = c.createSpace(t, admin.Space{Name: "elsewhere", Keys: map[string]int{"urgent": 1}}).ID
+	s.actor(s.newClient(), func(t *world.Task, c *client) {
+		s.move(t, c, wire.Request{Space: s.space, Pattern: encode("job", tuple.Int), ToPriority: new(s.somePriority())})
+		t.Sleep(0, time.Second)
+	})
+	s.actor(s.newClient(), func(t *world.Task, c *client) {
+		world.Pick(s.World, s.serveInOrder, s.awaitDelayed, s.moveAwayAndBack)(t, c)
+		t.Sleep(0, 300*time.Millisecond)
+	})
+}
+
+func (s *simulation) somePriority() uint8 { return world.Pick[uint8](s.World, 0, 1, 5, 9) }
+
+func (s *simulation) someSchedule() wire.Schedule {
+	if !s.schedules.used {
+		return wire.Schedule{}
+	}
+	return wire.Schedule{Priority: s.somePriority(), DelayMillis: world.Pick[uint64](s.World, 0, 0, 1, 400)}
+}
+
+func (s *simulation) move(t *world.Task, c *client, request wire.Request) uint64 {
+	request.Op, request.Max = wire.OpMove, 3
+	reply := c.insist(t, request)
+	if reply.Code != "" {
+		s.unexpected("a move", reply)
+	}
+	s.counts["tuples moved"] += int(reply.Count)
+	return reply.Count
+}
+
+// writeUrgent stores tuples at nearly the same time, and returns their priorities, highest first.
+func (s *simulation) writeUrgent(t *world.Task, c *client) (priorities []uint8) {
+	var outs []wire.Request
+	for number := range 5 {
+		priority := s.somePriority()
+		priorities = append(priorities, priority)
+		outs = append(outs, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: wire.Schedule{Priority: priority}.Before(encode("urgent", number, priority, true))})
+	}
+	s.insistOnAll(t, c, outs)
+	slices.Sort(priorities)
+	slices.Reverse(priorities)
+	return priorities
+}
+
+// expectOrder reads and then takes one tuple after another. A take alone would prove less, since a
+// late copy of an earlier one may have reserved the best match.
+func (s *simulation) expectOrder(t *world.Task, c *client, want []uint8) {
+	var read, taken []uint8
+	for {
+		first := c.do(t, wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: anyUrgent})
+		if first.Count == 0 {
+			break
+		}
+		read = append(read, uint8(decodeAll(first.Tuples)[0][2].(int64)))
+		taken = append(taken, c.do(t, wire.Request{Op: wire.OpIn, Space: s.space, Pattern: first.Tuples}).Priority)
+	}
+	s.require(slices.Equal(read, want) && slices.Equal(taken, want), "priorities were not kept", func() string {
+		return fmt.Sprintf("written as %v, read as %v and taken as %v", want, read, taken)
+	})
+	s.counts["rounds of priorities"]++
+}
+
+func (s *simulation) serveInOrder(t *world.Task, c *client) { s.expectOrder(t, c, s.writeUrgent(t, c)) }
+
+func (s *simulation) moveAwayAndBack(t *world.Task, c *client) {
+	priorities := s.writeUrgent(t, c)
+	for _, way := range [][2]uint64{{s.space, s.schedules.elsewhere}, {s.schedules.elsewhere, s.space}} {
+		for s.move(t, c, wire.Request{Space: way[0], ToSpace: way[1], Pattern: anyUrgent}) > 0 {
+			t.Sleep(0, s.Net.Latency)
+		}
+	}
+	s.expectOrder(t, c, priorities)
+}
+
+func (s *simulation) awaitDelayed(t *world.Task, c *client) {
+	const delay = 500 * time.Millisecond
+	schedule, began := wire.Schedule{Priority: s.somePriority(), DelayMillis: uint64(delay.Milliseconds())}, s.Now()
+	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: schedule.Before(encode("urgent", 0, schedule.Priority, true))}})
+	wait := c.start(wire.Request{Op: wire.OpWait, Space: s.space, Pattern: anyUrgent}, delay/2).wait(t)
+	count := c.do(t, wire.Request{Op: wire.OpCount, Space: s.space, Pattern: anyUrgent})
+	s.require(wait.Code != "" && count.Count+count.Claimed == 1 && count.Claimed == count.Delayed, "a delayed tuple was overlooked", func() string {
+		return fmt.Sprintf("the wait ended with %q, and the count is %d, %d and %d", wait.Code, count.Count, count.Claimed, count.Delayed)
+	})
+	c.do(t, wire.Request{Op: wire.OpRd, Space: s.space, Pattern: anyUrgent})
+	s.require(s.Now()-began >= delay || s.schedules.clockJumped, "a tuple fell due early", func() string { return fmt.Sprint("after ", s.Now()-began) })
+	s.expectOrder(t, c, []uint8{schedule.Priority})
+	s.counts["delays awaited"]++
+}
