@@ -27,7 +27,8 @@ var (
 func TestSimulation(t *testing.T) {
 	playSeeds(t, sim.Run,
 		"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
-		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid")
+		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
+		"rounds of priorities", "delays awaited", "tuples moved")
 }
 
 func TestLoopsThatWorkAhead(t *testing.T) {
