@@ -13,7 +13,7 @@ from contextlib import suppress
 import pytest
 
 import shardline
-from shardline import _blame, _dial, _link
+from shardline import _dial, _link
 from support import eventually
 
 
@@ -41,7 +41,7 @@ def test_a_job_that_is_always_interrupted_is_parked_in_the_end(space, interrupti
         runs += 1
         with suppress(interruption), job:
             raise interruption
-    assert runs == _blame._FREE_CANCELLATIONS + 2
+    assert runs == 3 + 2  # three are free
     assert next(space.parked("job", int)).error.startswith(interruption.__name__)
 
 

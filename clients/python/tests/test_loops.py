@@ -18,7 +18,7 @@ from support import eventually
 def short_pauses(monkeypatch):
     monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_SECONDS", 0.001)
+    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_MILLIS", 1)
     monkeypatch.setattr(_campaign, "_LOOK_AGAIN_SECONDS", 0.01)
 
 

@@ -27,7 +27,7 @@ from support import eventually, is_running
 def short_pauses(monkeypatch):
     monkeypatch.setattr(_health, "_PAUSE_SECONDS", 0.001)
     monkeypatch.setattr(_health, "_REPEAT_PAUSE_SECONDS", 0.001)
-    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_SECONDS", 0.001)
+    monkeypatch.setattr(_judge, "_FIRST_BACK_OFF_MILLIS", 1)
 
 
 def double(job):
