@@ -57,9 +57,9 @@ func TestExtentsSpareBlocksThatHaveOnlyNaNBesideOtherValues(t *testing.T) {
 func TestAMatchThatWasTakenAndSavedAfterSiftingIsNotFound(t *testing.T) {
 	r, k := newSiftRig(t)
 	var reader Reader
-	for last := uint64(0); last < siftedTuples/2; last += 2 * rareGap {
-		require.Equal(t, []uint64{last + rareGap}, r.sift(&reader, k, rare, last+1, 1))
-		r.shard.Remove(k, last+2*rareGap, last+2*rareGap+1, nil)
+	for from, next := uint64(0), uint64(rareGap); next < siftedTuples/2; from, next = next+1, next+2*rareGap {
+		require.Equal(t, []uint64{next}, r.sift(&reader, k, rare, from, 1))
+		r.shard.Remove(k, next+rareGap, next+rareGap+1, nil)
 		r.checkpoint()
 		r.engine.tuning.cacheBytes = 0
 		r.tick()

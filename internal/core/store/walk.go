@@ -16,6 +16,9 @@ import (
 // keep, it may pass over passedPerKept that have no match.
 const walkAheadBytes, passedPerKept = 1 << 20, 16
 
+// A reader's first walk is this many times shorter, since most searches end early and their readers linger.
+const firstWalkShare = 8
+
 // walk is the bags on disk in a range of keys, less some that have no match of pattern.
 type walk struct {
 	keyRange
@@ -84,6 +87,9 @@ func (r *Reader) walkAhead(s *Shard, from BagKey, p *tuple.Pattern) bool {
 	end := BagKey(prefixEnd([]byte(from[:signatureStart+1])))
 	next := walk{keyRange: keyRange{from, end}, pattern: p, space: sp, capture: s.savedCapture, isRepeat: covers}
 	home, most := s.home, s.engine.tuning.walkAheadBags
+	if last.space == nil {
+		most = 1 + most/firstWalkShare
+	}
 	r.await(s.engine, "", 0, func(v *view) (func(), error) {
 		err := next.read(v, home, most)
 		return func() { r.walked = next }, err

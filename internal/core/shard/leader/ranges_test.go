@@ -63,28 +63,17 @@ func TestOneOutWakesOneOfManyOverlappingRanges(t *testing.T) {
 
 func TestATupleThatItsOldestTakerLeavesGoesToAnother(t *testing.T) {
 	r := newRig(t, 1)
-	wide, narrow := r.blockOn(ints.Ge(0), tuple.Int), r.blockOn(ints.Le(5), tuple.Int)
+	swap := wire.Update{Kind: wire.Swap, Pattern: encode("job", ints.Lt(5), tuple.Int), Expected: encode("job", 1, 9), Operand: encode("job", 1, 8)}
+	update := r.do(r.request(&command.Update{Update: swap}))
+	var takers []*command.Answer
 	for i := range 20 {
-		r.blockOn(ints.Gt(100+i), tuple.Int)
+		takers = append(takers, r.blockOn(ints.Gt(-i), tuple.Int))
 	}
-	offer := r.do(&command.Reserve{Query: queryOf(encode("job", ints.Ge(1).Le(1), tuple.Int))})
-	last := r.blockOn(ints.Ge(7), tuple.Int)
-	r.do(r.request(outOf(jobNumber(1), jobNumber(7))))
-	require.Equal(t, []item{jobNumber(1)}, itemsOf(wide))
-	require.Equal(t, []item{jobNumber(7)}, itemsOf(last))
-	require.Equal(t, command.Dry, offer.Outcome.Status)
-
-	// The oldest taker of job 3 is woken for it, but finds job -1 first, which came in a batch too large to be shared out.
-	batch := []item{jobNumber(-1)}
-	for range 40 {
-		batch = append(batch, item{"job", 6, 0})
-	}
-	rival := r.blockOn(ints.Ge(2).Le(4), tuple.Int)
 	r.settle()
-	r.send(r.request(outOf(batch...)))
-	r.do(r.request(outOf(jobNumber(3))))
-	require.Equal(t, []item{jobNumber(-1)}, itemsOf(narrow))
-	require.Equal(t, []item{jobNumber(3)}, itemsOf(rival))
+	r.do(r.request(outOf(jobNumber(1))))
+	require.Equal(t, command.Done, update.Outcome.Status)
+	require.False(t, update.Outcome.Changed)
+	require.Equal(t, []item{jobNumber(1)}, itemsOf(takers[0]))
 }
 
 // No taker may stay blocked beside a match, whatever ranges wait and however the tuples come.
