@@ -20,6 +20,7 @@ var Bugs = slices.Concat(
 	exporterBugs,
 	gatewayBugs,
 	pythonBugs,
+	rangeBugs,
 	readBugs,
 	httpapiBugs,
 	leaderBugs,

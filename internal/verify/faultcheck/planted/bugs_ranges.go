@@ -1,0 +1,65 @@
+package planted
+
+const (
+	leaderTests = "./internal/core/shard/leader"
+	storeTests  = "./internal/core/store"
+)
+
+// rangeBugs are in ranges, top, and batches over many bags.
+var rangeBugs = []Bug{
+	{
+		Name:  "range-taken-for-a-wildcard",
+		edits: []edit{{"internal/protocol/tuple/pattern.go", "return p.Bound|p.Ranged > 1", "return p.Bound > 1"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "was answered with"},
+	},
+	{
+		Name:  "range-sleeps-through-its-bound",
+		edits: []edit{{"internal/core/shard/leader/ranges.go", "v.Low > highest", "v.Low >= highest"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "failed"},
+	},
+	{
+		Name:  "top-stops-at-the-first-shard",
+		edits: []edit{{"internal/core/gateway/top.go", "pending == 0 ||", "pending == 0 || best.Bytes() > 0 ||"}},
+		test:  goTest{"./internal/verify/sim", "TestSimulation", "left out"},
+	},
+	{
+		Name:  "ranges-share-a-queue",
+		edits: []edit{{"internal/core/shard/leader/waiters.go", "w.key = appendRangeKey(w.key, fields)", ""}},
+		test:  goTest{leaderTests, "TestAShardBehavesLikeTheModel", "Not equal"},
+	},
+	{
+		Name:  "rivals-never-wake",
+		edits: []edit{{"internal/core/shard/leader/waiters.go", "l.wakeRivals(contested)", "_ = contested"}},
+		test:  goTest{leaderTests, "TestATupleThatItsOldestTakerLeavesGoesToAnother", "Not equal"},
+	},
+	{
+		Name:  "top-ends-after-one-band",
+		edits: []edit{{"internal/core/shard/leader/top.go", "bandGrowth*t.blocks", "bandGrowth*t.blocks\nt.rest = tuple.NoNumber"}},
+		test:  goTest{leaderTests, "TestTopAndRangesInADeepBag", "Not equal"},
+	},
+	{
+		Name:  "replicas-search-for-a-range",
+		edits: []edit{{"internal/core/shard/machine/take.go", " || m.isLongSearch(bag, parsed, pick.From)", ""}},
+		test:  goTest{leaderTests, "TestReplicasDoNotSearchADeepBagForARangeWhosePickHasGone", "is not less than"},
+	},
+	{
+		Name:  "sifted-match-outlives-its-take",
+		edits: []edit{{"internal/core/store/sift.go", "found.bag == b && found.saves == b.saves", "true"}},
+		test:  goTest{storeTests, "TestAMatchThatWasTakenAndSavedAfterSiftingIsNotFound", "Not equal"},
+	},
+	{
+		Name:  "joined-extents-lose-values",
+		edits: []edit{{"internal/core/store/extents.go", "joined.values.Including(last.values)", "joined.values"}},
+		test:  goTest{storeTests, "TestAgainstModel", "Not equal"},
+	},
+	{
+		Name:  "walk-outlives-a-checkpoint",
+		edits: []edit{{"internal/core/store/walk.go", " && w.capture == sp.shard.savedCapture", ""}},
+		test:  goTest{storeTests, "TestAgainstModel", "Error"},
+	},
+	{
+		Name:  "transfer-before-the-index",
+		edits: []edit{{"internal/core/store/succession.go", "c.covered+2*c.stride >= b.sealedEnd()", "c != nil"}},
+		test:  goTest{"./internal/core/cluster", "TestAPlannedTransferWaitsForTheSuccessorsIndexes", "is not less than"},
+	},
+}
