@@ -14,11 +14,14 @@ import (
 // A node's live heap is often small while it allocates hundreds of megabytes a second. Go would
 // collect it dozens of times a second, and each collection delays the requests under way by
 // milliseconds. So the heap gets room for about collectEvery of garbage, within these
-// shares of the node's memory.
+// shares of the node's memory. A large live heap is mostly tuples, which cost the collector
+// little, so it gets less room: what is left of usualHeapPercent of the memory, or half its own size.
 const (
 	collectEvery                  = time.Second
 	leastRoomShare, mostRoomShare = 16, 4
-	weighHeapEvery                = 500 * time.Millisecond
+	usualHeapPercent              = 38
+	// The room is a percentage of the live heap, so it must be set anew before a grown heap has used it.
+	weighHeapEvery, weighBusyHeapEvery = 500 * time.Millisecond, 100 * time.Millisecond
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
 	smallestHeap = 4 << 20
 	// programBytes is the resident size of the executable, with room for the collector to overshoot.
@@ -37,24 +40,27 @@ func tuneRuntime(ctx context.Context, memoryBytes int64) {
 func sizeHeap(ctx context.Context, memoryBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated int64
-	for percent := 100; ; {
+	for percent, pause := 100, weighHeapEvery; ; {
 		metrics.Read(samples)
 		live, total := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
-		wanted := collectorPercent(memoryBytes, live, (total-allocated)*int64(collectEvery/weighHeapEvery))
-		allocated = total
+		garbage := (total - allocated) * int64(collectEvery/pause)
+		wanted := collectorPercent(memoryBytes, live, garbage)
+		if allocated, pause = total, weighHeapEvery; garbage > memoryBytes/mostRoomShare {
+			pause = weighBusyHeapEvery
+		}
 		// A change stops all goroutines for a moment, so small ones are not made.
 		if wanted > percent+percent/4 || wanted < percent-percent/4 {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		if !pace.Sleep(ctx, weighHeapEvery) {
+		if !pace.Sleep(ctx, pause) {
 			return
 		}
 	}
 }
 
-// collectorPercent returns the GOGC that leaves room for garbage bytes, and never less than Go's default.
+// collectorPercent returns the GOGC that leaves room for garbage bytes.
 func collectorPercent(memoryBytes, live, garbage int64) int {
-	room := min(max(garbage, memoryBytes/leastRoomShare), memoryBytes/mostRoomShare)
-	return int(max(100*room/max(live, smallestHeap), 100))
+	room := min(max(garbage, memoryBytes/leastRoomShare, live), memoryBytes/mostRoomShare, memoryBytes/100*usualHeapPercent-live)
+	return int(max(100*room/max(live, smallestHeap), 50))
 }

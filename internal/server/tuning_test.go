@@ -11,7 +11,9 @@ func TestTheHeapsRoomFollowsTheGarbageWithinTheNodesMemory(t *testing.T) {
 	require.Equal(t, 400, collectorPercent(memory, 32*mib, 0), "a quiet node has a sixteenth")
 	require.Equal(t, 1000, collectorPercent(memory, 32*mib, 320*mib))
 	require.Equal(t, 1600, collectorPercent(memory, 32*mib, 5000*mib), "a busy node has a quarter")
-	require.Equal(t, 100, collectorPercent(memory, 1000*mib, 5000*mib), "a full node has Go's default, under the memory limit")
+	require.Equal(t, 100, collectorPercent(memory, 200*mib, 0), "a quiet node has Go's default")
+	require.Equal(t, 94, collectorPercent(memory, 400*mib, 5000*mib), "a larger heap has what is left of the usual size")
+	require.Equal(t, 50, collectorPercent(memory, 1000*mib, 5000*mib), "a full node has half its size, under the memory limit")
 	require.Equal(t, 3200, collectorPercent(memory, 0, 0), "before the first collection")
 }
 
