@@ -24,10 +24,10 @@ func (s *Shard) RemoveTo(k BagKey, from, end uint64, h *Haul) (count int) {
 		tuples, last := blk.tuples(first, stop), len(h.pieces)-1
 		h.size += len(tuples)
 		switch whole := stop-first == blk.slots() && !blk.open; {
-		case whole && blk.stored: // so its data will never change
-			h.pieces = append(h.pieces, packed{data: tuples})
 		case whole && s.engine.mayReuse(blk):
 			h.pieces, blk.hauled = append(h.pieces, packed{data: blk.data, starts: blk.starts}), true
+		case whole: // Its buffers are not reused, so its data will never change.
+			h.pieces = append(h.pieces, packed{data: tuples})
 		case last >= 0 && h.pieces[last].starts == nil && len(h.pieces[last].data) < s.engine.tuning.blockBytes/2:
 			h.pieces[last].data = append(h.pieces[last].data, tuples...)
 		default:

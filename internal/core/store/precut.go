@@ -2,8 +2,8 @@ package store
 
 import "bytes"
 
-// Precut is tuples of one signature that were copied and measured off the loop. If they fill
-// most of a block, appending them takes constant time. Each Precut is appended at most once.
+// Precut is tuples of one signature that were copied and measured off the loop. Unless
+// they are few, appending them takes constant time. Each Precut is appended at most once.
 type Precut struct {
 	// Count is how many tuples there are.
 	Count int
@@ -17,24 +17,20 @@ func (p *Precut) Tuples() []byte { return p.block.data }
 // Precut copies count checked tuples of one signature into pieces. It may be called off the loop.
 func (s *Shard) Precut(count int, batch []byte) []Precut {
 	e := s.engine
+	if len(batch) < e.tuning.blockBytes/2 {
+		return []Precut{{count, packed{data: bytes.Clone(batch)}}}
+	}
 	pieces := make([]Precut, 0, len(batch)/e.tuning.blockBytes+2)
-	for len(batch) >= e.tuning.blockBytes/2 {
+	for count > 0 {
+		// The last block gets no more room than it needs, since the next batch will seal it.
+		each := (len(batch) + count - 1) / count
+		slots := min(max(e.tuning.blockBytes/each, 1), e.tuning.blockTuples, count)
 		var p packed
-		p.data, p.starts = e.buffersFor(count, len(batch))
+		p.data, p.starts = e.buffers(slots*each, slots)
 		batch = p.fill(batch, &e.tuning)
 		pieces, count = append(pieces, Precut{p.slots(), p}), count-p.slots()
 	}
-	if count > 0 {
-		pieces = append(pieces, Precut{count, packed{data: bytes.Clone(batch)}})
-	}
 	return pieces
-}
-
-// buffersFor returns empty buffers for a block that is filled from count tuples of this many bytes in all.
-func (e *Engine) buffersFor(count, bytes int) (data []byte, starts []uint16) {
-	t, each := &e.tuning, (bytes+count-1)/count
-	slots := min(max(t.blockBytes/each, 1), t.blockTuples)
-	return e.buffers(slots*each, slots)
 }
 
 // AppendPrecut is Append for a Precut, whose memory it may keep.
