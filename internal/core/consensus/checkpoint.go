@@ -79,7 +79,7 @@ func (h *Host) logLimit() int64 {
 // unsavedToKeep is the unsaved state that does not count towards a checkpoint. While tuples are
 // being taken, those that are unsaved may well go the same way before they need saving.
 func (h *Host) unsavedToKeep() int64 {
-	return min(h.engine.Drained(), 2*h.config.UnsavedBytes)
+	return min(h.engine.Drained(), 3*h.config.UnsavedBytes)
 }
 
 func (h *Host) tickLimit() int {

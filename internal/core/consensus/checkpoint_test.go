@@ -36,6 +36,6 @@ func TestADeepQueueThatTurnsOverPutsOffACheckpointWithinBounds(t *testing.T) {
 	}
 	require.False(t, h.checkpointDue(), "tuples that are soon taken are not")
 
-	add(700)
+	add(1200)
 	require.True(t, h.checkpointDue(), "unless there are too many")
 }
