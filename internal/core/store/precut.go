@@ -21,9 +21,9 @@ func (s *Shard) Precut(count int, batch []byte) []Precut {
 		return []Precut{{count, packed{data: bytes.Clone(batch)}}}
 	}
 	pieces := make([]Precut, 0, len(batch)/e.tuning.blockBytes+2)
-	for count > 0 {
+	for len(batch) > 0 {
 		// The last block gets no more room than it needs, since the next batch will seal it.
-		each := (len(batch) + count - 1) / count
+		each := len(batch)/max(count, 1) + 1
 		slots := min(max(e.tuning.blockBytes/each, 1), e.tuning.blockTuples, count)
 		var p packed
 		p.data, p.starts = e.buffers(slots*each, slots)
