@@ -19,7 +19,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "hand-off-passes-a-higher-priority",
-		edits: []edit{{"internal/core/shard/machine/take.go", "if m.MayBeOutranked(bag, parsed) {", "if false {"}},
+		edits: []edit{{"internal/core/shard/machine/take.go", "if m.MayBeOutranked(bag, parsed) ||", "if"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAHandOffDoesNotPassAHigherPriority", "Not equal"},
 	},
 	{
