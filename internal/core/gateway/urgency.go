@@ -20,6 +20,8 @@ const (
 	watchingTables, watchLinger = 64, time.Hour
 	// watchersPerShard is how many gateways watch a shard on average, where not all do.
 	watchersPerShard = 4
+	// windowMoves is how many of their windows move at each tick, since each move may need a new connection.
+	windowMoves = 8
 )
 
 // urgency is the highest priority on a shard, and how many jobs have it, less the claims sent there since.
@@ -49,8 +51,11 @@ func (s *stockTable) moveWatch() {
 	}
 	gateways := max(len(s.gateway.cluster.View().Gateways()), 1)
 	width, count := max(fanWidth, watchersPerShard*len(s.shards)/gateways), 1
-	if width >= len(s.shards) {
+	switch {
+	case width >= len(s.shards):
 		count = len(s.unwatched)
+	case len(s.watched) >= width && s.gateway.env.Random()%uint64(gateways) >= windowMoves:
+		return
 	}
 	for _, shard := range s.unwatched[:count] {
 		s.askUrgency(s.stock(shard))
