@@ -57,6 +57,7 @@ var faults = map[string]fault{
 	"moved-folder":     movedFolder,
 	"running-copy":     runningCopy,
 	"add-and-drain":    addAndDrain,
+	"grow-and-shrink":  growAndShrink,
 	"hasty-operators":  hastyOperators,
 	"usurp":            usurp,
 	"replace":          replace,

@@ -76,6 +76,39 @@ func addAndDrain(r *Rig, nodes []*Node) {
 	r.remove(nodes[1], nodes[0], byAddr(nodes[0]), func() {})
 }
 
+// addedNodes is enough that some shards end up with none of their first replicas.
+const addedNodes = 4
+
+// growAndShrink adds several nodes at once, lets clients move to them, and drains them all at once.
+// A storm may break during either change.
+func growAndShrink(r *Rig, nodes []*Node) {
+	added := make([]*Node, addedNodes)
+	for i := range added {
+		added[i] = r.add()
+	}
+	for _, n := range added {
+		r.awaitReplicas(nodes[0], n, true)
+	}
+	r.perhapsStorm(0)
+	r.AwaitWhole()
+	r.hold()
+	for _, n := range added {
+		r.command(nodes[0], admin.DrainNode, n, byAddr(n))
+	}
+	r.perhapsStorm(0)
+	for _, n := range added {
+		r.awaitReplicas(nodes[0], n, false)
+	}
+	r.removeAll(nodes[0], added)
+}
+
+// removeAll is remove for several nodes, since the cluster is whole only once the last has gone.
+func (r *Rig) removeAll(asked *Node, nodes []*Node) {
+	if len(nodes) > 0 {
+		r.remove(asked, nodes[0], byAddr(nodes[0]), func() { r.removeAll(asked, nodes[1:]) })
+	}
+}
+
 // replace may also raise a storm while the dead node's replicas are rebuilt.
 func replace(r *Rig, nodes []*Node) {
 	dead := r.byID(nodes[1], nodes[0])

@@ -47,7 +47,7 @@ type Rig struct {
 	ctx    context.Context
 	stalls *verdict.Stalls
 	random *rand.Rand
-	// hosts has one more than there are members, for nodes that join or move.
+	// hosts has one more than there are members, for nodes that join or move, and then those that only growAndShrink uses.
 	hosts   []*host
 	clients []netip.Addr
 	made    []*Node
@@ -67,7 +67,7 @@ func Start(ctx context.Context, c Config, v *verdict.Verdict, stalls *verdict.St
 	subnet := [2]byte{byte(1 + rand.IntN(254)), byte(rand.IntN(256))}
 	ip := func(last int) netip.Addr { return netip.AddrFrom4([4]byte{127, subnet[0], subnet[1], byte(last)}) }
 	r.clients = []netip.Addr{ip(201), ip(202), netip.MustParseAddr("127.0.0.1")} // the last is the worker processes'
-	for i := range c.Nodes + 1 {
+	for i := range c.Nodes + addedNodes {
 		const listenPort = 7399
 		h := &host{ip: ip(1 + i), listen: netip.AddrPortFrom(ip(1+i), listenPort).String()}
 		var err error
@@ -99,9 +99,9 @@ func (r *Rig) Close() {
 	r.Network.Close()
 }
 
-// Addrs returns every address that a node has or may get.
+// Addrs returns every address that a node has or may keep. Clients learn of any other from the cluster.
 func (r *Rig) Addrs() (addrs []string) {
-	for _, h := range r.hosts {
+	for _, h := range r.hosts[:r.Nodes+1] {
 		addrs = append(addrs, h.advertised)
 	}
 	return addrs
