@@ -85,6 +85,12 @@ type groupReport struct {
 	// pinnedUntil keeps the planner from moving the leader again. heir is where it last sent it.
 	pinnedUntil time.Duration
 	heir        NodeID
+	// gathers is that of the last placement.Handover.
+	gathers bool
+	// The load has been near levelLoad since levelSince.
+	levelLoad  float64
+	levelSince time.Duration
+	isLevel    bool
 }
 
 func newOffice(k *keeper, term uint64) *office {
@@ -203,13 +209,13 @@ func (o *office) noteLeader(node NodeID, led ledGroup) {
 	if led.Term > group.term {
 		o.serial++
 		group.leader, group.term, group.serial = node, led.Term, o.serial
-		if node == group.heir && group.isBusy() {
+		if node == group.heir && group.isBusy() && !group.gathers {
 			group.pinnedUntil = o.c.awake + busyPinTime
 		}
 		group.heir = 0
 	}
 	if led.Load >= 0 {
-		group.load = float64(led.Load)
+		group.noteLoad(float64(led.Load), o.c.awake)
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	steadyTime = 3 * time.Second
 	// busyPinTime is how long a busy shard's leader stays after a move.
 	busyPinTime = 30 * time.Second
+	// A load is level once it has stayed within levelFactor of one value for levelTime. One that has ended is not, since it halves each second.
+	levelFactor, levelTime = 1.5, 2500 * time.Millisecond
 )
 
 // planner runs package placement for the office, off the loop.
@@ -28,6 +30,13 @@ type planner struct {
 }
 
 func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad }
+
+func (g *groupReport) noteLoad(load float64, now time.Duration) {
+	if g.load = load; load > g.levelLoad*levelFactor || load < g.levelLoad/levelFactor {
+		g.levelLoad, g.levelSince = load, now
+	}
+	g.isLevel = now-g.levelSince >= levelTime
+}
 
 func (o *office) tick() {
 	c, p := o.c, &o.planner
@@ -92,7 +101,7 @@ func (o *office) health() map[uint64]placement.Health {
 func (o *office) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
-		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil}
+		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel}
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)
 		}
@@ -105,6 +114,7 @@ func (o *office) requestHandovers(handovers []placement.Handover) {
 	for _, h := range handovers {
 		group := &o.groups[h.Group]
 		group.heir, group.pinnedUntil = NodeID(h.To), o.c.awake+missedReports*o.c.reportGap()
+		group.gathers = h.Gathers
 		requests[h.From] = append(requests[h.From], leadership{h.Group, group.term, h.To})
 	}
 	for _, from := range slices.Sorted(maps.Keys(requests)) {

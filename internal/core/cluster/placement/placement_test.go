@@ -97,7 +97,7 @@ func TestLeadersSettleUnderWobblingLoad(t *testing.T) {
 			loads[random.IntN(64)] = 1000 + 100000*random.Float64()
 		}
 		for i := range shards {
-			shards[i].Leader = 1
+			shards[i] = Shard{Leader: 1, Level: true}
 		}
 		moved := map[uint32]int{}
 		for range 100 {
@@ -118,9 +118,9 @@ func TestLeadersSettleUnderWobblingLoad(t *testing.T) {
 func TestLeaderStaysIfItsNodeIsNotTheBottleneck(t *testing.T) {
 	all := members(3, 3)
 	s := catalog.New(1, all, Initial(all, 5, 3))
-	shards := []Shard{{Leader: 1, Load: 80_000}, {Leader: 2, Load: 38_000}, {Leader: 2, Load: 5100}, {Leader: 3, Load: 10_000}, {}}
+	shards := []Shard{{Leader: 1, Load: 240_000}, {Leader: 2, Load: 114_000}, {Leader: 2, Load: 15_300}, {Leader: 3, Load: 30_000}, {}}
 	assert.Empty(t, MoveLeaders(s, healthy, shards))
-	shards[0].Load = 30_000
+	shards[0].Load = 90_000
 	assert.Equal(t, []Handover{{Group: 2, From: 2, To: 3}}, MoveLeaders(s, healthy, shards))
 }
 
