@@ -46,7 +46,7 @@ one of them only while writing the code: a leader can send a notice, leave a req
 | Keyed, 53,000 jobs/s, overloaded | 10 (42) | 13 (56) | none | 8 (37) |
 
 From outside, the notice's gain was within the noise: medians of 11.1 and 8.5 ms against 10.1 and 9.7, and 2.0 ms against 2.05 for one worker. It removes a
-round trip, so it should matter on a real network, where it has not been measured. A keyed space has no delivery to hide the check behind.
+round trip, so it should matter on a real network, where it has not been measured. A keyed space has no delivery to hide the check behind; see [shared-tuples.md](shared-tuples.md).
 
 ## The precheck stays before the commit
 
