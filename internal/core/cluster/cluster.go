@@ -11,7 +11,6 @@
 package cluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -82,7 +81,7 @@ type Packet []byte
 // NewPacket copies a payload, which is head followed by tail. It may be called off the loop.
 func NewPacket(head, tail []byte) Packet {
 	var envelope [headroom]byte
-	return bytes.Join([][]byte{envelope[:], head, tail}, nil) // which clears no memory first
+	return append(append(append(env.NewMessage(headroom+len(head)+len(tail)), envelope[:]...), head...), tail...)
 }
 
 // Payload may be changed until the packet is sent.

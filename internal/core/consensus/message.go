@@ -146,7 +146,7 @@ func encodePacket(headroom int, messages []message) (packet []byte, taken int) {
 		}
 		size += next
 	}
-	packet = make([]byte, headroom+packetOverhead, headroom+packetOverhead+size)
+	packet = append(env.NewMessage(headroom+packetOverhead+size), make([]byte, headroom+packetOverhead)...)
 	packet[headroom+4] = messageVersion
 	for i := range messages[:taken] {
 		packet = messages[i].append(packet)

@@ -34,7 +34,8 @@ type Env interface {
 	// Go runs work off the loop and then done, unless that is nil, on it. Calls may overlap and finish
 	// in any order. work must not wait for the loop or for other work.
 	Go(work, done func())
-	// Send hands msg over to the node that advertises addr and never blocks.
+	// Send hands msg over to the node that advertises addr and never blocks. The caller
+	// must keep no part of msg, since its memory may be used again.
 	// Messages on a lane usually arrive once and in order, but may be lost,
 	// repeated or reordered.
 	Send(addr string, lane Lane, msg []byte)

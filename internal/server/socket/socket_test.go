@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -211,5 +212,30 @@ func TestClosingAPausedConnectionEndsIt(t *testing.T) {
 		p.conn.Pause()
 		p.conn.Close()
 		p.seen.awaitClosed(t)
+	})
+}
+
+func TestDataIsGivenBackOnlyOnceItIsNoLongerNeeded(t *testing.T) {
+	inEveryMode(t, func(t *testing.T, p *pair) {
+		var givenBack atomic.Int64
+		p.writer.Written = func(data []byte) {
+			givenBack.Add(int64(len(data)))
+			clear(data)
+		}
+		var want []byte
+		for turn := range 60 { // more than the kernel holds, and nobody reads yet
+			for _, size := range []int{100, largePiece, joinedBytes + 1} {
+				data := random(size)
+				want = append(want, data...)
+				p.writer.StageOwn(p.conn, data)
+			}
+			p.writer.Release(turn%3 == 0)
+		}
+		p.writer.StageEnd(p.conn)
+		p.writer.Release(false)
+		got, err := io.ReadAll(p.far)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(want, got))
+		require.Eventually(t, func() bool { return givenBack.Load() == int64(len(want)) }, patience, time.Millisecond)
 	})
 }

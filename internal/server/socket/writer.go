@@ -25,6 +25,10 @@ const (
 // One goroutine, the stager, calls its methods. A connection is always staged on
 // the same Writer, which keeps its bytes in order.
 type Writer struct {
+	// Written, if it is set before the first Stage, is given the data of each StageOwn once that is no
+	// longer needed. Any goroutine may call it.
+	Written func(data []byte)
+
 	budget *Budget
 	staged batch
 	turn   uint64
@@ -86,13 +90,20 @@ func (w *Writer) Stage(c *Conn, encode func(dst []byte) []byte) {
 	w.add(record{conn: c, size: len(w.staged.data) - before})
 }
 
-// StageOwn adds data, which must not change afterwards, to c's output. It does not copy much.
+// StageOwn adds data, which must not change until it is Written, to c's output. It does not copy much.
 func (w *Writer) StageOwn(c *Conn, data []byte) {
 	switch {
 	case len(data) >= largePiece:
 		w.add(record{conn: c, own: data})
 	case len(data) > 0:
 		w.Stage(c, func(dst []byte) []byte { return append(dst, data...) })
+		w.giveBack(data)
+	}
+}
+
+func (w *Writer) giveBack(data []byte) {
+	if w.Written != nil && data != nil {
+		w.Written(data)
 	}
 }
 
@@ -188,6 +199,9 @@ func (w *Writer) flush(b *batch) {
 	}
 	for _, c := range w.touched {
 		w.write(c)
+	}
+	for _, r := range b.records {
+		w.giveBack(r.own)
 	}
 	clear(w.touched)
 	w.touched = w.touched[:0]
