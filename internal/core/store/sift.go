@@ -44,7 +44,7 @@ type sifted struct {
 	// The disk was read as this bag had it after so many saves.
 	bag   *bag
 	saves uint64
-	// isRepeat says that a checkpoint had outdated the round before it.
+	// isRepeat says that a checkpoint had outdated the round before it, and that this one has not been of use while current.
 	isRepeat bool
 }
 
@@ -113,7 +113,7 @@ func (b *bag) sealedEnd() uint64 {
 }
 
 // serves reports whether f can go on from these findings, which may be nil. After a checkpoint each
-// match would have to be fetched, so the round is repeated instead, but only once.
+// match would have to be fetched, so the round is repeated instead, but not twice without progress.
 func (found *sifted) serves(f *search) bool {
 	return found != nil && found.from <= f.next && f.next < found.end && f.pattern.Narrows(found.pattern) &&
 		(found.isCurrent(f.bag) || found.isRepeat)
@@ -125,6 +125,7 @@ func (found *sifted) isCurrent(b *bag) bool { return found.bag == b && found.sav
 // visitSifted takes f to the end of the last round, unless it is over first.
 func (f *search) visitSifted(s *sifting, visit visitor) {
 	found := s.last
+	found.isRepeat = found.isRepeat && !found.isCurrent(f.bag)
 	first, _ := slices.BinarySearchFunc(found.matches, f.next, func(m siftedMatch, seq uint64) int { return int(m.seq - seq) })
 	for _, m := range found.matches[first:] {
 		if f.over() {

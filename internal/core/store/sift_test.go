@@ -79,3 +79,16 @@ func TestMoreSearchesThanCoresAllEnd(t *testing.T) {
 		require.LessOrEqual(t, r.engine.sifts.running, r.tuning.indexCores)
 	}
 }
+
+func TestCheckpointsDoNotMakeASearchFetchEachMatch(t *testing.T) {
+	r, k := newSiftRig(t)
+	var reader Reader
+	from := r.sift(&reader, k, rare, 0, 1)[0] + 1
+	cached := len(r.shard.bags[k].blocks)
+	for range siftedTuples / rareGap / 2 {
+		r.shard.Append(k, 1, encode("r", 0, 1.0))
+		r.checkpoint()
+		from = r.sift(&reader, k, rare, from, 1)[0] + 1
+	}
+	require.LessOrEqual(t, len(r.shard.bags[k].blocks), cached+1)
+}
