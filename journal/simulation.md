@@ -83,9 +83,24 @@ I had assumed that random faults would reach all of these. Three needed aim:
 
 The last two are caught so rarely that the 60 seeds of `make test` would most likely miss them. Only a long run speaks for them.
 
+## Workers that work ahead
+
+The simulated workers held a job or a few, so no run had a claim ahead that was swapped, returned or lost with its worker. The Go loop cannot run in the simulation, since it has
+goroutines, timers and a real clock. Under `testing/synctest` it would have a false clock, but its goroutines would still race, and a seed would not replay.
+
+So the loop's decisions moved into `depth.Gauge`: how many jobs to ask for, when to send finishes, and how long to hold a job. The library and the simulated loop both follow it.
+The simulated loop has its own copy of the rest: the stock, halting, and a suspect's turn. It has no failing jobs, no handler's own calls and nothing of Python's supervisor. The fault check runs those.
+
+The loops have seeds of their own, because new actors in the old runs would have changed every seed on which a rare planted bug depends. Beside the campaign's usual ledger and
+its changing reads, they check that no job has more tries than runs alone, that every killer is parked, that no finish waits over 40 ms, and that a claim ahead leaves jobs for others.
+A stopped worker stays connected, so a claim that it forgot would keep the campaign from ending.
+
+600 seeds passed. They started 144,000 jobs from a stock, returned 9,900, lost 2,600 with their workers and parked 1,026 killers. They found no bug in the product. Six seeds
+first failed because the simulated slot, unlike the real one, did not look at its pipeline after its last job. Each of four planted bugs fails one of the first ten seeds.
+
 ## Not covered
 
-Sockets, TLS, tokens, HTTP and the client libraries; a busy node's second core; backups; indexes and bags too large for memory;
+Sockets, TLS, tokens, HTTP and the client libraries, apart from that planner; a busy node's second core; backups; indexes and bags too large for memory;
 partial damage to Pebble's files. Requests that a shard has forgotten have one scripted scenario, not random ones.
 
 ## A removed node's folder, restored
