@@ -8,7 +8,7 @@ within a second, and must not hop between nodes that are only busy.
 
 - The caller writes its own frame, and concurrent callers share the next write.
 - A slot keeps its request, reply and channel for reuse. Send buffers come from one pool.
-- A connection has one timer, left running between requests, instead of one for each request.
+- A connection has one timer, which requests put off, instead of one for each request.
 - One goroutine per connection reads replies and hands them to callers.
 
 The last looked like the thing to remove: a caller could read its own reply and save a hand-off.
@@ -26,11 +26,40 @@ The guess was wrong: the difference is inside the noise. In the profile, system 
 time, and no other function is above 3%. A client also needs a reader while it is idle, to notice a
 lost connection and name its claims to another node. So the goroutine stays.
 
-At 64 to 77 µs a job, 12 cores drive 155,000 to 190,000 jobs/s, which is short of the aim. It has not
-been measured on a quiet machine. `client_cores` in a report shows whether the load generator is the
-limit, and `--parts` spreads a campaign over more machines.
-
 `Batch` writes a four-field tuple in 55 ns and reads one in 64 ns, with no allocation per tuple.
+
+## What a job costs the load generator
+
+With one request a job, the load generator used as much processor time as the servers, and a lean driver had once kept 25 ms at 1.6 times the library's rate. So the library
+was suspected of holding the main number down. These runs had 6,000 workers with `--form reads`, the load on 10 cores and three nodes on 12 others, on a busy machine.
+
+| Part, at 88,000 jobs/s | µs a job | What it is for each job |
+|---|--:|---|
+| Sending | 9.4 | One call, which on loopback includes the node's receiving |
+| Receiving | 5.5 | Two calls, of which one finds nothing. Half of the time goes to sending a bare acknowledgement. |
+| The scheduler | 10.6 | Three wake-ups: the job's timer, the reader and the caller. A third is waking threads. |
+| The rest of the library | 14 | Encoding, decoding, one `select` and 12 allocations. It is mostly cache misses, and no function has 2%. |
+| The benchmark's worker, histograms, collectors and loader | 9 | |
+| All, with the set-up | 50 | |
+
+| Design | µs a job, in three alternate runs | |
+|---|---|---|
+| Before | 57.2, 57.6, 54.6 | |
+| A request puts the watchdog's timer off | 51.6, 53.1, 49.6 | Kept. The timer had fired for every fourth job, and each firing starts a goroutine. |
+| Also, a lone caller reads its own reply | 56.2, 59.9, 54.2 | Removed; it is commit 7c1ce22. |
+| With shorter jobs: as kept | 46.7, 44.8, 49.1 | |
+| The same, and `TCP_QUICKACK` is cleared after each send | 43.2, 47.4, 46.4 | Not committed. A job that lasts over 40 ms needs its bare acknowledgement anyway. |
+
+This time the caller that reads its own reply was whole. The session's reader stepped back after a lone call, and returned for overlapping requests, large replies and the
+watchdog. A context's end interrupted the read through a deadline. It passed the session's tests and was slower in each run, although we had estimated a gain of a tenth. We did not
+profile it; each call then registers with its context, which allocates. It also noticed a closed connection up to 250 ms later.
+
+The empty receive stays. Go's poller forgets a readiness that came before a read began, so only a reader that never returns could skip it, and TLS cannot be read that way.
+
+**The suspicion was wrong.** A throwaway build had the kernel stamp each reply's arrival (`SO_TIMESTAMPNS`), and measured how long it lay in the socket. At 127,500 jobs/s a take
+had a median of 4.8 ms and a p99 of 16.6 ms. Over five periods of 3 s, a reply lay for a median of 0.10 to 0.16 ms, and a p99 of 0.74, 0.80, 0.98, 1.4 and 5.5 ms. So a driver that cost
+nothing would gain about a millisecond of the p99, as long as the load has cores to spare. The lean driver's old lead was probably the garbage collector's pauses, which the ballast has since
+removed ([main-number.md](main-number.md)).
 
 ## Silence
 

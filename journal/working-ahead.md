@@ -92,18 +92,7 @@ costs a try only if no other is waiting.
 The loop first gave each request a goroutine, whose stack then grew: 6% of the profile. Now the slot writes and the connection's reader takes the reply in.
 With jobs of 100 ms that took the load generator from 132 and 114 µs a job to 111 and 114, and its workers' idle time from 9 and 11% to 2%, on a busy machine.
 
-One job at a time still costs 65 µs with 6,000 connections in one process, so that target is missed:
-
-| Part | Share |
-|---|--:|
-| The send, which on loopback includes the node's receiving | 24% |
-| The two receives | 10% |
-| The scheduler, with the timers that stand for jobs | 15% |
-| The benchmark's own results, checks and histograms | 16% |
-| The rest, mostly the library; no function has more than 2% | 35% |
-
-A caller that reads its own reply would save an estimated tenth, and leaving out the empty receive 3%. Neither was built. The first needs the reader's role to pass between
-callers and a background goroutine, since a busy worker must still notice a dead node. The second does not work through TLS.
+One job at a time costs 45 to 55 µs with 6,000 connections in one process. [The Go client's journal](go-client.md#what-a-job-costs-the-load-generator) has the profile and the designs tried.
 
 ## Programs that outlive their job
 
