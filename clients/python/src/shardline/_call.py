@@ -27,6 +27,8 @@ class Call(Generic[T]):
     timeout: float | None = None
     # For a claim: a wait request. The claim ends with an empty reply once that is answered.
     until_done: Message | None = None
+    # Whether that wait goes with the claim, and not only once the claim has blocked for a while.
+    asks_at_once = False
     # For a finish that claims the next job: the reply is put here, and the job is
     # released unless the caller pops it soon.
     spare: list[Message] | None = None

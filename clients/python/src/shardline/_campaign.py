@@ -20,6 +20,8 @@ from .errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout
 FIRST_JOB_SECONDS = 30.0
 COUNT_SECONDS = 5.0
 _LOOK_AGAIN_SECONDS = 1.0
+# A loop that is younger than this would feel a delay in asking whether it is done.
+_YOUNG_SECONDS = 0.25
 
 Stages = Fields | Sequence[Fields]
 """The pattern of an earlier stage, or several in any order."""
@@ -129,6 +131,7 @@ class Campaign:
         call = _claims.claim(options.space, options.pattern, most, terms(), None, options.reads)
         if options.until_done:
             call.until_done = _wait_request(options.after, options.pattern)
+            call.asks_at_once = not self._unbegun and asked_at - self._began < _YOUNG_SECONDS
         call.timeout = _seconds_until(idle_at)
         return _claims.without_stale_reads((yield call), asked_at)
 

@@ -75,7 +75,9 @@ class Engine:
             self._tell(call, errors.Closed("the client is closed"))
         else:
             self._start(call)
-            if call.until_done:
+            if call.until_done and call.asks_at_once:
+                self._ask_if_done(call)
+            elif call.until_done:
                 self.clock.after(_ASK_IF_DONE_AFTER, partial(self._ask_if_done, call))
 
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
