@@ -28,6 +28,15 @@ func (b *block) size() int64 {
 	return int64(blockOverhead + cap(b.data) + 2*cap(b.starts) + 2*cap(b.offsets) + 8*cap(b.removed))
 }
 
+// tupleAt returns the live tuple with this number, or nil.
+func (b *block) tupleAt(seq uint64) []byte {
+	i := b.slot(seq)
+	if i == b.slots() || b.seq(i) != seq || b.removed.next(i, i+1, true) == i {
+		return nil
+	}
+	return b.tuples(i, i+1)
+}
+
 // compact drops removed tuples. It builds new slices, since work off the loop
 // may be reading the old ones.
 func (b *block) compact() {

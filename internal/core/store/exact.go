@@ -83,13 +83,8 @@ const maxPruneShift = 32
 
 // tupleAt returns the tuple with this number, or nil if it has been removed or must be waited for.
 func (f *search) tupleAt(seq uint64) []byte {
-	blk := f.seek(seq)
-	if blk == nil {
-		return nil
+	if blk := f.seek(seq); blk != nil {
+		return blk.tupleAt(seq)
 	}
-	i := blk.slot(seq)
-	if i == blk.slots() || blk.seq(i) != seq || blk.removed.next(i, i+1, true) == i {
-		return nil
-	}
-	return blk.tuples(i, i+1)
+	return nil
 }

@@ -150,7 +150,10 @@ func (f *search) visitSifted(s *sifting, visit visitor) {
 
 // isStillThere also reports false if the reader must wait.
 func (f *search) isStillThere(found *sifted, seq uint64) bool {
-	return !f.bag.inMemory(seq) && found.isCurrent(f.bag) || f.tupleAt(seq) != nil
+	if b := f.bag; b.inMemory(seq) {
+		return b.blocks[b.position(seq)].tupleAt(seq) != nil // a seek could set off reading ahead
+	}
+	return found.isCurrent(f.bag) || f.tupleAt(seq) != nil
 }
 
 // sift makes the reader wait for a round that begins at f.next.
