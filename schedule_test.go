@@ -201,3 +201,16 @@ func TestAMoveChangesEachMatchOnce(t *testing.T) {
 		require.Equal(t, 3, keyed.claim(sl.Pattern(job(17))).Priority)
 	})
 }
+
+func TestAJobThatAlwaysMeetsItsLoopsDeadlineIsParkedInTheEnd(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("job", 1)
+	for runs := 0; runs < 4; {
+		require.NoError(t, s.another().Work(s.briefly(), anyJob, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+			runs++
+			<-ctx.Done()
+			return sl.Effects{}, ctx.Err()
+		}, sl.WithTries(1)))
+	}
+	s.requireCounts(anyJob, sl.Counts{Parked: 1})
+}

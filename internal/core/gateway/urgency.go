@@ -28,6 +28,8 @@ const (
 type urgency struct {
 	priority uint8
 	jobs     uint64
+	// diverted counts the loops that have been sent there since.
+	diverted uint64
 	heardAt  time.Duration
 	call     *link.Call
 }
@@ -73,7 +75,7 @@ func (s *stockTable) askUrgency(k *stock) {
 	u := &k.urgency
 	u.call = s.gateway.links.Call(k.shard, &command.Urgency{Query: s.key.query(), Known: u.priority}, func(a *command.Answer) {
 		s.urgentShards[u.priority]--
-		u.priority, u.jobs, u.heardAt = a.Outcome.Priority, a.Stock, s.gateway.env.Now()
+		u.priority, u.jobs, u.diverted, u.heardAt = a.Outcome.Priority, a.Stock, 0, s.gateway.env.Now()
 		s.urgentShards[u.priority]++
 		if a.Outcome.Status == command.Done {
 			s.askUrgency(k)
@@ -127,4 +129,25 @@ func (s *stockTable) moreUrgent(here *stock) (best *stock) {
 		}
 	}
 	return best
+}
+
+// divertsLoop reports whether a loop on this shard should get no jobs here, because its hint leads to more urgent
+// ones, which would wait behind them. Only as many loops are diverted as there are such jobs.
+func (s *stockTable) divertsLoop(shard uint32) bool {
+	k := s.moreUrgent(s.stocks[shard])
+	if k == nil || k.urgency.diverted >= k.urgency.jobs {
+		return false
+	}
+	k.urgency.diverted++
+	return true
+}
+
+// noteGranted takes the jobs that a finish or settle has claimed off its shard's urgent ones.
+func (s *stockTable) noteGranted(shard uint32, granted *command.Outcome) {
+	switch u := &s.stock(shard).urgency; {
+	case granted.Priority == u.priority:
+		u.jobs -= min(u.jobs, granted.Count)
+	case granted.Priority < u.priority && granted.Count > 0:
+		u.jobs = 0
+	}
 }

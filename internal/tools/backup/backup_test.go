@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -156,4 +157,34 @@ func TestAKilledRestoreNeverServesAndCanBeRepeated(t *testing.T) {
 	require.NoError(t, b.Restore(t.Context(), options.DataDir(0), 0, func(int) {}))
 	require.ErrorContains(t, b.Restore(t.Context(), options.DataDir(0), 0, func(int) {}), "already holds a node")
 	written.check(t, connect(t, clustertest.Start(t, options)))
+}
+
+func TestARestoreKeepsPrioritiesAndDelays(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4})
+	client, ctx, jobs := connect(t, cluster), bounded(t), shardline.Pattern{"job", shardline.Int}
+	for priority, delay := range []time.Duration{0, 0, time.Second, time.Hour, 0} {
+		require.NoError(t, client.Out(ctx, shardline.Tuple{"job", priority}, shardline.WithPriority(priority), shardline.WithDelay(delay)))
+	}
+	held, err := client.Claim(ctx, jobs, longLease...)
+	require.NoError(t, err)
+	b, err := backup.Open(take(t, newTaker(t, cluster.Addrs()...)))
+	require.NoError(t, err)
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
+	require.NoError(t, b.Restore(ctx, options.DataDir(0), 0, func(int) {}))
+
+	client = connect(t, clustertest.Start(t, options))
+	held, err = client.ResumeClaim(held.ID())
+	require.NoError(t, err)
+	require.NoError(t, held.Release(ctx))
+	_, err = client.Rd(ctx, shardline.Pattern{"job", 2})
+	require.NoError(t, err)
+	for _, priority := range []int{4, 2, 1, 0} {
+		claim, err := client.Claim(ctx, jobs)
+		require.NoError(t, err)
+		require.Equal(t, []int{priority, priority}, []int{int(claim.Tuple.Int(1)), claim.Priority})
+	}
+	counts, err := client.Count(ctx, jobs)
+	require.NoError(t, err)
+	require.Equal(t, shardline.Counts{Claimed: 5, Delayed: 1}, counts)
 }

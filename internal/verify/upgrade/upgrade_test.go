@@ -105,6 +105,9 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 	for _, addr := range f.Addrs()[1:3] { // an upgraded node, and a released one
 		f.requireRefusal("need cluster version 2", present, "inp", `(?, ?int>5)`, "--addr", addr)
 		f.requireRefusal("need cluster version 2", present, "top", `(?, ?int)`, "--addr", addr)
+		f.requireRefusal("cluster version 2", present, "out", `("urgent", 1)`, "--priority", "1", "--addr", addr)
+		f.requireRefusal("cluster version 2", present, "out", `("later", 1)`, "--delay", "1s", "--addr", addr)
+		f.requireRefusal("cluster version 2", present, "move", `("urgent", ?int)`, "--priority", "1", "--addr", addr)
 	}
 
 	// A new gateway keeps what version 2 adds from the released replica.
