@@ -33,7 +33,7 @@ func TestMetricsCountEachJobOnceOverAllNodes(t *testing.T) {
 	}
 	const bag, space = `{bag="(\"job\", ?int)",space="screen"}`, `{space="screen"}`
 	for name, want := range map[string]float64{
-		"bag_waiting" + bag: 31, "bag_claimed" + bag: 3, "bag_done" + bag: 4, "bag_parked" + bag: 2,
+		"bag_waiting" + bag: 31, "bag_claimed" + bag: 3, "bag_delayed" + bag: 0, "bag_done" + bag: 4, "bag_parked" + bag: 2,
 		"space_claims" + space: 3, "space_connections" + space: 1, "cluster_version": 3 * wire.LatestVersion,
 	} {
 		f.eventually(func() bool { return f.sumOfMetric("shardline_"+name) == want })

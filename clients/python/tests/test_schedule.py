@@ -7,6 +7,7 @@ import time
 import pytest
 
 import shardline
+from shardline import _operations
 
 
 def test_the_highest_priority_is_served_first_and_then_the_oldest(either_api):
@@ -86,6 +87,17 @@ def test_move_changes_the_priority_or_the_space(either_api, space):
     assert [keyed.claim("job", n, int).priority for n in range(6)] == [0, 4] * 3
     with pytest.raises(shardline.Invalid):
         either_api.move("job", int, int)
+
+
+def test_a_take_that_is_interrupted_writes_its_tuple_back_with_its_priority(space, monkeypatch):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    space.out("job", 1, priority=6)
+    monkeypatch.setattr(_operations, "decode_tuples", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        space.take("job", int)
+    assert space.claim("job", int).priority == 6
 
 
 def pass_on(job):

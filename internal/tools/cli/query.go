@@ -88,6 +88,13 @@ func newCancelCommand() *cobra.Command {
 	return removeCommand(cmd, wire.Waiting)
 }
 
+// noteLeft tells of the matches that a cancel or move could not reach. Workers may hold them unstarted, and run them later.
+func noteLeft(cmd *cobra.Command, claimed int) {
+	if claimed > 0 {
+		cmd.PrintErrf("shardline: this leaves out %s claimed or delayed, and those may come back to the bag unchanged\n", plural(claimed, "job"))
+	}
+}
+
 func removeCommand(cmd *cobra.Command, area wire.Area) *cobra.Command {
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
@@ -97,6 +104,10 @@ func removeCommand(cmd *cobra.Command, area wire.Area) *cobra.Command {
 				return stoppedPartway(err, "some matches were removed; run it again to remove the rest")
 			case err != nil:
 				return err
+			}
+			if area == wire.Waiting {
+				counts, _ := space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: pattern.Encoded}) // it only serves a note
+				noteLeft(cmd, int(counts.Claimed))
 			}
 			return flags.report(cmd, map[string]uint64{"removed": removed}, "%d", removed)
 		})

@@ -9,7 +9,7 @@ import (
 
 func TestSchedules(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"priorities": priorities, "delays": delays, "resumed load": resumedLoadKeepsItsPriority, "move": moveJobs,
+		"priorities": priorities, "delays": delays, "resumed load": resumedLoadKeepsItsPriority, "move": moveJobs, "held jobs": heldJobsAreReportedAsLeft,
 	})
 }
 
@@ -46,6 +46,16 @@ func resumedLoadKeepsItsPriority(s *shell) {
 	require.Contains(s, resumed.stderr.String(), "priority of 4")
 	s.counts(jobs, manyRows, 0, 0)
 	s.prints("0", "move", jobs, "--priority", "4")
+}
+
+func heldJobsAreReportedAsLeft(s *shell) {
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
+	s.claim()
+	for _, args := range [][]string{{"move", jobs, "--priority", "1"}, {"cancel", jobs}} {
+		p := s.start(args...)
+		require.Equal(s, "1", p.exits(0))
+		require.Contains(s, p.stderr.String(), "leaves out 1 job")
+	}
 }
 
 func moveJobs(s *shell) {
