@@ -48,21 +48,22 @@ type Host struct {
 	lost map[uint32]bool
 
 	// Work lists, so that a turn costs only as much as happened in it.
-	dirty, ticking, applying []*replica
-	awaiting                 []afterSync
-	delivered                uint64
-	outboxes                 map[NodeID]*outbox
-	filled                   []*outbox
+	dirty, ticking []*replica
+	awaiting       []afterSync
+	delivered      uint64
+	outboxes       map[NodeID]*outbox
+	filled         []*outbox
 
-	applySlice   applySlice
-	checkpoints  checkpoints
-	headerCopies headerCopies
-	cut          *Cut
-	retention    retention
-	catchups     []*catchup
-	sending      []*snapshotSend
-	waitingSend  []*snapshotSend
-	receiving    []*snapshotReceive
+	led, followed applyQueue
+	followersHeld bool
+	checkpoints   checkpoints
+	headerCopies  headerCopies
+	cut           *Cut
+	retention     retention
+	catchups      []*catchup
+	sending       []*snapshotSend
+	waitingSend   []*snapshotSend
+	receiving     []*snapshotReceive
 	// refuseUntil is the tick until which snapshots are refused, after one could not be stored.
 	refuseUntil int
 
@@ -84,9 +85,8 @@ func (h *Host) Flush() (more bool) {
 		return false
 	}
 	h.startWrites()
-	more = h.applyCommitted()
+	h.applyCommitted()
 	h.settleDirty()
-	h.applySlice.emptied = h.applySlice.emptied || len(h.applying) == 0
 	h.advanceCut()
 	h.checkpointIfDue()
 	h.copyHeaders()
@@ -98,7 +98,7 @@ func (h *Host) Flush() (more bool) {
 	}
 	h.log.Flush()
 	h.flushOutboxes()
-	return more || len(h.dirty) > 0 || len(h.applying) > 0 && !h.engine.Backlogged()
+	return len(h.dirty) > 0 || h.canApply()
 }
 
 // FlushBeforeApply does the first part of a Flush, which must still follow. If entries that
@@ -108,7 +108,7 @@ func (h *Host) FlushBeforeApply() (longApply bool) {
 		return false
 	}
 	h.startWrites()
-	if h.err != nil || !h.hasLongApply() {
+	if h.err != nil || !h.led.isLong() {
 		return false
 	}
 	h.flushOutboxes()
@@ -162,7 +162,8 @@ func (h *Host) Tick() {
 	}
 	h.ticks++
 	h.log.Tick()
-	h.applySlice.tick()
+	h.led.tick(leastLedSlice)
+	h.followed.tick(leastFollowedSlice)
 	if h.stuckNow() {
 		h.stuckUntil = h.ticks + recoveryTicks
 	}
