@@ -14,3 +14,6 @@ const (
 
 // SharePorts does nothing on macOS.
 func SharePorts(string, string, syscall.RawConn) error { return nil }
+
+// SharpenSleep does nothing on macOS.
+func SharpenSleep() {}
