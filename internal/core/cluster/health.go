@@ -18,12 +18,13 @@ import (
 // It returns after a clean period that doubles with each relapse.
 
 const (
-	// Of the last timedTrips round trips, all but the slowTrips-1 slowest are within a peer's figure.
-	timedTrips, slowTrips = 16, 4
 	// A peer is slow if its figure is slowFactor times the usual one, and slowMargin more.
 	slowFactor, slowMargin = 4, 20 * time.Millisecond
 	// A verdict stands for verdictGaps heartbeats, and blame must last sickAfter.
 	verdictGaps, sickAfter = 5, 500 * time.Millisecond
+	// A verdict also takes the Bulk lane, since the Fast lane to a choked node is seconds behind. One
+	// probe in bulkKeepAlive keeps that lane open, as a handshake would be slow then too.
+	bulkKeepAlive = 128
 	// The clean period starts again from its least after longestProbation of health.
 	leastProbation, longestProbation = 10 * time.Second, 10 * time.Minute
 
@@ -34,33 +35,19 @@ const (
 	workSampleGap = sickAfter
 )
 
-// delays is the latest timings of one path.
-type delays struct {
-	recent [timedTrips]time.Duration
-	count  int
-}
-
-func (d *delays) add(delay time.Duration) {
-	d.recent[d.count%timedTrips] = delay
-	d.count++
-}
-
-// figure passes over a few stragglers, but not over a path that often stalls.
-func (d *delays) figure() time.Duration {
-	sorted := d.recent
-	slices.Sort(sorted[:])
-	return sorted[timedTrips-slowTrips]
-}
-
 // peerHealth is what a peer and this node make of each other.
 type peerHealth struct {
-	trips   delays
+	path    path
 	verdict *slowness
-	heardAt time.Duration
+	// judgedAt is on the peer's clock.
+	judgedAt int64
+	heardAt  time.Duration
 }
 
 type health struct {
 	processorTime func() time.Duration
+	segments      func(addr string) (sent, lost uint32)
+	rounds        int
 	// loopDelays are how long this node's own loop took to get to an event.
 	loopDelays delays
 	work       workSample
@@ -85,6 +72,11 @@ type workSample struct {
 // SetProcessorClock gives the time for which the process has run. Without it, a loop that is behind counts as starved.
 func (c *Cluster) SetProcessorClock(clock func() time.Duration) { c.peers.health.processorTime = clock }
 
+// SetSegmentCounter gives the counts of the current connection to a peer. Without it, packet loss is not looked for.
+func (c *Cluster) SetSegmentCounter(count func(addr string) (sent, lost uint32)) {
+	c.peers.health.segments = count
+}
+
 // Sickness says why the node is giving up its leaderships and clients, or is empty if it is not.
 func (c *Cluster) Sickness() string { return c.peers.health.cause }
 
@@ -95,9 +87,12 @@ func (c *Cluster) Refuges() []string {
 	}
 	return slices.DeleteFunc(slices.Clone(c.View().Gateways()), func(addr string) bool {
 		member := c.state.MemberAt(addr)
-		return member == nil || NodeID(member.ID) == c.me.ID || c.isDown(NodeID(member.ID)) || c.peer(NodeID(member.ID)).resigning
+		return member == nil || NodeID(member.ID) == c.me.ID || c.isAbsent(NodeID(member.ID)) || c.peer(NodeID(member.ID)).resigning
 	})
 }
+
+// isAbsent is false of a peer that counts as down only because its messages come late.
+func (c *Cluster) isAbsent(id NodeID) bool { return c.isDown(id) && !c.lately(c.peer(id)) }
 
 // SlowPeers counts the peers that this node finds slow.
 func (c *Cluster) SlowPeers() (count int) {
@@ -118,47 +113,68 @@ func (c *Cluster) timePeers() {
 	h.pauses.add(h.longestPause)
 	h.longestPause = 0
 	for _, p := range c.peers.watched {
-		if !p.down {
-			c.post(p.id, kindTiming, &timing{SentAt: int64(now), Verdict: c.verdictOn(p)})
+		if c.isAbsent(p.id) {
+			p.health = peerHealth{} // What piles up during an outage says nothing of the time after it.
+			continue
+		}
+		var sent, lost uint32
+		if h.segments != nil {
+			sent, lost = h.segments(p.addr)
+		}
+		p.health.path.probe(now, sent, lost)
+		m := &timing{SentAt: int64(now), Verdict: c.verdictOn(p)}
+		c.post(p.id, kindTiming, m)
+		if m.Verdict != nil || h.rounds%bulkKeepAlive == 0 && len(c.state.Members) <= smallCluster {
+			m.Copy = true
+			c.transmit(p.id, env.Bulk, wire.Append(c.seal(kindTiming, p.id, m.Msgsize()), m))
 		}
 	}
+	h.rounds++
 	c.env.Go(func() {}, func() { h.loopDelays.add(c.env.Now() - now) })
 }
 
 func (c *Cluster) onTiming(p *peer, m *timing) {
-	switch {
-	case !m.Echo:
-		p.health.verdict, p.health.heardAt = m.Verdict, c.awake
-		c.post(p.id, kindTiming, &timing{SentAt: m.SentAt, Echo: true})
-	case !p.down: // What piles up during an outage says nothing of the time after it.
-		p.health.trips.add(c.env.Now() - time.Duration(m.SentAt))
+	if m.Echo {
+		p.health.path.echo(m, c.env.Now(), c.heartbeatGap())
+		return
 	}
+	// The clock of a peer that has restarted may be behind its last verdict.
+	if m.SentAt > p.health.judgedAt || !c.verdictStands(p) {
+		p.health.verdict, p.health.judgedAt, p.health.heardAt = m.Verdict, m.SentAt, c.awake
+	}
+	if !m.Copy {
+		c.post(p.id, kindTiming, &timing{SentAt: m.SentAt, Echo: true, Lossy: p.health.path.losesOutward()})
+	}
+}
+
+func (c *Cluster) verdictStands(p *peer) bool {
+	return p.health.verdict != nil && c.awake-p.health.heardAt <= verdictGaps*p.slowest
 }
 
 // verdictOn returns nil unless a peer is slow beside the median of the others.
 func (c *Cluster) verdictOn(p *peer) *slowness {
-	figure := p.health.trips.figure()
+	figure := p.health.path.figure()
 	if figure < slowMargin {
 		return nil
 	}
 	var others []time.Duration
 	for _, other := range c.peers.watched {
-		if other != p && !other.down && other.health.trips.count >= slowTrips {
-			others = append(others, other.health.trips.figure())
+		if other != p && !other.down && other.health.path.trips.count >= slowTrips {
+			others = append(others, other.health.path.figure())
 		}
 	}
 	slices.Sort(others)
 	if len(others) == 0 || figure < slowFactor*others[len(others)/2]+slowMargin {
 		return nil
 	}
-	return &slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2])}
+	return &slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2]), Lossy: p.health.path.isLossy()}
 }
 
 // blame returns one of the verdicts on this node if most of its peers find it slow, or else nil.
 func (c *Cluster) blame() (verdict *slowness) {
 	count := 0
 	for _, p := range c.peers.watched {
-		if !p.down && p.health.verdict != nil && c.awake-p.health.heardAt <= verdictGaps*p.slowest {
+		if c.verdictStands(p) {
 			count, verdict = count+1, p.health.verdict
 		}
 	}
@@ -230,7 +246,9 @@ func (c *Cluster) fallSick(verdict *slowness) {
 	}
 	h.probation, h.blamedAt = min(max(2*h.probation, leastProbation), longestProbation), c.awake
 	suspect := "its network"
-	if h.isBehind(verdict) || h.pauses.figure() >= time.Duration(verdict.RoundTrip)/2 {
+	if verdict.Lossy {
+		suspect = "packet loss on its network"
+	} else if h.isBehind(verdict) || h.pauses.figure() >= time.Duration(verdict.RoundTrip)/2 {
 		suspect = "its processors"
 	}
 	h.cause = fmt.Sprintf("round trips to it took %v against %v to other nodes, which points to %s",

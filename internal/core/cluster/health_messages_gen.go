@@ -9,13 +9,16 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z slowness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "RoundTrip"
-	o = append(o, 0x82, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
+	o = append(o, 0x83, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
 	o = msgp.AppendInt64(o, z.RoundTrip)
 	// string "Usual"
 	o = append(o, 0xa5, 0x55, 0x73, 0x75, 0x61, 0x6c)
 	o = msgp.AppendInt64(o, z.Usual)
+	// string "Lossy"
+	o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
+	o = msgp.AppendBool(o, z.Lossy)
 	return
 }
 
@@ -49,6 +52,12 @@ func (z *slowness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Usual")
 				return
 			}
+		case "Lossy":
+			z.Lossy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lossy")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -63,32 +72,41 @@ func (z *slowness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z slowness) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size
+	s = 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size + 6 + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *timing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 5
 	// string "SentAt"
-	o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x6e, 0x74, 0x41, 0x74)
+	o = append(o, 0x85, 0xa6, 0x53, 0x65, 0x6e, 0x74, 0x41, 0x74)
 	o = msgp.AppendInt64(o, z.SentAt)
 	// string "Echo"
 	o = append(o, 0xa4, 0x45, 0x63, 0x68, 0x6f)
 	o = msgp.AppendBool(o, z.Echo)
+	// string "Copy"
+	o = append(o, 0xa4, 0x43, 0x6f, 0x70, 0x79)
+	o = msgp.AppendBool(o, z.Copy)
+	// string "Lossy"
+	o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
+	o = msgp.AppendBool(o, z.Lossy)
 	// string "Verdict"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x64, 0x69, 0x63, 0x74)
 	if z.Verdict == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// map header, size 2
+		// map header, size 3
 		// string "RoundTrip"
-		o = append(o, 0x82, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
+		o = append(o, 0x83, 0xa9, 0x52, 0x6f, 0x75, 0x6e, 0x64, 0x54, 0x72, 0x69, 0x70)
 		o = msgp.AppendInt64(o, z.Verdict.RoundTrip)
 		// string "Usual"
 		o = append(o, 0xa5, 0x55, 0x73, 0x75, 0x61, 0x6c)
 		o = msgp.AppendInt64(o, z.Verdict.Usual)
+		// string "Lossy"
+		o = append(o, 0xa5, 0x4c, 0x6f, 0x73, 0x73, 0x79)
+		o = msgp.AppendBool(o, z.Verdict.Lossy)
 	}
 	return
 }
@@ -121,6 +139,18 @@ func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Echo, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Echo")
+				return
+			}
+		case "Copy":
+			z.Copy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Copy")
+				return
+			}
+		case "Lossy":
+			z.Lossy, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lossy")
 				return
 			}
 		case "Verdict":
@@ -160,6 +190,12 @@ func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 							err = msgp.WrapError(err, "Verdict", "Usual")
 							return
 						}
+					case "Lossy":
+						z.Verdict.Lossy, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Verdict", "Lossy")
+							return
+						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
@@ -183,11 +219,11 @@ func (z *timing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *timing) Msgsize() (s int) {
-	s = 1 + 7 + msgp.Int64Size + 5 + msgp.BoolSize + 8
+	s = 1 + 7 + msgp.Int64Size + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 8
 	if z.Verdict == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size
+		s += 1 + 10 + msgp.Int64Size + 6 + msgp.Int64Size + 6 + msgp.BoolSize
 	}
 	return
 }

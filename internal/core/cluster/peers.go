@@ -160,7 +160,7 @@ func (c *Cluster) PeerClosed(addr string) {
 }
 
 func (c *Cluster) setDown(p *peer, down bool) {
-	p.down, p.health, c.stirredAt = down, peerHealth{}, c.awake
+	p.down, c.stirredAt = down, c.awake
 	c.host.SetReachable(p.id, !down)
 	c.countFullDisks()
 	if down {

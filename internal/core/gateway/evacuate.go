@@ -2,8 +2,8 @@ package gateway
 
 import "github.com/shardline/shardline/internal/protocol/wire"
 
-// evacuatedAtOnce spreads out the handshakes of a slow node's clients over a few censuses.
-const evacuatedAtOnce = 1000
+// evacuatedAtOnce spreads out the handshakes of a slow node's clients over several ticks.
+const evacuatedAtOnce = 150
 
 // Evacuate asks clients to move to these nodes, because this one is slow. It does not wait for a plan,
 // since the catalog's leader may be moving too.

@@ -70,6 +70,7 @@ func (n *Node) Tick() {
 	n.back.Tick()
 	n.back.links.Tick()
 	n.back.host.Tick()
+	n.back.evacuate()
 	n.back.post(n.front.tick)
 }
 
