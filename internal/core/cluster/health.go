@@ -153,8 +153,8 @@ func (c *Cluster) verdictStands(p *peer) bool {
 
 // verdictOn returns nil unless a peer is slow beside the median of the others.
 func (c *Cluster) verdictOn(p *peer) *slowness {
-	figure := p.health.path.figure()
-	if figure < slowMargin {
+	figure, margin := p.health.path.figure(), slowMargin*c.View().Patience()
+	if figure < margin {
 		return nil
 	}
 	var others []time.Duration
@@ -164,7 +164,7 @@ func (c *Cluster) verdictOn(p *peer) *slowness {
 		}
 	}
 	slices.Sort(others)
-	if len(others) == 0 || figure < slowFactor*others[len(others)/2]+slowMargin {
+	if len(others) == 0 || figure < slowFactor*others[len(others)/2]+margin {
 		return nil
 	}
 	return &slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2]), Lossy: p.health.path.isLossy()}
@@ -196,7 +196,7 @@ func (c *Cluster) tickHealth() {
 		h.blamedAt = c.awake
 	case h.blamedSince == 0:
 		h.blamedSince = c.awake
-	case c.awake-h.blamedSince >= sickAfter:
+	case c.awake-h.blamedSince >= c.blameTime():
 		c.fallSick(verdict)
 	}
 	switch {
@@ -208,6 +208,15 @@ func (c *Cluster) tickHealth() {
 		h.cause, c.replicas.resigning = "", false
 		c.log.Info("this node is no longer slow, and takes leaderships and clients again")
 	}
+}
+
+// blameTime is how long blame must last. The nodes of a large cluster often share machines, where bursts are usual
+// and moving leaders adds to them. There it must outlast the figures' memory of any one burst.
+func (c *Cluster) blameTime() time.Duration {
+	if c.View().Patience() > 1 {
+		return 2 * timedTrips * c.heartbeatGap()
+	}
+	return sickAfter
 }
 
 // sampleWork measures a node's work while it is blamed. Moving the work of a busy node would only make another one slow.
