@@ -25,6 +25,8 @@ const (
 	// A verdict also takes the Bulk lane, since the Fast lane to a choked node is seconds behind. One
 	// probe in bulkKeepAlive keeps that lane open, as a handshake would be slow then too.
 	bulkKeepAlive = 128
+	// A peer that is silent for outageTime is gone, and not just slow. A choked one may be silent for seconds.
+	outageTime = 5 * time.Second
 	// The clean period starts again from its least after longestProbation of health.
 	leastProbation, longestProbation = 10 * time.Second, 10 * time.Minute
 
@@ -91,8 +93,8 @@ func (c *Cluster) Refuges() []string {
 	})
 }
 
-// isAbsent is false of a peer that counts as down only because its messages come late.
-func (c *Cluster) isAbsent(id NodeID) bool { return c.isDown(id) && !c.lately(c.peer(id)) }
+// isAbsent is false of a peer that counts as down although its verdicts still arrive.
+func (c *Cluster) isAbsent(id NodeID) bool { return c.isDown(id) && !c.verdictStands(c.peer(id)) }
 
 // SlowPeers counts the peers that this node finds slow.
 func (c *Cluster) SlowPeers() (count int) {
@@ -113,8 +115,11 @@ func (c *Cluster) timePeers() {
 	h.pauses.add(h.longestPause)
 	h.longestPause = 0
 	for _, p := range c.peers.watched {
-		if c.isAbsent(p.id) {
+		if c.awake-p.heard > outageTime {
 			p.health = peerHealth{} // What piles up during an outage says nothing of the time after it.
+			continue
+		}
+		if p.closed {
 			continue
 		}
 		var sent, lost uint32

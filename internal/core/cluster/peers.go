@@ -240,6 +240,7 @@ func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
 	if m.Echo > p.echo && m.Echo <= c.peers.serial {
 		// Only now is the boot ID known to be current, and not a straggler's from an earlier life.
 		if newBoot && p.boot != 0 {
+			p.health = peerHealth{}
 			c.host.Restarted(p.id)
 		}
 		p.boot = m.Boot
