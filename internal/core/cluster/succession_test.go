@@ -36,6 +36,7 @@ func newDeepBag(t *testing.T) deepBag {
 			replica.shard.Append(d.key, deepTuples, batch)
 		}
 	}
+	r.count(0) // The tuples went in past the log, and only an entry calls for the checkpoint that saves them.
 	r.within(20*time.Second, "the leader has an index", func() bool { return d.lookupCost(r.leader(0)) < deepTuples/100 })
 	return d
 }
