@@ -67,7 +67,7 @@ Many workers were not profiled. Their windows are likely near the least of 16, w
 | Idea | Why not |
 |---|---|
 | MinLZ's balanced level | 310 B a job against 312, for 2.5 times the time. |
-| Decompress on another core before applying | It is a tenth of the loop, and the copy into the store would then miss the cache. |
+| Decompress on another core before applying | It is a tenth of the loop, and the copy into the store would then miss the cache. It was [built later](unpacking-ahead.md), with the copy. |
 | Reuse a follower's last answer as its next buffer | An answer that is paced or being saved may still point to it. A haul's memory never leaves the machine. |
 | Keep results compressed in the store until they are read | Followers would never open them, which is worth about a quarter of a keyed loop. It changes blocks, indexes and checkpoints. |
 | Apply different shards on different cores | It is the only way past the limit below. The store's accounts, cache and reads from disk all belong to one loop. |

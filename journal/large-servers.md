@@ -1,4 +1,4 @@
-# Large servers: several nodes, not more loops
+# Large servers
 
 ## The problem
 
@@ -38,8 +38,46 @@ On a quiet machine, on disk and with 256 workers, one run each at f67c19c:
 The three nodes on 9 CPUs had four threads each, and used only 6.3 cores. On the shared machine that case made 269 and 307 with four threads, 327 and 324 with six, and 268 and 375 with
 nine. That proves nothing, but six did no harm with single jobs, so a node now keeps at least six.
 
-## The choice
+## The first choice
 
 Several nodes. Those that advertise one host now divide its processors by themselves (`server/threads.go`; the figures are in [the beat](beat.md#a-busy-node)).
 
-**This does not yet work with no flag.** An operator starts one node for every three or four cores, and gives each its own folder, port and share of memory. Nothing larger than 18 CPUs was measured.
+That needs an operator, who starts one node for every three or four cores, and gives each its own folder, port and share of memory. Nothing larger than 18 CPUs was measured.
+
+## One node that uses more cores
+
+A third of the loop's work has since moved to other cores, with no flag: see [unpacking ahead](unpacking-ahead.md), which also says why shards are not applied in parallel.
+
+`bench campaign --form work --keyed --jobs 1000000 --workers 64 --duration 7s`, 64 shards, a quiet EPYC of family 25, and the load on the other CPUs.
+
+| Thousand jobs/s (each run); cores used | 9 CPUs | 18 CPUs | Gain |
+|---|---|---|--:|
+| 3 nodes, before | 404; 8.0 | 526 (536, 515); 10.0 | 1.3 |
+| 6 nodes, before | | 725; 13.8 | |
+| **3 nodes** | 553 (537, 553, 566); 7.8 | 767 (695, 769, 767); 12.9 | **1.39** |
+| 6 nodes | 499; 7.9 | 809 (821, 796); 14.4 | 1.62 |
+
+The figures before are from two other sittings, and the first of them was still warming its machine.
+
+**The choice is one node, up to six cores each.** Six nodes had done 38% more than three on 18 CPUs. They now do 5% more there, and 10% less on 9. That is not worth
+making `serve` start several nodes, each with its own folder, port and place in the cluster. Larger machines were not measured, and there several nodes should still win.
+
+**The target of 1.7 is missed.** A job costs 14.1 µs on 9 CPUs and 17.4 on 18, with three nodes or six. The likely cause is memory that crosses between
+the processor's caches, since each node allocates and copies about 3 KB a job; that was not shown. At that cost, 18 CPUs that were as full as the 9 would give 1.6.
+
+The loops are also 82% busy on 18 CPUs. Of their 12.4 s in a profile of 5 s on three nodes:
+
+| | s |
+|---|--:|
+| Applying on followers: claims, takes, small outs and decoding | 3.7 |
+| Applying on leaders, with the copy of a collector's answer | 2.5 |
+| Receiving packets, with their checksums | 1.3 |
+| Raft's steps and starting the log's writes | 1.2 |
+| Serving calls | 1.1 |
+| Encoding packets | 1.0 |
+| Allocating, within all of these | 2.0 |
+
+Tried besides, and kept: a whole block is removed without touching its index, and the gateway's half makes the copy of a large local answer. Each was about 3% of the loop.
+
+Not tried: checking packets' checksums on the peers' reader (about 5% of the loop), and applying on followers in parallel (30% at most). Neither lowers the cost of a job, so neither
+would reach 1.7 alone. Fewer copies would help both limits.

@@ -71,9 +71,56 @@ Why the collectors fell behind was mostly not the speed of storage:
 The longer log costs time at a restart. With all three nodes killed during batches in a plain space, the first answer came after 0.6, 0.8 and 1.0 s,
 against 0.4, 0.4 and 0.6 s with 192 MiB. At the target peak of 200,000 operations a second nothing changes, since a checkpoint comes every 15 s.
 
-**The targets are missed on this machine:** 0.56 of the rate on 3 shards against 0.9, and 285,000 jobs/s against 640,000. Storage is now
+**At that point the targets were missed:** 0.56 of the rate on 3 shards against 0.9, and 285,000 jobs/s against 640,000. Storage is now
 about 3.5 µs of the 28 that a job costs on 64 shards, and 1.3 of 16 on 3, so it explains a sixth of the gap. A last pair of runs, at a load average of 60, gave 244,000 and 435,000
 jobs/s, with 8% and 10% of the profile in storage.
 
 `bench deep` with 20 million results verified before and after, with 987 and 985 MiB of memory, restarts of 0.3 and 0.4 s, and the same disk for each result.
 Its latencies were on different CPUs, and cannot be compared.
+
+## A queue that turns over
+
+**The benchmark changed first.** `--keyed` had given the parameters a key too, which the manual advises against. All figures below are without it. On the shared machine
+the unchanged servers then did 672,000 jobs/s on 64 shards and 871,000 on 3, in one run each: 0.77. Some of the earlier gap was that key, and some the load on the machine.
+
+| µs a job on all three nodes; one profile of 5 s each | 64 shards | 3 shards |
+|---|--:|--:|
+| Checkpoints | 1.4 | 0.9 |
+| Compactions | 0.6 | Under 0.1 |
+| The shards' loops | 4.2 | 3.1 |
+| Everything | 14.4 | 10.9 |
+
+Settles were as large on 64 shards as on 3, about 200 jobs. There were four times as many entries, because each of the loader's batches becomes 64.
+
+A checkpoint came once a second, and wrote all that was waiting: a million jobs, and up to 1 MiB of results on each shard. Nearly all of it was taken
+in the next second. Such a checkpoint costs the same however soon it follows the last, so the cure is to make fewer. Two limits called for them, and raising one did little.
+
+| Quiet machine, 12 cores, 64 shards, one run each, with [unpacking ahead](unpacking-ahead.md) | Thousand jobs/s | Checkpoints and compactions, s of a 5 s profile |
+|---|--:|--:|
+| 384 MiB of log; 128 MiB unsaved | 545 | 7.9 |
+| 1.5 GiB; 128 MiB | 557 | 6.6 |
+| 1.5 GiB; 256 MiB | 621 | 2.0 |
+
+What is built:
+
+- **The log's limit is twelve times what is unsaved,** from 384 MiB to 1 GiB. Small checkpoints come as often as before.
+- **As much as was taken since the last checkpoint does not count as unsaved,** up to 192 MiB. With 128, the waiting tuples hovered at the limit and checkpoints stayed a second apart.
+  The point at which applying stops moves up too, and only while tuples are being taken.
+- **A large heap gets less room for garbage.** Before that, the largest node took 1,269 and 1,444 MiB, against 1,028 and 1,065 at the start. The room is
+  a percentage of the live heap, which tripled between two adjustments.
+
+The price is a longer restart. With all three nodes killed at about 800,000 jobs/s, a count of every shard was answered after 1.0 and 2.2 s. It had been 0.6 to 1.0 s, in a plain space and at a lower rate.
+
+## The result
+
+`bench campaign --form work --keyed --jobs 1000000 --workers 64 --duration 7s`, on 12 cores of a quiet EPYC of family 25, without profile-guided optimisation. The rate counts
+until the collectors hold the last result, which was 0.06 to 0.2 s after the workers stopped. The build also has the library's and the gateway's changes of the same day.
+
+| | Thousand jobs/s, each run | µs a job | Largest node, MiB | Target |
+|---|---|--:|--:|---|
+| 64 shards, before | 441 | 19.5 | 1,055 | |
+| 64 shards | **692** (594, 692, 701) | 14.6 | 887 to 906 | 640: met |
+| 3 shards | 700 (643, 713, 700) | 13.8 | 877 to 939 | |
+| 64 against 3 | **0.97** (0.92, 0.97, 1.00) | | | 0.9: met |
+
+The host was contended during the run before and the first run of each row, so they understate. The targets ask for runs of a minute, and these are 7 s.
