@@ -16,11 +16,12 @@ import (
 type halfLeader struct {
 	loneRouter
 	Cluster
-	now time.Duration
+	now  time.Duration
+	view *topology.View
 }
 
-func (*halfLeader) Self() topology.NodeID { return 1 }
-func (*halfLeader) View() *topology.View  { return nil }
+func (*halfLeader) Self() topology.NodeID  { return 1 }
+func (h *halfLeader) View() *topology.View { return h.view }
 
 func (*halfLeader) Leader(shard uint32) (topology.NodeID, bool) {
 	return topology.NodeID(shard + 1), true

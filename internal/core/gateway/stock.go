@@ -205,7 +205,7 @@ func (s *stockTable) appeal(k *stock) uint64 {
 // choose returns the stock for a worker that has none, or nil if no shard has plenty.
 func (s *stockTable) choose() *stock {
 	near, far := s.next(&s.near), s.next(&s.far)
-	if !s.plentiful(s.favourite) || s.gateway.links.Leads(s.favourite.shard) || s.outdoes(far, s.favourite) {
+	if !s.plentiful(s.favourite) || s.gateway.links.Leads(s.favourite.shard) || s.unseats(far) {
 		s.favourite = far
 	}
 	if s.favourite != nil && (near == nil || s.appeal(s.favourite) > s.appeal(near)) {
@@ -218,6 +218,26 @@ func (s *stockTable) choose() *stock {
 func (s *stockTable) chooseUrgent() *stock {
 	k := s.choose()
 	return cmp.Or(s.moreUrgent(k), k)
+}
+
+// In a large cluster most shards are led by no gateway, so most workers are on far ones. Spread over many, each
+// would need a commit and a report of its own. So a gateway gathers them on its favourite, and keeps
+// that until another has favouriteBonus times its jobs.
+const favouriteBonus = 4
+
+func (s *stockTable) gathers() bool { return s.gateway.cluster.View().IsLarge() }
+
+// unseats reports whether a far stock, which may be nil, should become the favourite.
+func (s *stockTable) unseats(k *stock) bool {
+	if s.gathers() {
+		return k != nil && k.matches > favouriteBonus*s.favourite.matches
+	}
+	return s.outdoes(k, s.favourite)
+}
+
+// isAstray reports whether a worker on this stock is apart from the others, for no urgent job.
+func (s *stockTable) isAstray(here *stock) bool {
+	return s.gathers() && here != s.favourite && !s.gateway.links.Leads(here.shard) && s.priority(here) == 0
 }
 
 // outdoes reports whether a stock, which may be nil, clearly appeals more than another.
@@ -242,7 +262,7 @@ func (s *stockTable) after(shard uint32) *stock {
 func (s *stockTable) rethink(here *stock) *stock {
 	s.stays++
 	if s.stays%rethinkEvery == 0 {
-		if other := s.choose(); s.outdoes(other, here) && s.priority(other) >= s.priority(here) {
+		if other := s.choose(); s.outdoes(other, here) && s.priority(other) >= s.priority(here) || other != nil && s.isAstray(here) {
 			return other
 		}
 	}
@@ -309,6 +329,9 @@ func (s *stockTable) hintForLoop(shard uint32) *wire.Attempt {
 		s.loopTours++
 		next = s.shards[s.loopTours%len(s.shards)]
 	} else if k := s.after(shard); k != nil {
+		if s.isAstray(k) { // a loop moves at no cost, so it need not wait to rethink
+			k = cmp.Or(s.choose(), k)
+		}
 		next = k.shard
 	}
 	if next == shard {

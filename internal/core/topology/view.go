@@ -94,11 +94,14 @@ func (v *View) Settings() []admin.Setting {
 	return settings
 }
 
+// IsLarge reports whether only some members are gateways. v may be nil.
+func (v *View) IsLarge() bool { return v != nil && len(v.state.Members) > LargeCluster }
+
 // Patience multiplies the silences after which a node acts. In a cluster of hundreds, a
 // burst of open requests can delay every message, and all nodes acting on that at once
 // would add to it.
 func (v *View) Patience() time.Duration {
-	if v != nil && len(v.state.Members) > LargeCluster {
+	if v.IsLarge() {
 		return 4
 	}
 	return 1
