@@ -50,6 +50,8 @@ was suspected of holding the main number down. These runs had 6,000 workers with
 | With shorter jobs: as kept | 46.7, 44.8, 49.1 | |
 | The same, and `TCP_QUICKACK` is cleared after each send | 43.2, 47.4, 46.4 | Not committed. A job that lasts over 40 ms needs its bare acknowledgement anyway. |
 
+On a quiet machine, with 20 cores for the load and 100,000 jobs/s, the watchdog's change was inside the noise: 68, 66 and 66 µs against 69, 65 and 69. So the library is not much cheaper than it was.
+
 This time the caller that reads its own reply was whole. The session's reader stepped back after a lone call, and returned for overlapping requests, large replies and the
 watchdog. A context's end interrupted the read through a deadline. It passed the session's tests and was slower in each run, although we had estimated a gain of a tenth. We did not
 profile it; each call then registers with its context, which allocates. It also noticed a closed connection up to 250 ms later.
@@ -58,7 +60,7 @@ The empty receive stays. Go's poller forgets a readiness that came before a read
 
 **The suspicion was wrong.** A throwaway build had the kernel stamp each reply's arrival (`SO_TIMESTAMPNS`), and measured how long it lay in the socket. At 127,500 jobs/s a take
 had a median of 4.8 ms and a p99 of 16.6 ms. Over five periods of 3 s, a reply lay for a median of 0.10 to 0.16 ms, and a p99 of 0.74, 0.80, 0.98, 1.4 and 5.5 ms. So a driver that cost
-nothing would gain about a millisecond of the p99, as long as the load has cores to spare. The lean driver's old lead was probably the garbage collector's pauses, which the ballast has since
+nothing would gain about a millisecond of the p99, as long as the load has cores to spare. That is one run, on the busy machine. The lean driver's old lead was probably the garbage collector's pauses, which the ballast has since
 removed ([main-number.md](main-number.md)).
 
 ## Silence

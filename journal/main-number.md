@@ -57,4 +57,4 @@ No run of either program kept 25 ms with one job at a time. The median is 11 ms 
 
 A last run of 130 s through `Work`, at 4,300 jobs/s, lost 0.056% of the Go workers' time, and 8 Python processes beside it lost 0.147%. The goals
 were 0.05 and 0.1%. A run of 60 s had lost 0.060%, so the start is not what is left. The median wait is 0.03 ms and the p99 19 ms: a few jobs in
-a hundred wait for a whole claim. Our guess is jobs that end before their successor is due to be claimed. That was not profiled.
+a hundred wait for a whole claim. [working-ahead.md](working-ahead.md#which-long-jobs-still-waited) has the causes and their mending.

@@ -95,7 +95,7 @@ The loops have seeds of their own, because new actors in the old runs would have
 its changing reads, they check that no job has more tries than runs alone, that every killer is parked, that no finish waits over 40 ms, and that a claim ahead leaves jobs for others.
 A stopped worker stays connected, so a claim that it forgot would keep the campaign from ending.
 
-600 seeds passed. They started 144,000 jobs from a stock, returned 9,900, lost 2,600 with their workers and parked 1,026 killers. They found no bug in the product. Six seeds
+600 seeds passed. They started about 144,000 jobs from a stock, returned 9,900, lost 2,600 with their workers and parked 1,026 killers. They found no bug in the product. Six seeds
 first failed because the simulated slot, unlike the real one, did not look at its pipeline after its last job. Each of four planted bugs fails one of the first ten seeds.
 
 ## Not covered

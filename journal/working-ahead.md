@@ -26,6 +26,30 @@ replies took longer than 250 ms. Gateways report each claim of that age to its s
 and the campaign stood still for more than 12 s. The window now shrinks at 100 ms whatever the lowest latency is, and the same run did 187,000 jobs/s. The
 price is a window of 16 for a cluster more than 100 ms away.
 
+## Six thousand loops with empty jobs
+
+64 loops did 459,000 jobs a second, and 6,000 only 261,000. Counting each kind of request showed that neither the library's cost nor the least window was the cause:
+half of all requests for jobs got none, and a request carried 6 finishes on average. Three things had combined.
+
+1. **Refusals deepened the window.** They come quickly, and the window followed latency alone. The mean request soon asked for 500 jobs, so a few loops took all that the cluster allows
+   ahead, and the rest finished one job at a time. The window now shrinks when less than half of a request is granted.
+2. **Halves gained nothing.** A loop ran its 16 jobs in 0.1 ms and then waited 200 ms, but it still sent finishes at half its depth, and asked for jobs apart from them. A loop that runs its depth
+   in a quarter of a round trip now ends and replaces it in one request.
+3. **The bag ran low,** even with a million jobs at the start, because the loader was starved. A node admitted large requests only while under 8 MiB was on its way to the shards, and 6,000 light
+   users kept it above that for good. A user's `load` would have met the same. A large request now gets in once as many bytes have passed it as it has itself.
+   The benchmark's loader also needed more connections, since each has one such request under way at a time.
+
+Mending 1 and 2 alone did not raise the rate, and neither did more streams, more connections or fairer admission alone. With all of them the bag stays full, and 96,000 jobs stay claimed: 16 for each loop.
+
+| Quiet machine, three alternate runs | Before | After |
+|---|---|---|
+| 6,000 loops for 12 s, thousand jobs/s | 180, 318, 329 | 323, 394, 400 |
+| The load generator's µs a job | 34, 23, 22 | 17, 14, 14 |
+| 64 loops for 6 s | 448, 487, 462 | 486, 489, 475 |
+
+Both builds are 8e58a77, one with only these changes and the watchdog's. The host was contended in the first pair. The servers use 8.4 of their 12 cores with 64 loops and with 6,000.
+What is left is the cost of a request for each 16 jobs. A deeper least window would hold more jobs than the cluster stores in a quarter of a second, and was not tried.
+
 ## Order
 
 Two requests that ask for jobs can be answered in either order, and a test found job 151 still unstarted after 200 jobs had run. Nothing promised
