@@ -132,7 +132,7 @@ After the change, every lookup over 2.5 s overlapped a fault, such as a storm or
 
 ## Known weak points
 
-- A replica that has just been rebuilt, or has not finished its own copy, has to build the index if it becomes the leader.
+- A replica that has just been rebuilt has to build the index if an election makes it the leader.
 - A lookup reads 1/16,384 of the postings. That is 33 KB for 2 billion results at 22 to an ID, and would be 730 KB if
   every ID were different. The latter was not measured.
 
@@ -159,3 +159,46 @@ A search uses a finished index on some of its fields until its own is ready, and
 a field with two values does not keep a better one from being built. A ninth set of fields replaces the idlest index only after it has wasted
 two whole scans while that one went unused. Plain least-recently-used was rejected unmeasured: nine sets in turn would rebuild an index for every search.
 On 10 million results, look-ups by a ninth set that contains an indexed one take 3 ms.
+
+## Indexes before a planned transfer
+
+A copied replica has no index, and heard of the leader's only at their next use, up to a minute later. The planner hands it leaderships after 3 s. Sending postings in snapshots was not built: it changes a released
+format, and does nothing for a replica that has let an index expire. Instead a leader names the indexes that it has used lately to its successor, and gives way when that answers that it has them. No state is kept
+but when the asking began, since the planner and a drain repeat their wish anyway. After 5 min the transfer goes ahead, so that a full disk cannot hold up a drain. A node that stops or is slow waits 60 ms, which only lets it prefer a successor that is ready.
+
+## A bag for each tuple
+
+With an ID first, 3 million tuples are 3 million bags. A batch held one signature, so `cancel` removed 898 a second. Packing such bags into shared blocks would suit them best, but changes placement or the stored format. Two smaller changes did enough.
+
+- **A batch goes on to further bags** with the same types, up to about 500 in a turn. A batch used to have one signature. A flag for the tools alone would have kept that, and left every program's own takes slow.
+- **A walk keeps the records that it reads ahead.** It used to read them only to warm Pebble's cache, and then seek twice for each bag on the loop, which was 70% of a search's profile. It also drops, off the loop, the small bags that have no match.
+
+Three nodes on 12 CPUs of a busy machine, with 2.5 to 3 million tuples `(id, "done", n)`, one run each:
+
+| | Before | Batches | And kept records | And four takes in flight |
+|---|---|---|---|---|
+| `cancel`, tuples a second | 898 | 49,500 | 61,000 to 87,000 | 90,000 to 92,000 |
+| `scan`, tuples a second | | 62,000 | 240,000 | |
+| `rdp` by a later field, absent | | over 6 s | 0.14 s | |
+| `count` by a later field; `top` | | | 0.10; 0.12 s | |
+| `export`; with `--drain`, tuples a second | | | 180,000; 73,000 | |
+
+Beside a `cancel`, a tiny `out` has a p99 of 19 ms with one take in flight and of 26 to 28 ms with four. Halving the bags of a turn from 1,000 changed neither that nor the rate much.
+With all three nodes on four CPUs that other work also used, and one take in flight, `cancel` removed 20,000 a second.
+
+## Taking by content
+
+1,024 callers each take one of 5 million jobs at a time, on the same nodes:
+
+| Takes a second | Before | After |
+|---|---|---|
+| In order, with no value | 332,000 | 339,000 |
+| By ID, ascending | 51,000 | 128,000 |
+| By ID, at random | 35,000 | 66,000 |
+| By ID, at random among 200,000, which are indexed in memory | | 113,000 |
+
+Each take by ID looked into the index on disk and then read its block, even if that was in memory, with iterators of its own that opened every table again. Now a lookup skips the block if the last one's was cached,
+and fetches that have queued share one set of iterators.
+
+Taking by content still misses the rate in order. With ascending IDs, 29% of the profile is the index on disk, and 38% the loops, where each new pattern is parsed, routed and given a group. At random, each of the three replicas also reads and decodes
+16 KiB to remove one tuple, which was 40% before the change. Logging the tuple, so that followers could remove it unread, would save two of those reads. It was not built, because a mask is written by slot, and only the block knows the slots.

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -58,11 +61,19 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 			return removed, err
 		}
 	}
-	for {
-		reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples})
-		if err != nil || reply.Count == 0 {
-			return removed, err
-		}
-		removed += reply.Count
+	var takers errgroup.Group
+	var taken atomic.Uint64
+	for range session.PagesInFlight {
+		takers.Go(func() error {
+			for {
+				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples})
+				if err != nil || reply.Count == 0 {
+					return err
+				}
+				taken.Add(reply.Count)
+			}
+		})
 	}
+	err = takers.Wait()
+	return removed + taken.Load(), err
 }

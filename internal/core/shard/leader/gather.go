@@ -11,7 +11,7 @@ import (
 // goes on to the next ones, for as long as they have the same types and priority.
 
 // gatherBudget is the bulk work of a node's turn after which takes go to no further bag.
-var gatherBudget = threshold.Of(65536, 32)
+var gatherBudget = threshold.Of(32768, 32)
 
 // gather adds the matches of further bags to a Take that has its Pick.
 func (l *leader) gather(c *call) {
