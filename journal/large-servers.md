@@ -57,12 +57,12 @@ A third of the loop's work has since moved to other cores, with no flag: see [un
 | **3 nodes** | 553 (537, 553, 566); 7.8 | 767 (695, 769, 767); 12.9 | **1.39** |
 | 6 nodes | 499; 7.9 | 809 (821, 796); 14.4 | 1.62 |
 
-The figures before are from two other sittings, and the first of them was still warming its machine.
+The figures before are from an earlier sitting, except the 515, when the host was contended. The 404 came early in its sitting and is probably low.
 
 **The choice is one node, up to six cores each.** Six nodes had done 38% more than three on 18 CPUs. They now do 5% more there, and 10% less on 9. That is not worth
 making `serve` start several nodes, each with its own folder, port and place in the cluster. Larger machines were not measured, and there several nodes should still win.
 
-**The target of 1.7 is missed.** A job costs 14.1 µs on 9 CPUs and 17.4 on 18, with three nodes or six. The likely cause is memory that crosses between
+**The target of 1.7 is missed.** A job costs 14.1 µs on 9 CPUs and 17.4 on 18, and with six nodes 15.8 and 17.9. The likely cause is memory that crosses between
 the processor's caches, since each node allocates and copies about 3 KB a job; that was not shown. At that cost, 18 CPUs that were as full as the 9 would give 1.6.
 
 The loops are also 82% busy on 18 CPUs. Of their 12.4 s in a profile of 5 s on three nodes:
@@ -77,7 +77,7 @@ The loops are also 82% busy on 18 CPUs. Of their 12.4 s in a profile of 5 s on t
 | Encoding packets | 1.0 |
 | Allocating, within all of these | 2.0 |
 
-Tried besides, and kept: a whole block is removed without touching its index, and the gateway's half makes the copy of a large local answer. Each was about 3% of the loop.
+Tried besides, and kept: a whole block is removed without touching its index, and the gateway's half makes the copy of a large local answer. Each had been about 3% of the loop, and neither was timed alone.
 
 Not tried: checking packets' checksums on the peers' reader (about 5% of the loop), and applying on followers in parallel (30% at most). Neither lowers the cost of a job, so neither
 would reach 1.7 alone. Fewer copies would help both limits.

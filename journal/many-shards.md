@@ -107,7 +107,7 @@ What is built:
 - **As much as was taken since the last checkpoint does not count as unsaved,** up to 192 MiB. With 128, the waiting tuples hovered at the limit and checkpoints stayed a second apart.
   The point at which applying stops moves up too, and only while tuples are being taken.
 - **A large heap gets less room for garbage.** Before that, the largest node took 1,269 and 1,444 MiB, against 1,028 and 1,065 at the start. The room is
-  a percentage of the live heap, which tripled between two adjustments.
+  a percentage of the live heap, which more than doubled between two adjustments.
 
 The price is a longer restart. With all three nodes killed at about 800,000 jobs/s, a count of every shard was answered after 1.0 and 2.2 s. It had been 0.6 to 1.0 s, in a plain space and at a lower rate.
 
