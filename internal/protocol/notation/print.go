@@ -123,16 +123,16 @@ func AppendQuoted(dst, s []byte) []byte {
 		}
 		r, size := utf8.DecodeRune(s)
 		s = s[size:]
-		switch {
-		case r == '"' || r == '\\':
+		switch r {
+		case '"', '\\':
 			dst = append(dst, '\\', byte(r))
-		case r == '\n':
+		case '\n':
 			dst = append(dst, `\n`...)
-		case r == '\r':
+		case '\r':
 			dst = append(dst, `\r`...)
-		case r == '\t':
+		case '\t':
 			dst = append(dst, `\t`...)
-		case r == utf8.RuneError:
+		case utf8.RuneError:
 			dst = utf8.AppendRune(dst, r)
 		default:
 			for _, unit := range utf16.AppendRune(nil, r) {
