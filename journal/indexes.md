@@ -166,6 +166,8 @@ A copied replica has no index, and heard of the leader's only at their next use,
 format, and does nothing for a replica that has let an index expire. Instead a leader names the indexes that it has used lately to its successor, and gives way when that answers that it has them. No state is kept
 but when the asking began, since the planner and a drain repeat their wish anyway. After 5 min the transfer goes ahead, so that a full disk cannot hold up a drain. A node that stops or is slow waits 60 ms, which only lets it prefer a successor that is ready.
 
+At first "ready" meant that the index reached nearly to the bag's tail. A build stops at the last live block, so a bag whose newest tuples had been taken held up a drain for the whole 5 min. The simulation with small thresholds found it.
+
 ## A bag for each tuple
 
 With an ID first, 3 million tuples are 3 million bags. A batch held one signature, so `cancel` removed 898 a second. Packing such bags into shared blocks would suit them best, but changes placement or the stored format. Two smaller changes did enough.

@@ -103,3 +103,20 @@ func TestANinthSetOfFieldsTakesThePlaceOfAnIdleOneOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestASuccessorsIndexGetsReadyAlthoughTheNewestTuplesAreGone(t *testing.T) {
+	r := memoryRig(t, 8<<20)
+	var batch []byte
+	for id := range 30_000 {
+		batch = append(batch, encode("r", id)...)
+	}
+	k := keyOf(1, batch)
+	r.shard.Append(k, 30_000, batch)
+	r.shard.Remove(k, 10_000, 30_001, nil)
+	wanted := []IndexName{{k, 2}}
+	require.False(t, r.engine.PrepareIndexes(1, wanted))
+	for range 20 {
+		r.tick()
+	}
+	require.True(t, r.engine.PrepareIndexes(1, wanted))
+}

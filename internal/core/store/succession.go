@@ -32,9 +32,13 @@ func (e *Engine) PrepareIndexes(group uint32, names []IndexName) (ready bool) {
 	for _, name := range names {
 		s.WantIndex(name.Bag, name.Fields)
 		if b := s.liveBag(name.Bag); b != nil && b.weight() > e.tuning.smallBagTuples {
-			c := b.index(name.Fields).coarse
-			ready = ready && c.covered+2*c.stride >= b.sealedEnd()
+			ready = ready && b.index(name.Fields).coarse.hasCaughtUp()
 		}
 	}
 	return ready
+}
+
+// hasCaughtUp reports whether little is left to index. A build stops short of the tail if the last tuples have been taken.
+func (c *coarseIndex) hasCaughtUp() bool {
+	return c.covered+2*c.stride >= c.index.bag.sealedEnd() || len(c.nextPieces(1)) == 0
 }

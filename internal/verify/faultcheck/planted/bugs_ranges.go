@@ -59,7 +59,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "transfer-before-the-index",
-		edits: []edit{{"internal/core/store/succession.go", "c.covered+2*c.stride >= b.sealedEnd()", "c != nil"}},
+		edits: []edit{{"internal/core/store/succession.go", "len(c.nextPieces(1)) == 0", "true"}},
 		test:  goTest{"./internal/core/cluster", "TestAPlannedTransferWaitsForTheSuccessorsIndexes", "is not less than"},
 	},
 }
