@@ -2,7 +2,6 @@ package leader
 
 import (
 	"container/heap"
-	"maps"
 	"slices"
 	"time"
 
@@ -87,7 +86,7 @@ func (l *leader) startLeases() {
 	}
 }
 
-// trackClaims follows the claims that an applied call has made and ended.
+// trackClaims follows the claims that an applied call has made.
 func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command.Outcome) {
 	switch logged := c.Command.(type) {
 	case *command.Take:
@@ -99,12 +98,6 @@ func (l *leader) trackClaims(c *call, outcome *command.Outcome, others []command
 		for i := range others {
 			l.leases.noteFresh(&others[i])
 		}
-		l.dropEndedTimers(logged.Claims)
-	case *command.Expire:
-		l.dropEndedTimers(logged.Charged)
-		l.dropEndedTimers(logged.Orphans)
-	case *command.Drop:
-		l.dropEndedTimers(slices.Collect(maps.Keys(l.leases.timers)))
 	}
 }
 
@@ -116,18 +109,12 @@ func (s *leases) noteFresh(outcome *command.Outcome) {
 	}
 }
 
-func (l *leader) dropEndedTimers(secrets []uint64) {
-	s := &l.leases
-	if len(s.timers) == 0 {
-		return
-	}
-	for _, secret := range secrets {
-		if t := s.timers[secret]; t != nil && l.machine.Claim(secret) == nil {
-			delete(s.timers, secret)
-			if !t.expiring {
-				heap.Remove(&s.queue, t.place)
-			}
-		}
+// dropTimer is for a claim that has ended. It may have no timer.
+func (s *leases) dropTimer(secret uint64) {
+	t := s.timers[secret]
+	delete(s.timers, secret)
+	if t != nil && !t.expiring {
+		heap.Remove(&s.queue, t.place)
 	}
 }
 
@@ -142,6 +129,7 @@ func (l *leader) timerOf(secret uint64) *timer {
 	}
 	t := &timer{claim: claim, due: l.leases.nextCheck}
 	l.leases.timers[secret] = t
+	claim.MarkTimed()
 	heap.Push(&l.leases.queue, t)
 	return t
 }

@@ -161,6 +161,7 @@ func (l *leader) apply(data []byte) {
 	l.host.Stats.Commands += uint64(len(calls))
 	l.waiters.applying, l.lastRead = true, lastRead{}
 	l.machine.Enter(data)
+	l.prefetchSettles(calls)
 	for _, c := range calls {
 		notice := l.takeNotice(c)
 		outcome, others := l.machine.Execute(&c.Logged)
@@ -171,6 +172,16 @@ func (l *leader) apply(data []byte) {
 	l.recheckProbes()
 	l.serveAwake()
 	l.markDirty()
+}
+
+// prefetchSettles is for the batches of many workers, each of which is a command. A merged command prefetches for itself.
+func (l *leader) prefetchSettles(calls []*call) {
+	for _, c := range calls {
+		if settle, ok := c.Command.(*command.Settle); ok && len(settle.Requests) == 1 {
+			l.machine.Expect(settle)
+		}
+	}
+	l.machine.Prefetch()
 }
 
 // barrier holds reads until a majority has confirmed this leader since they came.

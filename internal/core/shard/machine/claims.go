@@ -94,6 +94,9 @@ func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.O
 func (m *Machine) removeClaim(claim *Claim) {
 	m.claims.remove(claim)
 	m.unsave(claim)
+	if claim.run.timed && m.OnTimedEnd != nil {
+		m.OnTimedEnd(claim.Secret())
+	}
 }
 
 func (m *Machine) dropClaims(space uint64) {

@@ -52,6 +52,9 @@ func (r *claimRun) leaseOf(alone bool) wire.Lease {
 	return lease
 }
 
+// MarkTimed has Machine.OnTimedEnd see the claim's end, and that of those which were claimed with it.
+func (c *Claim) MarkTimed() { c.run.timed = true }
+
 // Usage is what the log last said of the claim's time.
 func (c *Claim) Usage() command.Usage { return c.usage }
 
@@ -72,6 +75,8 @@ type claimRun struct {
 	next *claimRun
 	// inForce counts the claims that have not ended, and place is the run's index in its bag.
 	inForce, place int32
+	// timed is not replicated; see MarkTimed.
+	timed bool
 	// lone saves a run of one claim its second allocation.
 	lone [1]Claim
 }

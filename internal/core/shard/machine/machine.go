@@ -27,6 +27,8 @@ type Machine struct {
 	OnFail func(bag store.BagKey, reason string)
 	// OnTime, if set, is called when a Promote is applied.
 	OnTime func()
+	// OnTimedEnd, if set, sees the end of a claim after its MarkTimed.
+	OnTimedEnd func(secret uint64)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
 
@@ -46,8 +48,9 @@ type Machine struct {
 
 	// stamp is the leader's clock when it proposed the entry being applied.
 	stamp uint64
-	// lastBag saves making the same key again, and prefetched keeps prefetch's reads alive.
+	// lastBag saves making the same key again, and prefetched keeps Prefetch's reads alive.
 	lastBag     store.BagKey
+	expected    []expectation
 	prefetched  uint64
 	unbeaten    unbeaten
 	searchHints searchHints
@@ -127,7 +130,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	switch c := logged.Command.(type) {
 	case *command.Settle:
 		if len(c.Requests) > 1 {
-			m.prefetch(c)
+			m.Expect(c)
+			m.Prefetch()
 		}
 		outcomes := m.settle(c, &logged.Decision)
 		return outcomes[0], outcomes[1:]
