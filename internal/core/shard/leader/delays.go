@@ -15,8 +15,9 @@ import (
 // applied that entry, or if that is more, the time that its calendar says has passed, which covers
 // restarts. So delays never start again, and a calendar that is wrong cannot hold them up for good.
 
-// promotedPerTick is about how many tuples a node's leaders promote in one tick, together.
-var promotedPerTick = threshold.Of(32768, 2)
+// promotedPerTick is about how many tuples a node's leaders promote in one tick, together. Its followers
+// apply as many again for each other replica, and other requests wait for all of that.
+var promotedPerTick = threshold.Of(10240, 2)
 
 // longestSleep is how soon a leader notices that the tuples of all its timers have been cancelled.
 const longestSleep = time.Second

@@ -21,7 +21,7 @@ const (
 	// timerStep is how finely times are kept, in milliseconds. The timers of one step share a bag.
 	timerStep = 20
 	// A timer costs as much of a Promote's budget as timerCost tuples, and bytesPerCost bytes as much as one.
-	timerCost, bytesPerCost = 16, 64
+	timerCost, bytesPerCost = 8, 64
 )
 
 // timer says when the tuples of a span fall due. Some of them may have been cancelled.
