@@ -50,3 +50,28 @@ a check waits for one particular follower, for up to 60 ms if that one dies. Gro
 
 **My first version was wrong.** A leader hears only the latest start of a member, so the word of a superseded copy of a folder never reached it. A gateway may know nothing of that
 start. The expected word now names the start, and the leader compares it. I found this by asking what the old path checked besides the term. No test had failed.
+
+## Measured
+
+A quiet machine of family 25, with 27 cores for the nodes. Each node has 500 workers with jobs of 430 ms, and two collectors:
+`bench campaign --keyed --form reads --duration 10s`. The builds also hold the other changes of that hour. Times are the wait in ms, for each of three runs.
+
+| Build | 3 nodes: median; p99 | 24 nodes: median; p99 | Ratio of the middle p99s | Cores: 3; 24 |
+|---|---|---|--:|---|
+| Before (12f5302) | 4.1, 3.7, 3.6; 8.1, 6.6, 6.4 | 11.8, 9.1, 8.7; 30.8, 16.4, 15.5 | 2.5 | 2.1; 16.8 |
+| The check beside the commit (ba87e55) | 3.5, 3.2, 3.2; 7.8, 6.4, 6.5 | 7.7, 7.0, 7.4; 14.7, 13.5, 13.8 | 2.1 | 2.3; 16.7 |
+| The witness too (d2c084d), in another session | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
+
+**The target of 2 is missed, narrowly.** The medians are within 1.8. On one machine the witness lowered the median by a fifth and left the p99 alone. It cost a tenth more
+processor time, and the slowest request rose from about 30 ms to between 50 and 90, presumably when a witness was slow. It stays because of real networks, where it saves a round trip of 2 to 3 ms.
+Three nodes answer no slower, but at this light load they use a tenth more processor time than before. That was not traced to one change. At 80,000 jobs/s on a busy machine,
+two pairs of runs with and without the early notice did not differ beyond the noise.
+
+What still crosses the cluster, counted on 12 nodes before the witness, for each job:
+
+| Version checks | Fetches of parameters | Collectors' reservations and takes | Counts of stock and by the loader | Finishes | Reports on claims |
+|--:|--:|--:|--:|--:|--:|
+| 1.2 | 0.02 to 0.3 | 0.13 | 0.05 | 0.02 | 0.01 |
+
+A node needs the same 0.7 of a core on 3, 12 and 24 nodes. In the profile of 12, a third is raw system calls, mostly on sockets, 11% writing the log, 10% applying and 9% waking threads, with no peak.
+So the rest of the ratio is presumably that 24 nodes share one disk and two thirds fill their cores, and that a short run's gateways are still fetching their 1,000 parameters.

@@ -26,6 +26,30 @@ My first window moved one shard every 40 ms on each gateway. That was 2,000 new 
 
 Eight of the 200 nodes, four of them gateways, were frozen under 400 loops. The longest wait was 2.3 s, of which 2 s is a large cluster's patience with silence.
 
+## Workers that scatter
+
+With all that, a thousand real nodes still had a p99 of 754 ms at the peak, and did 18,000 jobs/s through `Work`. There a gateway leads one shard in a thousand, so its workers soon
+go far. The favourite changed whenever another shard had a quarter more jobs, and a worker moved only for such a lead. So 200 workers ended up on 200 shards. Each finish was then a
+round of consensus by itself, and each shard needed a report on its claim four times a second. My runs had missed it, because their gateways led five shards each.
+
+In a large cluster, workers now join the favourite, which stays until another shard has four times its jobs (`gateway/stock.go`). Reports on claims over many shards are spaced, up to 2 s.
+
+These runs have 300 nodes and 304 shards on 27 quiet cores, which is about the thousand's share of cores for a node. Each is one run, with 1,800 workers.
+
+| Load | Build | Jobs/s | p99 of the wait, ms | Longest, ms |
+|---|---|--:|--:|--:|
+| `Work`, jobs of 30 ms, 15 s | Before (707e2fe), with a contended host | 16,100 | 893 | 3,490 |
+| The same | After (d2c084d) | 29,500 | 219 | 705 |
+| One request a job, jobs of 1.4 s, 25 s | After | 1,290 | 27 | 201 |
+
+The last row is the brief's peak for each node. The `Work` runs filled the cores, and the second comes to 110,000 jobs/s on 100 such cores, with no network in between. So **150,000 is not shown.**
+[real-machines.md](real-machines.md) has the runs on a thousand.
+
+## Growing and shrinking under the fault check
+
+`grow-and-shrink` adds four nodes at once and drains them at once, at times in a storm. Its first run broke the 5 s bound on lookups in a deep bag, with seven nodes, small thresholds,
+and a load average of 50 on their 12 processors. With the same seed and free processors the slowest such lookup took 0.6 s, so I take that for starvation. Four more runs passed, three of them on two processors each.
+
 ## What is left
 
 - **A cold start.** A collector's first `inp` on an empty bag must ask every shard, and claims wait behind its dials. Nearly all the slow requests of a short run are in its first two seconds.
@@ -34,4 +58,4 @@ Eight of the 200 nodes, four of them gateways, were frozen under 400 loops. The 
   reservation would not help: 24 gateways and 100 active shards would still make 2,400 a second.
 - **A lone commit** is 16 messages, by the code: the append, the commit index, and two rounds of heartbeats, each to two followers and back. Slower heartbeats for mere tidying would save up to half. Not tried.
 - **`shardline load`** sends 256 KiB at a time, so it has the cost that the benchmark's loader had. The size is part of a load's identity, so changing it needs care for loads that resume.
-- In the long run most jobs are far, because the loader fills all shards and 32 gateways lead few of them. That adds one round trip, and stays.
+- Most jobs stay far, because the loader fills all shards and 32 gateways lead few of them. Gathering also needs a deep bag: a busy gateway empties a shard of 1,000 jobs in a fifth of a second.
