@@ -63,7 +63,7 @@ A quiet machine of family 25, with 27 cores for the nodes. Each node has 500 wor
 | The witness too (d2c084d), in another session | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
 
 **The target of 2 is missed, narrowly.** The medians are within 1.8. On one machine the witness lowered the median by a fifth and left the p99 alone. It cost a tenth more
-processor time, and the slowest request rose from about 30 ms to between 50 and 90, presumably when a witness was slow. It stays because of real networks, where it saves a round trip of 2 to 3 ms.
+processor time, and the slowest request took 50 to 90 ms, presumably when a witness was slow. In one pair of runs on 12 nodes it rose from 23 to 61. It stays because of real networks, where it saves a round trip of 2 to 3 ms.
 Three nodes answer no slower, but at this light load they use a tenth more processor time than before. That was not traced to one change. At 80,000 jobs/s on a busy machine,
 two pairs of runs with and without the early notice did not differ beyond the noise.
 
