@@ -378,7 +378,7 @@ func TestAWorkerThatHasJustBrokenParksNothing(t *testing.T) {
 	}), sl.WithAhead(0))
 	<-released
 	require.NoError(t, w.stop())
-	s.requireCounts(intJobs, sl.Counts{Waiting: jobs - healthy})
+	s.requireAllBack(intJobs, jobs-healthy)
 }
 
 func TestAFailedJobRestsBetweenTries(t *testing.T) {

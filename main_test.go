@@ -104,6 +104,14 @@ func (s *space) requireCounts(p sl.Pattern, want sl.Counts) {
 	require.Equal(s.t, want, counts)
 }
 
+// requireAllBack checks that this many jobs are in the bag, and none is held or parked. Those that have just failed may be delayed.
+func (s *space) requireAllBack(p sl.Pattern, jobs int64) {
+	s.t.Helper()
+	counts, err := s.Count(s.ctx, p)
+	require.NoError(s.t, err)
+	require.Equal(s.t, sl.Counts{Waiting: jobs - counts.Delayed, Claimed: counts.Delayed, Delayed: counts.Delayed}, counts)
+}
+
 // scan returns every match.
 func (s *space) scan(p sl.Pattern) (tuples []sl.Tuple) {
 	s.t.Helper()

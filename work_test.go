@@ -35,9 +35,7 @@ func TestABrokenWorkerStopsAndSparesTheJobs(t *testing.T) {
 				}, sl.WithTries(tries), sl.UntilDone())
 				require.ErrorIs(t, err, sl.ErrWorkerBroken)
 				require.ErrorContains(t, err, "poison")
-				counts, err := s.Count(s.ctx, intJobs) // a job that cost a try may still be delayed
-				require.NoError(t, err)
-				require.Equal(t, sl.Counts{Waiting: 12 - counts.Delayed, Claimed: counts.Delayed, Delayed: counts.Delayed}, counts)
+				s.requireAllBack(intJobs, 12)
 			}
 			require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
 			s.requireDoneOnce(12)

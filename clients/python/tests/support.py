@@ -17,3 +17,9 @@ def is_running(pid):
     """An orphan that nobody has reaped does not count."""
     state = subprocess.run(["ps", "-o", "stat=", "-p", str(pid)], capture_output=True).stdout
     return state.strip()[:1] not in (b"", b"Z")
+
+
+def assert_all_back(space, jobs):
+    """No job is held or parked. Those that have just failed may still be delayed."""
+    counts = space.count("job", int)
+    assert counts == (jobs - counts.delayed, counts.delayed, 0)

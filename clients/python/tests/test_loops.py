@@ -11,7 +11,7 @@ import pytest
 
 import shardline
 from shardline import ANY, _campaign, _comebacks, _health, _judge, _survey
-from support import eventually
+from support import assert_all_back, eventually
 
 
 @pytest.fixture(autouse=True)
@@ -31,6 +31,7 @@ def run(space, pattern=("job", int), is_bad=lambda _: False, **options):
 
 
 def tries_used(space):
+    eventually(lambda: space.count("job", int).delayed == 0)
     return sum(job.failures for job in space.claim_many("job", int, limit=1000))
 
 
@@ -57,7 +58,7 @@ def test_a_broken_machine_stops_and_spares_the_jobs(either_api, space, fail, kee
     space.out_many(("job", i) for i in range(30))
     with pytest.raises(shardline.WorkerFailing, match="no licence"):
         for_each(either_api, fail, keep_going=keep_going)
-    assert space.count("job", int) == (30, 0, 0)
+    assert_all_back(space, 30)
     assert tries_used(space) == 3
 
 

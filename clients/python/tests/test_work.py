@@ -20,7 +20,7 @@ import pytest
 import shardline
 from shardline import _health, _judge, _wire, field
 from shardline._link import Link
-from support import eventually, is_running
+from support import assert_all_back, eventually, is_running
 
 
 @pytest.fixture(autouse=True)
@@ -152,7 +152,7 @@ def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
     load(space, 20)
     with pytest.raises(shardline.WorkerFailing, match=r"no such atom|SIGSEGV"):
         space.work(lambda _: fault(), "job", int, processes=2, until_done=True)
-    assert space.count("job", int) == (20, 0, 0)
+    assert_all_back(space, 20)
     assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
 
 
@@ -422,7 +422,7 @@ def test_one_dead_device_among_several_parks_nothing(space, tmp_path):
         space.work(dock, "job", int, processes=2, until_done=True)
     assert space.count("job", int).parked == 0
     assert sum(failures for _, failures in space.scan("tries used", int)) <= 8
-    assert len(results(space)) + space.count("job", int).waiting == 60
+    assert_all_back(space, 60 - len(results(space)))
 
 
 def test_a_slot_is_doubted_and_then_found_broken_only_beside_successes():
