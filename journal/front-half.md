@@ -7,7 +7,7 @@ Three nodes on 12 CPUs, with 6,000 workers on other CPUs, and no build profile. 
 Six designs each looked 10 to 15% faster in one run against one. Then a slip in a script ran the *same* binary four times: 167,000, 179,000, 157,000 and
 183,000 jobs/s, with a p99 of 20 to 35 ms. So the designs were put behind switches. All nodes set those at random every 160 ms, from the wall clock, and the first 35 ms
 of each slice were left out. A regression over 190 to 290 slices then gives each switch's effect to within about 0.5% of the rate, 1.5 to 2% of the latency and 0.7% of the processor time.
-It cannot judge the tail, or anything that takes longer than a slice to act. The switches were never part of the program, so the losers below have no commit.
+Those errors are a little hopeful: in a run of 97 slices, a switch that did nothing showed −1.5% of the rate and +7% of the latency. It cannot judge the tail, or anything that takes longer than a slice to act. The switches were never part of the program, so the losers below have no commit.
 
 Jobs were 24 ms long and the rate 175,000 to 190,000 jobs/s. The latency is a finish's inside its gateway, so it leaves out waiting to be read. The rate has everything: 1% of it is about 0.3 ms.
 
@@ -38,6 +38,8 @@ Jobs were 24 ms long and the rate 175,000 to 190,000 jobs/s. The latency is a fi
 the limit. But a quicker hop makes smaller batches and so more wake-ups, and the latency comes back. Reading clients less often does the opposite for every later stage.
 The gap is now a twentieth of the time between a client's requests, up to 1.2 ms.
 
+With two requests a job, one short run could not tell the two gaps apart.
+
 I also took 7% of the profile for cache misses on each connection's state, since it lies in the first lines of short functions. Prefetching did not move it.
 
 ## Where a busy job's time goes
@@ -60,6 +62,18 @@ could save, so it was not tried.
 
 Of the slowest 2% of finishes, 69% overlapped a sync of over 3 ms, against 11% of all. For the 12 ms before the end of a collection it was 38% against 8%, and 93% had one of these or a long turn.
 The disk was shared with other work. Marking takes only 11 ms of processor time, so what counts is how often it comes.
+
+## Against the goals
+
+These are single runs of 9 to 17 s on a shared machine, and no sweep of a minute on a quiet one.
+
+| Work | Goal | While the machine was calm | While it was not |
+|---|--:|---|---|
+| One request a job | 200,000 at 25 ms | 186,000 to 190,000 at 17 to 18 ms, and 42 to 43 µs a job | 103,000 to 180,000 at 37 to 139 ms |
+| Two requests a job | 110,000 at 25 ms | 119,000 at 22 ms, once | 79,000 to 114,000 at 27 to 75 ms |
+
+The first is missed, and the second is not shown to hold. Most of the distance from the earlier 99,900 is the machine: it gave 185,000 at 27 ms before these changes, and the release
+75,000 at 22 ms. A quiet machine with a slower disk gave 138,000 and 140,000, at 69 and 35 ms, with the switches above at work.
 
 ## Packets
 
