@@ -110,6 +110,18 @@ The three nodes use 9.6 cores, or 20 to 23 µs a job, so 600,000 jobs/s would ne
 With 64 workers the rate was 646,000 at first, and 637,000 with these switches at random, on 8.1 and 8.4 cores. The next designs are to hand entries to the sockets without a copy, and to merge small batches in the gateway.
 Raft's own copy of each proposal was a tenth of the loop in another profile. Avoiding it means hiding the entry's size from its flow control, so it stays.
 
+## Where that leaves the targets
+
+*Quiet*, three alternated runs of 10 and 14 s. The later commit also has the work on the gateway, the library and the store. The lone worker's first seconds are before its leaders gather.
+
+| | 12f5302 | 4786b97 | Target |
+|---|---|---|---|
+| Jobs of 32 ms: thousand jobs/s (p99 in ms) | 109 (100); 131 (30); 124 (34) | 133 (32); 128 (36); 132 (28) | 200 (25) |
+| One worker: median in ms | 2.24; 2.38; 2.58 | 2.13; 2.21; 1.89 | 1.3 |
+
+Both are missed, and so is `Work` with 6,000 workers. The first row's gain is within the noise. The machine matters more than any design here: on the shared one, in a calm
+minute, the earlier commit held 184,000 jobs/s at 24 ms in a run of 12 s, and a lone worker took 1.44 to 1.57 ms, or 1.29 with its leaders gathered.
+
 ## Wrong guesses
 
 - That applying held the finishes up. It is about half of a busy loop, but turns average 0.1 ms, and little waits for them.

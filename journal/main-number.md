@@ -36,8 +36,8 @@ gave 84,800, 87,300 and 82,800 jobs/s without it, and 84,700, 86,400 and 92,900 
 
 At 100,000 jobs/s the servers use 7.8 of their 12 cores, so no shortage of processors explains the median of 7 to 10 ms. The shards' loop on the
 jobs' leader was 80% busy at 120,000, and over half of that was applying entries, its own and the results' shard's. Each request also costs
-the gateway a read and a write. The load generator needs 65 µs a job, as much as the servers. The next designs to try are applying shards on several
-cores, and a caller that reads its own reply.
+the gateway a read and a write. The load generator needs 65 µs a job, as much as the servers. A timeline later showed that hops and syncs count, and applying hardly does; see
+[back-half.md](back-half.md).
 
 ## Separate machines
 
