@@ -51,6 +51,8 @@ type server struct {
 	formerAddrs []string
 	// usurper is set if it started at the address that another server had just left.
 	usurper bool
+	// copyOf is the member whose folder it runs a copy of, if it does.
+	copyOf cluster.NodeID
 	// checkedNode and checkedChanges say how far checkCopies has followed its memberships.
 	checkedNode    *node.Node
 	checkedChanges uint64

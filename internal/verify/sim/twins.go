@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
@@ -106,6 +108,7 @@ func (s *simulation) takeOver(t *world.Task, v *server) *server {
 func (s *simulation) startCopy(v *server) *server {
 	twin := s.addServer(v.gatewayOnly)
 	s.servers, s.twins = s.servers[:len(s.servers)-1], append(s.twins, twin)
+	twin.copyOf = cmp.Or(v.copyOf, v.id)
 	twin.Disk.Restore(v.Disk.Backup())
 	if s.Chance(0.5) {
 		twin.CopyMemory(v.Machine, memoryDir)
@@ -116,7 +119,11 @@ func (s *simulation) startCopy(v *server) *server {
 	return twin
 }
 
+// end destroys a copy. One that has started afresh is a member of its own, which the operator then removes.
 func (v *server) end() {
 	v.gone = true
 	v.Kill()
+	if v.id != 0 && v.id != v.copyOf {
+		v.s.Spawn(func(t *world.Task) { v.s.command(t, admin.RemoveNode, v) })
+	}
 }
