@@ -56,7 +56,7 @@ func (c *Config) complete() error {
 	if c.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("--memory must be at least %d MiB", MinMemoryBytes>>20)
 	}
-	c.Node.MemoryBytes, c.Node.Cores, c.Node.PID = c.MemoryBytes/2, runtime.GOMAXPROCS(0), os.Getpid()
+	c.Node.MemoryBytes, c.Node.Cores, c.Node.PID = c.MemoryBytes/2, func() int { return runtime.GOMAXPROCS(0) }, os.Getpid()
 	files, err := readFileShares(c.MemoryBytes)
 	if err != nil {
 		return err

@@ -41,8 +41,8 @@ type Config struct {
 	GatewayOnly bool
 	// MemoryBytes bounds the store's memory. Zero is the store's default.
 	MemoryBytes int64
-	// Cores is how many processors the node has, if that is known.
-	Cores int
+	// Cores, which may be nil, returns how many processors the node may use now.
+	Cores func() int
 	// OpenTables bounds the files that the store keeps open. Zero is the store's default.
 	OpenTables int
 	// RebuildAfter is how long a node may stay silent before its replicas are rebuilt

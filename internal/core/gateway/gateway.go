@@ -6,7 +6,7 @@
 //
 // Prepare checks a request and gives it an operation (operation.go), which runs in the client's slot.
 // Operations share what they can: reads (reads.go), commands that end claims (merge.go), reservations
-// (pool.go) and probes (probe.go).
+// (pool.go) and probes (probe.go). Clients take turns at costly calls (shares.go).
 package gateway
 
 import (
@@ -54,6 +54,7 @@ type Gateway struct {
 	merger         merger
 	prechecks      precheckRate
 	holds          holds
+	shares         [callKinds]share
 	resumingDrop   bool
 	acceptTime     acceptTime
 	cutOff         cutOffWatch
@@ -117,6 +118,7 @@ func (g *Gateway) HeardFromPeer() { g.heardAt.Store(int64(g.env.Now())) }
 func (g *Gateway) Flush() {
 	g.reads.flush()
 	g.flushSettles()
+	g.flushShares()
 }
 
 // Tick runs the gateway's timers.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -20,7 +21,7 @@ func (o *count) start() {
 	var shards *fanOut
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
-		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
+		o.ask(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
 			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
 			total.Delayed += a.Delayed
 			switch {
@@ -41,6 +42,14 @@ func (o *count) start() {
 			page(o.shards[i], nil)
 		}
 	})
+}
+
+func (o *count) ask(shard uint32, c *command.Count, handler link.Handler) {
+	if isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; isOneBag {
+		o.call(shard, c, handler)
+	} else {
+		o.callInTurn(search, shard, c, handler)
+	}
 }
 
 // scan goes through the candidate shards in order. A client's cursor is a shard, then
@@ -66,7 +75,11 @@ func (o *scan) start() {
 func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
-	o.call(o.shards[index], page, func(a *command.Answer) {
+	kind := search
+	if int(page.Max) >= command.LargeBatch {
+		kind = largePage
+	}
+	o.callInTurn(kind, o.shards[index], page, func(a *command.Answer) {
 		switch {
 		case len(a.Cursor) > 0:
 		case at.Until == 0:

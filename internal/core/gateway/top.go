@@ -41,7 +41,7 @@ func (o *top) start() {
 	}
 	shards = o.gateway.fanOut(len(o.shards), func(i int) {
 		if !o.ended {
-			o.call(o.shards[i], asked, answered)
+			o.callInTurn(search, o.shards[i], asked, answered)
 		}
 	})
 }

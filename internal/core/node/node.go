@@ -77,14 +77,17 @@ func (n *Node) Tick() {
 // Flush ends a turn. If it reports more, the next turn should not wait for an event.
 func (n *Node) Flush() (more bool) {
 	n.front.flush()
-	more, _ = n.back.flush()
+	more, _ = n.FlushBack()
 	return n.front.flush() || more
 }
 
 // FlushBack and FlushFront are Flush in two halves, for a node that needs two cores.
 // The front is the Gateway, and may run on another goroutine than the rest. Each half
 // reports whether it has mailed the other, which must then take a turn.
-func (n *Node) FlushBack() (more, mailed bool) { return n.back.flush() }
+func (n *Node) FlushBack() (more, mailed bool) {
+	defer n.back.host.EndTurn()
+	return n.back.flush()
+}
 
 // FlushFront is described with FlushBack.
 func (n *Node) FlushFront() (mailed bool) { return n.front.flush() }

@@ -5,7 +5,7 @@ import (
 )
 
 // maxIndexCores is about as many builders as one writer of postings keeps up with.
-const maxIndexCores = 16
+const leastIndexCores, maxIndexCores = 2, 16
 
 // buildIndexes starts the background work that coarse indexes need.
 func (e *Engine) buildIndexes() {

@@ -17,8 +17,9 @@ type Options struct {
 	// MemoryBytes bounds caches and unsaved data together. Zero means
 	// DefaultMemoryBytes.
 	MemoryBytes int64
-	// Cores is how many processors the node has. Building indexes takes most of them.
-	Cores int
+	// Cores, which may be nil, returns how many processors the node may use now. Building indexes
+	// and sifting take most of them, but must leave some for the loop and the sockets.
+	Cores func() int
 	// OpenTables, if it is set, bounds the tables that are kept open between reads.
 	OpenTables int
 	Log        *slog.Logger
@@ -29,6 +30,7 @@ type Engine struct {
 	env    env.Env
 	disk   *disk
 	tuning tuning
+	cores  func() int
 	shards map[uint32]*Shard
 
 	// view is the disk as of the last write that the loop has seen end, so what
@@ -74,7 +76,6 @@ type Engine struct {
 // wraps ErrDamaged.
 func Open(e env.Env, o Options) (*Engine, error) {
 	t := newTuning(cmp.Or(o.MemoryBytes, DefaultMemoryBytes))
-	t.indexCores = min(max(o.Cores*3/4, t.indexCores), maxIndexCores)
 	t.openTables = min(cmp.Or(o.OpenTables, t.openTables), t.openTables)
 	return open(e, o, t)
 }
@@ -85,7 +86,7 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 		return nil, err
 	}
 	return &Engine{
-		env: e, disk: d, tuning: t, view: d.newView(),
+		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
 		fetches:    fetches{values: map[string][]byte{}},
 		sequential: sequentialBags{period: firstPeriod},
@@ -160,6 +161,9 @@ const upkeepTicks = 50
 
 // Tick builds and drops indexes, looks for damage, and keeps the cache within its budget.
 func (e *Engine) Tick() {
+	if e.cores != nil && e.ticks%upkeepTicks == 0 {
+		e.tuning.indexCores = min(max(e.cores()*3/4, leastIndexCores), maxIndexCores)
+	}
 	if e.ticks++; e.ticks%upkeepTicks == 0 {
 		e.sequential.nextPeriod()
 		e.expireIndexes()

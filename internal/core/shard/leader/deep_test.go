@@ -42,7 +42,7 @@ func (r *rig) probe(key int64) []item {
 	return itemsOf(r.do(&command.Read{Query: queryOf(query{"a", key}.pattern()), Patience: command.Probe}))
 }
 
-func TestFewAnswersWaitForTheirPace(t *testing.T) {
+func TestPagesWaitForTheirPaceBeforeTheyAreMade(t *testing.T) {
 	r := newRig(t, 1)
 	run := command.Run{Count: 3000, Tuples: bytes.Repeat(encode("a", 1, 1), 3000)}
 	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
@@ -52,9 +52,17 @@ func TestFewAnswersWaitForTheirPace(t *testing.T) {
 		pages = append(pages, r.send(&command.Scan{Query: queryOf(query{"a", -1}.pattern()), Max: 3000}))
 	}
 	r.settle()
-	waiting := slices.DeleteFunc(pages, func(a *command.Answer) bool { return a.Outcome.Count == 3000 })
-	require.NotEmpty(t, waiting)
-	require.LessOrEqual(t, len(waiting), 64, "each may hold a megabyte")
+	isWhole := func(a *command.Answer) bool { return a.Outcome.Count == 3000 }
+	waiting := slices.DeleteFunc(pages, isWhole)
+	require.Greater(t, len(waiting), 900, "only a few are within the rate")
+	// A page that was made before this take would still hold the tuples, and each may hold a megabyte.
+	for range 3000 / 100 {
+		r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", -1}.pattern(), Max: 100}))
+	}
+	r.pass(time.Second, 20*time.Millisecond)
+	for _, page := range waiting {
+		require.Equal(t, command.Outcome{Status: command.Done}, page.Outcome)
+	}
 }
 
 func TestTheLoopDoesNotWaitForTheDisk(t *testing.T) {

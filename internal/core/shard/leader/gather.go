@@ -2,7 +2,6 @@ package leader
 
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -10,18 +9,16 @@ import (
 // If tuples begin with an ID, each has a bag of its own. A batched take that empties its bag therefore
 // goes on to the next ones, for as long as they have the same types and priority.
 
-// gatherBudget is the bulk work of a node's turn after which takes go to no further bag.
-var gatherBudget = threshold.Of(32768, 32)
-
-// gather adds the matches of further bags to a Take that has its Pick.
-func (l *leader) gather(c *call) {
+// gather adds the matches of further bags to a Take that has its Pick, while the turn has budget. It returns the size of the whole pick.
+func (l *leader) gather(c *call) (count, bytes int) {
 	first, g := c.held, c.held.group
+	count, bytes = first.count, first.bytes
 	if g.bag != "" || first.count == 0 || l.logVersion() < wire.Version2 {
-		return
+		return count, bytes
 	}
-	allowed := gatherBudget - l.host.bulk.spent
+	allowed := turnBudget - l.host.budget.bulk
 	budget := allowed
-	for count, bytes := first.count, first.bytes; count < c.want && bytes < limits.BatchBytes; {
+	for count < c.want && bytes < limits.BatchBytes {
 		at := g.free.current(&g.query, l.store, &budget)
 		if at == nil || !at.bag.IsAlike(first.bag) {
 			break
@@ -34,5 +31,6 @@ func (l *leader) gather(c *call) {
 			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})
 		}
 	}
-	l.host.bulk.spent += allowed - budget
+	l.spend(allowed - budget)
+	return count, bytes
 }

@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -25,46 +27,91 @@ const (
 	inspectedQueue    = 4096
 )
 
-func (l *leader) inspect() command.Answer {
-	report := admin.Bags{
-		Blocked: l.inspectBlocked(), Loads: l.inspectLoads(),
-		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
-	}
-	report.Bags, report.Cut = l.inspectBags()
-	for _, shard := range l.machine.Destinations() {
-		delivered, posted := l.machine.Outbox(shard)
-		report.Outbox += posted - delivered
-	}
-	body, _ := json.Marshal(report) // plain data
-	return command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body}
+// lookUpCost is the budget for finding a bag that may be on disk, and rowCost that for all the areas of one.
+var lookUpCost, rowCost = threshold.Of(256, 2), threshold.Of(768, 6)
+
+// inspection takes a sample of the bags and measures them, a step at a time. It then reports the
+// largest as they are at one instant.
+type inspection struct {
+	callers []link.Ticket
+	// places are where the sample goes on. They take turns, so that an area with very many bags cannot hide the others.
+	places []samplePlace
+	// further counts the sample's bags that are not the first of their area.
+	further int
+	sample  []store.BagKey
+	// rows is nil until the sample is complete.
+	rows       map[store.BagKey]*admin.Bag
+	unmeasured []store.BagKey
+	cut        bool
 }
 
-// sampleBags takes a bag from each area of each space in turn, so that one with very many cannot
-// hide the others. It also reports whether it stopped short.
-func (l *leader) sampleBags() (bags []store.BagKey, cut bool) {
-	visit := func(space uint64, area wire.Area, after store.BagKey) {
-		if bag, ok := l.store.NextBag(space, area, nil, after); ok {
-			bags = append(bags, bag)
-		}
+type samplePlace struct {
+	space uint64
+	area  wire.Area
+	after store.BagKey
+}
+
+func (l *leader) inspect(c *call) {
+	if l.nextInspection == nil {
+		x := new(inspection)
+		l.nextInspection = x
+		l.queueSearch(func() {
+			l.nextInspection, x.places = nil, l.firstPlaces()
+			l.advanceInspection(x)
+		})
 	}
+	l.nextInspection.callers = append(l.nextInspection.callers, c.ticket)
+}
+
+func (l *leader) firstPlaces() (places []samplePlace) {
 	for _, space := range l.store.Spaces() {
 		for priority := range l.machine.Priorities(space, "").Descending {
 			for _, area := range [...]wire.Area{wire.Waiting, wire.Parked, wire.Delayed} {
-				visit(space, area.At(priority), "")
+				places = append(places, samplePlace{space: space, area: area.At(priority)})
 			}
 		}
 	}
-	followed, most := 0, len(bags)+inspectedBags
-	for ; followed < len(bags) && len(bags) < most; followed++ {
-		bag := bags[followed]
-		visit(bag.Space(), bag.Area().At(bag.Priority()), bag)
-	}
-	return bags, followed < len(bags)
+	return places
 }
 
-// inspectBags also reports whether it left any out.
-func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
-	rows := map[store.BagKey]*admin.Bag{}
+func (l *leader) advanceInspection(x *inspection) {
+	for l.host.budget.bulk < turnBudget {
+		switch {
+		case len(x.places) > 0 && x.further < inspectedBags:
+			l.extendSample(x)
+		case x.rows == nil:
+			x.rows, x.cut = l.tallyRows(x.sample)
+			x.cut = x.cut || len(x.places) > 0
+			if len(x.rows) > reportedRows {
+				x.unmeasured = slices.Sorted(maps.Keys(x.rows))
+			}
+		case len(x.unmeasured) > 0:
+			l.measure(x.unmeasured[0], x.rows[x.unmeasured[0]])
+			x.unmeasured = x.unmeasured[1:]
+		default:
+			l.report(x)
+			return
+		}
+	}
+	l.queueSearch(func() { l.advanceInspection(x) })
+}
+
+func (l *leader) extendSample(x *inspection) {
+	l.spend(lookUpCost)
+	place := x.places[0]
+	x.places = x.places[1:]
+	if bag, ok := l.store.NextBag(place.space, place.area, nil, place.after); ok {
+		if place.after != "" {
+			x.further++
+		}
+		x.sample, x.places = append(x.sample, bag), append(x.places, samplePlace{place.space, place.area, bag})
+	}
+}
+
+// tallyRows returns rows for some stored bags and for those that are counted in memory, with those
+// counts. It also reports whether it left any out.
+func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.Bag, cut bool) {
+	rows = map[store.BagKey]*admin.Bag{}
 	row := func(bag store.BagKey) *admin.Bag {
 		bag = bag.Plain()
 		if rows[bag] == nil {
@@ -72,9 +119,10 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 		}
 		return rows[bag]
 	}
-	stored, cut := l.sampleBags()
 	for _, bag := range stored {
-		row(bag)
+		if !l.machine.Dropped(bag.Space()) {
+			row(bag)
+		}
 	}
 	if l.machine.ClaimedBagCount() <= inspectedBags {
 		for bag := range l.machine.ClaimedBags() {
@@ -102,26 +150,58 @@ func (l *leader) inspectBags() (bags []admin.Bag, cut bool) {
 			row(bag).Removed = removed
 		}
 	}
-	l.host.bulk.spent += rowCost * len(rows)
-	var keyed []admin.Bag
+	l.spend(stepCost * len(rows))
+	return rows, cut
+}
+
+func (l *leader) measure(bag store.BagKey, r *admin.Bag) {
+	l.spend(rowCost)
+	r.Waiting, r.Parked, r.Delayed = l.machine.Live(bag), l.machine.Live(bag.In(wire.Parked)), l.machine.Live(bag.In(wire.Delayed))
+	r.Claimed = uint64(l.machine.Claimed(bag)) + r.Delayed
+}
+
+// largest returns the bags to report.
+func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
+	var plain, keyed []store.BagKey
 	for _, bag := range slices.Sorted(maps.Keys(rows)) {
-		if len(bag) > reportedBytes {
-			continue
-		}
-		r := rows[bag]
-		r.Pattern = bag.Signature().Pattern()
-		r.Waiting, r.Parked, r.Delayed = l.machine.Live(bag), l.machine.Live(bag.In(wire.Parked)), l.machine.Live(bag.In(wire.Delayed))
-		r.Claimed = uint64(l.machine.Claimed(bag)) + r.Delayed
-		l.failures[bag].describe(r, l.now())
-		if l.isKeyed(bag) {
-			keyed = append(keyed, *r)
-		} else {
-			bags = append(bags, *r)
+		switch {
+		case len(bag) > reportedBytes:
+		case l.isKeyed(bag):
+			keyed = append(keyed, bag)
+		default:
+			plain = append(plain, bag)
 		}
 	}
-	size := func(b admin.Bag) uint64 { return b.Waiting + b.Claimed + b.Done + b.Parked + b.Written }
-	bags = slices.Concat(top(bags, reportedRows, size), top(keyed, reportedKeyedRows, size))
-	return bags, cut || len(bags) < len(rows)
+	size := func(bag store.BagKey) uint64 {
+		r := rows[bag]
+		return r.Waiting + r.Claimed + r.Done + r.Parked + r.Written
+	}
+	return slices.Concat(top(plain, reportedRows, size), top(keyed, reportedKeyedRows, size))
+}
+
+func (l *leader) report(x *inspection) {
+	chosen := l.largest(x.rows)
+	report := admin.Bags{
+		Blocked: l.inspectBlocked(), Loads: l.inspectLoads(), Cut: x.cut || len(chosen) < len(x.rows),
+		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
+	}
+	rows, _ := l.tallyRows(chosen)
+	for _, bag := range chosen {
+		if r := rows[bag]; r != nil {
+			l.measure(bag, r)
+			r.Pattern = bag.Signature().Pattern()
+			l.failures[bag].describe(r, l.now())
+			report.Bags = append(report.Bags, *r)
+		}
+	}
+	for _, shard := range l.machine.Destinations() {
+		delivered, posted := l.machine.Outbox(shard)
+		report.Outbox += posted - delivered
+	}
+	body, _ := json.Marshal(report) // plain data
+	for _, caller := range x.callers {
+		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body})
+	}
 }
 
 func (l *leader) isKeyed(bag store.BagKey) bool {

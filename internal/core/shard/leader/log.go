@@ -86,6 +86,7 @@ func (l *leader) propose(c *call) {
 func (l *leader) refuseOversize(c *call, size int) {
 	l.release(c.held)
 	c.held = nil
+	l.countPicked(-c.pickedBytes)
 	c.answer(command.Refuse(errcode.New(errcode.TooLarge, "a command of %d bytes is over the log's limit of %d", size, commandBytes)))
 }
 

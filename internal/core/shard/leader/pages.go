@@ -11,10 +11,11 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Counts and scans go a page at a time, so that neither holds up the shard.
+// Counts and scans go a page at a time, so that neither holds up the shard. A page may wait for
+// its turn: it has passed its read barrier, and any later state answers it as well.
 
 // pageBudget is about how many tuples one page may examine.
-var pageBudget = threshold.Of(32768, 32)
+var pageBudget = turnBudget
 
 // tallyCost is the budget that counting one run of bags uses up.
 var tallyCost = threshold.Of(8192, 8)
@@ -64,20 +65,30 @@ func (p *pager) more() bool {
 	return !p.ended && p.budget > 0 && !p.reader.Waiting()
 }
 
-// fillPage calls fill, again after each wait for the disk, and then answer.
-func (l *leader) fillPage(p *pager, fill, answer func()) {
-	budget := p.budget
-	fill()
-	l.host.bulk.spent += budget - p.budget
-	if !p.reader.Waiting() {
-		answer()
-		return
-	}
-	p.reader.Then(func() {
-		if !l.deposed {
-			l.fillPage(p, fill, answer)
+// fillPage calls fill in its turn in the queue, again after each wait for the disk, and then answer.
+func (l *leader) fillPage(c *call, p *pager, queue func(step func()), fill, answer func()) {
+	c.ticket.Await(c)
+	queue(func() {
+		if c.withdrawn {
+			c.answer(command.Outcome{Status: command.Cancelled})
+			return
+		}
+		budget := p.budget
+		fill()
+		l.spend(budget - p.budget)
+		if p.reader.Waiting() {
+			p.reader.Then(func() { l.fillPage(c, p, queue, fill, answer) })
+		} else {
+			answer()
 		}
 	})
+}
+
+// atOnce stands in for a queue, for a page that is small work.
+func (l *leader) atOnce(step func()) {
+	if !l.deposed {
+		step()
+	}
 }
 
 // find visits the current bag's matches, and moves on if it gets to the end.
@@ -100,11 +111,16 @@ func (p *pager) cursorOf(from, until uint64) []byte {
 // tuples move, so that none is missed for falling due. The last page adds the claims.
 func (l *leader) count(c *call, cursor []byte) {
 	p := l.newPager(c, cursor)
-	if len(cursor) == 0 && c.Area == wire.Waiting && l.machine.HasDelayed(c.Space) {
-		p.start(l.newQuery(c.Space, wire.Delayed, c.Pattern))
+	queue, isFirst := l.queueSearch, len(cursor) == 0
+	if p.bag != "" && !p.pattern.Selective() {
+		queue = l.atOnce // a whole bag needs no search
 	}
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
-	l.fillPage(p, func() {
+	l.fillPage(c, p, queue, func() {
+		if isFirst && c.Area == wire.Waiting && l.machine.HasDelayed(c.Space) {
+			p.start(l.newQuery(c.Space, wire.Delayed, c.Pattern))
+		}
+		isFirst = false
 		if p.area == wire.Delayed {
 			answer.Delayed += p.count()
 			if p.ended && c.Area == wire.Waiting {
@@ -127,13 +143,15 @@ func (l *leader) count(c *call, cursor []byte) {
 	})
 }
 
-// answerPage refuses a page whose space was dropped while it waited for the disk.
+// answerPage refuses a page whose space was dropped while it waited.
 func (l *leader) answerPage(c *call, answer *command.Answer) {
-	l.host.bulk.spent += len(answer.Outcome.Tuples) / bytesPerCost
+	if tuples := answer.Outcome.Tuples; len(tuples) > 0 {
+		l.spendOnCopy(int(answer.Outcome.Count), len(tuples))
+	}
 	if l.machine.Dropped(c.Space) {
 		c.answer(command.SpaceDropped())
 	} else {
-		l.answerPaced(c, answer)
+		c.ticket.Answer(answer)
 	}
 }
 
@@ -157,8 +175,12 @@ func (p *pager) count() (count uint64) {
 func (l *leader) scan(c *call, scan *command.Scan) {
 	p := l.newPager(c, scan.Cursor)
 	page := command.Outcome{Status: command.Done}
+	queue := l.queueSearch
+	if int(scan.Max) >= command.LargeBatch {
+		queue = l.queueCopy
+	}
 	var first lead
-	l.fillPage(p, func() {
+	l.fillPage(c, p, queue, func() {
 		for p.more() && page.Count < uint64(scan.Max) && len(page.Tuples) < limits.BatchBytes {
 			at, wasEmpty := p.at, page.Count == 0
 			if seq := p.copyNext(&page, uint64(scan.Max)); wasEmpty && page.Count > 0 {

@@ -44,8 +44,14 @@ func (l *leader) serveUnlogged(c *call) {
 		l.answerHold(c, asked)
 	case *command.Renew:
 		l.answerRenew(c, asked)
-	case *command.Inspect, *command.Count, *command.Scan, *command.Top:
-		l.serveBulk(c)
+	case *command.Inspect:
+		l.inspect(c)
+	case *command.Count:
+		l.count(c, asked.Cursor)
+	case *command.Scan:
+		l.scan(c, asked)
+	case *command.Top:
+		l.top(c, asked)
 	}
 }
 
@@ -83,7 +89,8 @@ func (l *leader) serveRead(c *call) {
 		c.answerRead(found(l.lastRead.match))
 		return
 	}
-	budget := searchBudget
+	budget := l.beginSearch()
+	defer l.endSearch(&budget)
 	if match := g.present.findAny(&g.query, l.store, &budget); match != nil {
 		if !l.waiters.applying {
 			l.lastRead = lastRead{g, match}

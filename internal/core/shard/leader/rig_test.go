@@ -162,6 +162,7 @@ func (r *rig) turn() (busy bool) {
 		r.replica.Confirmed(ticket)
 	}
 	r.runWork()
+	r.host.EndTurn()
 	return r.links.Flush() || busy || r.host.Busy()
 }
 

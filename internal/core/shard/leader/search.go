@@ -11,9 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// searchBudget is about how many tuples one search may examine in a turn.
-var searchBudget = threshold.Of(8192, 16)
-
 // bagCost is the budget that finding the next bag and bringing it into memory use up.
 var bagCost = threshold.Of(64, 2)
 

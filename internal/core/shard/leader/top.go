@@ -34,18 +34,17 @@ type topSearch struct {
 }
 
 func (l *leader) top(c *call, asked *command.Top) {
-	if c.top == nil {
-		p, ranking := l.newPager(c, nil), asked.Ranking()
-		c.top = &topSearch{pager: p, asked: p.pattern, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind)}
-		c.ticket.Await(c)
-	}
-	t := c.top
+	p, ranking := l.newPager(c, nil), asked.Ranking()
+	l.searchTop(c, &topSearch{pager: p, asked: p.pattern, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind)})
+}
+
+func (l *leader) searchTop(c *call, t *topSearch) {
 	t.budget = pageBudget
-	l.fillPage(t.pager, t.search, func() {
+	l.fillPage(c, t.pager, l.queueSearch, t.search, func() {
 		if t.ended || t.isTooLarge() {
 			l.answerPage(c, &command.Answer{Outcome: command.BestOutcome(t.best)})
 		} else {
-			l.host.bulk.calls = append(l.host.bulk.calls, c)
+			l.searchTop(c, t)
 		}
 	})
 }

@@ -52,6 +52,8 @@ type group struct {
 	// users counts the group's waiters and reservations.
 	users                     int
 	isAwake, isIdle, isUnsure bool
+	// isPutOff says that a step of bulk work will serve the group.
+	isPutOff bool
 }
 
 // class is the groups whose patterns have the same types, and values and ranges in the same fields.
@@ -277,9 +279,13 @@ func (l *leader) serveAwake() {
 	l.host.Stats.Searches += uint64(len(awake))
 	for _, g := range awake {
 		g.isAwake = false
-		slice := min(budget, searchBudget)
+		slice := 0
+		if budget > 0 {
+			slice = l.beginSearch()
+		}
 		budget -= slice
 		l.serve(g, &slice)
+		l.endSearch(&slice)
 		budget += slice
 	}
 	l.wakeRivals(contested)
@@ -293,7 +299,7 @@ func (g *group) oldest() uint64 {
 }
 
 // serve does what can be done for g's waiters within the budget. If that was not all, g
-// stays awake, or wakes when the disk has been read.
+// goes on as bulk work, or wakes when the disk has been read.
 func (l *leader) serve(g *group, budget *int) {
 	if unfinished := l.serveTakers(g, budget); unfinished != nil {
 		l.wakeAfter(g, unfinished)
@@ -306,8 +312,22 @@ func (l *leader) wakeAfter(g *group, r *store.Reader) {
 	if r.Waiting() {
 		r.Then(func() { l.wake(g) })
 	} else {
-		l.wake(g)
+		l.putOff(g, l.queueSearch)
 	}
+}
+
+// putOff has g served in a step of bulk work, unless one is to come already.
+func (l *leader) putOff(g *group, queue func(step func())) {
+	if g.isPutOff {
+		return
+	}
+	g.isPutOff = true
+	queue(func() {
+		budget := searchBudget
+		g.isPutOff = false
+		l.serve(g, &budget)
+		l.spend(searchBudget - budget)
+	})
 }
 
 // park adds c to one of its group's queues, in order of arrival.
