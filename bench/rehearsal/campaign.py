@@ -23,10 +23,15 @@ START = ("start", float, float)
 # One job in so many also has this chore.
 COUNTER_EVERY = 199
 NOTE_EVERY = 47
+# One job in so many is bad: it fails on every machine, and is parked after its tries.
+BAD_EVERY, FIRST_BAD = 50_021, 500
+TRIES = 5
+URGENT_PRIORITY = 5
 
 # Claim, read and finish; each result written and taken; the best score as a take and an out.
 OPERATIONS_PER_JOB = 3 + 2 * RESULTS_PER_JOB + 2
 
+_ROWS_PER_WRITE = 10_000
 _FRAGMENTS = ("C", "CC", "N", "O", "C(=O)", "C(F)", "c1ccccc1", "C1CCNCC1", "S", "C(C)")
 _random = random.Random(0)
 MOLECULES = ["".join(_random.choices(_FRAGMENTS, k=8)) for _ in range(9973)]
@@ -52,13 +57,16 @@ def score(job: Any, pose: Any) -> Any:
     return (job * 2654435761 + pose * 40503) % 1000000007 / -1024
 
 
-def write_jobs(file: BinaryIO, jobs: int) -> None:
+def is_bad(job: Any) -> Any:
+    """Works alike on ints and on NumPy arrays."""
+    return job % BAD_EVERY == FIRST_BAD
+
+
+def write_jobs(file: BinaryIO, jobs: range) -> None:
     file.write(b"id,smiles,key\n")
-    for first in range(0, jobs, len(MOLECULES)):
-        rows = zip(range(first, jobs), MOLECULES, strict=False)
-        file.write(
-            "".join([f"{job},{smiles},{job % PARAMETERS}\n" for job, smiles in rows]).encode()
-        )
+    for offset in range(0, len(jobs), _ROWS_PER_WRITE):
+        chunk = jobs[offset : offset + _ROWS_PER_WRITE]
+        file.write("".join([f"{n},{molecule(n)},{n % PARAMETERS}\n" for n in chunk]).encode())
 
 
 def begin(space: shardline.Space, duration: float) -> Schedule:

@@ -20,12 +20,13 @@ _TUPLE_BYTES = _LAYOUT.size * 40_000
 
 class Kind(enum.IntEnum):
     CONNECT = enum.auto()
-    CLAIM = enum.auto()  # the value is the job, as for the next five
-    NEXT = enum.auto()  # a job's start under `space.work`; its wait runs from the last job's end
-    READ = enum.auto()
-    FINISH = enum.auto()
-    STORED = enum.auto()  # a finish that `space.work` made in the background
-    LOST = enum.auto()  # a finish was refused, because the claim had run out
+    FIRST = enum.auto()  # a worker's first job starts; the value is the job, as for the next six
+    NEXT = enum.auto()  # a later job starts; its wait runs from the last job's end
+    URGENT = enum.auto()  # the job that has just started has a priority
+    RETRIED = enum.auto()  # the job that has just started has failed before
+    BROKEN = enum.auto()  # the broken program failed this job without starting it
+    STORED = enum.auto()  # the cluster confirmed a finish
+    LOST = enum.auto()  # the cluster refused a finish
     COUNTER_TAKE = enum.auto()  # the value is the count, as for the next
     COUNTER_PUT = enum.auto()
     NOTE_OUT = enum.auto()  # the value is the note, as for the next
@@ -33,6 +34,10 @@ class Kind(enum.IntEnum):
     OPEN_PROBE = enum.auto()
     WRONG = enum.auto()  # an answer that cannot be right, during this job
     KILLED = enum.auto()
+    GAVE_UP = enum.auto()  # the loop found that its own program is broken
+
+
+STARTS = (Kind.FIRST, Kind.NEXT)
 
 
 class Recorder:

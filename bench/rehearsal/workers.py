@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import NamedTuple
 
 import campaign
 import records
@@ -23,69 +23,88 @@ Connect = Callable[[], shardline.Space]
 # Job lengths are log-normal, and cut off at this many times their mean.
 LONGEST_JOB = 15
 KILL_EVERY = 10
-# One worker in so many makes a call for each step, so that claims and finishes can be timed.
-CALLER_EVERY = 19
+
+
+class Plan(NamedTuple):
+    """What one machine's workers do. The moments are seconds of the run, and may be infinite."""
+
+    folder: Path
+    job_time: float
+    break_at: float
+    kill_at: float
+
+
+class BadMolecule(Exception):
+    """The fault of a job, on any machine."""
+
+
+class BrokenProgram(Exception):
+    """The fault of a machine, with any job."""
 
 
 class Worker:
-    def __init__(self, space: shardline.Space, number: int, log: Recorder, job_time: float) -> None:
-        self._space, self._number, self._log, self._job_time = space, number, log, job_time
+    def __init__(self, space: shardline.Space, number: int, log: Recorder, plan: Plan) -> None:
+        self._space, self._number, self._log, self._plan = space, number, log, plan
         self._random = random.Random(number)
         self._notes = 0
+        self._has_started = False
 
-    def run(self, end: float) -> None:
-        if self._number % CALLER_EVERY == 0:
-            while time.time() < end:
-                self._do_with_calls()
-            return
+    def run(self, schedule: Schedule) -> None:
+        self._breaks_at = schedule.start + self._plan.break_at
         over = threading.Event()
-        threading.Timer(end - time.time(), over.set).start()
-        self._log.begin()
-        self._space.work(
-            self._do_in_loop,
-            *campaign.JOB,
-            reads=[("parameter", shardline.field(3), float)],
-            progress=False,
-            on_finish=self._note_finish,
-            stop_event=over,
-        )
-
-    def _do_in_loop(self, job: WorkJob) -> None:
-        self._log.record(Kind.NEXT, job.tuple[1])
-        _add_results(job, self._do(job.tuple, job.reads[0]))
+        timer = threading.Timer(schedule.start + schedule.duration - time.time(), over.set)
+        timer.start()
+        try:
+            self._space.work(
+                self._do,
+                *campaign.JOB,
+                reads=[("parameter", shardline.field(3), float)],
+                progress=False,
+                on_finish=self._note_finish,
+                stop_event=over,
+            )
+        except shardline.WorkerFailing:
+            self._log.begin()
+            self._log.record(Kind.GAVE_UP)
+        finally:
+            timer.cancel()
 
     def _note_finish(self, finish: Finish) -> None:
         self._log.begin()
         self._log.record(Kind.LOST if finish.error else Kind.STORED, finish.tuple[1])
 
-    def _do_with_calls(self) -> None:
-        self._log.begin()
-        job = self._space.claim(*campaign.JOB)
-        self._log.record(Kind.CLAIM, job.tuple[1])
-        try:
-            with job:
-                parameter = self._space.read("parameter", job.tuple[3], float)
-                self._log.record(Kind.READ, job.tuple[1])
-                _add_results(job, self._do(job.tuple, parameter))
-        except shardline.ClaimLost:
-            self._log.record(Kind.LOST, job.tuple[1])
-        else:
-            self._log.record(Kind.FINISH, job.tuple[1])
-
-    def _do(self, fields: tuple[Any, ...], parameter: tuple[Any, ...]) -> list[float]:
-        """Do the job's work. All the time from its end to the next job's start counts as lost."""
-        _, number, smiles, _ = fields
+    def _do(self, job: WorkJob) -> None:
+        """Do one job. All the time from the end of its work to the next job counts as lost."""
+        _, number, smiles, _ = job.tuple
+        if time.time() >= self._breaks_at:
+            self._log.record(Kind.BROKEN, number)
+            raise BrokenProgram
+        self._note_start(job)
+        if campaign.is_bad(number):
+            raise BadMolecule(smiles)
         key = number % campaign.PARAMETERS
-        self._expect(parameter[2] == key / 8 and smiles == campaign.molecule(number), number)
+        self._expect(job.reads[0][2] == key / 8 and smiles == campaign.molecule(number), number)
         if number % campaign.COUNTER_EVERY == 0:
             self._count()
         if number % campaign.NOTE_EVERY == 0:
             self._swap_notes(number)
 
-        time.sleep(self._job_time * min(self._random.lognormvariate(-0.5, 1), LONGEST_JOB))
+        time.sleep(self._plan.job_time * min(self._random.lognormvariate(-0.5, 1), LONGEST_JOB))
         scores = [campaign.score(number, pose) for pose in range(campaign.RESULTS_PER_JOB)]
         self._log.begin()
-        return scores
+
+        best = ("best", min(scores))
+        job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
+        job.update(shardline.keep_min(campaign.BEST, 1, best, initial=best))
+
+    def _note_start(self, job: WorkJob) -> None:
+        number = job.tuple[1]
+        self._log.record(Kind.NEXT if self._has_started else Kind.FIRST, number)
+        self._has_started = True
+        if job.priority:
+            self._log.record(Kind.URGENT, number)
+        if job.failures:
+            self._log.record(Kind.RETRIED, number)
 
     def _count(self) -> None:
         """Take the counter and put it back, under a claim because this worker may be killed."""
@@ -115,38 +134,33 @@ class Worker:
             self._log.record(Kind.WRONG, job)
 
 
-def _add_results(job: shardline.Job | WorkJob, scores: list[float]) -> None:
-    number, best = job.tuple[1], ("best", min(scores))
-    job.out_many(("result", number, pose, score) for pose, score in enumerate(scores))
-    job.update(shardline.keep_min(campaign.BEST, 1, best, initial=best))
-
-
-def _work(connect: Connect, number: int, folder: Path, schedule: Schedule, job_time: float) -> None:
+def _work(connect: Connect, number: int, schedule: Schedule, plan: Plan) -> None:
     multiprocessing.set_start_method("fork", force=True)
     campaign.sleep_until(schedule.start)
-    log = Recorder(folder, number, schedule.start)
+    log = Recorder(plan.folder, number, schedule.start)
     with connect() as space:
         log.record(Kind.CONNECT)
-        Worker(space, number, log, job_time).run(schedule.start + schedule.duration)
+        Worker(space, number, log, plan).run(schedule)
 
 
-def launch(
-    connect: Connect, machine: int, count: int, folder: Path, job_time: float, kill_at: float | None
-) -> None:
+def share(machine: int, machines: int, workers: int) -> range:
+    """Return the numbers of the workers that one machine runs."""
+    return range(machine * workers // machines, (machine + 1) * workers // machines)
+
+
+def launch(connect: Connect, machine: int, numbers: range, plan: Plan) -> None:
     """Run this machine's workers to the end, then send their records."""
+    folder = plan.folder
     folder.mkdir(parents=True)
     with connect() as space:
         schedule = campaign.wait_for_schedule(space)
     fork = multiprocessing.get_context("fork")
-    workers = {
-        number: fork.Process(target=_work, args=(connect, number, folder, schedule, job_time))
-        for number in range(machine * count, (machine + 1) * count)
-    }
+    workers = {n: fork.Process(target=_work, args=(connect, n, schedule, plan)) for n in numbers}
     for worker in workers.values():
         worker.start()
 
-    if kill_at is not None:
-        campaign.sleep_until(schedule.start + kill_at)
+    if plan.kill_at < schedule.duration:
+        campaign.sleep_until(schedule.start + plan.kill_at)
         for number in [n for n in workers if n % KILL_EVERY == 0 and workers[n].is_alive()]:
             victim = workers.pop(number)
             victim.kill()
