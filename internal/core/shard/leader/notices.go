@@ -69,7 +69,7 @@ func (l *leader) takeNotice(c *call) *earlyNotice {
 	l.earlyNotices = dropFirst(l.earlyNotices)
 	// If an update has replaced the picked jobs, the call may get one that is younger than its notice.
 	picked := c.Pick.Spans[0].First
-	first, _, count, _ := l.store.Span(c.group.bag, picked, 1, math.MaxInt32)
+	first, _, count, _ := l.store.Span(c.held.bag, picked, 1, math.MaxInt32)
 	c.isNoticed = count > 0 && first == picked
 	return n
 }

@@ -50,11 +50,24 @@ func TestOnlyReadsThatCouldSeeANoticedClaimWaitForIt(t *testing.T) {
 }
 
 func TestANoticeDoesNotHoldForAJobThatIsYoungerThanIt(t *testing.T) {
-	r := newRig(t, 1)
-	claim := r.startCampaign(2, 1)[0]
-	r.send(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: anyJob.pattern(), Field: 2, Operand: encode(1)}}))
-	finish := r.sendNoticedFinish(claim)
-	r.settle()
-	require.EqualValues(t, 1, finish.Outcome.Count)
-	require.False(t, finish.Noticed, "the claim counts as older than its job")
+	for _, priority := range []uint8{0, 5} {
+		for _, isReplaced := range []bool{false, true} {
+			r := newRig(t, 1)
+			claim := r.startCampaign(1, 1)[0]
+			// Each bag numbers its own tuples, so the job of priority 0 gets the number of the second one here.
+			r.do(r.request(outOf(jobNumber(1).with(priority), jobNumber(2), jobNumber(3).with(priority))))
+			r.claim(1)
+			if isReplaced {
+				r.send(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: anyJob.pattern(), Field: 2, Operand: encode(1)}}))
+			}
+			finish := r.sendNoticedFinish(claim)
+			r.settle()
+			require.EqualValues(t, 1, finish.Outcome.Count)
+			if isReplaced {
+				require.False(t, finish.Noticed, "the claim counts as older than its job")
+			} else {
+				require.True(t, finish.Noticed)
+			}
+		}
+	}
 }

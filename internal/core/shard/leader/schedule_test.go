@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -198,4 +199,15 @@ func TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived(t *testing.T) {
 	r.do(&command.Drop{Space: 9})
 	require.Equal(t, command.Refused, r.do(r.request(move)).Outcome.Status)
 	require.EqualValues(t, 1, r.waitingJobs())
+}
+
+func TestAFullDiskRefusesAMoveThatCouldNotArrive(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(50, 0)
+	r.diskFull = true
+	move := func(to command.Move) command.Outcome {
+		return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, Patience: command.Probe, Move: &to})).Outcome
+	}
+	require.EqualValues(t, errcode.DiskFull, move(command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "job", Field: 1}}}).Code)
+	require.EqualValues(t, 50, move(command.Move{Space: space, Priority: new(uint8(5))}).Count)
 }
