@@ -366,7 +366,8 @@ func TestAWorkerThatHasJustBrokenParksNothing(t *testing.T) {
 	released := make(chan struct{})
 	doubt := sync.OnceFunc(func() { close(released) })
 	w := s.another().startWorker(intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
-		if runs++; runs <= healthy {
+		runs++
+		if runs <= healthy {
 			return effectsOf(job), nil
 		}
 		time.Sleep(250 * time.Millisecond) // so that an earlier job has rested, and is served again
@@ -461,7 +462,8 @@ func TestAWorkerKeepsItsJobsWhileItsConnectionsAreClosed(t *testing.T) {
 	remote, balancer := s.mortal()
 	runs := 0
 	require.NoError(t, remote.Work(s.ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
-		if runs++; runs%500 == 250 {
+		runs++
+		if runs%500 == 250 {
 			balancer.cut()
 			balancer.mend()
 		}

@@ -235,7 +235,8 @@ func TestWorkLeavesNoClaimBehind(t *testing.T) {
 	for _, finishes := range []bool{false, true} {
 		ctx, stop := context.WithCancel(s.ctx)
 		require.NoError(t, s.Work(ctx, jobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
-			if stop(); finishes {
+			stop()
+			if finishes {
 				return effectsOf(job), nil
 			}
 			return sl.Effects{}, ctx.Err()

@@ -44,7 +44,8 @@ func BenchmarkJob(b *testing.B) {
 		defer stop()
 		left := b.N
 		require.NoError(b, s.Work(ctx, intJobs, func(_ context.Context, job sl.Tuple) (sl.Effects, error) {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				stop()
 			}
 			return dock(job), nil

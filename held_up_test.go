@@ -87,7 +87,8 @@ func TestAFinishThatIsHeldUpDoesNotBlockACollectorOnItsConnection(t *testing.T) 
 		if !full.Load() {
 			return handle(ctx, job)
 		}
-		if scores++; scores > 1 { // the loop has gone on, so the first is pending
+		scores++
+		if scores > 1 { // the loop has gone on, so the first is pending
 			noteHeldUp()
 		}
 		return sl.Effects{Outs: []sl.Tuple{{"score", neverStored}}}, nil

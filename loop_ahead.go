@@ -100,7 +100,8 @@ func (p *pipeline) flushLater() {
 func (p *pipeline) unlockAndFlush() {
 	unflushed := p.unflushed
 	p.unflushed = false
-	if p.mu.Unlock(); unflushed {
+	p.mu.Unlock()
+	if unflushed {
 		p.loop.client.session.Flush(true)
 	}
 }
@@ -148,7 +149,8 @@ func (p *pipeline) next() *Claim {
 			p.flushLater()
 			p.changed.Wait()
 		}
-		if p.waiting--; !expecting {
+		p.waiting--
+		if !expecting {
 			return nil
 		}
 	}
@@ -247,7 +249,8 @@ func (p *pipeline) watchStock(now time.Duration) time.Duration {
 		p.loop.background.Go(func() {
 			_ = oldest.Renew(p.loop.claiming) // any answer will do
 			p.update(func(now time.Duration) {
-				if p.probing = false; len(p.stock) > 0 && now >= p.stock[0].arrived+hold {
+				p.probing = false
+				if len(p.stock) > 0 && now >= p.stock[0].arrived+hold {
 					p.returnStock()
 				}
 			})

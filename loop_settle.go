@@ -102,7 +102,8 @@ func (p *pipeline) add(e ending) {
 	if p.open == nil {
 		p.begin(e.claim.terms.space, e.claim.id.Shard)
 	}
-	if p.open.add(e); e.kind == wire.EndFinish {
+	p.open.add(e)
+	if e.kind == wire.EndFinish {
 		size := max(e.effects.size(), finishBytes)
 		p.open.backlog += size
 		p.backlog += size
@@ -177,7 +178,8 @@ func (p *pipeline) conclude(s *settlement, errs []error) {
 	wasFull := p.backlog >= backlogBytes
 	p.backlog -= s.backlog
 	p.mu.Unlock()
-	if s.recycle(); wasFull {
+	s.recycle()
+	if wasFull {
 		p.update(func(time.Duration) {})
 	}
 }
@@ -231,7 +233,8 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 // concludeInBackground accounts for an ending whose request returned err. An error is the loop's.
 func (l *loop) concludeInBackground(e ending, err error) error {
 	if e.kind == wire.EndReturn {
-		if l.letGo(e.claim, err); claimIsGone(err) {
+		l.letGo(e.claim, err)
+		if claimIsGone(err) {
 			return nil
 		}
 		return err

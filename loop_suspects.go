@@ -68,7 +68,8 @@ func (c *crew) leave(slots int) {
 	crews.mu.Lock()
 	defer crews.mu.Unlock()
 	crews.slots.Add(-int64(slots))
-	if c.loops--; c.loops == 0 {
+	c.loops--
+	if c.loops == 0 {
 		delete(crews.byKey, c.key)
 	}
 }

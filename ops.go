@@ -94,7 +94,8 @@ func (c *Client) takeMany(ctx context.Context, op wire.Op, p Pattern, n int, opt
 func (c *Client) match(ctx context.Context, request *wire.Request, p Pattern, opts []Option) (wire.Reply, error) {
 	e := newEncoder()
 	defer e.release()
-	if request.Pattern = e.encode(p); e.err != nil {
+	request.Pattern = e.encode(p)
+	if e.err != nil {
 		return wire.Reply{}, e.err
 	}
 	if err := applyOptions(request, opts); err != nil {

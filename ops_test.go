@@ -75,7 +75,8 @@ func TestManyAtOnce(t *testing.T) {
 			page, next, err := s.ScanPage(s.ctx, jobs, cursor, 7)
 			require.NoError(t, err)
 			require.LessOrEqual(t, len(page), 7)
-			if paged, cursor = append(paged, page...), next; len(next) == 0 {
+			paged, cursor = append(paged, page...), next
+			if len(next) == 0 {
 				break
 			}
 		}
@@ -130,10 +131,12 @@ func TestScansOfUnevenBagsSeeEachTupleOnce(t *testing.T) {
 				var batch sl.Batch
 				for i := range run.count {
 					id := int64(len(all))
-					if all = append(all, id); id%2 == 0 {
+					all = append(all, id)
+					if id%2 == 0 {
 						even = append(even, id)
 					}
-					if batch.Text("row").Int(id).Bool(id%2 == 0).Bytes(make([]byte, run.size)).End(); batch.Size() > 1<<20 || i == run.count-1 {
+					batch.Text("row").Int(id).Bool(id%2 == 0).Bytes(make([]byte, run.size)).End()
+					if batch.Size() > 1<<20 || i == run.count-1 {
 						require.NoError(t, s.OutBatch(s.ctx, &batch))
 						batch.Reset()
 					}

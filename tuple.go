@@ -98,7 +98,8 @@ func (e *encoder) encode(values []any) []byte {
 func (e *encoder) encodeAll(tuples []Tuple, batch *Batch) []byte {
 	start := len(e.buf)
 	for i, t := range tuples {
-		if e.encode(t); e.err != nil {
+		e.encode(t)
+		if e.err != nil {
 			if len(tuples) > 1 {
 				e.err = fmt.Errorf("tuple %d: %w", i, e.err)
 			}

@@ -62,7 +62,8 @@ func main() {
 	flags.StringVar(&o.binary, "node-binary", "", "a build of "+faultcheck.NodeProgram+" (default: build it from this checkout)")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := cmd.ExecuteContext(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		os.Exit(1)
 	}
 }
@@ -90,7 +91,8 @@ func (o options) run(ctx context.Context) error {
 	for i := 0; i < len(o.faults) && err == nil; i++ {
 		err = o.measure(ctx, r, o.faults[i])
 	}
-	if r.Close(); err != nil {
+	r.Close()
+	if err != nil {
 		return fmt.Errorf("%w; the nodes' logs are in %s", err, dir)
 	}
 	return os.RemoveAll(dir)

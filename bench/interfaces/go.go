@@ -75,7 +75,8 @@ func (d goDoor) call(ctx context.Context, op string, tuples []shardline.Tuple) (
 		defer stop()
 		left := len(tuples)
 		return nil, c.Work(ctx, items, func(_ context.Context, job shardline.Tuple) (shardline.Effects, error) {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				stop()
 			}
 			return finishing(job), nil

@@ -32,7 +32,8 @@ func (c *tokenCensus) enter(grant *auth.Grant, nodeIsFull bool) (leave func(), o
 		return nil, false
 	}
 	count := func(change int) {
-		if c.byName[grant.Name] += change; c.byName[grant.Name] == 0 {
+		c.byName[grant.Name] += change
+		if c.byName[grant.Name] == 0 {
 			delete(c.byName, grant.Name)
 		}
 		if nodeIsFull {

@@ -45,7 +45,8 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 		live, total := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
 		garbage := (total - allocated) * int64(collectEvery/pause)
 		wanted := collectorPercent(memoryBytes, live, garbage)
-		if allocated, pause = total, weighHeapEvery; garbage > memoryBytes/mostRoomShare {
+		allocated, pause = total, weighHeapEvery
+		if garbage > memoryBytes/mostRoomShare {
 			pause = weighBusyHeapEvery
 		}
 		// A change stops all goroutines for a moment, so small ones are not made.

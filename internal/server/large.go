@@ -26,7 +26,8 @@ func (q *largeQueue) isDue(backlog, bound int64) bool {
 func (q *largeQueue) pop() clientEvent {
 	frame := q.frames[0]
 	q.frames[0], q.frames = clientEvent{}, q.frames[1:]
-	if q.passed = max(q.passed-frame.size, 0); len(q.frames) == 0 {
+	q.passed = max(q.passed-frame.size, 0)
+	if len(q.frames) == 0 {
 		q.passed = 0
 	}
 	return frame

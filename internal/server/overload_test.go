@@ -147,7 +147,8 @@ func TestWritersAreHeldBackWhileShardsCannotCommit(t *testing.T) {
 			}
 			steady, last := 0, int64(0)
 			f.eventually(func() bool {
-				if steady++; progress.Load() != last {
+				steady++
+				if progress.Load() != last {
 					steady, last = 0, progress.Load()
 				}
 				return steady == 20

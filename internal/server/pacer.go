@@ -49,7 +49,8 @@ func (p *pacer) next() pacedReply {
 	p.queue[0], p.queue = pacedReply{}, p.queue[1:]
 	tuples := first.reply.Tuples
 	first.client.paced -= int64(len(tuples))
-	if p.sharers[&tuples[0]]--; p.sharers[&tuples[0]] == 0 {
+	p.sharers[&tuples[0]]--
+	if p.sharers[&tuples[0]] == 0 {
 		delete(p.sharers, &tuples[0])
 		p.bytes -= int64(len(tuples))
 	}

@@ -104,7 +104,8 @@ func (c *campaign) end(w *worker) {
 	})
 	w.stopped, w.freeAt = verdict.Broken, w.freeAt+verdict.Pause
 	if verdict.CostsTry {
-		if j.failures++; !j.bad {
+		j.failures++
+		if !j.bad {
 			c.healthyCharged++
 		}
 	}

@@ -55,7 +55,8 @@ func TestABadCertificateIsAnOutageWhileItMayPass(t *testing.T) {
 				(<-all.accepted).crash()
 				done := begin(t.Context(), s, wire.Request{Op: wire.OpRd})
 				time.Sleep(time.Hour)
-				if broken.Store(false); test.ends {
+				broken.Store(false)
+				if test.ends {
 					requireCode(t, errcode.Unauthorized, (<-done).err)
 					return
 				}

@@ -124,7 +124,8 @@ func (n *node) serve(welcome *wire.Welcome, accepted chan<- *node) {
 			continue
 		}
 		n.mu.Lock()
-		if n.pings++; !n.frozen {
+		n.pings++
+		if !n.frozen {
 			time.AfterFunc(n.pongDelay+time.Microsecond, func() { n.reply(request, wire.Reply{}) })
 		}
 		n.mu.Unlock()

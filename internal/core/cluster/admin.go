@@ -52,7 +52,8 @@ func (c *Cluster) Sync(done func(error)) {
 		done(errNotJoined)
 		return
 	}
-	if c.asks.waiting = append(c.asks.waiting, done); !c.asks.syncing {
+	c.asks.waiting = append(c.asks.waiting, done)
+	if !c.asks.syncing {
 		c.startSync()
 	}
 }
@@ -64,7 +65,8 @@ func (c *Cluster) startSync() {
 		for _, done := range callers {
 			done(err)
 		}
-		if c.asks.syncing = false; len(c.asks.waiting) > 0 {
+		c.asks.syncing = false
+		if len(c.asks.waiting) > 0 {
 			c.startSync()
 		}
 	})
@@ -83,7 +85,8 @@ func (c *Cluster) sendAsk(a *openAsk) {
 		c.post(a.sentTo, kindAsk, &a.ask)
 	}
 	// The leader may keep its majority and still be out of this node's reach.
-	if a.sends++; a.sends > directAsks {
+	a.sends++
+	if a.sends > directAsks {
 		if relay := c.Neighbour(); relay != 0 && relay != a.sentTo {
 			relayed := a.ask
 			relayed.Origin = uint64(c.me.ID)

@@ -129,7 +129,8 @@ func (k *cutting) start() {
 	leaders := map[NodeID]bool{}
 	for shard := range k.c.state.Shards {
 		node, ok := k.c.Leader(shard)
-		if leaders[node] = true; !ok {
+		leaders[node] = true
+		if !ok {
 			k.lackLeader(shard)
 			return
 		}
@@ -186,7 +187,8 @@ func (k *cutting) round(step backupStep, each func(NodeID, *backupReply), next f
 // after returns a function whose count'th call runs next, unless the try has failed.
 func (k *cutting) after(count int, next func()) func() {
 	return func() {
-		if count--; count == 0 && k.done != nil {
+		count--
+		if count == 0 && k.done != nil {
 			next()
 		}
 	}
@@ -216,7 +218,8 @@ func (k *cutting) lackLeader(shard uint32) {
 
 func (k *cutting) finish(reply []byte, err error) {
 	done := k.done
-	if k.done = nil; done == nil {
+	k.done = nil
+	if done == nil {
 		return
 	}
 	if err != nil {

@@ -47,7 +47,8 @@ type pinnedShard struct {
 
 func (c *Cluster) onBackupOrder(from NodeID, m *backupOrder) {
 	reply := func(r *backupReply, err error) {
-		if r.ID = m.ID; err != nil {
+		r.ID = m.ID
+		if err != nil {
 			r.Failure = err.Error()
 		}
 		lane := env.Fast
@@ -147,7 +148,8 @@ func (c *Cluster) readChunk(p *pin, shard uint32) {
 // dropPinned lets the store free a state's files, once no read is using them.
 func (c *Cluster) dropPinned(p *pin, shard uint32) {
 	s := p.shards[shard]
-	if s.dropped = true; s.reader == nil {
+	s.dropped = true
+	if s.reader == nil {
 		delete(p.shards, shard)
 		c.env.Go(s.exporter.Close, func() {})
 	}

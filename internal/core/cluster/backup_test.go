@@ -33,7 +33,8 @@ func (r *rig) passBaton(shards uint32) (laps func() uint64) {
 		}
 		c := n.counters[shard]
 		if c.value > lap {
-			if shard, asked = (shard+1)%shards, nil; shard == 0 {
+			shard, asked = (shard+1)%shards, nil
+			if shard == 0 {
 				lap++
 			}
 		} else if asked == nil {
@@ -91,7 +92,8 @@ func TestBackupsAreOneInstantHoweverLateTheirOrdersCome(t *testing.T) {
 		r.Net.Straggling, r.Net.MaxStraggle, r.Net.Duplication = 0.1, 30*time.Millisecond, 0.01
 		var b admin.Backup
 		err := r.admin(n, admin.BeginBackup, latestReader, &b)
-		if r.Net.Weather = world.Fair; err != nil {
+		r.Net.Weather = world.Fair
+		if err != nil {
 			r.Run(100 * time.Millisecond)
 			continue
 		}

@@ -90,7 +90,8 @@ func (s *seeker) tick() {
 		obstacle = fmt.Sprintf("%s answers, but its cluster's catalog has no leader that this node can reach; see `shardline status`", s.referredBy)
 	}
 	if s.mayFound {
-		if obstacle = s.obstacle(); obstacle == "" {
+		obstacle = s.obstacle()
+		if obstacle == "" {
 			s.found()
 		}
 	}

@@ -152,7 +152,8 @@ func (c *Cluster) tickLeaders() {
 				questions[neighbour] = append(questions[neighbour], group)
 			}
 		}
-		if guess.sought = guess.seekUntil > t.nextSearch; !guess.sought {
+		guess.sought = guess.seekUntil > t.nextSearch
+		if !guess.sought {
 			guess.seekUntil = 0
 		}
 		return !guess.sought
@@ -172,7 +173,8 @@ func (c *Cluster) sweepLeaders() {
 	}
 	t := &c.leaders
 	for seen, asked := 0, 0; seen < len(t.groups) && asked < min(t.unknown, searchBatch); seen++ {
-		if t.sweep = (t.sweep + 1) % int(c.state.Shards); t.groups[t.sweep].node == 0 {
+		t.sweep = (t.sweep + 1) % int(c.state.Shards)
+		if t.groups[t.sweep].node == 0 {
 			c.Refresh(uint32(t.sweep))
 			asked++
 		}

@@ -252,7 +252,8 @@ func (c *Cluster) saveCopy() {
 			err = c.folder.writeIdentity(me)
 		}
 	}, func() {
-		if c.copy.saving = false; err == nil {
+		c.copy.saving = false
+		if err == nil {
 			c.copy.saved, c.me.Known, c.me.Marked = state.Version, me.Known, me.Marked
 			return
 		}

@@ -223,7 +223,8 @@ func (o *office) noteLeader(node NodeID, led ledGroup) {
 func (o *office) tell(id NodeID, a *attendee) {
 	m := o.c.newsSince(a.version)
 	m.Mark = o.agreed
-	if m.Cursor = (cursor{o.term, o.serial}); a.cursor.Term == o.term {
+	m.Cursor = (cursor{o.term, o.serial})
+	if a.cursor.Term == o.term {
 		m.Since = a.cursor
 	}
 	for number := 0; m.Since != m.Cursor && number < len(o.groups); number++ {
@@ -269,7 +270,8 @@ func (o *office) propose() {
 	for _, p := range o.queued[:count] {
 		changes = append(changes, p.change)
 	}
-	if changes = append(changes, state.LineageChanges(&changes[0])...); o.keeper.propose(changes) {
+	changes = append(changes, state.LineageChanges(&changes[0])...)
+	if o.keeper.propose(changes) {
 		o.proposed, o.queued = o.queued[:count:count], o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}

@@ -157,7 +157,8 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 			return nil, err
 		}
 	}
-	if c.me = me; !me.Joined {
+	c.me = me
+	if !me.Joined {
 		state = nil
 	}
 	if err = c.folder.writeIdentity(me); err != nil {

@@ -32,7 +32,8 @@ type planner struct {
 func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad }
 
 func (g *groupReport) noteLoad(load float64, now time.Duration) {
-	if g.load = load; load > g.levelLoad*levelFactor || load < g.levelLoad/levelFactor {
+	g.load = load
+	if load > g.levelLoad*levelFactor || load < g.levelLoad/levelFactor {
 		g.levelLoad, g.levelSince = load, now
 	}
 	g.isLevel = now-g.levelSince >= levelTime
@@ -59,7 +60,8 @@ func (o *office) tick() {
 		handovers = placement.MoveLeaders(state, lookUp, shards)
 		relocations = placement.MoveClients(gateways)
 	}, func() {
-		if p.running = false; c.office() != o {
+		p.running = false
+		if c.office() != o {
 			return
 		}
 		if len(changes) == 0 {

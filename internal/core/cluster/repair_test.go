@@ -318,10 +318,12 @@ func TestAFailedDiskCallDuringASalvageCostsNoSoundReplica(t *testing.T) {
 		counter := failFrom(n, failing, failing%3 > 0)
 		n.Start()
 		n.Disk.FailCalls(nil)
-		if calls = max(calls, counter.Load()+*callStride); failing > counter.Load() {
+		calls = max(calls, counter.Load()+*callStride)
+		if failing > counter.Load() {
 			calls = 0
 		}
-		if n.Kill(); failing%2 == 0 {
+		n.Kill()
+		if failing%2 == 0 {
 			n.PowerOff()
 		}
 		n.Start()

@@ -130,7 +130,8 @@ func importShards(e *offline, engine *store.Engine, snapshots []iter.Seq2[[]byte
 			return err
 		}
 		engine.Install(importer, func(s *store.Shard, failure error) { shards[i], headers[i], err = s, header, failure })
-		if e.run(); err != nil {
+		e.run()
+		if err != nil {
 			return err
 		}
 	}

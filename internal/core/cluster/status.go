@@ -41,7 +41,8 @@ func (c *Cluster) status(done func(*admin.Status)) {
 		done(s.last)
 		return
 	}
-	if s.waiting = append(s.waiting, done); s.conditions != nil {
+	s.waiting = append(s.waiting, done)
+	if s.conditions != nil {
 		return
 	}
 	s.lastID++
@@ -125,7 +126,8 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 			continue
 		}
 		m.Addr = c.addrOf(NodeID(member.ID))
-		if members = append(members, m); m.condition == nil {
+		members = append(members, m)
+		if m.condition == nil {
 			continue
 		}
 		for _, g := range m.LedGroups {

@@ -35,7 +35,8 @@ func (r *replica) awaitsIndexes(successors []uint64) bool {
 	if s.successors == nil || c.awake-s.askedAt > askMemory {
 		*s = courtship{began: c.awake, askedAt: c.awake - askGap}
 	}
-	if s.successors = successors; c.awake-s.askedAt >= askGap {
+	s.successors = successors
+	if c.awake-s.askedAt >= askGap {
 		s.askedAt = c.awake
 		question := &succession{Group: r.group, Term: r.term}
 		for _, x := range inUse {

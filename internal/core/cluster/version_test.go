@@ -125,7 +125,8 @@ func TestAnOldProgramIsEitherRefusedOrHoldsTheVersionBack(t *testing.T) {
 					}
 					r.Run(delay)
 					old := intrude(r)
-					if r.Run(raiseTime / 2); old.err != nil {
+					r.Run(raiseTime / 2)
+					if old.err != nil {
 						require.ErrorContains(t, old.err, "use a newer one")
 						refused <- struct{}{}
 					} else {

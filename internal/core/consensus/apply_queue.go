@@ -42,7 +42,8 @@ func (q *applyQueue) isLong() bool {
 	for _, r := range q.replicas {
 		for _, batch := range r.toApply {
 			for _, e := range batch.entries {
-				if size += len(e.Data) + applyEntryCost; size >= longApplyBytes {
+				size += len(e.Data) + applyEntryCost
+				if size >= longApplyBytes {
 					return true
 				}
 			}

@@ -35,7 +35,8 @@ func BenchmarkCommit(b *testing.B) {
 			b.ResetTimer()
 			leader.events <- func() {
 				leader.applied = func(g Group) {
-					if applied++; applied == b.N {
+					applied++
+					if applied == b.N {
 						close(done)
 					}
 					propose(g)

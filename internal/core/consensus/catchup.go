@@ -82,7 +82,8 @@ func (h *Host) readCatchup(c *catchup) {
 			h.readFailed(err)
 		}
 		for _, a := range appends {
-			if a.to.queued--; err == nil {
+			a.to.queued--
+			if err == nil {
 				a.m.entries, data = fill(a.m.entries, data)
 				h.send(c.node, a.m)
 			}
@@ -103,7 +104,8 @@ func (h *Host) ponged(node NodeID) {
 
 func (h *Host) tickCatchups() {
 	for _, c := range h.catchups {
-		if c.silent++; c.silent >= pongTicks {
+		c.silent++
+		if c.silent >= pongTicks {
 			h.ponged(c.node)
 		}
 	}

@@ -174,7 +174,8 @@ func (c *chaos) cure() {
 	c.heal()
 	c.lossPercent = 0
 	for _, n := range c.nodes {
-		if n.resume(); n.host == nil {
+		n.resume()
+		if n.host == nil {
 			n.start()
 		}
 	}

@@ -83,7 +83,8 @@ func (r *replica) speakUp() {
 
 func (r *replica) tellOthers(m message) {
 	for _, member := range r.members.Members {
-		if m.to = member.ID; m.to != r.id {
+		m.to = member.ID
+		if m.to != r.id {
 			r.send(m)
 		}
 	}
@@ -92,7 +93,8 @@ func (r *replica) tellOthers(m message) {
 // roleChanged follows a change of Raft's role, term or leader.
 func (r *replica) roleChanged() {
 	if l := r.leadership; l != nil && (r.role != raft.StateLeader || l.term != r.state.Term) {
-		if r.endLeadership(); !r.election.yielded {
+		r.endLeadership()
+		if !r.election.yielded {
 			r.backOff(voteTicks)
 		}
 	}

@@ -137,7 +137,8 @@ func (l *entryLog) compact(index uint64) {
 	}
 	l.evict(index)
 	base := entryID{l.term(index), index}
-	if l.refs = l.refs[index-l.base.index:]; len(l.refs) == 0 {
+	l.refs = l.refs[index-l.base.index:]
+	if len(l.refs) == 0 {
 		l.refs, l.cache = nil, nil
 	}
 	l.base = base
@@ -150,7 +151,8 @@ func (l *entryLog) lastBelow(segment uint32) uint64 {
 
 // segmentAfter returns the segment of the first entry after index, if there is one.
 func (l *entryLog) segmentAfter(index uint64) (uint32, bool) {
-	if index = max(index, l.base.index); index >= l.lastIndex() {
+	index = max(index, l.base.index)
+	if index >= l.lastIndex() {
 		return 0, false
 	}
 	return l.ref(index + 1).at.Segment, true
@@ -214,7 +216,8 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	}
 	var entries []*pb.Entry
 	for size := uint64(0); lo < hi; lo++ {
-		if size += uint64(s.log.ref(lo).at.Size); size > maxSize && len(entries) > 0 {
+		size += uint64(s.log.ref(lo).at.Size)
+		if size > maxSize && len(entries) > 0 {
 			break
 		}
 		entries = append(entries, s.log.entry(lo))

@@ -148,7 +148,8 @@ func (l *leadership) replicate(m message) {
 	switch {
 	case m.kind == pb.MsgHeartbeat:
 		m.flag = true
-		if m.index, m.logTerm = f.match, r.log.term(f.match); m.logTerm == 0 {
+		m.index, m.logTerm = f.match, r.log.term(f.match)
+		if m.logTerm == 0 {
 			m.commit = 0 // The follower could not check it.
 		}
 		r.host.send(f.Node, m)
@@ -189,13 +190,15 @@ func (l *leadership) heard(m *message) {
 	}
 	f.silent, f.missing = 0, 0
 	if m.kind == pb.MsgAppResp {
-		if f.probed = m.flag; !m.flag {
+		f.probed = m.flag
+		if !m.flag {
 			f.match = max(f.match, m.index)
 		}
 		return
 	}
 	f.doubtful, f.stateless = m.token == inDoubt || m.token == lacksState, m.token == lacksState
-	if f.applied, f.owed, f.stuckUntil = m.index, false, 0; m.flag {
+	f.applied, f.owed, f.stuckUntil = m.index, false, 0
+	if m.flag {
 		f.stuckUntil = r.host.ticks + recoveryTicks
 	}
 	if f.applied > f.match && f.applied <= r.log.lastIndex() {
@@ -252,7 +255,8 @@ func (l *leadership) tick() (active bool) {
 		r.evictApplied()
 		return false
 	}
-	if l.sinceBeat++; l.sinceBeat >= beatTicks {
+	l.sinceBeat++
+	if l.sinceBeat >= beatTicks {
 		l.sinceBeat = 0
 		l.commits = [3]uint64{l.commits[1], l.commits[2], r.state.Commit}
 		l.lasts = [2]uint64{l.lasts[1], r.log.lastIndex()}

@@ -80,7 +80,8 @@ func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	if h.storeBusy[offer.group] || r == nil {
 		return !h.storeBusy[offer.group] && !h.wasRemoved(offer.group, offer.to)
 	}
-	if r.advance(); r.id != offer.to || r.raft == nil || r.removed {
+	r.advance()
+	if r.id != offer.to || r.raft == nil || r.removed {
 		return false
 	}
 	if r.stateless() {
@@ -144,7 +145,8 @@ func (h *Host) abortReceive(group uint32) {
 	if s == nil {
 		return
 	}
-	if s.aborted = true; !s.writing {
+	s.aborted = true
+	if !s.writing {
 		h.forgetReceive(s)
 		h.env.Go(func() { s.importer.Abort() }, func() {})
 	}

@@ -237,7 +237,8 @@ func (h *Host) tickSnapshots() {
 		}
 	}
 	for _, s := range slices.Clone(h.receiving) {
-		if s.silent++; s.silent >= abandonTicks || h.unreachable[s.from] {
+		s.silent++
+		if s.silent >= abandonTicks || h.unreachable[s.from] {
 			h.abortReceive(s.group)
 		}
 	}

@@ -45,7 +45,8 @@ func (h *Host) leadershipOf(group uint32) (*leadership, error) {
 	if r == nil {
 		return nil, ErrNotLeader
 	}
-	if r.advance(); r.leadership == nil {
+	r.advance()
+	if r.leadership == nil {
 		return nil, ErrNotLeader
 	}
 	return r.leadership, nil
@@ -75,7 +76,8 @@ func (l *leadership) startTransfer(to *follower) {
 func (l *leadership) tickTransfer() {
 	r, t := l.r, &l.transfer
 	if t.to != 0 {
-		if t.ticks++; t.ticks >= transferTicks {
+		t.ticks++
+		if t.ticks >= transferTicks {
 			*t = transfer{}
 			r.raft.TransferLeader(r.id) // This cancels it.
 			r.touch()

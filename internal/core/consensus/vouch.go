@@ -163,7 +163,8 @@ func (v *vouching) ask() {
 
 func (v *vouching) tick() {
 	v.ticks++
-	if v.wait--; v.wait <= 0 {
+	v.wait--
+	if v.wait <= 0 {
 		v.ask()
 		v.decide()
 	}
@@ -175,7 +176,8 @@ func (v *vouching) tick() {
 func (r *replica) answer(to NodeID, ask *message) {
 	r.advance()
 	deposed := ask.term > r.state.Term && r.role != raft.StateFollower
-	if r.raiseTerm(ask.term); deposed {
+	r.raiseTerm(ask.term)
+	if deposed {
 		r.campaign()
 	}
 	if l := r.leadership; l != nil {
@@ -292,7 +294,8 @@ func (v *vouching) decide() {
 	}
 	term, floor := v.fence, entryID{}
 	for _, a := range v.accounts() {
-		if term = max(term, a.term); a.last.compare(floor) > 0 {
+		term = max(term, a.term)
+		if a.last.compare(floor) > 0 {
 			floor = a.last
 		}
 	}

@@ -11,7 +11,8 @@ import (
 
 // restore restarts a node from a backup, on a machine that kept its memory or was rebooted.
 func (n *node) restore(backup *vfs.MemFS, rebooted bool) {
-	if n.kill(); rebooted {
+	n.kill()
+	if rebooted {
 		n.memory = vfs.NewMem()
 	}
 	n.disk = backup

@@ -44,7 +44,8 @@ func (p *reservationPool) startExploring(shards []uint32) {
 // explore asks up to count new shards, if there is a taker.
 func (p *reservationPool) explore(count int) {
 	u := &p.unexplored
-	if count = min(count, len(u.shards)); count > 0 && p.takers.Len() > 0 {
+	count = min(count, len(u.shards))
+	if count > 0 && p.takers.Len() > 0 {
 		p.askFirst(u.shards[:count])
 		u.shards = u.shards[count:]
 	}

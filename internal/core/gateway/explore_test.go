@@ -95,7 +95,8 @@ func TestEachOfManyGatewaysWatchesFewShardsAtOnceAndAllInTurn(t *testing.T) {
 	}
 	shards, waiting := map[uint32]bool{}, 0
 	for _, call := range watches {
-		if shards[call.shard] = true; !call.withdrawn {
+		shards[call.shard] = true
+		if !call.withdrawn {
 			waiting++
 		}
 	}

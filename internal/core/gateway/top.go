@@ -33,7 +33,8 @@ func (o *top) start() {
 			return
 		}
 		offerInOrder(best, a.Outcome.Tuples)
-		if pending--; pending == 0 || best.Bytes() > limits.TopBytes {
+		pending--
+		if pending == 0 || best.Bytes() > limits.TopBytes {
 			o.conclude(0, new(command.BestOutcome(best)))
 		} else {
 			shards.advance()

@@ -193,7 +193,8 @@ func (s *session) flushWithTail(tail []byte) {
 
 func (l *Links) flushAnswers() {
 	for _, s := range l.sessions {
-		if s.isDirty = false; !s.closed {
+		s.isDirty = false
+		if !s.closed {
 			s.flush()
 		}
 	}

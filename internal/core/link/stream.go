@@ -200,7 +200,8 @@ func (l *Links) markDirty(s *stream) {
 
 func (l *Links) flushCalls() {
 	for _, s := range l.dirty {
-		if s.isDirty = false; s.epoch != 0 && (s.ping || len(s.out) > 0) {
+		s.isDirty = false
+		if s.epoch != 0 && (s.ping || len(s.out) > 0) {
 			l.sendCalls(s)
 		}
 	}
@@ -219,7 +220,8 @@ func (l *Links) sendCalls(s *stream) {
 // Tick pings the streams that have calls, and looks for the leaders of silent ones.
 func (l *Links) Tick() {
 	l.busy = slices.DeleteFunc(l.busy, func(s *stream) bool {
-		if s.isBusy = len(s.calls) > 0; !s.isBusy {
+		s.isBusy = len(s.calls) > 0
+		if !s.isBusy {
 			s.waiting = false
 			l.setStuck(s, false)
 		}
@@ -278,7 +280,8 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 	defer l.openWindow(s)
 	for len(items) > 0 {
 		id, rest, err := msgp.ReadUint64Bytes(items)
-		if l.answer = (command.Answer{}); err == nil {
+		l.answer = (command.Answer{})
+		if err == nil {
 			items, err = l.answer.UnmarshalMsg(rest)
 		}
 		if err != nil {

@@ -19,7 +19,8 @@ func openChunk(chunk []byte, number uint64) (d decoder, last bool, err error) {
 	if size < 2 || xxhash.Sum64(chunk[:size]) != binary.BigEndian.Uint64(chunk[size:]) {
 		return d, false, errBadChunk
 	}
-	if d.rest = chunk[:size-1]; d.number() != number {
+	d.rest = chunk[:size-1]
+	if d.number() != number {
 		return d, false, errBadChunk
 	}
 	return d, chunk[size-1] != 0, nil

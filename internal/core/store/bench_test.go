@@ -76,7 +76,8 @@ func BenchmarkCollect22Results(b *testing.B) {
 	var out []byte
 	b.ReportAllocs()
 	for job := 0; b.Loop(); job++ {
-		if r.shard.Append(resultKey, resultsPerJob, batch); job%500 == 0 {
+		r.shard.Append(resultKey, resultsPerJob, batch)
+		if job%500 == 0 {
 			out, _ = r.takeHead(resultKey, math.MaxInt, out)
 		}
 	}

@@ -17,7 +17,8 @@ type bufferedFile struct {
 }
 
 func (f *bufferedFile) Write(p []byte) (int, error) {
-	if f.pending = append(f.pending, p...); len(f.pending) >= writeBytes {
+	f.pending = append(f.pending, p...)
+	if len(f.pending) >= writeBytes {
 		f.flush()
 	}
 	if f.err != nil {
@@ -37,14 +38,16 @@ func (f *bufferedFile) Sync() error     { return f.afterFlush(f.File.Sync) }
 func (f *bufferedFile) SyncData() error { return f.afterFlush(f.File.SyncData) }
 
 func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
-	if f.flush(); f.err != nil {
+	f.flush()
+	if f.err != nil {
 		return false, f.err
 	}
 	return f.File.SyncTo(length)
 }
 
 func (f *bufferedFile) afterFlush(sync func() error) error {
-	if f.flush(); f.err != nil {
+	f.flush()
+	if f.err != nil {
 		return f.err
 	}
 	return sync()

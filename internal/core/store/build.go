@@ -28,7 +28,8 @@ func (c *coarseIndex) awaitBuild(r *Reader, seq uint64) {
 	if seq >= c.covered+4*round || seq+c.stride/b.scanCost() >= b.durableEnd {
 		return
 	}
-	if c.extend(); c.building {
+	c.extend()
+	if c.building {
 		r.pause(b.key, 0)
 		c.waiting = append(c.waiting, r)
 	}
@@ -59,7 +60,8 @@ func (c *coarseIndex) extend() {
 	src, running := b.source(), len(pieces)
 	for _, p := range pieces {
 		e.readOffLoop(func(v *view) error { return p.build(v, src) }, func() {
-			if running--; running > 0 {
+			running--
+			if running > 0 {
 				return
 			}
 			c.building = false
@@ -104,7 +106,8 @@ func (c *coarseIndex) addPieces(pieces []*piece) (more bool) {
 			c.segments = append(c.segments[:len(c.segments)-len(p.replaces)], p.built)
 			c.covered, c.tuples = p.built.end, c.tuples+p.tuples
 		}
-		if more = !p.whole; more {
+		more = !p.whole
+		if more {
 			room := uint64(c.index.bag.shard().engine.tuning.segmentTuples)
 			c.stride = min(max((p.end-p.base)/max(uint64(p.used)/room, 1), 1), 1<<(offsetBits-1))
 			break

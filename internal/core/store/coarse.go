@@ -99,7 +99,8 @@ func (c *coarseIndex) search(hash uint32, f *search, visit visitor) {
 			e.fail(places.searchDisk(e.view, c.diskKey(kindPosting), c.storedEnd))
 			f.budget -= coldReadCost
 		default:
-			if places = c.fetchPlaces(hash, f); places == nil {
+			places = c.fetchPlaces(hash, f)
+			if places == nil {
 				return
 			}
 		}
@@ -126,7 +127,8 @@ func (f *search) visitPlaces(places *candidates, visit visitor) {
 		f.skipTo(from)
 		blk := f.seek(from)
 		if blk != nil && blk.first <= seq {
-			if f.scanBlock(blk, blk.end, visit); f.next < blk.end {
+			f.scanBlock(blk, blk.end, visit)
+			if f.next < blk.end {
 				return
 			}
 		} else if f.reader.Waiting() {
@@ -203,7 +205,8 @@ func (c *coarseIndex) searchMemory(places *candidates, budget *int) {
 	first := sort.Search(len(c.segments), func(i int) bool { return c.segments[i].end > places.from })
 	for _, s := range c.segments[first:] {
 		places.gather(s.base, s.end, len(s.postings), func(i int) posting { return s.postings[i] })
-		if *budget -= segmentCost; len(places.seqs) > 0 {
+		*budget -= segmentCost
+		if len(places.seqs) > 0 {
 			return
 		}
 	}

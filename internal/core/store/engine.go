@@ -148,7 +148,8 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 	e.destroying[group]++
 	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
 		e.sweepLater(edits, soon)
-		if e.destroying[group]--; e.destroying[group] == 0 {
+		e.destroying[group]--
+		if e.destroying[group] == 0 {
 			delete(e.destroying, group)
 		}
 		done(err)
@@ -164,7 +165,8 @@ func (e *Engine) Tick() {
 	if e.cores != nil && e.ticks%upkeepTicks == 0 {
 		e.tuning.indexCores = min(max(e.cores()*3/4, leastIndexCores), maxIndexCores)
 	}
-	if e.ticks++; e.ticks%upkeepTicks == 0 {
+	e.ticks++
+	if e.ticks%upkeepTicks == 0 {
 		e.sequential.nextPeriod()
 		e.expireIndexes()
 		e.expireExtents()
@@ -241,7 +243,8 @@ type write struct {
 }
 
 func (e *Engine) enqueue(w write) {
-	if e.writes = append(e.writes, w); len(e.writes) == 1 {
+	e.writes = append(e.writes, w)
+	if len(e.writes) == 1 {
 		e.startWrite()
 	}
 }
@@ -269,7 +272,8 @@ func (e *Engine) startWrite() {
 		if e.closed {
 			return
 		}
-		if e.writes[0], e.writes = (write{}), e.writes[1:]; len(e.writes) > 0 {
+		e.writes[0], e.writes = (write{}), e.writes[1:]
+		if len(e.writes) > 0 {
 			e.startWrite()
 		}
 	})

@@ -35,7 +35,8 @@ func (m *exactIndex) catchUp(x *index, f *search) {
 			m.entries++
 			f.budget -= catchUpCost
 		}
-		if m.covered = blk.end; f.budget <= floor {
+		m.covered = blk.end
+		if f.budget <= floor {
 			return
 		}
 	}

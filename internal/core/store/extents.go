@@ -184,13 +184,15 @@ func (s *Shard) CutBand(k BagKey, best tuple.Ranking, values tuple.Interval, bud
 	for i := 0; i < len(list); i += step {
 		v := list[i].values.Intersect(values)
 		if rank := min(best.Rank(v.Low), best.Rank(v.High)); rank < cut && !v.IsEmpty() {
-			if ranks = append(ranks, rank); len(ranks) == 2*most {
+			ranks = append(ranks, rank)
+			if len(ranks) == 2*most {
 				slices.Sort(ranks)
 				ranks, cut = ranks[:most], ranks[most-1]
 			}
 		}
 	}
-	if *budget -= len(list) / step / extentsPerCost; len(ranks) < most {
+	*budget -= len(list) / step / extentsPerCost
+	if len(ranks) < most {
 		return values, tuple.NoNumber
 	}
 	slices.Sort(ranks)

@@ -27,7 +27,8 @@ func rewriteFile(t *testing.T, fs vfs.FS, path string, change func([]byte) []byt
 	require.NoError(t, err)
 	require.NoError(t, f.Close())
 	require.NoError(t, fs.Remove(path))
-	if data = change(data); data != nil {
+	data = change(data)
+	if data != nil {
 		f, err = fs.Create(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		_, err = f.Write(data)

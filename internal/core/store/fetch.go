@@ -146,7 +146,8 @@ func (n *Needs) Fetch(done func()) bool {
 	for readings := range slices.Chunk(n.readings, readsPerFetch) {
 		pending++
 		n.shard.engine.fetch(fetch{read: inOneGo(readings), done: func() {
-			if pending--; pending == 0 {
+			pending--
+			if pending == 0 {
 				done()
 			}
 		}})

@@ -64,7 +64,8 @@ func (b *bag) idlest(built bool) (idlest *index) {
 	count := 0
 	for _, x := range b.indexes {
 		if x.built() == built {
-			if count++; idlest == nil || x.lastUsed < idlest.lastUsed {
+			count++
+			if idlest == nil || x.lastUsed < idlest.lastUsed {
 				idlest = x
 			}
 		}
@@ -93,7 +94,8 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	small, wasted := b.weight() <= t.smallBagTuples, f.missed
 	if !small {
 		// A coarse index saves only whole blocks, and none near the tail.
-		if wasted = f.barren * b.scanCost(); start+t.shortScan > b.tail {
+		wasted = f.barren * b.scanCost()
+		if start+t.shortScan > b.tail {
 			return
 		}
 	}
@@ -168,7 +170,8 @@ func (s *Shard) WantIndex(k BagKey, fields uint64) {
 	if !x.built() {
 		b.dropIndex(b.idlest(true))
 	}
-	if x.lastUsed = s.engine.env.Now(); x.coarse == nil {
+	x.lastUsed = s.engine.env.Now()
+	if x.coarse == nil {
 		x.exact, x.coarse = nil, newCoarseIndex(x, b.head, b.head)
 		x.coarse.unhurried = true
 		x.account()

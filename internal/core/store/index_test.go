@@ -75,7 +75,8 @@ func TestAnIndexServesPatternsThatGiveMoreFields(t *testing.T) {
 func TestAPoorIndexOnSomeFieldsDoesNotPreventAGoodOne(t *testing.T) {
 	eachWideRig(t, func(t *testing.T, r *wideRig) {
 		x := r.shard.bag(r.key).addIndex(1 << parityField)
-		if x.exact = (&exactIndex{seqs: map[uint32][]uint64{}}); r.tuning.smallBagTuples < uint64(r.count) {
+		x.exact = (&exactIndex{seqs: map[uint32][]uint64{}})
+		if r.tuning.smallBagTuples < uint64(r.count) {
 			r.shard.WantIndex(r.key, 1<<parityField)
 		}
 		for range 20 {

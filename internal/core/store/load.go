@@ -84,7 +84,8 @@ func (src blockSource) decode(v *view, end uint64, value []byte) (*block, error)
 	}
 	value, _, err = v.get(appendNumbers(slices.Clip(src.masks), end))
 	blk.removed = decodeMask(value)
-	if blk.live -= blk.removed.count(); blk.live <= 0 {
+	blk.live -= blk.removed.count()
+	if blk.live <= 0 {
 		return nil, damaged("a block's mask")
 	}
 	return blk, err

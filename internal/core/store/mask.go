@@ -19,7 +19,8 @@ func (m mask) next(from, end int, removed bool) int {
 		if !removed {
 			word = ^word
 		}
-		if word >>= from % 64; word != 0 {
+		word >>= from % 64
+		if word != 0 {
 			return min(end, from+bits.TrailingZeros64(word))
 		}
 		from = from | 63 + 1

@@ -87,7 +87,8 @@ func (m *model) collect(k BagKey, from, end uint64, remove bool) (out []byte, co
 	}
 	if remove && j > i {
 		b.tuples = slices.Delete(b.tuples, i, j)
-		if m.bags[k] = b; len(b.tuples) == 0 {
+		m.bags[k] = b
+		if len(b.tuples) == 0 {
 			delete(m.bags, k)
 		}
 	}

@@ -195,7 +195,8 @@ func (w *world) checkWalk(g int, space uint64, area wire.Area, p *tuple.Pattern)
 	s, m, r := w.shards[g], w.models[g], w.reader(g)
 	for at, found := BagKey(""), r != nil; found; {
 		var next BagKey
-		if next, found = r.NextBag(s, space, area, p, at); r.Waiting() {
+		next, found = r.NextBag(s, space, area, p, at)
+		if r.Waiting() {
 			w.await(r)
 			continue
 		}
@@ -203,7 +204,8 @@ func (w *world) checkWalk(g int, space uint64, area wire.Area, p *tuple.Pattern)
 			require.NotEmpty(w.t, k, "there is no bag %q", next)
 			require.Empty(w.t, m.matches(k, p, 0, math.MaxUint64), "bag %q was passed", k)
 		}
-		if at = next; found {
+		at = next
+		if found {
 			require.Equal(w.t, m.info(at), s.Bag(at))
 		}
 		if t := encode(w.values(2)...); w.IntN(3) == 0 {

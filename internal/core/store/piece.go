@@ -91,7 +91,8 @@ func (s *piece) beginBlock(first, end uint64, slots int) bool {
 	if s.tuples == 0 {
 		s.base = first
 	}
-	if s.whole = end-s.base < 1<<offsetBits; !s.whole {
+	s.whole = end-s.base < 1<<offsetBits
+	if !s.whole {
 		return false
 	}
 	size := 4

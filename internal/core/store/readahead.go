@@ -54,7 +54,8 @@ func (b *bag) widen(lo uint64) bool {
 
 func (b *bag) noteColdRead(i int) {
 	inOrder := b.widen(b.blocks[i].lo)
-	if b.ahead.lastEnd = b.blocks[i].end; inOrder {
+	b.ahead.lastEnd = b.blocks[i].end
+	if inOrder {
 		b.readOn(i, amount{})
 	}
 }
@@ -64,7 +65,8 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 	a, limit := &b.ahead, b.holeEnd(i)
 	if b.widen(seq) && (!a.busy || a.from == seq) {
 		r.pause(b.key, seq+1)
-		if a.waiting = append(a.waiting, r); !a.busy {
+		a.waiting = append(a.waiting, r)
+		if !a.busy {
 			b.readWindow(seq, limit, r.lacking)
 		}
 		return
@@ -83,7 +85,8 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 // readOn starts reading ahead if less than a window follows blocks[i] in memory.
 func (b *bag) readOn(i int, lacking amount) {
 	a := &b.ahead
-	if a.lastEnd = b.blocks[i].end; a.busy {
+	a.lastEnd = b.blocks[i].end
+	if a.busy {
 		return
 	}
 	next, window := i+1, b.window()

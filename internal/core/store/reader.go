@@ -112,7 +112,8 @@ func (r *Reader) await(e *Engine, k BagKey, fetched uint64, read reading) {
 
 func (r *Reader) resume() {
 	then := r.then
-	if r.waiting, r.then = false, nil; then != nil {
+	r.waiting, r.then = false, nil
+	if then != nil {
 		then()
 	}
 }

@@ -23,7 +23,8 @@ func (s *Shard) Get(space uint64, key string) ([]byte, bool) {
 
 // changedRecord returns a record that is newer in memory than on disk.
 func (sp *space) changedRecord(key string) (value []byte, changed bool) {
-	if value, changed = sp.records[key]; !changed {
+	value, changed = sp.records[key]
+	if !changed {
 		value, changed = sp.savingRecords[key]
 	}
 	return value, changed

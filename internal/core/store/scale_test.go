@@ -36,7 +36,8 @@ func (r *rig) fillResults(jobs, perJob int) {
 // diskBytes waits for Pebble's compactions to end, and returns its tables' size.
 func (r *rig) diskBytes() uint64 {
 	for quiet := 0; quiet < 10; time.Sleep(20 * time.Millisecond) {
-		if quiet++; r.engine.disk.db.Metrics().Compact.NumInProgress > 0 {
+		quiet++
+		if r.engine.disk.db.Metrics().Compact.NumInProgress > 0 {
 			quiet = 0
 		}
 	}
@@ -80,7 +81,8 @@ func (r *rig) buildIndex() {
 	for from := uint64(0); len(r.engine.coarseIndexes) == 0; {
 		budget := 1 << 16
 		next, done := r.shard.Find(resultKey, moleculePattern(-1), from, &budget, nil)
-		if from = next; done {
+		from = next
+		if done {
 			from = 0
 		}
 	}
@@ -148,7 +150,8 @@ func (r *rig) drain(b *testing.B, count int) {
 	watch := r.stopwatch()
 	for i := 0; r.shard.Bag(resultKey).Live > uint64(count/100+4096); i++ {
 		out, _ = r.takeHead(resultKey, 4096, out)
-		if r.settle(); i%1024 == 1023 {
+		r.settle()
+		if i%1024 == 1023 {
 			r.checkpoint()
 		}
 	}
@@ -167,7 +170,8 @@ func BenchmarkScaleSignatures(b *testing.B) {
 	each := func(name string, op func(i int)) {
 		watch := r.stopwatch()
 		for i := range count {
-			if op(i); i%4096 == 0 {
+			op(i)
+			if i%4096 == 0 {
 				r.saveIfDue()
 				r.tick()
 			}
@@ -203,7 +207,8 @@ func BenchmarkScaleRecords(b *testing.B) {
 		if _, found := r.shard.Get(1, key); found {
 			b.Fatalf("%s is there already", key)
 		}
-		if r.shard.Put(1, key, appendNumbers(nil, rand.Uint64(), 0)); i%4096 == 0 {
+		r.shard.Put(1, key, appendNumbers(nil, rand.Uint64(), 0))
+		if i%4096 == 0 {
 			r.saveIfDue()
 			r.tick()
 		}
@@ -228,10 +233,12 @@ func BenchmarkScaleCampaign(b *testing.B) {
 			each := func(jobsPerCheckpoint int, op func(job int)) {
 				for job := range jobs {
 					r.shard = shards[job%len(shards)]
-					if op(job); (jobs-1-job)%jobsPerCheckpoint == 0 {
+					op(job)
+					if (jobs-1-job)%jobsPerCheckpoint == 0 {
 						r.engine.Checkpoint(shards, make([][]byte, len(shards)), func(err error) { require.NoError(b, err) })
 					}
-					if r.settle(); job%1000 == 0 {
+					r.settle()
+					if job%1000 == 0 {
 						r.tick()
 					}
 				}

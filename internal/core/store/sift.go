@@ -166,7 +166,8 @@ func (f *search) sift(s *sifting) {
 	running := len(pieces)
 	for _, p := range pieces {
 		b.shard().engine.queueSift(p, func() {
-			if running--; running == 0 {
+			running--
+			if running == 0 {
 				s.endRound(found, pieces)
 				r.resume()
 			}
@@ -202,7 +203,8 @@ func (s *sifting) endRound(found *sifted, pieces []*siftPiece) {
 			continue
 		}
 		found.matches, found.end = append(found.matches, p.matches...), p.end
-		if whole, fullest = p.used < p.room, max(fullest, p.used); !whole {
+		whole, fullest = p.used < p.room, max(fullest, p.used)
+		if !whole {
 			s.pieces, s.width = max(s.pieces/2, 1), max(p.numbers/2, 1)
 		}
 	}
@@ -238,7 +240,8 @@ func (e *Engine) queueSift(p *siftPiece, done func()) {
 	start := func() {
 		e.sifts.running++
 		e.readOffLoop(p.run, func() {
-			if e.sifts.running--; len(e.sifts.queue) > 0 {
+			e.sifts.running--
+			if len(e.sifts.queue) > 0 {
 				next := e.sifts.queue[0]
 				e.sifts.queue[0], e.sifts.queue = nil, e.sifts.queue[1:]
 				next()

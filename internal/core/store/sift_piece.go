@@ -61,7 +61,8 @@ func (s *siftPiece) run(v *view) error {
 			return err
 		}
 		for len(s.unsaved) > 0 && s.unsaved[0].first < left.end && s.goesOn(&left) {
-			if s.read(&s.unsaved[0], nil, &left); s.unsaved[0].end <= left.from {
+			s.read(&s.unsaved[0], nil, &left)
+			if s.unsaved[0].end <= left.from {
 				s.unsaved = s.unsaved[1:]
 			}
 		}

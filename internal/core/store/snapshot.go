@@ -61,7 +61,8 @@ func (x *Exporter) Header() []byte { return x.header }
 // maxBytes unless it holds a single block or record.
 func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	chunk = appendVarints(make([]byte, 0, min(max(maxBytes, 0), 4<<20)), x.chunks)
-	if x.chunks++; x.chunks == 1 {
+	x.chunks++
+	if x.chunks == 1 {
 		chunk = appendSized(chunk, x.record)
 	}
 	for empty := true; len(x.kinds) > 0; x.kinds = x.kinds[1:] {
@@ -71,7 +72,8 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 		x.resume = nil
 		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
 			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
-			if key = key[homeBytes:]; !empty && len(chunk)+len(key)+len(value)+framing > maxBytes {
+			key = key[homeBytes:]
+			if !empty && len(chunk)+len(key)+len(value)+framing > maxBytes {
 				x.resume = slices.Clone(key)
 				return false
 			}
@@ -127,7 +129,8 @@ func (im *Importer) write(chunk []byte) error {
 	if err != nil || im.whole {
 		return errBadChunk
 	}
-	if im.chunks++; im.chunks == 1 {
+	im.chunks++
+	if im.chunks == 1 {
 		s, err := decodeShard(nil, im.home.group, d.bytes())
 		if err != nil {
 			return fmt.Errorf("%w: %s", errBadChunk, err.Error())
@@ -144,7 +147,8 @@ func (im *Importer) write(chunk []byte) error {
 		im.key = append(im.key[:homeBytes], key...)
 		im.tables.add(edit{key: im.key, value: value})
 	}
-	if im.whole = last; im.whole {
+	im.whole = last
+	if im.whole {
 		im.advance(kindBlock)
 		im.deleteAfter()
 		im.tables.finish()

@@ -102,7 +102,8 @@ func (w *walk) read(v *view, h home, most int) error {
 	room, bytes := most*passedPerKept, 0
 	var u unpacker
 	return v.scan(h.bagKey(w.from), h.bagKey(w.end), func(key, value []byte) bool {
-		if key = key[homeBytes:]; room <= 0 || bytes > walkAheadBytes {
+		key = key[homeBytes:]
+		if room <= 0 || bytes > walkAheadBytes {
 			w.end = BagKey(key)
 			return false
 		}
@@ -149,11 +150,13 @@ func (r *Reader) Tally(s *Shard, k BagKey, p *tuple.Pattern) (live uint64, last 
 	room := s.engine.tuning.walkAheadBags
 	last = k
 	sp.listed.AscendRange(k, end, func(next BagKey) bool {
-		if room--; room < 0 {
+		room--
+		if room < 0 {
 			end = next
 			return false
 		}
-		if last = next; p.Admits(next.signature()) {
+		last = next
+		if p.Admits(next.signature()) {
 			live += s.bags[next].live
 		}
 		return true
@@ -167,7 +170,8 @@ func (r *Reader) Tally(s *Shard, k BagKey, p *tuple.Pattern) (live uint64, last 
 			var b bag
 			_, err := b.decodeCounts(value)
 			s.engine.fail(err)
-			if lastCold = append(lastCold[:0], key[homeBytes:]...); p.Admits(lastCold[signatureStart:]) {
+			lastCold = append(lastCold[:0], key[homeBytes:]...)
+			if p.Admits(lastCold[signatureStart:]) {
 				live += b.live
 			}
 		}

@@ -156,7 +156,8 @@ func (r *record) append(b []byte, salt uint64) []byte {
 		for _, v := range [...]uint64{s.Replica, s.Term, s.Vote, s.Commit, s.Last} {
 			b = le.AppendUint64(b, v)
 		}
-		if b = append(b, s.Doubt, 0); s.Removed {
+		b = append(b, s.Doubt, 0)
+		if s.Removed {
 			b[len(b)-1] = 1
 		}
 	}

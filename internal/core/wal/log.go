@@ -184,7 +184,8 @@ func (l *Log) write() {
 			l.written()
 			return
 		}
-		if b.failures++; b.failures == 1 {
+		b.failures++
+		if b.failures == 1 {
 			l.options.Log.Error("cannot write the log; trying again until it works", "dir", l.options.Dir, "error", err)
 		}
 		l.failed = true

@@ -345,7 +345,8 @@ func FuzzOpen(f *testing.F) {
 		content := make([]byte, info.Size())
 		require.NoError(t, readAt(r.disk, path, content, 0))
 		at := int(offset) % len(content)
-		if copy(content[at:], junk); cut {
+		copy(content[at:], junk)
+		if cut {
 			content = content[:at]
 		}
 		out, err := r.disk.Create(path, vfs.WriteCategoryUnspecified)

@@ -31,7 +31,8 @@ func (l *Log) Read(positions []Position, done func(data [][]byte, err error)) {
 	)
 	oldest := l.current().number
 	for i, at := range positions {
-		if oldest = min(oldest, at.Segment); oldest < l.segments[0].number {
+		oldest = min(oldest, at.Segment)
+		if oldest < l.segments[0].number {
 			spans = nil
 			break
 		}

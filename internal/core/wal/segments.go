@@ -153,7 +153,8 @@ func writeZeros(disk vfs.FS, file spare) error {
 	for done := int64(0); done < file.size && err == nil; {
 		n := min(int64(len(zeros)), file.size-done)
 		_, err = f.WriteAt(zeros[:n], done)
-		if done += n; err == nil && (done%syncBytes == 0 || done == file.size) {
+		done += n
+		if err == nil && (done%syncBytes == 0 || done == file.size) {
 			err = f.SyncData()
 		}
 	}
@@ -179,7 +180,8 @@ func (l *Log) Segments() (first, last uint32) { return l.segments[0].number, l.c
 func (l *Log) FirstWithin(bytes int64) uint32 {
 	first := l.current().number
 	for _, s := range slices.Backward(l.segments) {
-		if bytes -= s.bytes(); bytes < 0 {
+		bytes -= s.bytes()
+		if bytes < 0 {
 			break
 		}
 		first = s.number

@@ -101,7 +101,8 @@ func (p *parser) jsonWildcard() (tuple.Field, error) {
 }
 
 func (p *parser) quotedKind() (tuple.Kind, error) {
-	if p.skipSpace(); !p.atQuote() {
+	p.skipSpace()
+	if !p.atQuote() {
 		return 0, errBadObject
 	}
 	name, err := p.quoted(false)

@@ -112,7 +112,8 @@ func (p *parser) list(fields []tuple.Field) ([]tuple.Field, error) {
 var errTooManyFields = errcode.New(errcode.TooLarge, "there are more fields than the limit of %d", limits.Fields)
 
 func (p *parser) end() error {
-	if p.skipSpace(); p.at < len(p.text) {
+	p.skipSpace()
+	if p.at < len(p.text) {
 		return p.expected("the end")
 	}
 	return nil
@@ -179,12 +180,14 @@ func NumberKind(word []byte) (tuple.Kind, bool) {
 	if digits == 0 || digits > 1 && word[0] == '0' {
 		return kind, false
 	}
-	if word = word[digits:]; len(word) > 0 && word[0] == '.' {
+	word = word[digits:]
+	if len(word) > 0 && word[0] == '.' {
 		kind, digits = tuple.Float, CountDigits(word[1:])
 		word = word[1+digits:]
 	}
 	if digits > 0 && len(word) > 1 && word[0]|0x20 == 'e' {
-		if word = word[1:]; word[0] == '+' || word[0] == '-' {
+		word = word[1:]
+		if word[0] == '+' || word[0] == '-' {
 			word = word[1:]
 		}
 		kind, digits = tuple.Float, CountDigits(word)
@@ -216,7 +219,8 @@ func ParsePlain(text []byte, kind tuple.Kind) (tuple.Field, error) {
 	case tuple.Float:
 		var x float64
 		x, err = strconv.ParseFloat(string(text), 64)
-		if field.Bits = math.Float64bits(x); bytes.IndexByte(text, '_') >= 0 || isHex(text) {
+		field.Bits = math.Float64bits(x)
+		if bytes.IndexByte(text, '_') >= 0 || isHex(text) {
 			err = strconv.ErrSyntax
 		}
 	case tuple.Bool:
@@ -290,7 +294,8 @@ func (p *parser) taggedValue(tag []byte) (_ tuple.Field, err error) {
 
 // key reads an object's key and the colon after it.
 func (p *parser) key() ([]byte, error) {
-	if p.skipSpace(); !p.atQuote() {
+	p.skipSpace()
+	if !p.atQuote() {
 		return nil, p.expected("a key in quotes")
 	}
 	key, err := p.quoted(false)

@@ -118,7 +118,8 @@ func AppendQuoted(dst, s []byte) []byte {
 	dst = append(dst, '"')
 	for len(s) > 0 {
 		plain := plainPrefix(s)
-		if dst, s = append(dst, s[:plain]...), s[plain:]; len(s) == 0 {
+		dst, s = append(dst, s[:plain]...), s[plain:]
+		if len(s) == 0 {
 			break
 		}
 		r, size := utf8.DecodeRune(s)

@@ -26,7 +26,8 @@ func (p *parser) quoted(binary bool) ([]byte, error) {
 			} else {
 				data = append(data, p.text[start:p.at]...)
 			}
-			if p.at++; !binary && !utf8.Valid(data) {
+			p.at++
+			if !binary && !utf8.Valid(data) {
 				return nil, errors.New("the string is not UTF-8; send it as bytes")
 			}
 			return data, nil
@@ -36,7 +37,8 @@ func (p *parser) quoted(binary bool) ([]byte, error) {
 			if !ok {
 				return nil, p.expected(`an escape such as \n or \u00e9 (a backslash itself is written \\)`)
 			}
-			if start = p.at; binary {
+			start = p.at
+			if binary {
 				data = append(data, byte(r))
 			} else {
 				data = utf8.AppendRune(data, r)

@@ -39,7 +39,8 @@ func AppendJSONRow(members []Member, line []byte) ([]Member, error) {
 			return nil, err
 		}
 		members = append(members, m)
-		if done = p.take(closer); !done && !p.take(',') {
+		done = p.take(closer)
+		if !done && !p.take(',') {
 			return nil, p.expected("',' or '" + string(closer) + "'")
 		}
 	}

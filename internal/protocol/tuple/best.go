@@ -39,7 +39,8 @@ func (b *Best) Offer(t []byte) bool {
 	}
 	b.offered++
 	entry := ranked{b.Rank(value), b.offered, bytes.Clone(t)}
-	if b.bytes += len(t); len(b.kept) < b.Most {
+	b.bytes += len(t)
+	if len(b.kept) < b.Most {
 		heap.Push(&b.kept, entry)
 	} else {
 		b.bytes, b.kept[0] = b.bytes-len(b.kept[0].tuple), entry

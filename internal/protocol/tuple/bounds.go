@@ -51,7 +51,8 @@ func (r Range) Lt(bound any) Range { return r.with(Lt, bound) }
 func (r Range) Le(bound any) Range { return r.with(Le, bound) }
 
 func (r Range) with(c Comparison, bound any) Range {
-	if r.bounds[c] = bound; bound == nil {
+	r.bounds[c] = bound
+	if bound == nil {
 		r.bounds[c] = Any // which is refused, where nil would leave the range open in silence
 	}
 	return r

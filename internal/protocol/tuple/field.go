@@ -66,7 +66,8 @@ func (f *Field) read(b []byte) (rest []byte, err error) {
 	case msgp.BoolType:
 		var set bool
 		set, rest, err = msgp.ReadBoolBytes(b)
-		if f.Kind = Bool; set {
+		f.Kind = Bool
+		if set {
 			f.Bits = 1
 		}
 	case msgp.ArrayType:

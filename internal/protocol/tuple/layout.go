@@ -16,7 +16,8 @@ const halfBytes, stencilBytes = 32, 64
 
 // learn makes the stencil of t, a checked tuple, with all of its first `exact` bytes.
 func (s *stencil) learn(t []byte, exact int) {
-	if s.size = 0; len(t) > stencilBytes {
+	s.size = 0
+	if len(t) > stencilBytes {
 		return
 	}
 	var mask, want [stencilBytes]byte
@@ -85,7 +86,8 @@ func (l *Layout) Size(b []byte) int {
 	}
 	const tolerableMisses, worthwhileTuples = 8, 4
 	size := Size(b)
-	if l.misses++; l.misses <= tolerableMisses && size > 0 && worthwhileTuples*size <= len(b) {
+	l.misses++
+	if l.misses <= tolerableMisses && size > 0 && worthwhileTuples*size <= len(b) {
 		l.stencil.learn(b[:size], 0)
 	}
 	return size
@@ -94,7 +96,8 @@ func (l *Layout) Size(b []byte) int {
 // Run returns the size of b's first tuple, as Size does, and how many of the first tuples have been
 // found to have that size. That is at least one, and otherwise no more than most.
 func (l *Layout) Run(b []byte, most int) (size, count int) {
-	if size = l.Size(b); size < 0 || size != l.stencil.size {
+	size = l.Size(b)
+	if size < 0 || size != l.stencil.size {
 		return size, 1
 	}
 	return size, 1 + l.stencil.count(b[size:], most-1)

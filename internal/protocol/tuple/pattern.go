@@ -144,7 +144,8 @@ func (p *Pattern) Admits(s Signature) bool {
 func (p *Pattern) NextFirst(s Signature) (next []byte) {
 	first := &p.Fields[0]
 	if !first.Wild {
-		if next = first.AppendKey(nil); bytes.Compare(next, s.First()) <= 0 {
+		next = first.AppendKey(nil)
+		if bytes.Compare(next, s.First()) <= 0 {
 			return nil
 		}
 		return next

@@ -27,7 +27,8 @@ func (c caller) call(ctx context.Context, method, path string, request, reply an
 	}
 	r.Header.Set("Authorization", c.authorization)
 	answer := &recorder{header: http.Header{}}
-	if c.api.ServeHTTP(answer, r); answer.status == http.StatusOK {
+	c.api.ServeHTTP(answer, r)
+	if answer.status == http.StatusOK {
 		return json.Unmarshal(answer.Bytes(), reply)
 	}
 	var refusal struct{ Error errcode.Error }

@@ -107,7 +107,8 @@ func (q query) firstRows(ctx context.Context, operation string, most int) (rows 
 			}
 			rows = append(rows, row{shorten(notation.Text(encoded)), job.Failures, job.Error})
 		}
-		if cursor = page.Cursor; cursor == "" || len(rows) >= most {
+		cursor = page.Cursor
+		if cursor == "" || len(rows) >= most {
 			return rows, nil
 		}
 	}

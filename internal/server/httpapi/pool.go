@@ -68,7 +68,8 @@ func (p *pool) borrow(token string) (*pooled, error) {
 		cancel()
 		close(entry.dialed)
 	}
-	if <-entry.dialed; entry.err != nil {
+	<-entry.dialed
+	if entry.err != nil {
 		p.giveBack(entry, entry.err)
 		return nil, entry.err
 	}
@@ -121,7 +122,8 @@ func (p *pool) giveBack(entry *pooled, err error) {
 	if dead && p.sessions[entry.key] == entry {
 		delete(p.sessions, entry.key)
 	}
-	if entry.users--; entry.users == 0 && p.sessions[entry.key] != entry {
+	entry.users--
+	if entry.users == 0 && p.sessions[entry.key] != entry {
 		go entry.closeQuietly()
 	}
 }
@@ -138,7 +140,8 @@ func (p *pool) close() error {
 }
 
 func (e *pooled) close() error {
-	if <-e.dialed; e.err != nil {
+	<-e.dialed
+	if e.err != nil {
 		return nil
 	}
 	return e.session.Close()

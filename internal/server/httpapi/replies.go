@@ -93,11 +93,13 @@ func (p printer) appendJobs(dst []byte, request *wire.Request, reply *wire.Reply
 		notes[int(note.Index)] = note
 	}
 	for i, batch := 0, reply.Tuples; len(batch) > 0; i++ {
-		if dst = append(dst, '{'); len(reply.Claims) > 0 {
+		dst = append(dst, '{')
+		if len(reply.Claims) > 0 {
 			dst = fmt.Appendf(dst, `"claim":"%s",`, claimid.Handle{Space: request.Space, Claim: reply.Claims[i]})
 		}
 		dst = p(append(dst, `"tuple":`...), batch)
-		if dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures); notes[i].Error != "" {
+		dst = fmt.Appendf(dst, `,"failures":%d`, notes[i].Failures)
+		if notes[i].Error != "" {
 			dst = notation.AppendQuoted(append(dst, `,"error":`...), []byte(notes[i].Error))
 		}
 		if reply.Priority > 0 {
@@ -107,7 +109,8 @@ func (p printer) appendJobs(dst []byte, request *wire.Request, reply *wire.Reply
 			dst, reads = p.appendReads(dst, reads, len(request.Reads))
 		}
 		dst = append(dst, '}')
-		if _, batch = tuple.Cut(batch); len(batch) > 0 {
+		_, batch = tuple.Cut(batch)
+		if len(batch) > 0 {
 			dst = append(dst, ',')
 		}
 	}
@@ -118,7 +121,8 @@ func (p printer) appendTuples(dst, batch []byte) []byte {
 	dst = append(dst, '[')
 	for len(batch) > 0 {
 		dst = p(dst, batch)
-		if _, batch = tuple.Cut(batch); len(batch) > 0 {
+		_, batch = tuple.Cut(batch)
+		if len(batch) > 0 {
 			dst = append(dst, ',')
 		}
 	}

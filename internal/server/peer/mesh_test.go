@@ -85,7 +85,8 @@ func newListeningNode(t *testing.T) *testNode {
 func (n *testNode) runUntil(done func() bool) {
 	n.t.Helper()
 	for deadline := time.After(patience); ; {
-		if n.Release(true); done() {
+		n.Release(true)
+		if done() {
 			return
 		}
 		select {

@@ -42,7 +42,8 @@ func (m *Mesh) redial(l *link) {
 	if l.dialling || len(l.waiting) == 0 || m.tick < l.retryTick {
 		return
 	}
-	if l.dialling = true; !l.paced {
+	l.dialling = true
+	if !l.paced {
 		go m.connect(l, m.patience(), func() {})
 		return
 	}

@@ -121,7 +121,8 @@ func (t *transport) writeGathered() (buffer []byte) {
 func (t *transport) writeOrKeep(p []byte) {
 	rest := p
 	if !t.draining {
-		if rest = p[t.writeNow(p):]; len(rest) == 0 {
+		rest = p[t.writeNow(p):]
+		if len(rest) == 0 {
 			return
 		}
 		t.draining = true
@@ -192,7 +193,8 @@ func (t *transport) writeChunk(out deadlineWriter, chunk []byte) bool {
 		if !os.IsTimeout(err) {
 			return err == nil
 		}
-		if chunk = chunk[n:]; stalled >= stallTime || t.budget.Used() > t.budget.Limit/2 {
+		chunk = chunk[n:]
+		if stalled >= stallTime || t.budget.Used() > t.budget.Limit/2 {
 			break
 		}
 	}

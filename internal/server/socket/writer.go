@@ -218,7 +218,8 @@ func (w *Writer) write(c *Conn) {
 		w.send(c, data)
 	}
 	clear(c.pieces)
-	if c.pieces = c.pieces[:0]; cap(c.pieces) > keptPieces {
+	c.pieces = c.pieces[:0]
+	if cap(c.pieces) > keptPieces {
 		c.pieces = nil
 	}
 }

@@ -58,7 +58,8 @@ func (t *transfer) write(fd uintptr) bool {
 func (t *transfer) run(name string, wait func(func(uintptr) bool) error, data []byte) (int, error) {
 	t.data, t.done, t.errno = data, 0, 0
 	err := wait(t.try)
-	if t.data = nil; err == nil && t.errno != 0 {
+	t.data = nil
+	if err == nil && t.errno != 0 {
 		err = os.NewSyscallError(name, t.errno)
 	}
 	return t.done, err

@@ -123,7 +123,8 @@ func TestABadBackupIsRefused(t *testing.T) {
 			require.NoError(t, os.CopyFS(dir, os.DirFS(good)))
 			path := filepath.Join(dir, test.file)
 			content, _ := os.ReadFile(path)
-			if require.NoError(t, os.Remove(path)); test.change != nil {
+			require.NoError(t, os.Remove(path))
+			if test.change != nil {
 				require.NoError(t, os.WriteFile(path, test.change(content), 0o600))
 			}
 			b, err := backup.Open(dir)
@@ -148,7 +149,8 @@ func TestAKilledRestoreNeverServesAndCanBeRepeated(t *testing.T) {
 	// A copy of the folder made midway is what a kill would leave.
 	first, options, chunks := t.TempDir(), localcluster.Options{Binary: clustertest.Binary(t), Dir: t.TempDir(), Nodes: 1}, 0
 	require.NoError(t, b.Restore(t.Context(), first, 0, func(int) {
-		if chunks++; chunks == 3 {
+		chunks++
+		if chunks == 3 {
 			require.NoError(t, os.CopyFS(options.DataDir(0), os.DirFS(first)))
 		}
 	}))

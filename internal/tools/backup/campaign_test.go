@@ -154,7 +154,8 @@ func TestBackupsOfARunningCampaignHoldEveryJobOnce(t *testing.T) {
 			var dirs []string
 			var before []int64
 			for i := range test.nodes {
-				if before = append(before, c.goOn(t)); i == 0 && test.nodeDown {
+				before = append(before, c.goOn(t))
+				if i == 0 && test.nodeDown {
 					cluster.Kill(1)
 				}
 				dirs = append(dirs, take(t, taker))

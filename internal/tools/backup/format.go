@@ -186,7 +186,8 @@ func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)
 			if chunk, err = wire.ReadFrame(frames, maxChunkBytes); err == nil {
 				last, err = store.CheckChunk(chunk, number)
 			}
-			if progress(len(chunk)); err == nil && (!yield(chunk, ctx.Err()) || ctx.Err() != nil) {
+			progress(len(chunk))
+			if err == nil && (!yield(chunk, ctx.Err()) || ctx.Err() != nil) {
 				return
 			}
 		}

@@ -205,7 +205,8 @@ func (r *deepRun) export(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if seen += int64(batch.Len()); seen >= wanted {
+			seen += int64(batch.Len())
+			if seen >= wanted {
 				r.report.setRate("exported_results", seen, time.Since(start))
 				return nil
 			}

@@ -39,7 +39,8 @@ func (r *deepRun) lookUp(ctx context.Context) error {
 		if err := absent(); err != nil {
 			return err
 		}
-		if took = time.Since(began); probes == 0 {
+		took = time.Since(began)
+		if probes == 0 {
 			r.report.setMillis("first_probe", took)
 		}
 	}
@@ -120,7 +121,8 @@ func (r *deepRun) useSignatures(ctx context.Context) error {
 	err := inStreams(ctx, deepStreams, r.Signatures, func(ctx context.Context, first, end int64) error {
 		var batch shardline.Batch
 		for i := first; i < end; i++ {
-			if batch.Int(r.campaign.audit.ID(i)).Bool(true).End(); batch.Len() == batchTuples || i == end-1 {
+			batch.Int(r.campaign.audit.ID(i)).Bool(true).End()
+			if batch.Len() == batchTuples || i == end-1 {
 				if err := r.control.OutBatch(ctx, &batch); err != nil {
 					return err
 				}

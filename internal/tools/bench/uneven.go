@@ -218,7 +218,8 @@ func (l *cuttableLine) dial(ctx context.Context, addr string) (net.Conn, error) 
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn = conn; l.dead {
+	l.conn = conn
+	if l.dead {
 		return nil, errors.Join(errCrashed, conn.Close())
 	}
 	return conn, nil

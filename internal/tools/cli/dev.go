@@ -42,7 +42,8 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 		case options.Nodes < 1 || options.Shards < 1:
 			return errors.New("--nodes and --shards must be at least 1")
 		}
-		if options.Args = args; credentials != "" {
+		options.Args = args
+		if credentials != "" {
 			node, err := auth.LoadNode(credentials)
 			if err != nil {
 				return err

@@ -100,7 +100,8 @@ func eachTupleText(cmd *cobra.Command, args []string, visit func(text []byte) er
 		number := 0
 		for line := range bytes.Lines(input) {
 			number++
-			if line = bytes.TrimSpace(line); len(line) > 0 {
+			line = bytes.TrimSpace(line)
+			if len(line) > 0 {
 				if err := visit(line); err != nil {
 					return fmt.Errorf("line %d: %w", number, err)
 				}

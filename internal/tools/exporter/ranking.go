@@ -53,11 +53,13 @@ func (r *Ranking) rank(f *tuple.Field) (rank uint64, rounding int64) {
 	x := f.Float()
 	if n := int64(f.Bits); f.Kind == tuple.Int {
 		x = float64(n)
-		if rounding = n - math.MaxInt64 - 1; x < 1<<63 {
+		rounding = n - math.MaxInt64 - 1
+		if x < 1<<63 {
 			rounding = n - int64(x)
 		}
 	}
-	switch rank = math.Float64bits(x); {
+	rank = math.Float64bits(x)
+	switch {
 	case math.IsNaN(x):
 		return math.MaxUint64, 0
 	case math.Signbit(x):
@@ -83,7 +85,8 @@ func (r *Ranking) offer(batch []byte) (err error) {
 			continue
 		}
 		candidate.tuple = bytes.Clone(candidate.tuple)
-		if r.best = append(r.best, candidate); len(r.best) == 2*r.keep {
+		r.best = append(r.best, candidate)
+		if len(r.best) == 2*r.keep {
 			r.trim()
 			r.cutoff = new(r.best[r.keep-1])
 		}
@@ -101,7 +104,8 @@ func (r *Ranking) writeTo(w tabular.Writer) (count uint64, err error) {
 	r.trim()
 	var batch []byte
 	for i, entry := range r.best {
-		if batch = append(batch, entry.tuple...); len(batch) >= limits.BatchBytes || i == len(r.best)-1 {
+		batch = append(batch, entry.tuple...)
+		if len(batch) >= limits.BatchBytes || i == len(r.best)-1 {
 			if err := w.WriteBatch(batch); err != nil {
 				return 0, err
 			}

@@ -88,7 +88,8 @@ func (l *load) survey(ctx context.Context, f *file, named func(*file) (see func(
 		return err
 	}
 	defer closeInput()
-	if l.name = cmp.Or(l.name, table.First); len(l.name) > limits.NameBytes {
+	l.name = cmp.Or(l.name, table.First)
+	if len(l.name) > limits.NameBytes {
 		return fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
 	}
 	see, err := named(f)

@@ -130,7 +130,8 @@ func (h *history) see(rowHash uint64) {
 	}
 	for h.seen.add(rowHash); len(h.ahead) > 0 && h.ahead[0].Rows == h.seen.rows; h.ahead = h.ahead[1:] {
 		if p := h.ahead[0]; p.Digest == h.seen.sum() {
-			if h.prefixes = append(h.prefixes, p); p.File == h.file && !h.again {
+			h.prefixes = append(h.prefixes, p)
+			if p.File == h.file && !h.again {
 				h.newFrom = p.Rows
 			}
 		}

@@ -108,7 +108,8 @@ func (l *load) surveyAll(ctx context.Context, named func(*file) (see func(rowHas
 			return f.fault(err)
 		}
 	}
-	if l.files = slices.DeleteFunc(l.files, func(f *file) bool { return f.schema.Rows == 0 }); len(l.files) == 0 {
+	l.files = slices.DeleteFunc(l.files, func(f *file) bool { return f.schema.Rows == 0 })
+	if len(l.files) == 0 {
 		return nil
 	}
 	return l.agree()
@@ -233,7 +234,8 @@ func (l *load) decide(run string) (fresh []*plan, err error) {
 		}
 		// A file that is given twice, or has a twin, is written once.
 		f.parts = slices.DeleteFunc(f.parts, func(p *plan) bool { return slices.Contains(fresh, p) })
-		if f.result.Earlier = f.result.Rows; len(f.parts) == 0 {
+		f.result.Earlier = f.result.Rows
+		if len(f.parts) == 0 {
 			continue
 		}
 		f.result.Earlier, f.result.Resumed = f.parts[0].From, f.parts[0].Run != run && l.ledger.plans[f.parts[0].ID] != nil

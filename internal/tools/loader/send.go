@@ -30,7 +30,8 @@ func (l *load) send(ctx context.Context, f *file) error {
 	seen, first := newDigest(), parts[0].From // first is the batch's first row
 	err := l.eachTuple(ctx, f, func(rowHash uint64, fields []tuple.Field) error {
 		part := parts[0]
-		if seen.add(rowHash); seen.rows <= part.From {
+		seen.add(rowHash)
+		if seen.rows <= part.From {
 			return nil
 		}
 		if l.Number {
@@ -38,7 +39,8 @@ func (l *load) send(ctx context.Context, f *file) error {
 		}
 		batch = tuple.AppendFields(batch, fields)
 		if seen.rows == part.Rows {
-			if parts = parts[1:]; seen.sum() != part.Digest {
+			parts = parts[1:]
+			if seen.sum() != part.Digest {
 				return tabular.ErrChanged
 			}
 		} else if len(batch) < batchBytes {

@@ -144,7 +144,8 @@ type spool struct{ *source }
 
 func (s spool) Write(b []byte) (int, error) {
 	n, err := s.copy.Write(b)
-	if s.size += int64(n); err != nil {
+	s.size += int64(n)
+	if err != nil {
 		return n, fmt.Errorf("cannot keep a copy of the pipe; set TMPDIR to a larger disk: %w", err)
 	}
 	return n, nil

@@ -111,14 +111,16 @@ type tally struct {
 }
 
 func (t *tally) see(c cell, line int, delimiter byte) {
-	if t.quoted = t.quoted || c.quoted; !t.unmarked && len(c.text) > 0 {
+	t.quoted = t.quoted || c.quoted
+	if !t.unmarked && len(c.text) > 0 {
 		t.unmarked = !c.quoted || bytes.IndexByte(c.text, delimiter) >= 0
 	}
 	if t.cells < moleculeRows {
 		t.Molecules = (t.cells == 0 || t.Molecules) && len(c.text) > 1 && isMolecule(string(c.text))
 	}
 	t.filled = t.filled || len(c.text) > 0 || c.kind != tuple.Any
-	if t.cells++; t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
+	t.cells++
+	if t.point.kind == tuple.String && t.comma.kind == tuple.String && t.cells > sampleRows {
 		return // its type is settled, and it had its chance to show values
 	}
 	text := bytes.TrimSpace(c.text)
@@ -163,7 +165,8 @@ func (t *tally) infer(text []byte, line int, marked bool) {
 }
 
 func (t *tally) check(r *reading, decimal byte, text []byte, line int) {
-	if t.decimal = decimal; r.refused == nil {
+	t.decimal = decimal
+	if r.refused == nil {
 		if _, err := t.field(text); err != nil {
 			r.refused = lineError(line, "%s: %w", &t.Column, err)
 		}

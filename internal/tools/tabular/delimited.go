@@ -61,7 +61,8 @@ func (r *records) splitQuoted(line []byte) (err error) {
 			}
 		}
 		var plain []byte
-		if plain, line, more = cutCell(line, r.delimiter); quoted && len(plain) > 0 {
+		plain, line, more = cutCell(line, r.delimiter)
+		if quoted && len(plain) > 0 {
 			return lineError(r.start, "%.20q follows a closing quote; a quote is missing, or one inside a cell is not doubled", plain)
 		}
 		r.text = append(r.text, plain...)

@@ -44,7 +44,8 @@ func weigh(row sampled, body []sampled) (seen evidence) {
 		switch {
 		case isMissing([]byte(text)):
 		case isValue(text), isCensored(text):
-			if seen.values++; holdsMolecules(body, i) {
+			seen.values++
+			if holdsMolecules(body, i) {
 				seen.misplaced++
 			}
 		case isMolecule(text) && holdsMolecules(body, i), repeats == 1:
@@ -52,7 +53,8 @@ func weigh(row sampled, body []sampled) (seen evidence) {
 		case repeats > 0.1:
 			seen.alike++
 		case isKnownName(text, body, i), namesSMILES(text) && holdsMolecules(body, i):
-			if seen.known++; holdsValues(body, i) {
+			seen.known++
+			if holdsValues(body, i) {
 				seen.overValues++
 			}
 		case holdsValues(body, i):
@@ -125,7 +127,8 @@ func share(rows []sampled, column int, test func(string) bool) float64 {
 	passed, total := 0, 0
 	for _, row := range rows {
 		if text := row.cell(column); !isMissing([]byte(text)) {
-			if total++; test(text) {
+			total++
+			if test(text) {
 				passed++
 			}
 		}

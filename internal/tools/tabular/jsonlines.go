@@ -59,8 +59,10 @@ func (r *jsonRows) object() ([]cell, error) {
 	for column, m := range r.members {
 		if column >= len(r.keys) || r.keys[column] != string(m.Key) {
 			var known bool
-			if column, known = r.index[string(m.Key)]; !known {
-				if column = len(r.keys); column == limits.FileColumns {
+			column, known = r.index[string(m.Key)]
+			if !known {
+				column = len(r.keys)
+				if column == limits.FileColumns {
 					return nil, lineError(r.line(), "there are more different keys than the limit of %d", limits.FileColumns)
 				}
 				r.index[string(m.Key)] = column

@@ -64,7 +64,8 @@ func sampleRecords(s sample, delimiter byte) (rows []sampled) {
 	r := records{lines: s.lines(), delimiter: delimiter}
 	for cells, err := r.next(); err == nil && len(rows) < sampleRows; cells, err = r.next() {
 		row := sampledRow(cells, r.start)
-		if row.last = r.lines.number; len(cells) > 1 || !isComment(cells) || !isRemark(cells[0].text) {
+		row.last = r.lines.number
+		if len(cells) > 1 || !isComment(cells) || !isRemark(cells[0].text) {
 			rows = append(rows, row)
 		}
 	}
@@ -161,7 +162,8 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 		for i := range rows[0].cells {
 			d.header = append(d.header, rows[0].cell(i))
 		}
-		if rows = rows[1:]; len(rows) > 1 && isUnits(rows[0], rows[1:]) {
+		rows = rows[1:]
+		if len(rows) > 1 && isUnits(rows[0], rows[1:]) {
 			t.note("skipped line %d as a row of units", rows[0].line)
 			lines.skip, rows = rows[0].last, rows[1:]
 		}

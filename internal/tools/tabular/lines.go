@@ -38,7 +38,8 @@ func splitLine(data []byte, atEOF bool) (int, []byte, error) {
 	case end < len(data) && data[end] == '\n':
 		end++
 	case end+1 < len(data):
-		if end++; data[end] == '\n' {
+		end++
+		if data[end] == '\n' {
 			end++
 		}
 	case atEOF && len(data) > 0:
@@ -52,7 +53,8 @@ func splitLine(data []byte, atEOF bool) (int, []byte, error) {
 // next returns a line without its ending. It is valid until the next call.
 func (l *lines) next() ([]byte, error) {
 	for l.scanner.Scan() && l.scanner.Err() == nil {
-		if l.number++; l.number <= l.skip {
+		l.number++
+		if l.number <= l.skip {
 			continue
 		}
 		line := l.scanner.Bytes()

@@ -93,7 +93,8 @@ func (f *noteFilter) next() ([]cell, error) {
 }
 
 func (f *noteFilter) skip() {
-	if f.skipped++; f.skipped <= reportedNotes {
+	f.skipped++
+	if f.skipped <= reportedNotes {
 		f.table.note("skipped line %d as a note or a row of totals", f.line())
 	}
 }

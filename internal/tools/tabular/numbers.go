@@ -80,7 +80,8 @@ func dropMarks(text []byte, decimal byte) []byte {
 		}
 	}
 	whole, rest := cutDigits(rest)
-	if plain = append(plain, whole...); len(whole) == 0 {
+	plain = append(plain, whole...)
+	if len(whole) == 0 {
 		plain = append(plain, '0')
 	} else if len(whole) <= 3 && whole[0] != '0' {
 		plain, rest = appendThousands(plain, rest, decimal)

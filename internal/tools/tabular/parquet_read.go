@@ -53,7 +53,8 @@ func openParquet(r io.ReaderAt, size int64, wanted []string) (*parquetRows, erro
 		}
 		p.columns[column.Index()] = parquetColumn{i, kind, strings.HasSuffix(column.Type().String(), ",false)")}
 	}
-	if p.cells = make([]cell, len(p.header)); p.total > 0 {
+	p.cells = make([]cell, len(p.header))
+	if p.total > 0 {
 		p.reader = parquet.MultiRowGroup(file.RowGroups()...).Rows()
 	}
 	return p, nil
@@ -121,11 +122,13 @@ func (c parquetColumn) appendText(dst []byte, value parquet.Value) []byte {
 	case parquet.Boolean:
 		return strconv.AppendBool(dst, value.Boolean())
 	case parquet.Int32:
-		if field.Bits = uint64(value.Int32()); c.unsigned {
+		field.Bits = uint64(value.Int32())
+		if c.unsigned {
 			field.Bits = uint64(value.Uint32())
 		}
 	case parquet.Int64:
-		if field.Bits = value.Uint64(); c.unsigned {
+		field.Bits = value.Uint64()
+		if c.unsigned {
 			return strconv.AppendUint(dst, field.Bits, 10)
 		}
 	case parquet.Float:

@@ -34,7 +34,8 @@ func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 		}
 		name := fmt.Sprint("field", i)
 		if l.Names != nil {
-			if name = l.Names[i]; name == "" || name == "-" || slices.Contains(l.Names[:i], name) {
+			name = l.Names[i]
+			if name == "" || name == "-" || slices.Contains(l.Names[:i], name) {
 				return nil, fmt.Errorf("field %d needs a name of its own, not %q", i, name)
 			}
 		}

@@ -35,7 +35,8 @@ func read(t testing.TB, file string, o Options) (rows string, schema *Schema, er
 	require.NoError(t, err)
 	var text []byte
 	require.NoError(t, table.Encode(schema, func(hash uint64, fields []tuple.Field) error {
-		if encoded = append(encoded, hash); len(fields) > limits.Fields {
+		encoded = append(encoded, hash)
+		if len(fields) > limits.Fields {
 			return nil
 		}
 		text = notation.AppendText(text, tuple.AppendFields(nil, fields))

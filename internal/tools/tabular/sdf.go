@@ -62,7 +62,8 @@ func (r *sdRows) readRecord() error {
 	r.text, r.start = r.text[:0], max(r.lines.number, r.lines.skip)+1
 	line, err := r.lines.next()
 	for ; err == nil && string(bytes.TrimSpace(line)) != "$$$$"; line, err = r.lines.next() {
-		if r.text = append(append(r.text, line...), '\n'); len(r.text) > limits.RowBytes {
+		r.text = append(append(r.text, line...), '\n')
+		if len(r.text) > limits.RowBytes {
 			return rowTooLong(r.start)
 		}
 	}

@@ -48,7 +48,8 @@ func (t *Table) openSMILES(s sample, lines *lines) (rowReader, error) {
 	case t.options.Header != nil:
 		header = *t.options.Header
 	case !header && !hasMolecule && molecules > 0:
-		if header = isKnownName(named.cell(0), rows[1:], 0); !header && !strings.ContainsAny(named.cell(0), "0123456789()=[]") {
+		header = isKnownName(named.cell(0), rows[1:], 0)
+		if !header && !strings.ContainsAny(named.cell(0), "0123456789()=[]") {
 			return nil, askAboutHeader(named)
 		}
 	}
@@ -78,7 +79,8 @@ func (r *smilesRows) next() ([]cell, error) {
 		if err != nil {
 			return nil, err
 		}
-		if line = bytes.TrimLeft(bytes.TrimPrefix(line, []byte("\ufeff")), " "); len(line) == 0 || line[0] == '#' {
+		line = bytes.TrimLeft(bytes.TrimPrefix(line, []byte("\ufeff")), " ")
+		if len(line) == 0 || line[0] == '#' {
 			continue
 		}
 		switch fits := r.split(line); {
@@ -122,7 +124,8 @@ func (r *smilesRows) split(line []byte) (fits bool) {
 // splitAtSpaces splits what follows the SMILES string in a table of three or more columns.
 func (r *smilesRows) splitAtSpaces(rest []byte) (fits bool) {
 	// RDKit writes one space between cells, even around an empty one. Others pad with spaces.
-	if r.appendCells(rest, ' '); len(r.cells) == r.width {
+	r.appendCells(rest, ' ')
+	if len(r.cells) == r.width {
 		return true
 	}
 	r.cells = slices.DeleteFunc(r.cells, func(c cell) bool { return len(c.text) == 0 })

@@ -170,7 +170,8 @@ func (s *survey) schema() (*Schema, error) {
 		}
 		schema.Columns = append(schema.Columns, t.Column)
 	}
-	if schema.Notes = s.notes; schema.Columns[0].Kind == tuple.String {
+	schema.Notes = s.notes
+	if schema.Columns[0].Kind == tuple.String {
 		schema.Label = s.label
 	}
 	return schema, nil
@@ -184,7 +185,8 @@ func (s *survey) quotedAsText(t *tally) bool {
 // settle gives a column its decimal mark and its type.
 func (s *survey) settle(t *tally) (err error) {
 	if s.quotedAsText(t) {
-		if t.Kind = tuple.String; t.point.numeric() {
+		t.Kind = tuple.String
+		if t.point.numeric() {
 			s.note("%s is string, because its numbers are in quotes; --types overrides that", &t.Column)
 		}
 		return nil

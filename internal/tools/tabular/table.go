@@ -141,7 +141,8 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 		return nil, err
 	}
 	guess := guessFormat(sample)
-	if o.Format = cmp.Or(o.Format, guess); guess == JSONLines && o.Format != guess && o.Delimiter == 0 && jsonStart.Match(head) {
+	o.Format = cmp.Or(o.Format, guess)
+	if guess == JSONLines && o.Format != guess && o.Delimiter == 0 && jsonStart.Match(head) {
 		return nil, errors.New("this is JSON, such as a failed download leaves; if it has a row on each line, give --format jsonl")
 	}
 	switch o.Format {
@@ -209,7 +210,8 @@ func guessFormat(s sample) Format {
 	lines := s.lines()
 	rows, named := 0, 0
 	for line, err := lines.filled(); err == nil && rows < sampleRows; line, err = lines.filled() {
-		if line = bytes.TrimSpace(line); line[0] == '#' {
+		line = bytes.TrimSpace(line)
+		if line[0] == '#' {
 			continue
 		}
 		if rows == 0 && (line[0] == '{' || line[0] == '[' && json.Valid(line)) {

@@ -152,7 +152,8 @@ func (t *formatter) appendJSON(dst []byte, fields []tuple.Field) []byte {
 		before, closer = '{', '}'
 	}
 	for i := range fields {
-		if dst, before = append(dst, before), ','; t.Names != nil {
+		dst, before = append(dst, before), ','
+		if t.Names != nil {
 			dst = append(notation.AppendQuoted(dst, []byte(t.Names[i])), ':')
 		}
 		if t.Names != nil && isNaN(&fields[i]) {
@@ -215,7 +216,8 @@ func (t *formatter) appendText(dst, text []byte) []byte {
 		dst = append(dst, '\'')
 	}
 	for _, c := range text {
-		if dst = append(dst, c); c == '"' {
+		dst = append(dst, c)
+		if c == '"' {
 			dst = append(dst, '"')
 		}
 	}

@@ -131,7 +131,8 @@ func (m *Merger) merge(ctx context.Context, f *family, thorough bool) error {
 			if counts.Waiting+counts.Claimed == 0 {
 				break
 			}
-			if f.widen(floats); f.floats.Load() != widest {
+			f.widen(floats)
+			if f.floats.Load() != widest {
 				return m.merge(ctx, f, true)
 			}
 			if counts.Waiting == 0 { // another worker is moving it, or died while it did

@@ -132,7 +132,8 @@ type cappedOutput struct {
 }
 
 func (o *cappedOutput) Write(b []byte) (int, error) {
-	if o.overflowed = o.overflowed || len(o.text)+len(b) > limits.OutputBytes; o.overflowed {
+	o.overflowed = o.overflowed || len(o.text)+len(b) > limits.OutputBytes
+	if o.overflowed {
 		o.stop(fmt.Errorf("it printed more than the limit of %d bytes", limits.OutputBytes))
 	} else {
 		o.text = append(o.text, b...)

@@ -92,7 +92,8 @@ func Guard(news io.Reader) {
 			running[leader] = true
 		} else if running[-leader] {
 			delete(running, -leader)
-			if ended[-leader] = true; len(ended) == 1 {
+			ended[-leader] = true
+			if len(ended) == 1 {
 				time.AfterFunc(sweepEvery, sweep)
 			}
 		}

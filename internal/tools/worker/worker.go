@@ -86,7 +86,8 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 		return w.handle(ctx, ending, job)
 	}
 	observer := shardline.WithObserver(func(report shardline.JobReport) {
-		if w.record(report); report.Outcome == shardline.JobFinished {
+		w.record(report)
+		if report.Outcome == shardline.JobFinished {
 			w.merger.Follow(ending)
 		}
 	})
@@ -145,7 +146,8 @@ func (w *worker) record(r shardline.JobReport) {
 		w.totals.Parked++
 		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
 	case shardline.JobReleased:
-		if w.totals.Released++; r.Err != nil {
+		w.totals.Released++
+		if r.Err != nil {
 			w.logf(r.Job, "handed back without counting a try, since the fault may be this worker's: %s", cause)
 		}
 	case shardline.JobLost:

@@ -80,7 +80,8 @@ func (s *simulation) give(t *world.Task, c *client) {
 			it.stored = s.Now()
 		}
 		if request.Name != "" {
-			if reply = s.anyClient().do(t, request); reply.Code != "" {
+			reply = s.anyClient().do(t, request)
+			if reply.Code != "" {
 				s.unexpected("a repeat of a named out", reply)
 			}
 		}

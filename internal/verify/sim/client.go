@@ -98,7 +98,8 @@ func (c *client) start(request wire.Request, patience time.Duration) *call {
 	}
 	request.Slot, request.Seq = uint32(slot), c.calls[slot].request.Seq+1
 	next := &call{client: c, request: request, began: c.s.Now()}
-	if c.calls[slot] = next; c.dead {
+	c.calls[slot] = next
+	if c.dead {
 		next.end(&wire.Reply{Code: codeDied})
 	} else {
 		c.send(next)
@@ -131,7 +132,8 @@ func (c *call) cancel() {
 func (c *call) end(reply *wire.Reply) {
 	s := c.client.s
 	s.counts["requests"]++
-	if c.reply = reply; reply.Code != "" {
+	c.reply = reply
+	if reply.Code != "" {
 		s.counts["code: "+reply.Code]++
 	}
 	if s.Logging() {
@@ -201,7 +203,8 @@ func (c *client) receive(reply *wire.Reply) {
 	switch call := c.calls[reply.Slot]; {
 	case !call.open() || call.request.Seq != reply.Seq:
 	case reply.Final():
-		if c.claims = append(c.claims, reply.Claims...); reply.Hint != nil {
+		c.claims = append(c.claims, reply.Claims...)
+		if reply.Hint != nil {
 			c.hint, c.hintFor, c.hintAt = reply.Hint, hintKey(&call.request), c.s.Now()
 		}
 		call.end(reply)
@@ -244,7 +247,8 @@ func (c *client) reconnect() {
 	s := c.s
 	c.hangUp()
 	v := world.Pick(s.World, slices.DeleteFunc(slices.Clone(s.servers), func(v *server) bool { return v.gone })...)
-	if v = cmp.Or(c.only, v); c.dead || s.Now() < c.offlineUntil || v.Life() == nil {
+	v = cmp.Or(c.only, v)
+	if c.dead || s.Now() < c.offlineUntil || v.Life() == nil {
 		return
 	}
 	n, conn := v.node, &connection{client: c, server: v, life: v.Life(), heardAt: s.Now(), since: s.Now()}

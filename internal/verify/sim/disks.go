@@ -44,7 +44,8 @@ var diskFaults = []mishap{
 		victims := s.shuffledServers()[:2]
 		s.together(t, victims, func(t *world.Task, v *server) {
 			v.outage(t, func() {
-				if v.Kill(); v == victims[0] {
+				v.Kill()
+				if v == victims[0] {
 					v.damageStore()
 					return
 				}

@@ -165,7 +165,8 @@ func (v *server) outage(t *world.Task, stop func()) {
 
 func (v *server) powerOff() {
 	v.s.nemesis.cutPower = true
-	if v.PowerOff(); v.backup == nil || v.s.Chance(0.5) {
+	v.PowerOff()
+	if v.backup == nil || v.s.Chance(0.5) {
 		v.backup = v.Disk.Backup()
 	}
 }

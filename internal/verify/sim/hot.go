@@ -94,7 +94,8 @@ func (s *simulation) passBaton(t *world.Task, c *client) {
 		s.unexpected(fmt.Sprint("a take of baton ", s.hot.passes), reply)
 	}
 	s.hot.passes++
-	if reply = c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("baton", s.hot.passes)}); reply.Code != "" {
+	reply = c.insist(t, wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("baton", s.hot.passes)})
+	if reply.Code != "" {
 		s.unexpected("putting the baton back", reply)
 	}
 }

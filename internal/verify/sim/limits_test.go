@@ -116,7 +116,8 @@ func (e *extremist) near(limit int) int {
 
 func (e *extremist) send(request wire.Request) *wire.Reply {
 	s := e.s
-	if request.Space = s.space; request.Op.Writes() && s.Chance(0.5) {
+	request.Space = s.space
+	if request.Op.Writes() && s.Chance(0.5) {
 		name := s.newName()
 		request.Name = name + strings.Repeat("n", max(0, e.near(limits.NameBytes)-len(name)))
 	}
@@ -231,7 +232,8 @@ func FuzzFrames(f *testing.F) {
 			claim := c.must(task, wire.Request{Op: wire.OpClaim, Pattern: jobs}).Claims[0]
 			var calls []*call
 			for _, r := range requests {
-				if r.Space ^= s.space; r.Claim != nil && r.Claim.Secret == 0 {
+				r.Space ^= s.space
+				if r.Claim != nil && r.Claim.Secret == 0 {
 					r.Claim, r.Shard = &claim, r.Shard^claim.Shard
 					for _, g := range r.Groups {
 						for i := range g.Claims {

@@ -93,7 +93,8 @@ func (l *loop) serve(t *world.Task) {
 
 // claim waits for a job from the bag.
 func (l *loop) claim(t *world.Task) *loopJob {
-	if t.Await(forever, func() bool { return l.suspects == 0 }); l.isOver() {
+	t.Await(forever, func() bool { return l.suspects == 0 })
+	if l.isOver() {
 		return nil
 	}
 	l.blocked++
@@ -177,7 +178,8 @@ func (l *loop) finish(t *world.Task, job *loopJob) *loopJob {
 	r, before, sentAt := s.addRun(&request, job.number), s.known(), s.Now()
 	reply := l.end(t, job, request)
 	l.c.forget(job.heldJob)
-	if s.endRun(r, reply.Code, &before); !r.accepted {
+	s.endRun(r, reply.Code, &before)
+	if !r.accepted {
 		return nil
 	}
 	next := firstOf(l.receive(&request, before, sentAt, reply))

@@ -204,7 +204,8 @@ func (o *oddity) values() []any {
 func (o *oddity) pattern(values []any, typed bool) []byte {
 	fields, wild := tuple.Fields(encode(values...), nil), o.s.Rand.Float64()
 	for i := range fields {
-		if fields[i].Wild = o.s.Chance(wild) && (i > 0 || !typed); fields[i].Wild && !typed && o.s.Chance(0.3) {
+		fields[i].Wild = o.s.Chance(wild) && (i > 0 || !typed)
+		if fields[i].Wild && !typed && o.s.Chance(0.3) {
 			fields[i].Kind = tuple.Any
 		}
 	}
@@ -235,7 +236,8 @@ func (o *oddity) spoil(b []byte) []byte {
 func (o *oddity) update() wire.Update {
 	s, values := o.s, o.values()
 	u := wire.Update{Kind: wire.UpdateKind(1 + s.Rand.IntN(4)), Pattern: o.pattern(values, true), Field: s.Rand.Uint32N(3)}
-	if u.Expected = o.spoil(encode(values...)); s.Chance(0.8) {
+	u.Expected = o.spoil(encode(values...))
+	if s.Chance(0.8) {
 		u.Initial = o.spoil(encode(values...))
 	}
 	values[min(int(u.Field), len(values)-1)] = world.Pick(s.World, oddValues[:10]...)

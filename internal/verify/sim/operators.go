@@ -23,7 +23,8 @@ func (s *simulation) newOperator(t *world.Task, timeout time.Duration) operator.
 			return running[0].admin(t, command, request, reply)
 		},
 		Pause: func(admin.Member) error {
-			if t.Sleep(0, 20*time.Millisecond); s.Now() > deadline {
+			t.Sleep(0, 20*time.Millisecond)
+			if s.Now() > deadline {
 				return context.DeadlineExceeded
 			}
 			return nil

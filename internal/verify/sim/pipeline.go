@@ -64,7 +64,8 @@ func (p *pipeline) resume(job *loopJob) {
 // next returns an unstarted job. It waits for one that was asked for, and otherwise returns nil.
 func (p *pipeline) next(t *world.Task) *loopJob {
 	for {
-		if p.returnUnfit(); len(p.stock) > 0 {
+		p.returnUnfit()
+		if len(p.stock) > 0 {
 			job := p.stock[0]
 			p.stock, p.lastStart = p.stock[1:], p.sc.s.Now()
 			p.sc.s.counts["jobs started from a stock"]++
@@ -72,7 +73,8 @@ func (p *pipeline) next(t *world.Task) *loopJob {
 			return job
 		}
 		p.waiting = append(p.waiting, t)
-		if p.advance(); p.asked == 0 {
+		p.advance()
+		if p.asked == 0 {
 			p.waiting = p.waiting[:len(p.waiting)-1]
 			return nil
 		}
@@ -83,7 +85,8 @@ func (p *pipeline) next(t *world.Task) *loopJob {
 // finishLater gathers a job's finish, unless the slot has no job to go on with. The slot must then call next.
 func (p *pipeline) finishLater(job *loopJob, took time.Duration) bool {
 	const jobBytes = 100
-	if p.gauge.Job(took, jobBytes); len(p.stock)+p.asked == 0 && (p.gathered == nil || !p.gauge.InBursts()) {
+	p.gauge.Job(took, jobBytes)
+	if len(p.stock)+p.asked == 0 && (p.gathered == nil || !p.gauge.InBursts()) {
 		return false
 	}
 	p.gather(job, wire.EndFinish)
@@ -179,7 +182,8 @@ func (p *pipeline) watchStock() time.Duration {
 		p.probing = true
 		s.Spawn(func(t *world.Task) {
 			p.end(t, oldest, wire.Request{Op: wire.OpRenew})
-			if p.probing = false; len(p.stock) > 0 && s.Now() >= p.stock[0].arrived+hold {
+			p.probing = false
+			if len(p.stock) > 0 && s.Now() >= p.stock[0].arrived+hold {
 				p.returnStock()
 			}
 			p.advance()
@@ -199,7 +203,8 @@ func (p *pipeline) sendGathered(ask int) {
 
 func (p *pipeline) send(b *loopBatch, ask int) {
 	s, request := p.sc.s, &b.request
-	if p.asked += ask; ask > 0 {
+	p.asked += ask
+	if ask > 0 {
 		request.Pattern, request.Reads, request.Max, request.Lease = p.terms.Pattern, p.terms.Reads, uint32(ask), new(*p.terms.Lease)
 		request.Lease.Ahead = true
 	}
@@ -237,11 +242,13 @@ func (p *pipeline) conclude(b *loopBatch, reply *wire.Reply, before *knowledge) 
 		if code != "" && code != codeDied && code != string(errcode.ClaimLost) {
 			s.Failf("group %d of a loop's settle was answered with %q", i, code)
 		}
-		if p.c.forget(job.heldJob); b.runs[i] != nil {
+		p.c.forget(job.heldJob)
+		if b.runs[i] != nil {
 			s.endRun(b.runs[i], code, before)
 		}
 	}
-	if p.unsettled--; b.returns {
+	p.unsettled--
+	if b.returns {
 		p.returning--
 	}
 }

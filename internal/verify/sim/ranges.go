@@ -48,7 +48,8 @@ func (s *simulation) top(t *world.Task, c *client) {
 		}
 		r.numbers = append(r.numbers, number)
 	}
-	if r.ended = s.Now(); reply.Code != "" || len(r.numbers) > int(request.Max) {
+	r.ended = s.Now()
+	if reply.Code != "" || len(r.numbers) > int(request.Max) {
 		s.unexpected("a top", reply)
 	}
 	s.counts["tuples ranked"] += len(r.numbers)

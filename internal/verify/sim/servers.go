@@ -193,7 +193,8 @@ func (v *server) admin(t *world.Task, command string, request, reply any) error 
 	answered, outcome := false, error(errNoAnswer)
 	life.Post(func() {
 		n.Cluster().Admin(command, body, func(body []byte, err error) {
-			if answered, outcome = true, err; err == nil && reply != nil {
+			answered, outcome = true, err
+			if err == nil && reply != nil {
 				outcome = json.Unmarshal(body, reply)
 			}
 		})
@@ -210,7 +211,8 @@ func (v *server) ask(t *world.Task, command string, request, reply any) bool {
 // whole reports whether every member is ready and the status has nothing to remark on.
 func (s *simulation) whole(t *world.Task, status *admin.Status) bool {
 	members := s.members()
-	if *status = (admin.Status{}); !slices.ContainsFunc(s.shuffledServers(), func(v *server) bool { return v.ask(t, admin.GetStatus, nil, status) }) {
+	*status = (admin.Status{})
+	if !slices.ContainsFunc(s.shuffledServers(), func(v *server) bool { return v.ask(t, admin.GetStatus, nil, status) }) {
 		return false
 	}
 	unready := func(v *server) bool { return !v.gone && (v.leaving || v.node == nil || !v.node.Cluster().Ready()) }

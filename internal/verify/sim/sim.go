@@ -147,7 +147,8 @@ func (s *simulation) require(ok bool, problem string, details func() string) {
 func (s *simulation) actor(c *client, operation func(*world.Task, *client)) {
 	s.Spawn(func(t *world.Task) {
 		for {
-			if t.Sleep(0, s.pace); s.stopped {
+			t.Sleep(0, s.pace)
+			if s.stopped {
 				return
 			}
 			if s.paused {

@@ -56,7 +56,8 @@ func (c *client) scanArea(t *world.Task, area wire.Area, pattern ...any) (tuples
 		if reply.Code != "" {
 			c.s.unexpected("a scan", reply)
 		}
-		if tuples, rest = append(tuples, decodeAll(reply.Tuples)...), rest[1:]; len(reply.Cursor) > 0 {
+		tuples, rest = append(tuples, decodeAll(reply.Tuples)...), rest[1:]
+		if len(reply.Cursor) > 0 {
 			rest = slices.Concat([][]byte{reply.Cursor}, reply.Later, rest)
 		}
 	}

@@ -33,7 +33,8 @@ func TestUrgentJobsReachAWorkerOnAnotherShard(t *testing.T) {
 						writtenAt = s.Now()
 					}
 					task.Sleep(jobLength, jobLength)
-					if job = worker.must(task, wire.Request{Op: wire.OpFinish, Claim: &job.Claims[0], Pattern: claim.Pattern}); job.Count == 0 {
+					job = worker.must(task, wire.Request{Op: wire.OpFinish, Claim: &job.Claims[0], Pattern: claim.Pattern})
+					if job.Count == 0 {
 						job = worker.must(task, claim)
 					}
 					if job.Priority > 0 {

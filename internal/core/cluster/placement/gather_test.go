@@ -51,7 +51,8 @@ func TestGatheredLeadersSettleAndPartWhenCrowded(t *testing.T) {
 					shards[g].Load = scale * share * (0.9 + random.Float64()/5)
 				}
 				for _, h := range MoveLeaders(s, healthy, shards) {
-					if shards[h.Group].Leader = h.To; h.Group < 3 {
+					shards[h.Group].Leader = h.To
+					if h.Group < 3 {
 						moves++
 					}
 				}

@@ -82,7 +82,8 @@ func (l *leader) spend(cost int) { l.host.budget.bulk += cost }
 // spendOnCopy counts tuples that are to be sent to a caller.
 func (l *leader) spendOnCopy(count, bytes int) {
 	b := &l.host.budget
-	if b.bulk += bytes / bytesPerCost; b.rate > 0 && count >= pacedTuples {
+	b.bulk += bytes / bytesPerCost
+	if b.rate > 0 && count >= pacedTuples {
 		// Some unused time is kept, since copies that wait for the rate go on only at ticks.
 		b.paidAt = max(b.paidAt, l.now()-pacePeriod/4) + time.Duration(float64(count)/b.rate*float64(time.Second))
 	}
@@ -116,11 +117,13 @@ func (b *budget) runSteps(now time.Duration) {
 	for b.bulk < turnBudget && b.hasSteps(now) {
 		b.copying = len(b.copies) > 0 && b.allowsCopies(now) && (b.copiesAreNext || len(b.searches) == 0)
 		queue := &b.searches
-		if b.copiesAreNext = !b.copying; b.copying {
+		b.copiesAreNext = !b.copying
+		if b.copying {
 			queue = &b.copies
 		}
 		next := (*queue)[0]
-		if *queue = dropFirst(*queue); !next.leader.deposed {
+		*queue = dropFirst(*queue)
+		if !next.leader.deposed {
 			next.run()
 			b.bulk += stepCost
 		}
@@ -130,7 +133,8 @@ func (b *budget) runSteps(now time.Duration) {
 
 func (b *budget) tick(now time.Duration, inserts uint64) {
 	if elapsed := now - b.since; elapsed >= pacePeriod {
-		if b.rate = 0; inserts-b.inserts >= busyInserts {
+		b.rate = 0
+		if inserts-b.inserts >= busyInserts {
 			b.rate = max(pacedRate, 2*float64(inserts-b.inserts)/elapsed.Seconds())
 		}
 		b.since, b.inserts = now, inserts

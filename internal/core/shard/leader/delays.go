@@ -106,8 +106,9 @@ func (l *leader) answerWaitsWithDelayed(g *group, budget *int) (unfinished *stor
 		g.delayed = new(delayedSearch{query: l.newQuery(g.space, wire.Delayed, g.pattern.Encoded)})
 		g.delayed.restart()
 	}
-	switch s := g.delayed; {
-	case s.findAny(&s.query, l.store, budget) != nil:
+	s := g.delayed
+	switch match := s.findAny(&s.query, l.store, budget); {
+	case match != nil:
 		answerWaits(g)
 	case !s.exhausted():
 		return &s.reader

@@ -32,7 +32,8 @@ func (l *leader) failed(bag store.BagKey, reason string) {
 }
 
 func (f failures) describe(row *admin.Bag, now time.Duration) {
-	if row.Failed = f.count; now-f.at < recentFailure {
+	row.Failed = f.count
+	if now-f.at < recentFailure {
 		row.Error = f.reason
 	}
 }

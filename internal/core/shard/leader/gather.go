@@ -25,7 +25,8 @@ func (l *leader) gather(c *call) (count, bytes int) {
 		}
 		// It starts with the bytes so far, so that the whole batch keeps to the limit.
 		part := &reservation{group: g, bag: at.bag, bytes: bytes}
-		if l.reserve(g, part, c.want-count, &budget); part.count > 0 {
+		l.reserve(g, part, c.want-count, &budget)
+		if part.count > 0 {
 			g.users++
 			count, bytes, first.more = count+part.count, part.bytes, append(first.more, part)
 			c.Pick.More = append(c.Pick.More, command.BagSpans{Signature: part.bag.Signature(), Spans: part.spans})

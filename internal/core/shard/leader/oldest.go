@@ -68,7 +68,8 @@ func (l *leader) pickForUpdate(g *group, budget *int) (d command.Decision, unfin
 			s = new(firstTwo)
 			g.firstTwos[bag.Priority()] = s
 		}
-		if unfinished = s.search(bag, g.pattern, l.store, budget); unfinished != nil {
+		unfinished = s.search(bag, g.pattern, l.store, budget)
+		if unfinished != nil {
 			return command.Decision{}, unfinished
 		}
 		if s.first != 0 {

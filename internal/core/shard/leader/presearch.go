@@ -75,7 +75,8 @@ func (l *leader) servePreSearches() {
 func (l *leader) preSearchEnded(s *preSearch) {
 	c := s.call
 	c.SearchHints = append(c.SearchHints, s.hint(s.bag, s.pattern))
-	switch c.preSearches--; {
+	c.preSearches--
+	switch {
 	case c.preSearches > 0:
 	case c.Kind == command.KindDeliver:
 		l.proposeDeliveries()

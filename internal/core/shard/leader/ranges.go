@@ -63,7 +63,8 @@ func (c *class) removeRanged(g *group) {
 	set, last := g.set, len(g.set.groups)-1
 	set.groups[g.inSet], set.intervals[g.inSet] = set.groups[last], set.intervals[last]
 	set.groups[last].inSet, set.groups[last] = g.inSet, nil
-	if set.groups, set.intervals = set.groups[:last], set.intervals[:last]; last == 0 {
+	set.groups, set.intervals = set.groups[:last], set.intervals[:last]
+	if last == 0 {
 		delete(c.sets, set.key)
 	}
 }
@@ -80,7 +81,8 @@ func (w *waiters) eachRanged(class *class, batch []byte, visit matchVisitor) {
 			set = class.sets[string(w.key)]
 		}
 		if value := tuple.OrdinalAt(batch[offset:], field); set != nil && set.hull.Has(value) {
-			if set.values = append(set.values, batchValue{value, int32(index), int32(offset)}); len(set.values) == 1 {
+			set.values = append(set.values, batchValue{value, int32(index), int32(offset)})
+			if len(set.values) == 1 {
 				touched = append(touched, set)
 			}
 		}
@@ -142,12 +144,14 @@ func (l *leader) announceRun(bag store.BagKey, first uint64, count int, batch []
 		lone, batch = tuple.Cut(batch)
 		rivals, oldestArrival := 0, uint64(math.MaxUint64)
 		w.eachMatch(bag, lone, func(g *group, match []byte, _ uint64) {
-			switch g.tell(bag, seq, match); {
+			g.tell(bag, seq, match)
+			switch {
 			case g.takers.Len() == 0 || g.isAwake:
 			case g.set == nil:
 				l.wake(g)
 			default:
-				if rivals++; g.oldest() < oldestArrival {
+				rivals++
+				if g.oldest() < oldestArrival {
 					oldest, oldestArrival = g, g.oldest()
 				}
 			}

@@ -157,7 +157,8 @@ func TestTopAndRangesInADeepBag(t *testing.T) {
 			require.Equal(t, want[:len(taken)], taken)
 			want = want[len(taken):]
 		}
-		if all = slices.DeleteFunc(all, func(it item) bool { return !isHigh(it) }); round == 1 {
+		all = slices.DeleteFunc(all, func(it item) bool { return !isHigh(it) })
+		if round == 1 {
 			r.checkpoint()
 		}
 	}

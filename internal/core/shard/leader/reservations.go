@@ -156,7 +156,8 @@ func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64
 	}
 	*budget--
 	maxCount = int(min(uint64(maxCount), until-*from))
-	if span.First, span.End, count, bytes = g.free.reader.Span(l.store, bag, *from, maxCount, maxBytes); count == 0 {
+	span.First, span.End, count, bytes = g.free.reader.Span(l.store, bag, *from, maxCount, maxBytes)
+	if count == 0 {
 		return span, 0, 0, !g.free.reader.Waiting()
 	}
 	i := spanAfter(spans, span.First)
@@ -171,7 +172,8 @@ func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64
 		// Each sequence number is at most one tuple, so this many stay short of the reserved span
 		// unless there are gaps, and then the first tuple alone does.
 		limit := spans[i].First
-		if _, span.End, count, bytes = l.store.Span(bag, span.First, int(limit-span.First), maxBytes); span.End > limit {
+		_, span.End, count, bytes = l.store.Span(bag, span.First, int(limit-span.First), maxBytes)
+		if span.End > limit {
 			_, span.End, count, bytes = l.store.Span(bag, span.First, 1, maxBytes)
 		}
 		span.End = min(span.End, limit)

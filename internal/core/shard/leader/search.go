@@ -130,7 +130,8 @@ func (s *search) current(q *query, shard *store.Shard, budget *int) *lead {
 	}
 	if len(s.leads) == 0 && s.walking {
 		*budget -= bagCost
-		if s.walked, s.walking = q.nextBag(&s.reader, shard, s.walked); s.walking && !s.reader.Waiting() {
+		s.walked, s.walking = q.nextBag(&s.reader, shard, s.walked)
+		if s.walking && !s.reader.Waiting() {
 			s.leads = append(s.leads, lead{bag: s.walked})
 		}
 	}

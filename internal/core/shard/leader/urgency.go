@@ -50,7 +50,11 @@ func (l *leader) urgency(c *call) (answer command.Answer, ready bool) {
 		return command.Answer{Outcome: command.SpaceDropped()}, true
 	}
 	answer.Outcome.Status = command.Done
-	if g.present.mayOutrank(&g.query, 0) && g.present.findAny(&g.query, l.store, &budget) != nil {
+	var match []byte
+	if g.present.mayOutrank(&g.query, 0) {
+		match = g.present.findAny(&g.query, l.store, &budget)
+	}
+	if match != nil {
 		bag := g.present.leads[0].bag
 		answer.Outcome.Priority, answer.Stock = bag.Priority(), l.store.Bag(bag).Live
 	}

@@ -149,7 +149,8 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 
 // leave undoes a use of g. An unused group lasts until dropIdleGroups.
 func (l *leader) leave(g *group) {
-	if g.users--; g.users == 0 && !g.isIdle {
+	g.users--
+	if g.users == 0 && !g.isIdle {
 		g.isIdle = true
 		l.waiters.idle = append(l.waiters.idle, g)
 	}
@@ -165,7 +166,8 @@ func (l *leader) dropIdleGroups() {
 	}
 	w.dropAt = l.now() + time.Second
 	for _, g := range w.idle {
-		if g.isIdle = false; g.users > 0 {
+		g.isIdle = false
+		if g.users > 0 {
 			continue
 		}
 		w.all.Remove(g.place)
@@ -173,7 +175,8 @@ func (l *leader) dropIdleGroups() {
 			g.class.removeRanged(g)
 			w.rangedGroups--
 		}
-		if delete(g.class.groups, g.key); len(g.class.groups) > 0 {
+		delete(g.class.groups, g.key)
+		if len(g.class.groups) > 0 {
 			continue
 		}
 		family := g.class.family

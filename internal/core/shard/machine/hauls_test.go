@@ -62,7 +62,8 @@ func TestALargeTakeIsRecordedWhateverBecomesOfItsBlocks(t *testing.T) {
 			spans := []command.Span{{First: first, End: middle}, {First: middle, End: math.MaxUint64}}
 			logged := command.Logged{Command: take}
 			logged.Pick = &command.Pick{Signature: bag.Signature(), Spans: spans, Bytes: uint32(len(batch))}
-			if latest[slot] = (answered{take.Request, batch}); choice < 30 {
+			latest[slot] = (answered{take.Request, batch})
+			if choice < 30 {
 				outcome, _ := r.Execute(&logged)
 				require.True(t, bytes.Equal(batch, outcome.Tuples))
 			} else {

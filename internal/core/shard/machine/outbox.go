@@ -92,7 +92,8 @@ func (m *Machine) Messages(shard uint32, after uint64, maxBytes int) []command.M
 	unsent := box.messages[after-box.delivered:]
 	count := 0
 	for count < len(unsent) {
-		if maxBytes -= unsent[count].Message.Size(); maxBytes < 0 && count > 0 {
+		maxBytes -= unsent[count].Message.Size()
+		if maxBytes < 0 && count > 0 {
 			break
 		}
 		count++

@@ -55,7 +55,8 @@ func (t *table[K, V]) put(key K, value *V) {
 	if t.cells[i].value == nil {
 		t.count++
 	}
-	if t.cells[i] = (cell[K, V]{key, value}); 2*t.count > len(t.cells) {
+	t.cells[i] = (cell[K, V]{key, value})
+	if 2*t.count > len(t.cells) {
 		t.resize(2 * len(t.cells))
 	}
 }
@@ -72,7 +73,8 @@ func (t *table[K, V]) delete(key K) {
 		}
 	}
 	t.cells[hole] = cell[K, V]{}
-	if t.count--; 16*t.count < len(t.cells) && len(t.cells) > 64*leastCells {
+	t.count--
+	if 16*t.count < len(t.cells) && len(t.cells) > 64*leastCells {
 		t.resize(len(t.cells) / 2)
 	}
 }

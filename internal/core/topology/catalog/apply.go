@@ -103,7 +103,8 @@ func (s *State) reinstate(member *Member) {
 		return
 	}
 	if successor := s.MemberAt(member.Addr); successor != nil {
-		if member.State, successor.State = successor.State, Replaced; !member.GatewayOnly {
+		member.State, successor.State = successor.State, Replaced
+		if !member.GatewayOnly {
 			s.handOver(successor.ID, member.ID)
 		}
 	}

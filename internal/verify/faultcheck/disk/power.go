@@ -95,7 +95,8 @@ func unsyncedWrites(log string) (writes []write, err error) {
 		if binary.Read(rest, binary.LittleEndian, &w.record) != nil || int64(rest.Len()) < w.Saved {
 			return writes, err
 		}
-		if w.old = rest.Next(int(w.Saved)); w.SyncedTo == 0 {
+		w.old = rest.Next(int(w.Saved))
+		if w.SyncedTo == 0 {
 			writes = append(writes, w)
 		} else {
 			writes = slices.DeleteFunc(writes, func(earlier write) bool { return earlier.loggedAt < w.SyncedTo })

@@ -122,7 +122,8 @@ func (b *aheadCampaign) loadBurst() {
 // checkRead judges the setting that came with a claim. It had at least this version before the claim.
 func (b *aheadCampaign) checkRead(claim *shardline.Claim, least int64) {
 	job, read := claim.Tuple, claim.Reads[0]
-	if b.Add("reads that came with claims", 1); read == nil || read.Int(1) != job.Int(2) || read.Int(2) < max(least, job.Int(3)) {
+	b.Add("reads that came with claims", 1)
+	if read == nil || read.Int(1) != job.Int(2) || read.Int(2) < max(least, job.Int(3)) {
 		b.Violate(verdict.Linearizable, "%s: %v came with the read %v, but the version was at least %d", b.name, job, read, max(least, job.Int(3)))
 	}
 }

@@ -194,7 +194,8 @@ func (c *campaign) finishAndClaim(worker *client, job leased) (next leased) {
 			return next.describe(), err
 		})
 		paid()
-		switch next.safeUntil = s.call + lease; {
+		next.safeUntil = s.call + lease
+		switch {
 		case err == nil:
 			c.ended(id, token, true)
 		case errors.Is(err, shardline.ErrClaimLost):

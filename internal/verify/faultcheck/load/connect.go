@@ -36,7 +36,8 @@ func (r *Run) connect(ctx context.Context, number int, pinnedTo string) (*client
 // openSession connects below the library.
 func (r *Run) openSession(ctx context.Context) (err error) {
 	config := r.access
-	if config.Addrs = r.Addrs; r.Dial != nil {
+	config.Addrs = r.Addrs
+	if r.Dial != nil {
 		config.Dial = func(ctx context.Context, addr string) (net.Conn, error) { return r.Dial(ctx, 0, addr) }
 	}
 	if r.session, err = session.Dial(ctx, config); err == nil {
@@ -89,7 +90,8 @@ func (r *Run) anyGateway(clients []*client) *client {
 	if c == nil || oneIn(5) {
 		return pick(clients)
 	}
-	if c = c.in(clients[0].space); oneIn(5) {
+	c = c.in(clients[0].space)
+	if oneIn(5) {
 		return c.overHTTP()
 	}
 	return c

@@ -145,7 +145,8 @@ func (c *contest) finish(entrant *client, rank int64) {
 	rivals.Go(func() { c.awaitJob(finishing, job, rank) })
 	pause(c.run.ctx, rand.N(4*time.Millisecond))
 	s, accepted := entrant.settle("finish", held, e)
-	if answered(); accepted {
+	answered()
+	if accepted {
 		c.finished(rank, adds)
 	}
 	var reads sync.WaitGroup
@@ -167,7 +168,8 @@ func (c *contest) releaseOnSight(finishing context.Context, held *claim, rank in
 		return false
 	}
 	s, released := rival.settle("release", held, effects{})
-	if c.run.Add("releases on sight of a result", 1); released {
+	c.run.Add("releases on sight of a result", 1)
+	if released {
 		c.Violate(verdict.OneResult, "%s: %v was seen, and then its claim was released during %v", c.scoreboard.name, f.Tuple, s)
 	}
 	return released
@@ -253,7 +255,8 @@ func (c *contest) close(judge *client) {
 	best, _ := pick([]func(shardline.Pattern) (shardline.Tuple, span){judge.rdp, judge.inp})(c.anyBest())
 	c.audit(c.rankOf(best), doneIn(done), results)
 	c.round++
-	if best, _ = judge.rdp(c.anyBest()); best != nil {
+	best, _ = judge.rdp(c.anyBest())
+	if best != nil {
 		judge.update(update{kind: swap, pattern: c.anyBest(), expected: best, tuple: c.best(0)})
 	} else if oneIn(2) {
 		judge.out(c.best(0))

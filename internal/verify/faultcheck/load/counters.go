@@ -131,7 +131,8 @@ func (b *batches) step() {
 		b.run.Violate(verdict.Linearizable, "batches: a count gave %d while %d tuples were added to %d", n, size, b.stored)
 	}
 	writing.Wait()
-	if b.stored += size; b.stored >= most {
+	b.stored += size
+	if b.stored >= most {
 		c.drain(pattern, func(shardline.Tuple, span) { b.stored-- })
 	}
 }

@@ -48,7 +48,8 @@ func (a acknowledging) takeAndAcknowledge() {
 	}}
 	none, s := a.ledger.probe(), span{call: a.Now()}
 	tuples := take.resolve(false).([]shardline.Tuple)
-	if s.end = a.Now(); len(tuples) == 0 {
+	s.end = a.Now()
+	if len(tuples) == 0 {
 		none(s)
 		return
 	}

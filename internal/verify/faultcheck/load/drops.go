@@ -78,7 +78,8 @@ func (d *drops) round() {
 	s, answered := reader.read("rdp", anyTuple, unlessGone(func(ctx context.Context) (any, error) {
 		return f.matched(reader.door.match(ctx, "rdp", anyTuple, 0, ""))
 	}))
-	if d.Add("spaces dropped or emptied", 1); answered && f.Tuple != nil {
+	d.Add("spaces dropped or emptied", 1)
+	if answered && f.Tuple != nil {
 		d.Violate(verdict.Linearizable, "after %s %s, client %d read %v during %v", op, c.space, reader.number, f.Tuple, s)
 	}
 	if emptying {
@@ -141,7 +142,8 @@ func (d *drops) stillListed(spaces []shardline.SpaceInfo) []shardline.SpaceInfo 
 // audit gives each drop its own time, since they are taken up one by one.
 func (d *drops) audit() {
 	for deadline := d.Now() + verdict.Bound*time.Duration(len(d.begun)); len(d.begun) > 0; pause(d.ctx, 100*time.Millisecond) {
-		if d.begun = d.stillListed(d.begun); len(d.begun) > 0 && d.Now() > deadline {
+		d.begun = d.stillListed(d.begun)
+		if len(d.begun) > 0 && d.Now() > deadline {
 			d.Violate(verdict.NoLeftovers, "the drops of %v began, but have not ended", d.begun)
 			return
 		}

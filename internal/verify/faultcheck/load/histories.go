@@ -114,7 +114,8 @@ func (h *history) fields(t model.Tuple) []any {
 const valueField = 3
 
 func (h *history) answered(op model.Op, t shardline.Tuple) model.Op {
-	if op.None = t == nil; op.None {
+	op.None = t == nil
+	if op.None {
 		return op
 	}
 	key := t[0]
@@ -203,7 +204,8 @@ func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(con
 			undecided = true // a time-out leaves a name open
 		}
 	}
-	switch op.Unknown = true; {
+	op.Unknown = true
+	switch {
 	case answer != nil:
 		h.add(c, whole, *answer)
 	case undecided && op.Kind == model.Take && id == "":

@@ -92,7 +92,8 @@ func (b *jobBook) collected(id, token int64) {
 		b.Violate(verdict.OneResult, "%s: job %d has a second result, from try %d", b.name, id, token)
 		return
 	}
-	if j.result = token; j.stored {
+	j.result = token
+	if j.stored {
 		b.unpaid--
 	}
 	b.compare(id, j)

@@ -102,7 +102,8 @@ func (l *ledger) took(id int64, s span) {
 	default:
 		a.take = &s
 		l.settle(a)
-		if l.taken = append(l.taken, id); len(l.taken) > takenKept {
+		l.taken = append(l.taken, id)
+		if len(l.taken) > takenKept {
 			l.forgottenBy = max(l.forgottenBy, l.accounts[l.taken[0]].take.end)
 			delete(l.accounts, l.taken[0])
 			l.taken = l.taken[1:]

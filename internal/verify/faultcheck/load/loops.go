@@ -79,7 +79,8 @@ func (l *aheadLoop) handle(ctx context.Context, job shardline.Tuple) (shardline.
 		l.tries.excuse(job)
 		count, run.score = shardline.Add(l.tally, 2, 1), refusedScore // a gateway refuses it, in the middle of a batch
 	case choice < 14:
-		if run.released = l.releaseBehindItsBack(ctx); run.released {
+		run.released = l.releaseBehindItsBack(ctx)
+		if run.released {
 			run.score = refusedScore // the shard refuses it, and must cut its effects out of the batch's
 		}
 	case choice < 50:
@@ -124,7 +125,8 @@ func (l *aheadLoop) observe(report shardline.JobReport) {
 	if run == nil || report.Outcome == shardline.JobHeldUp {
 		return
 	}
-	if run.finished = report.Outcome == shardline.JobFinished; run.finished {
+	run.finished = report.Outcome == shardline.JobFinished
+	if run.finished {
 		l.Add("jobs done by loops that work ahead", 1)
 	}
 	if run.finished && run.score == refusedScore {

@@ -40,7 +40,8 @@ func (n *named) send() (answer any, s span) {
 	s.end = r.Now()
 	if twinned {
 		defer n.clients[0].owe("second caller of "+n.op+" id="+n.id, n.argument)()
-		if twin.Wait(); r.ctx.Err() == nil {
+		twin.Wait()
+		if r.ctx.Err() == nil {
 			n.expectSame(second)
 		}
 	}
@@ -92,7 +93,8 @@ const replaysKept = 2000
 func (p *replays) keep(n *named) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.seen++; len(p.kept) < replaysKept {
+	p.seen++
+	if len(p.kept) < replaysKept {
 		p.kept = append(p.kept, n)
 	} else if i := rand.IntN(p.seen); i < replaysKept {
 		p.kept[i] = n

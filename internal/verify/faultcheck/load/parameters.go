@@ -185,7 +185,8 @@ func (g *register) least() (floor int64) {
 
 func (g *register) begin(state int64) {
 	g.locked(func() {
-		if g.begun = state; state%2 == 1 {
+		g.begun = state
+		if state%2 == 1 {
 			g.gap = state
 		}
 	})

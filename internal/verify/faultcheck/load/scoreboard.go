@@ -82,7 +82,8 @@ func (b *scoreboard) audit(best, done int64, results []int64) {
 		b.Violate(verdict.Linearizable, "%s: the best of the ranks %v is %d", b.name, b.accepted, best)
 	}
 	slices.Sort(results)
-	if slices.Sort(b.finishes); !slices.Equal(results, b.finishes) || done != b.added || b.floor.done > done {
+	slices.Sort(b.finishes)
+	if !slices.Equal(results, b.finishes) || done != b.added || b.floor.done > done {
 		b.Violate(verdict.OneResult, "%s: the finishes %v left the results %v and %d jobs done, and %d were seen", b.name, b.finishes, results, done, b.floor.done)
 	}
 }

@@ -27,7 +27,8 @@ func (b *tryBook) finished(job shardline.Tuple, failures int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	id := job.Int(1)
-	if b.unexplained[id] += failures; b.unexplained[id] <= 0 {
+	b.unexplained[id] += failures
+	if b.unexplained[id] <= 0 {
 		delete(b.unexplained, id)
 	}
 }

@@ -27,7 +27,8 @@ func (n *Node) operator(timeout time.Duration) operator.Operator {
 			return n.ask(func(ctx context.Context, c *shardline.Client) error { return c.Admin(ctx, command, request, reply) })
 		},
 		Pause: func(admin.Member) error {
-			if r.sleep(20 * time.Millisecond); r.Now() > deadline {
+			r.sleep(20 * time.Millisecond)
+			if r.Now() > deadline {
 				return context.DeadlineExceeded
 			}
 			return r.ctx.Err()

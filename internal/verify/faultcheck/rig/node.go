@@ -91,7 +91,8 @@ func (n *Node) Start(flags ...string) {
 
 // startUnsound is Start for a node whose disk may make it stop at any moment.
 func (n *Node) startUnsound() {
-	if n.mayExit.Store(true); !n.Running() {
+	n.mayExit.Store(true)
+	if !n.Running() {
 		n.rig.check(n.start(nil, true))
 	}
 }

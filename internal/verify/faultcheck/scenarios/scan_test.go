@@ -41,7 +41,8 @@ func TestScanSeesWhatStaysOnceThroughFailovers(t *testing.T) {
 					c.served(c.take(c.client, shardline.Pattern(passing)))
 					c.out(passing...)
 				}
-				switch cursor = next; pages {
+				cursor = next
+				switch pages {
 				case 5, 10, 15:
 					c.Members[pages/5-1].Kill()
 				case 8, 13, 18:

@@ -53,7 +53,8 @@ func (s *Stalls) OweInTurn(queue any, describe func() string) (served func()) {
 	s.locked(func() { s.owed[d] = struct{}{} })
 	return func() {
 		s.locked(func() {
-			if delete(s.owed, d); queue == nil {
+			delete(s.owed, d)
+			if queue == nil {
 				return
 			}
 			for other := range s.owed {

@@ -183,7 +183,8 @@ func (l *Life) tick() {
 }
 
 func (l *Life) turn() {
-	if l.scheduled = false; !l.alive() || l.frozen > 0 {
+	l.scheduled = false
+	if !l.alive() || l.frozen > 0 {
 		return
 	}
 	m, inbox := l.machine, l.inbox
@@ -248,7 +249,8 @@ func (l *Life) Go(work, done func()) {
 		default:
 			l.disk.working = true
 			work()
-			if l.disk.working = false; l.disk.dead {
+			l.disk.working = false
+			if l.disk.dead {
 				m.Disk.tripped()
 				return
 			}

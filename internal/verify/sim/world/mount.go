@@ -32,7 +32,8 @@ func isPebbles(name string) bool {
 func (m *mount) admit(name string, grows bool) error {
 	d := m.disk
 	if m.working && !m.dead && d.onTrip != nil {
-		if d.fuse--; d.fuse < 0 {
+		d.fuse--
+		if d.fuse < 0 {
 			m.dead = true
 			m.onCut()
 		}

@@ -106,7 +106,8 @@ func (n *Network) send(from *Machine, addr string, lane env.Lane, msg []byte) {
 		return
 	}
 	l := n.link(from, to)
-	if l.used = true; l.cuts > 0 || w.Chance(n.Loss) {
+	l.used = true
+	if l.cuts > 0 || w.Chance(n.Loss) {
 		return
 	}
 	if w.Chance(n.Duplication) {
