@@ -13,7 +13,7 @@ type Effects struct {
 	Batch *Batch
 	// Scheduled holds more tuples to write, each with its own priority and delay.
 	Scheduled []Scheduled
-	// Updates need [Update.OrCreate], and cannot be a [Swap].
+	// Updates are a [Set] or have [Update.OrCreate], and cannot be a [Swap].
 	Updates []Update
 }
 

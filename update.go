@@ -39,8 +39,14 @@ func Swap(p Pattern, expected, next Tuple) Update {
 	return Update{kind: wire.Swap, pattern: p, expected: expected, operand: next}
 }
 
+// Set replaces the match with t, or stores t if there is none. Readers find the old tuple
+// or the new one, and never none or both. It needs cluster version 2, and t must match p.
+func Set(p Pattern, t Tuple) Update {
+	return Update{kind: wire.Set, pattern: p, operand: t, initial: t}
+}
+
 // OrCreate returns an update that, when there is no match, starts from initial
-// instead of waiting. The updates of a finish need it.
+// instead of waiting. The updates of a finish need it, except a [Set].
 func (u Update) OrCreate(initial Tuple) Update {
 	u.initial = initial
 	return u

@@ -110,7 +110,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
 	case code == errcode.Invalid: // which is all that a node of release 0.1 can say of a range
-		s.end(c, cmp.Or(request.CheckRanges(s.version), reply.Err()))
+		s.end(c, cmp.Or(request.CheckVersion(s.version), reply.Err()))
 	default:
 		s.end(c, reply.Err())
 	}

@@ -132,7 +132,7 @@ func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update)
 	}
 	for i := range updates {
 		if u := &updates[i]; u.Kind == wire.Swap || len(u.Initial) == 0 {
-			return nil, errcode.New(errcode.Invalid, "a finish's updates must be unable to fail: add or keep-best, with an initial tuple")
+			return nil, errcode.New(errcode.Invalid, "a finish's updates must be unable to fail: add, set or keep-best, with an initial tuple")
 		}
 	}
 	return r.route(tuples, updates)

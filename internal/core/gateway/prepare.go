@@ -40,7 +40,7 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if !known {
 		return bind(new(unknownSpace), r)
 	}
-	if err := r.CheckRanges(view.ClusterVersion); err != nil {
+	if err := r.CheckVersion(view.ClusterVersion); err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
 	p := preparers.Get().(*preparer)

@@ -72,7 +72,7 @@ func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*rou
 		}
 		return err
 	}
-	if len(u.Initial) > 0 {
+	if len(u.Initial) > 0 && (u.Kind != wire.Set || !bytes.Equal(u.Initial, u.Operand)) {
 		if err := fits("initial", u.Initial); err != nil {
 			return nil, err
 		}
@@ -84,6 +84,10 @@ func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*rou
 	case wire.Swap:
 		if err = fits("expected", u.Expected); err == nil {
 			err = fits("new", u.Operand)
+		}
+	case wire.Set:
+		if err = fits("new", u.Operand); err == nil && !pattern.Matches(u.Operand) {
+			err = errcode.New(errcode.Invalid, "the new tuple must match the pattern, or the next set would not find it")
 		}
 	case wire.Add:
 		if err = checkNumeric(pattern, u.Field, key); err == nil {

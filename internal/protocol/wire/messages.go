@@ -249,6 +249,9 @@ const (
 	// Swap replaces the match with the tuple Operand if the match equals the tuple
 	// Expected. With no match it does the same to Initial, and stores the result.
 	Swap
+	// Set replaces the match with the tuple Operand, which must match the pattern too.
+	// With no match it stores Operand, if there is an Initial. It needs Version2.
+	Set
 )
 
 // Update changes the oldest match of a directed pattern in one step. With no match

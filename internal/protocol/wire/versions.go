@@ -21,10 +21,13 @@ const (
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.
 func OrVersion1(version uint32) uint32 { return max(version, Version1) }
 
-// CheckRanges refuses a request that has a range, or is an OpTop, unless the cluster's version has those.
-func (r *Request) CheckRanges(version uint32) error {
+// CheckVersion refuses a request that has a range or a Set, or is an OpTop, unless the cluster's version has those.
+func (r *Request) CheckVersion(version uint32) error {
 	if version >= Version2 {
 		return nil
+	}
+	if slices.ContainsFunc(r.Updates, func(u Update) bool { return u.Kind == Set }) {
+		return errcode.New(errcode.Version, "a set needs cluster version %d, and the cluster has %d; upgrade every node", Version2, Version1)
 	}
 	inUpdate := func(u Update) bool { return tuple.HasRange(u.Pattern) }
 	if r.Op == OpTop || tuple.HasRange(r.Pattern) || slices.ContainsFunc(r.Updates, inUpdate) ||

@@ -533,11 +533,11 @@ components:
     Priority: {type: integer, minimum: 0, maximum: 9, description: The highest is served first.}
     Delay: {type: integer, minimum: 0, maximum: 31622400000, description: Milliseconds until the tuples appear.}
     Position: {type: integer, minimum: 0, maximum: 63}
-    UpdateKind: {type: string, enum: [add, keep_max, keep_min, swap]}
+    UpdateKind: {type: string, enum: [add, keep_max, keep_min, swap, set]}
     Keys: {type: object, additionalProperties: {$ref: "#/components/schemas/Position"}}
     Update:
       type: object
-      description: add needs field and delta; keep_max and keep_min need field and tuple; swap needs expected and tuple. A finish needs initial, and takes no swap.
+      description: add needs field and delta; keep_max and keep_min need field and tuple; swap needs expected and tuple; set needs tuple. A finish needs initial, except for a set, and takes no swap.
       additionalProperties: false
       required: [kind, pattern]
       properties:

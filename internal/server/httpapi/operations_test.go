@@ -88,6 +88,9 @@ func exerciseUpdates(a *api) {
 	a.expect("update", counter+`"kind":"keep_max","field":1,"tuple":["n",7]}`, `{"changed":false,"tuple":["n",42]}`)
 	a.expect("update", counter+`"kind":"keep_min","field":1,"tuple":["n",7]}`, `{"changed":true,"tuple":["n",7]}`)
 	a.expect("update", counter+`"kind":"swap","expected":["n",7],"tuple":["n",0]}`, `{"changed":true,"tuple":["n",0]}`)
+	a.expect("update", `{"pattern":["new",{"any":"int"}],"kind":"set","tuple":["new",1]}`, `{"changed":true,"tuple":["new",1]}`)
+	a.expect("update", `{"pattern":["new",{"any":"int"}],"kind":"set","tuple":["new",2]}`, `{"changed":true,"tuple":["new",2]}`)
+	a.expect("count", `{"pattern":["new",1]}`, `{"waiting":0,"claimed":0,"parked":0,"delayed":0}`)
 }
 
 func exerciseClaims(a *api) {

@@ -176,7 +176,7 @@ func readUpdates(m *members, r *wire.Request) {
 	})
 }
 
-var updateKinds = map[string]wire.UpdateKind{"add": wire.Add, "keep_max": wire.KeepMax, "keep_min": wire.KeepMin, "swap": wire.Swap}
+var updateKinds = map[string]wire.UpdateKind{"add": wire.Add, "keep_max": wire.KeepMax, "keep_min": wire.KeepMin, "swap": wire.Swap, "set": wire.Set}
 
 func readUpdate(m *members, r *wire.Request) {
 	m.require("kind")
@@ -192,11 +192,15 @@ func readUpdate(m *members, r *wire.Request) {
 	case wire.Swap:
 		m.require("expected", "tuple")
 		u.Expected, u.Operand = m.tuple("expected"), m.tuple("tuple")
+	case wire.Set:
+		m.require("tuple")
+		u.Operand = m.tuple("tuple")
+		u.Initial = u.Operand
 	default:
-		m.fail("kind", fmt.Errorf("expected add, keep_max, keep_min or swap, not %.40q", name))
+		m.fail("kind", fmt.Errorf("expected add, keep_max, keep_min, swap or set, not %.40q", name))
 		m.require("field", "delta", "tuple", "expected") // so that none is reported as unknown
 	}
-	if u.Kind != wire.Swap {
+	if u.Kind != wire.Swap && u.Kind != wire.Set {
 		u.Field = uint32(m.number("field", 0, limits.Fields-1))
 	}
 	r.Updates = append(r.Updates, u)

@@ -26,6 +26,9 @@ const (
 	exitFailed   = 4 // stopped after changing something, or a check failed
 )
 
+// errorCodeFlag is for the Python library, which runs load and export and raises their errors as its own.
+const errorCodeFlag = "error-code"
+
 // exitError gives err an exit code of its own. With a nil err, nothing is printed.
 type exitError struct {
 	code int
@@ -50,7 +53,9 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		return 0
 	}
 	exit, ok := errors.AsType[exitError](err)
-	if !ok || exit.err != nil {
+	if withCode, _ := root.PersistentFlags().GetBool(errorCodeFlag); withCode {
+		root.PrintErrf("shardline error %s: %v\n", errcode.From(err).Code, err)
+	} else if !ok || exit.err != nil {
 		root.PrintErrln("shardline:", err)
 	}
 	switch {
@@ -84,6 +89,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.PersistentFlags().Bool(errorCodeFlag, false, "print an error's code before its message")
+	_ = root.PersistentFlags().MarkHidden(errorCodeFlag) // the flag exists
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
 	})

@@ -107,6 +107,7 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 		f.requireRefusal("need cluster version 2", present, "top", `(?, ?int)`, "--addr", addr)
 		f.requireRefusal("cluster version 2", present, "out", `("urgent", 1)`, "--priority", "1", "--addr", addr)
 		f.requireRefusal("cluster version 2", present, "out", `("later", 1)`, "--delay", "1s", "--addr", addr)
+		f.requireRefusal("cluster version 2", present, "update", `("cutoff", ?int)`, "--set", `("cutoff", 1)`, "--addr", addr)
 		f.requireRefusal("cluster version 2", present, "move", `("urgent", ?int)`, "--priority", "1", "--addr", addr)
 	}
 

@@ -116,6 +116,8 @@ func (m *Machine) evaluate(u *wire.Update, current []byte) (next []byte, changed
 		m.fields = tuple.Fields(current, m.fields)
 		overflowed = add(&m.fields[u.Field], &tuple.Fields(u.Operand, scratch[:])[0])
 		return tuple.AppendFields(make([]byte, 0, len(current)+8), m.fields), true, overflowed
+	case wire.Set:
+		changed = true
 	case wire.Swap:
 		changed = tuple.MustParsePattern(u.Expected).Matches(current)
 	default:
