@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/exporter"
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -21,6 +25,7 @@ type exportFlags struct {
 	tabular.Layout
 	output        string
 	top, by       int
+	priority      int
 	lowest, drain bool
 	strictTypes   bool
 }
@@ -49,7 +54,9 @@ it again completes the file, with each tuple exactly once.`,
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
 	set.BoolVar(&f.strictTypes, "strict-types", false, "leave out tuples that have an int for a ?float, or a float for an ?int")
+	set.IntVar(&f.priority, "priority", 0, "write only the tuples of this priority (default: all)")
 	cmd.MarkFlagsMutuallyExclusive("top", "drain")
+	cmd.MarkFlagsMutuallyExclusive("priority", "drain")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		export, err := f.prepare(cmd, flags, pattern)
 		if err != nil {
@@ -60,12 +67,19 @@ it again completes the file, with each tuple exactly once.`,
 			if err := f.findBags(ctx, cmd, &export); err != nil {
 				return err
 			}
-			if f.output == "" && isTerminal(cmd.OutOrStdout()) {
+			var seen priorityTally
+			if export.Priority == nil && export.Ranking == nil {
+				defer seen.note(cmd, f.drain)
+			}
+			if export.Progress = seen.add; f.output == "" && isTerminal(cmd.OutOrStdout()) {
 				_, err = export.Write(ctx, cmd.OutOrStdout())
 				return err
 			}
 			bar := newProgressBar(cmd, "exporting", -1, progressbar.OptionShowIts(), progressbar.OptionSetItsString("tuples"))
-			export.Progress = func(tuples uint64) { _ = bar.Add64(int64(tuples)) }
+			export.Progress = func(tuples uint64, priority uint8) {
+				seen.add(tuples, priority)
+				_ = bar.Add64(int64(tuples))
+			}
 			count, err := f.run(ctx, cmd, export)
 			_ = bar.Close()
 			switch _, unfinished := errors.AsType[exporter.Unfinished](err); {
@@ -77,6 +91,28 @@ it again completes the file, with each tuple exactly once.`,
 			return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
 		})
 	})
+}
+
+// priorityTally counts the exported tuples of each priority.
+type priorityTally [limits.Priority + 1]uint64
+
+func (t *priorityTally) add(tuples uint64, priority uint8) { t[priority] += tuples }
+
+// note names the priorities that loading the file would not bring back.
+func (t *priorityTally) note(cmd *cobra.Command, drained bool) {
+	var lost []string
+	for priority := limits.Priority; priority > 0; priority-- {
+		if t[priority] > 0 {
+			lost = append(lost, fmt.Sprintf("%s had priority %d", plural(t[priority], "tuple"), priority))
+		}
+	}
+	advice := "; export and load each with --priority to keep them"
+	if drained {
+		advice = ""
+	}
+	if lost != nil {
+		cmd.PrintErrf("shardline: rows have no priority, and %s%s\n", strings.Join(lost, ", "), advice)
+	}
 }
 
 // prepare refuses flags that do not fit together or do not fit the pattern.
@@ -91,7 +127,14 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if f.Format = cmp.Or(f.Format, named, tabular.CSV); slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
 		f.Format = tabular.JSONLines
 	}
-	e = exporter.Export{Pattern: pattern, Layout: f.Layout, Progress: func(uint64) {}}
+	e = exporter.Export{Pattern: pattern, Layout: f.Layout}
+	if cmd.Flags().Changed("priority") {
+		schedule, err := wire.NewSchedule(f.priority, 0)
+		if err != nil {
+			return e, err
+		}
+		e.Priority = &schedule.Priority
+	}
 	switch set := cmd.Flags(); {
 	case compression != "" && !f.Gzip:
 		return e, errors.New("export compresses only with gzip; end the name in .gz")

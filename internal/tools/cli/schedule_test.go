@@ -19,7 +19,12 @@ func priorities(s *shell) {
 	s.ok("out", `("job", 3, "c")`, "--priority", "9")
 	s.fails(2, "from 0 to 9", "out", `("job", 4, "d")`, "--priority", "10")
 	s.prints(`("job", 3, "c")`, "rd", jobs)
-	s.sameLines("job,3,c\njob,2,b\njob,1,a", s.ok("export", jobs))
+	whole := s.start("export", jobs)
+	s.sameLines("job,3,c\njob,2,b\njob,1,a", whole.exits(0))
+	require.Contains(s, whole.stderr.String(), "1 tuple had priority 9, 1 tuple had priority 3;")
+	s.prints("job,2,b", "export", jobs, "--priority", "3")
+	s.prints("job,1,a", "export", `("job", ?int<9, ?string)`, "--priority", "0")
+	s.fails(2, "from 0 to 9", "export", jobs, "--priority", "10")
 	s.ok("work", jobs, "--until-done", "--priority", "5", "--", "sh", "-c", `printf 'next\t%s\n' "$1"`)
 	s.prints(`("next", 3)`+"\n"+`("next", 2)`+"\n"+`("next", 1)`+"\n"+`("next", 0)`, "scan", `("next", ?int)`)
 }

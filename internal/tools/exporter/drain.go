@@ -233,7 +233,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			return err
 		}
 		d.state.Tuples += reply.Count
-		d.Progress(reply.Count)
+		d.Progress(reply.Count, reply.Priority)
 		if len(takes) == 0 || time.Since(saved) > saveEvery {
 			if err := errors.Join(acknowledged(), d.save()); err != nil {
 				return err

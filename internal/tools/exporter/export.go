@@ -24,8 +24,10 @@ type Export struct {
 	Layout tabular.Layout
 	// Ranking, if set, keeps only the best tuples.
 	Ranking *Ranking
-	// Progress is told of each number of tuples received.
-	Progress func(tuples uint64)
+	// Priority, if set, leaves out the tuples of all other priorities. A drain cannot have one.
+	Priority *uint8
+	// Progress is told of each number of tuples received, and of their priority.
+	Progress func(tuples uint64, priority uint8)
 }
 
 // Write writes the waiting matches to w, removes none, and counts those written.
@@ -40,14 +42,17 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	}
 	for _, bag := range e.bags() {
 		for page, err := range e.Space.Scan(ctx, wire.Waiting, bag) {
-			if err == nil {
-				err = consume(page.Tuples)
-			}
 			if err != nil {
 				return count, err
 			}
+			if e.Priority != nil && page.Priority != *e.Priority {
+				continue
+			}
+			if err := consume(page.Tuples); err != nil {
+				return count, err
+			}
 			count += page.Count
-			e.Progress(page.Count)
+			e.Progress(page.Count, page.Priority)
 		}
 	}
 	if e.Ranking != nil {

@@ -183,8 +183,11 @@ func (l *leader) scan(c *call, scan *command.Scan) {
 	l.fillPage(c, p, queue, func() {
 		for p.more() && page.Count < uint64(scan.Max) && len(page.Tuples) < limits.BatchBytes {
 			at, wasEmpty := p.at, page.Count == 0
+			if !wasEmpty && at.bag.Priority() != page.Priority { // a page has one priority
+				break
+			}
 			if seq := p.copyNext(&page, uint64(scan.Max)); wasEmpty && page.Count > 0 {
-				first = lead{bag: at.bag, from: cmp.Or(at.from, seq)}
+				first, page.Priority = lead{bag: at.bag, from: cmp.Or(at.from, seq)}, at.bag.Priority()
 			}
 		}
 	}, func() {

@@ -71,7 +71,7 @@ func (e exported) drainTo(path string) bool {
 		patience = 0
 	}
 	_, err := c.try(patience, "export --drain", e.pattern, c.inSteps("export --drain", e.pattern, func(ctx context.Context, step func()) (any, error) {
-		export := exporter.Export{Layout: tabular.Layout{Format: tabular.CSV}, Progress: func(uint64) { step() }}
+		export := exporter.Export{Layout: tabular.Layout{Format: tabular.CSV}, Progress: func(uint64, uint8) { step() }}
 		space, pattern, err := c.encode(ctx, e.pattern)
 		if err != nil {
 			return nil, err
