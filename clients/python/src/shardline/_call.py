@@ -33,6 +33,9 @@ class Call(Generic[T]):
     # released unless the caller pops it soon.
     spare: list[Message] | None = None
 
+    # For a take: its tuples are not wanted, so they are never written back.
+    discards = False
+
     # For a request with keys that an earlier cluster version would ignore: the one that it needs.
     needs_version = 1
 

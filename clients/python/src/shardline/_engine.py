@@ -90,7 +90,7 @@ class Engine:
             call.orphaned = True
             if call.request["op"] not in _RUN_TO_THE_END:
                 self._cancel(call)
-        elif call.reply is not None:
+        elif call.reply is not None and not call.discards:
             self.holdings.put_back(call, call.reply)
         else:
             call.settle()
@@ -303,6 +303,8 @@ class Engine:
             self._end(call, errors.VersionMismatch(message))
         elif code == "invalid" and self.cluster_version == 1 and needs_ranges(request):
             self._end(call, errors.VersionMismatch("ranges and top need cluster version 2"))
+        elif code == "invalid" and self.cluster_version == 1 and _has_set(request):
+            self._end(call, errors.VersionMismatch("a set needs cluster version 2"))
         elif code == "invalid" and self._lacks_schedules_for(request):
             self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
         elif code == "timeout" and call.if_cancelled is not None:
@@ -323,7 +325,7 @@ class Engine:
             self._cancel(call.companion)
         if isinstance(outcome, errors.ShardlineError):
             self._tell(call, outcome)
-        elif _can_put_back(call.request) and (call.orphaned or self.closing):
+        elif _can_put_back(call.request) and (call.orphaned or self.closing) and not call.discards:
             self._tell(call, errors.Closed("the client was closed"))
             self.holdings.put_back(call, outcome)
             return
@@ -398,6 +400,10 @@ class Engine:
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)
+
+
+def _has_set(request: Message) -> bool:
+    return any(update["kind"] == _wire.SET for update in request.get("updates", ()))
 
 
 def _can_put_back(request: Message) -> bool:

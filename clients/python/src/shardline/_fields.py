@@ -40,7 +40,7 @@ def encode_tuple(fields: Sequence[object]) -> bytes:
     for value in fields:
         kind = type(value)
         if not (value.bit_length() < INT_BITS if kind is int else kind in _ALWAYS_FITS):
-            return _pack([_value(position, field) for position, field in enumerate(fields)])
+            return _pack([as_value(position, field) for position, field in enumerate(fields)])
     return _pack(fields)
 
 
@@ -66,7 +66,7 @@ def _pattern_field(position: int, field: object) -> object:
         return _wildcard(position, field)
     if isinstance(field, Range):
         return (*_WILDCARDS[field.kind], field.gt, field.ge, field.lt, field.le)
-    return _value(position, field)
+    return as_value(position, field)
 
 
 def decode_pattern(pattern: bytes) -> list[object]:
@@ -108,7 +108,7 @@ def _bound(bound: object) -> float | None:
     if bound is None:
         return None
     try:
-        number = _value(0, bound)
+        number = as_value(0, bound)
     except InvalidField:
         number = None
     if isinstance(number, bool) or not isinstance(number, (int, float)) or math.isnan(number):
@@ -177,7 +177,7 @@ def _wildcard(position: int, kind: Any) -> tuple[int]:
     return wildcard
 
 
-def _value(position: int, value: Any) -> object:
+def as_value(position: int, value: Any) -> object:
     """Return value in a form that MessagePack encodes as one of the five field types."""
     if isinstance(value, int):
         if not _MIN_INT <= value <= _MAX_INT:
@@ -192,7 +192,7 @@ def _value(position: int, value: Any) -> object:
     if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
         item = value.item()
         if not isinstance(item, numpy.generic):  # a longdouble would lose digits
-            return _value(position, item)
+            return as_value(position, item)
     if value is ... or isinstance(value, (type, Range)):
         raise InvalidField(f"field {position} is a wildcard, but a tuple holds values only")
     advice = "use int, float, str, bytes or bool"

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple, TypeVar
 
 from . import _schedule, _wire
@@ -12,7 +13,7 @@ from ._call import Call, Steps, ignore, seconds
 from ._fields import Tuple, decode_tuples, encode_pattern, encode_tuple
 from ._progress import Progress
 from ._wire import Message
-from .errors import Invalid, InvalidField, TooLarge
+from .errors import Invalid, InvalidField, TooLarge, VersionMismatch
 from .updates import Update
 
 T = TypeVar("T")
@@ -48,6 +49,15 @@ class ParkedJob(NamedTuple):
     tuple: Tuple
     failures: int
     error: str
+
+
+class Loaded(NamedTuple):
+    """What a load found. All its rows are now loaded, and `already_loaded` of them were before."""
+
+    pattern: Tuple
+    """It matches the rows, and is empty if there are none."""
+    rows: int
+    already_loaded: int
 
 
 class Batch:
@@ -172,22 +182,39 @@ def move(
 ) -> Steps[int]:
     """Move one batch after another, until none is left."""
     request: Message = {"op": _wire.MOVE, "pattern": encode_pattern(pattern), "max": _MOVED_AT_ONCE}
-    limit = None if timeout is None else seconds("timeout", timeout)
     if priority is not None:
         request["to_priority"] = _schedule.check_priority(priority)
     if to_space is not None:
         finding = lookup(to_space)
-        finding.timeout = limit
+        finding.timeout = None if timeout is None else seconds("timeout", timeout)
         request["to_space"] = yield finding
     with Progress("tuples were moved") as moved:
-        while True:
-            call = new_call(space, dict(request), lambda reply: int(reply.get("count", 0)))
-            call.timeout = limit
-            batch: int = yield call
-            if batch == 0:
-                break
-            moved.count += batch
+        yield from _repeat(space, request, timeout, moved)
     return moved.count
+
+
+def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
+    """Remove the delayed matches first, so that none escapes by falling due, and then the rest."""
+    request = {"op": _wire.INP, "pattern": encode_pattern(pattern), "max": _wire.MAX_BATCH_TUPLES}
+    with Progress("tuples were removed") as removed:
+        with suppress(VersionMismatch):  # such a cluster has no delays
+            yield from _repeat(space, request | {"area": _wire.DELAYED}, timeout, removed)
+        yield from _repeat(space, request, timeout, removed)
+    return removed.count
+
+
+def _repeat(space: str, request: Message, timeout: float | None, done: Progress) -> Steps[None]:
+    """Make a request again and again, until it finds no tuple."""
+    while True:
+        call = new_call(space, dict(request), lambda reply: int(reply.get("count", 0)))
+        call.timeout = None if timeout is None else seconds("timeout", timeout)
+        call.discards = True
+        if request.get("area") == _wire.DELAYED:
+            call.needs_version = _wire.SETTLE_VERSION
+        batch: int = yield call
+        if batch == 0:
+            return
+        done.count += batch
 
 
 def scan(space: str, pattern: Fields, area: int) -> Call[Message]:
@@ -270,7 +297,7 @@ def check_name(what: str, name: str) -> str:
 
 def update_message(change: Update) -> Message:
     if not isinstance(change, Update):
-        raise InvalidField("an update comes from shardline.add, keep_max, keep_min or swap")
+        raise InvalidField("an update comes from shardline.set, add, keep_max, keep_min or swap")
     return change.message
 
 

@@ -65,7 +65,7 @@ class Results:
         self._add(encoded, batch._encoded_count)
 
     def update(self, change: Update) -> None:
-        """Add an `add`, `keep_max` or `keep_min` to apply when the job is finished."""
+        """Add an `add`, `set`, `keep_max` or `keep_min` to apply when the job is finished."""
         self._check_open()
         message = _operations.update_message(change)
         if message["kind"] == _wire.SWAP or "initial" not in message:

@@ -38,10 +38,10 @@ HEADER_BYTES = 4
     TOP,
     MOVE,
 ) = range(1, 23)
-ADD, KEEP_MAX, KEEP_MIN, SWAP = range(1, 5)
-WAITING, PARKED = range(2)
+ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
+WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
-# The cluster version that has SETTLE, TOP, MOVE, ranges and schedules.
+# The cluster version that has SETTLE, TOP, MOVE, SET, ranges and schedules.
 SETTLE_VERSION = 2
 
 TAKES = frozenset({IN, INP, CLAIM})

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
@@ -17,12 +17,15 @@ from ._dial import Addresses, Path, find_space, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple
 from ._loop import JobLoop
-from ._operations import Counts, Fields, ParkedJob, Updated, check_name, lease_terms
+from ._operations import Counts, Fields, Loaded, ParkedJob, Updated, check_name, lease_terms
 from ._progress import Progress
 from ._scan import Scan
 from .updates import Update
 
 if TYPE_CHECKING:
+    import pyarrow
+
+    from ._tables import Command, Source
     from ._work.child import WorkJob
     from ._work.supervisor import Event, Finish
 
@@ -87,6 +90,27 @@ class Space:
         with Progress("tuples were stored") as stored:
             for call in _operations.out_many(self.name, tuples, id, priority, delay):
                 stored.count += await self._run(call, timeout)
+
+    async def load(
+        self,
+        source: Source,
+        name: str | None = None,
+        *,
+        number: bool = False,
+        columns: Sequence[str | int] | None = None,
+        types: Sequence[type] | None = None,
+        again: bool = False,
+        priority: int = 0,
+        delay: float = 0,
+        timeout: float | None = None,
+        **layout: object,
+    ) -> Loaded:
+        from . import _tables
+
+        options = {"number": number, "columns": columns, "types": types, "again": again}
+        arguments = _tables.load_arguments(name, options, priority, delay, layout)
+        command = _tables.Command(self._client, self.name, timeout)
+        return await _in_thread(command, partial(_tables.load, command, source, arguments))
 
     async def take(
         self, *pattern: object, id: str | None = None, timeout: float | None = None
@@ -233,6 +257,9 @@ class Space:
         try:
             run.start()
             await asyncio.wrap_future(run.ended)
+        except BaseException as error:
+            run.note_cause(error)
+            raise
         finally:
             await asyncio.to_thread(run.stop)
 
@@ -245,6 +272,14 @@ class Space:
                 await scan.next_signal()
                 for found in _operations.many(scan.pop()):
                     yield found
+
+    async def table(
+        self, *pattern: object, names: Sequence[str] | None = None, timeout: float | None = None
+    ) -> pyarrow.Table:
+        from . import _tables
+
+        command = _tables.Command(self._client, self.name, timeout)
+        return await _in_thread(command, partial(_tables.table, command, pattern, names))
 
     async def top(
         self,
@@ -284,6 +319,9 @@ class Space:
         timeout: float | None = None,
     ) -> int:
         return await self._drive(_operations.move(self.name, pattern, priority, to_space, timeout))
+
+    async def cancel(self, *pattern: object, timeout: float | None = None) -> int:
+        return await self._drive(_operations.cancel(self.name, pattern, timeout))
 
     async def wait(
         self, *pattern: object, after: Stages = (), timeout: float | None = None
@@ -386,6 +424,14 @@ class Job(BaseJob):
         self, _kind: object, error: BaseException | None, _traceback: object
     ) -> bool:
         return await self._drive(self._exit_block(error))
+
+
+async def _in_thread(command: Command, run: Callable[[], T]) -> T:
+    try:
+        return await asyncio.to_thread(run)
+    except asyncio.CancelledError:
+        await asyncio.to_thread(command.stop)
+        raise
 
 
 def _signal() -> tuple[asyncio.Future[None], Callable[[], None]]:

@@ -3,10 +3,8 @@
 from __future__ import annotations
 
 import contextlib
-import importlib.metadata
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -16,6 +14,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from ._dial import Target
+from ._program import find_program
 from .blocking import Space, open_space
 from .errors import Unavailable
 
@@ -68,25 +67,6 @@ class Cluster:
 def _connect(addresses: list[str], name: str) -> Space:
     """Take nothing from the environment, whose credentials are another cluster's."""
     return open_space(Target(tuple(addresses), "", ""), name, _START_SECONDS)
-
-
-def find_program() -> str:
-    """Return $SHARDLINE_BIN, the program that came in this package's wheel, or the one on PATH."""
-    program = shutil.which(os.environ.get("SHARDLINE_BIN") or _installed_program() or "shardline")
-    if program is None:
-        raise FileNotFoundError(
-            "no shardline program was found: install a wheel that contains it, "
-            "or put it on PATH, or its path in SHARDLINE_BIN"
-        )
-    return program
-
-
-def _installed_program() -> str | None:
-    for package in importlib.metadata.distributions(name="shardline"):
-        for file in package.files or ():
-            if file.parts[-2:] == ("bin", "shardline"):
-                return str(file.locate())
-    return None
 
 
 @contextlib.contextmanager

@@ -49,6 +49,11 @@ def swap(
     return _update(_wire.SWAP, pattern, 0, new, expected, initial)
 
 
+def set(pattern: Fields, new: Fields) -> Update:
+    """Replace the match with new, or store new if there is none. new must match too."""
+    return _update(_wire.SET, pattern, 0, new, None, new)
+
+
 def _update(
     kind: int,
     pattern: Fields,

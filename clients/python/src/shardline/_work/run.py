@@ -11,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
 
-from .. import _client, _operations
+from .. import _blame, _client, _operations
 from .._call import seconds
 from .._campaign import Options
 from .._client import Client
@@ -73,6 +73,7 @@ class Run:
         self._right_to_begin = threading.Lock()
         self._client, self._settings = client, settings
         self._is_stopped = False
+        self._interruption: str | None = None
         self._thread: int | None = None
         self._stop_supervisor: Callable[[], object] = lambda: None
 
@@ -81,6 +82,11 @@ class Run:
         self._client.link()  # only the main thread can take over SIGTERM
         _client.before_closing[self.stop] = self._client
         start_thread(self._run)
+
+    def note_cause(self, error: BaseException) -> None:
+        """Note what is about to stop the loop. It may be a time limit that a job always meets."""
+        if _blame.is_cancellation(error):
+            self._interruption = _blame.describe(error)
 
     def stop(self) -> None:
         """Return once pending finishes are settled and the other jobs are back."""
@@ -109,7 +115,9 @@ class Run:
     async def _supervise(self) -> None:
         supervisor, events = Supervisor(self._client, self._settings), asyncio.get_running_loop()
         closed = Closed("the client was closed")
-        self._stop_supervisor = lambda: events.call_soon_threadsafe(supervisor.stop, closed)
+        self._stop_supervisor = lambda: events.call_soon_threadsafe(
+            supervisor.stop, closed, self._interruption
+        )
         if self._is_stopped:
             supervisor.stop(closed)
         await supervisor.run()

@@ -112,6 +112,7 @@ class Supervisor:
         self._granted = self._started = self._stored = 0
         self._last_start = self._aside_until = -math.inf
         self._is_draining = False
+        self._interruption: str | None = None
         # Whether the last job for an idle child came with a finish, so that more may be free.
         self._has_surplus = False
         # While the cluster refuses results, a job counts as finished only once they are stored.
@@ -136,8 +137,13 @@ class Supervisor:
         if unconfirmed := len(self._finisher.held):
             raise OutcomeUnknown(f"the end of {unconfirmed} jobs was not confirmed in time")
 
-    def stop(self, error: BaseException) -> None:
-        """End the loop with this error. Running jobs are killed and handed back."""
+    def stop(self, error: BaseException, interruption: str | None = None) -> None:
+        """End the loop with this error. Running jobs are killed and handed back.
+
+        With the text of an interruption, their shards count that, and in the end park them with it.
+        """
+        if not self._tasks.is_stopping:
+            self._interruption = interruption
         self._tasks.stop(error)
 
     async def _wind_down(self) -> None:
@@ -480,7 +486,10 @@ class Supervisor:
         tasks, serial = self._tasks, child.serial
         self._ready -= child.is_ready
         job = self._active.pop(serial, None)
-        if job is not None and (tasks.is_stopping or child.overran not in (None, serial)):
+        if job is not None and self._interruption is not None:
+            ending = {"interrupted": True, "error": self._interruption}
+            tasks.spawn(self._finisher.end(job, _wire.RELEASE, **ending))
+        elif job is not None and (tasks.is_stopping or child.overran not in (None, serial)):
             self._finisher.hand_back([job])
         elif job is not None:
             self._started += 1

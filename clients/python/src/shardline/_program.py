@@ -1,0 +1,190 @@
+"""Runs the `shardline` program, which alone knows how to read and write files of tuples."""
+
+from __future__ import annotations
+
+import base64
+import importlib.metadata
+import json
+import math
+import os
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import IO
+
+from . import _client, errors
+from ._call import seconds
+from ._client import Client
+from ._fields import decode_pattern, encode_pattern
+from ._ranges import Range
+
+Feed = Callable[[IO[bytes]], object]
+"""Writes the program's standard input."""
+
+# The program bounds each request, where a call without a timeout should outlast any outage.
+_NO_TIMEOUT_SECONDS = 366 * 86400.0
+_EXIT_REFUSED = 2
+_ERROR = re.compile(r"^shardline error (\w+): (.*)", re.MULTILINE | re.DOTALL)
+_KINDS = {int: "int", float: "float", str: "string", bytes: "bytes", bool: "bool", object: "any"}
+
+
+def find_program() -> str:
+    """Return $SHARDLINE_BIN, the program that came in this package's wheel, or the one on PATH."""
+    program = shutil.which(os.environ.get("SHARDLINE_BIN") or _installed_program() or "shardline")
+    if program is None:
+        raise FileNotFoundError(
+            "no shardline program was found: install a wheel that contains it, "
+            "or put it on PATH, or its path in SHARDLINE_BIN"
+        )
+    return program
+
+
+def _installed_program() -> str | None:
+    for package in importlib.metadata.distributions(name="shardline"):
+        for file in package.files or ():
+            if file.parts[-2:] == ("bin", "shardline"):
+                return str(file.locate())
+    return None
+
+
+class Command:
+    """One run of the program against a space. Any thread may `stop` it."""
+
+    def __init__(self, client: Client, space: str, timeout: float | None) -> None:
+        self._client, self._space = client, space
+        self._timeout = _NO_TIMEOUT_SECONDS if timeout is None else seconds("timeout", timeout)
+        self._lock = threading.RLock()
+        self._process: subprocess.Popen[bytes] | None = None
+        self._is_stopped = False
+
+    def interrupt(self) -> None:
+        """Tell the program to end. A signal handler may do this, but could not wait for it."""
+        with self._lock:
+            was_stopped, self._is_stopped = self._is_stopped, True
+        if (
+            self._process is not None and not was_stopped
+        ):  # a second signal would not let it tidy up
+            self._process.terminate()
+
+    def stop(self) -> None:
+        """Interrupt the program, and return once it has ended."""
+        self.interrupt()
+        if self._process is not None:
+            self._process.wait()
+
+    @contextmanager
+    def run(
+        self, arguments: Sequence[str], feed: Feed | None = None
+    ) -> Iterator[tuple[Path, list[str]]]:
+        """Give the file of the program's output and its notes, or raise its error.
+
+        No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
+        """
+        with tempfile.TemporaryDirectory(prefix="shardline-") as name, ExitStack() as stack:
+            folder = Path(name)
+            ours, theirs = map(stack.enter_context, socket.socketpair())
+            self._client.link()  # which refuses a closed client
+            _client.before_closing[self.interrupt] = self._client
+            stack.callback(_client.before_closing.pop, self.interrupt, None)
+            stack.callback(self.stop)
+            process = self._start(arguments, folder, theirs)
+            theirs.close()
+            if feed is not None:
+                self._feed(feed, ours, process)
+            status = process.wait()
+            notes = (folder / "notes").read_text(errors="replace")
+            if status != 0:
+                raise self._error(status, notes)
+            yield folder / "output", notes.splitlines()
+
+    def _start(
+        self, arguments: Sequence[str], folder: Path, source: socket.socket
+    ) -> subprocess.Popen[bytes]:
+        """Give the program this client's own settings, and none from the environment."""
+        target = self._client.target
+        settings = {"addrs": target.addresses, "token": target.token, "ca": target.ca}
+        (folder / "connection").write_text(json.dumps(settings))
+        environment = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")}
+        command = [
+            find_program(),
+            "--error-code",
+            f"--credentials={folder / 'connection'}",
+            f"--space={self._space}",
+            f"--timeout={math.ceil(self._timeout * 1000) or 1}ms",
+            *arguments,
+        ]
+        with (
+            self._lock,
+            open(folder / "output", "wb") as out,
+            open(folder / "notes", "wb") as notes,
+        ):
+            if self._is_stopped:
+                raise errors.Closed("the client was closed")
+            self._process = subprocess.Popen(
+                command,
+                stdin=source.fileno(),
+                stdout=out,
+                stderr=notes,
+                env=environment,
+                close_fds=False,  # so that Popen needs no pipe either
+            )
+            return self._process
+
+    def _feed(self, feed: Feed, sink: socket.socket, process: subprocess.Popen[bytes]) -> None:
+        try:
+            with sink.makefile("wb") as stream:
+                feed(stream)
+            sink.shutdown(socket.SHUT_WR)
+        except ConnectionError:
+            # The program closes its input only as it ends, and then its own error says why.
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(1)
+            if process.returncode is None:
+                raise
+
+    def _error(self, status: int, notes: str) -> errors.ShardlineError:
+        found = _ERROR.search(notes)
+        if found is None:
+            return errors.OutcomeUnknown(f"the program ended with status {status}: {notes.strip()}")
+        error = errors.from_code(found[1], found[2].strip())
+        if status == _EXIT_REFUSED or "stopped partway" not in found[2]:
+            return errors.Closed("the client was closed") if self._is_stopped else error
+        unknown = errors.OutcomeUnknown(str(error))
+        unknown.__cause__ = error
+        return unknown
+
+
+def kind_name(kind: object) -> str:
+    """Return the program's name for one of the wildcards."""
+    if not isinstance(kind, type) or kind not in _KINDS:
+        raise errors.Invalid(f"{kind!r} is not int, float, str, bytes, bool or shardline.ANY")
+    return _KINDS[kind]
+
+
+def pattern_to_json(pattern: Sequence[object]) -> str:
+    return json.dumps([field_to_json(field) for field in decode_pattern(encode_pattern(pattern))])
+
+
+def field_to_json(field: object) -> object:
+    if isinstance(field, Range):
+        bounds = {name: field_to_json(bound) for name, bound in field._given()}
+        return {"any": _KINDS[field.kind], **bounds}
+    if isinstance(field, type):
+        return {"any": _KINDS[field]}
+    if isinstance(field, (bytes, bytearray)):
+        return {"bytes": base64.b64encode(field).decode()}
+    if isinstance(field, float) and not math.isfinite(field):
+        return {"float": str(field)}
+    return field
+
+
+def pattern_from_json(fields: Sequence[object]) -> tuple[object, ...]:
+    """Read a pattern of names and wildcards, as a load prints it."""
+    kinds = {name: kind for kind, name in _KINDS.items()}
+    return tuple(kinds[field["any"]] if isinstance(field, dict) else field for field in fields)

@@ -1,0 +1,125 @@
+"""`cancel`, `set`, a cancelled `work`, and what a cluster of version 1 refuses."""
+
+import asyncio
+import time
+
+import pytest
+
+import shardline
+from shardline import _wire
+
+JOB = ("job", int)
+CUTOFF = ("cutoff", float)
+
+
+def test_cancel_removes_waiting_and_delayed_matches_only(either_api):
+    space = either_api
+    space.out_many(("job", n) for n in range(70_000))
+    space.out("job", 70_000, delay=3600)
+    space.out("job", 70_001, priority=9)
+    space.out("job", -1)
+    held = space.claim("job", 5)
+    assert space.cancel("job", shardline.where(int, ge=0)) == 70_001
+    assert space.count(*JOB) == (1, 1, 0)
+    held.release()
+    assert space.cancel(*JOB) == 2
+    assert space.cancel(*JOB) == 0
+
+
+def test_an_interrupted_cancel_does_not_make_delayed_tuples_appear(space, proxy):
+    space.out("job", 1, delay=3600)
+
+    async def interrupt():
+        async with await shardline.aio.connect(proxy.address, space=space.name) as proxied:
+            events, task = asyncio.get_running_loop(), asyncio.create_task(proxied.cancel(*JOB))
+
+            def cancel_first(reply):
+                if reply.get("count"):
+                    events.call_soon_threadsafe(task.cancel)
+                return True
+
+            proxy.on_reply = cancel_first
+            with pytest.raises(asyncio.CancelledError):
+                await task
+
+    asyncio.run(interrupt())
+    assert space.count(*JOB) == (0, 0, 0)
+
+
+def test_set_stores_and_then_replaces(either_api):
+    space = either_api
+    for cutoff in -8.0, -9.5:
+        assert space.update(shardline.set(CUTOFF, ("cutoff", cutoff))).tuple == ("cutoff", cutoff)
+        assert list(space.scan(*CUTOFF)) == [("cutoff", cutoff)]
+    with pytest.raises(shardline.Invalid, match="the pattern's types"):
+        space.update(shardline.set(CUTOFF, ("cutoff", -9)))
+
+
+def test_jobs_can_set_a_tuple(space):
+    def note(job):
+        job.update(shardline.set(("last", int), ("last", job.tuple[1])))
+
+    space.out_many(("job", n) for n in range(30))
+    space.work(note, *JOB, ahead=0, until_done=True)
+    assert list(space.scan("last", int)) == [("last", 29)]
+
+
+def test_a_job_that_outlasts_every_cancelled_work_is_parked_in_the_end(space, shardline_cluster):
+    def hang(_job):
+        space.out("started")
+        time.sleep(600)
+
+    async def cancel_once_started():
+        async with await shardline.aio.connect(shardline_cluster.nodes, space=space.name) as other:
+            work = asyncio.create_task(other.work(hang, *JOB, tries=1))
+            await other.take("started", timeout=60)
+            work.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await work
+
+    space.out("job", 1)
+    for counts in [(1, 0, 0)] * 3 + [(0, 0, 1)]:
+        asyncio.run(cancel_once_started())
+        assert space.count(*JOB) == counts
+    assert next(space.parked(*JOB)).error.startswith("CancelledError")
+
+
+@pytest.fixture
+def old_space(proxy, space):
+    """A cluster that tells of no version, as release 0.1 does."""
+    proxy.hidden.add("cluster_version")
+    with shardline.connect(proxy.address, space=space.name) as proxied:
+        yield proxied
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda space: space.out("job", 1, priority=1),
+        lambda space: space.out_many([("job", 1)], delay=1),
+        lambda space: space.move(*JOB, priority=1),
+        lambda space: space.try_read("job", shardline.where(int, gt=0)),
+        lambda space: space.top(*JOB),
+        lambda space: space.update(shardline.set(CUTOFF, ("cutoff", 1.0))),
+    ],
+    ids=["priority", "delay", "move", "range", "top", "set"],
+)
+def test_what_release_0_1_calls_invalid_is_a_version_mismatch(old_space, proxy, call):
+    def refuse(reply):
+        reply.update(code="invalid", message="malformed")
+        return True
+
+    proxy.on_reply = refuse
+    with pytest.raises(shardline.VersionMismatch, match="cluster version 2"):
+        call(old_space)
+
+
+def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, proxy):
+    old_space.out_many([("job", 1), ("job", 2)])
+    job = old_space.claim(*JOB)
+    with pytest.raises(shardline.VersionMismatch):
+        job.release(delay=60)
+    assert old_space.cancel(*JOB) == 1
+    assert old_space.count(*JOB) == (0, 1, 0)
+    sent = list(proxy.requests.queue)
+    assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]

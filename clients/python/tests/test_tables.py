@@ -1,0 +1,222 @@
+"""`load` and `table`, and files that other libraries must be able to read."""
+
+import asyncio
+import math
+import subprocess
+import sys
+import threading
+
+import numpy
+import pandas
+import polars
+import pyarrow
+import pyarrow.csv
+import pyarrow.json
+import pyarrow.parquet
+import pytest
+from rdkit import Chem
+
+import shardline
+from support import eventually
+
+JOB = ("job", int, str)
+RESULT = ("result", int, str, float)
+NAMES = ["kind", "id", "smiles", "score"]
+
+
+def test_a_file_loads_once(either_api, tmp_path, caplog):
+    space, path = either_api, tmp_path / "-jobs.csv"
+    path.write_text("id,smiles\n1,CCO\n2,CCN\n")
+    assert space.load(path, "job") == (JOB, 2, 0)
+    assert not caplog.text
+    assert space.load(str(path), "job") == (JOB, 2, 2)
+    assert "nothing was written; again=True" in caplog.text
+    path.write_text("id,smiles\n1,CCO\n2,CCN\n3,CCC\n")
+    assert space.load(path, "job", priority=5) == (JOB, 3, 2)
+    assert list(space.scan(*JOB)) == [("job", 3, "CCC"), ("job", 1, "CCO"), ("job", 2, "CCN")]
+
+
+def test_a_files_layout_can_be_given(space, tmp_path):
+    path = tmp_path / "jobs.txt"
+    path.write_bytes("made by me\na, b|id|cost\né|007|1,5\n".encode("cp1252"))
+    layout = {"encoding": "cp1252", "skip": 1, "header": True, "delimiter": "|", "decimal": ","}
+    columns, types = ["a, b", 3], [str, shardline.ANY]
+    space.load(path, "job", number=True, columns=columns, types=types, format="csv", **layout)
+    assert list(space.scan(..., ..., ..., ...)) == [("job", 0, "é", 1.5)]
+
+
+def test_rows_keep_their_values(either_api):
+    rows = [
+        ("id", "007", 2**63 - 1, 1.0, b"\0\xff", True),
+        ("# note", "", -(2**63), -math.inf, b"", False),
+        ("Total", " 1,5\n\0é😀 ", numpy.int32(7), 5e-324, b"a", numpy.bool_(True)),
+        ("NA", "'=1", 0, -0.0, b"b", False),
+    ]
+    assert either_api.load(iter(rows), "row").pattern == ("row", str, str, int, float, bytes, bool)
+    assert list(either_api.scan("row", *[...] * 6)) == [("row", *row) for row in rows]
+
+
+def test_rows_may_be_mappings_with_missing_numbers(space):
+    space.load([{"id": 1, "score": 2}, {"score": None, "id": 2}, {"id": 3, "score": math.nan}], "r")
+    assert str(list(space.scan("r", int, float))) == "[('r', 1, 2.0), ('r', 2, nan), ('r', 3, nan)]"
+
+
+@pytest.mark.parametrize("make", [pandas.DataFrame, polars.DataFrame, pyarrow.table])
+def test_a_data_frame_loads_as_its_rows(space, make):
+    assert space.load(make({"id": [1, 2], "smiles": ["CCO", "7"]}), "job") == (JOB, 2, 0)
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "7")]
+
+
+def test_a_filtered_pandas_frame_gains_no_column(space):
+    frame = pandas.DataFrame({"id": [1, 2, 3, 5], "smiles": list("CNOS")})
+    assert space.load(frame[frame.id != 2], "job") == (JOB, 3, 0)
+
+
+def test_sd_and_parquet_files_load(space, tmp_path):
+    with Chem.SDWriter(str(tmp_path / "a.sdf")) as writer:
+        for smiles in "CCO", "c1ccccc1":
+            writer.write(Chem.MolFromSmiles(smiles))
+    loaded = space.load(tmp_path / "a.sdf", "mol", number=True, columns=["molecule"])
+    blocks = [block for _, _, block in space.scan(*loaded.pattern)]
+    assert [Chem.MolToSmiles(Chem.MolFromMolBlock(b)) for b in blocks] == ["CCO", "c1ccccc1"]
+    polars.DataFrame({"id": [1], "smiles": ["CCO"]}).write_parquet(tmp_path / "a.parquet")
+    assert space.read(*space.load(tmp_path / "a.parquet", "job").pattern) == ("job", 1, "CCO")
+
+
+def test_a_source_that_breaks_writes_nothing_and_holds_up_nobody(either_api):
+    def broken():
+        yield from ((n, "C") for n in range(20_000))
+        raise KeyError("the database went away")
+
+    space = either_api
+    with pytest.raises(KeyError):
+        space.load(broken(), "job")
+    with pytest.raises(shardline.InvalidField, match="row 2: field 1: list"):
+        space.load([(1, "C"), (2, [])], "job")
+    with pytest.raises(shardline.InvalidField, match="row 1: expected a sequence"):
+        space.load(["CCO"], "job")
+    with pytest.raises(shardline.Invalid, match="row 2: the row has 1 values"):
+        space.load([(1, "C"), (2,), *[(3, "C")] * 100_000], "job")
+    with pytest.raises(shardline.Invalid, match="name="):
+        space.load([(1, "C"), (2, "C")])
+    with pytest.raises(FileNotFoundError):
+        space.load("absent.csv", "job")
+    with pytest.raises(shardline.NoSpace):
+        space.space("absent").load([(1, "C")], "job")
+    assert space.load([], "job") == ((), 0, 0)
+    space.wait(*JOB, timeout=30)
+    assert space.count(*JOB) == (0, 0, 0)
+
+
+def test_wait_knows_of_rows_that_are_still_being_made(space):
+    def rows():
+        yield 1, "C"
+        eventually(lambda: is_held_up(space))
+        yield 2, "N"
+
+    assert space.load(rows(), "job").rows == 2
+
+
+def is_held_up(space):
+    try:
+        space.wait(*JOB, timeout=0.3)
+    except shardline.Timeout:
+        return True
+    return False
+
+
+def test_the_rows_of_a_killed_program_are_not_taken_for_all(space, spawn):
+    loader = spawn("""
+        def rows():
+            yield from ((n, "C") for n in range(100_000))
+            print("stuck")
+            input()
+        space.load(rows(), "job")
+    """)
+    assert loader.stdout.readline() == "stuck\n"
+    loader.kill()
+    space.wait(*JOB, timeout=60)
+    assert space.count(*JOB) == (0, 0, 0)
+
+
+def test_a_cancelled_load_holds_up_wait_until_it_is_run_again(space, proxy, tmp_path):
+    path, total = tmp_path / "jobs.csv", 400_000
+    path.write_text("".join(f"{n},CCO\n" for n in range(total)))
+    has_written = threading.Event()
+
+    def hold_back(_reply):
+        if space.count(*JOB).waiting:
+            has_written.set()
+        return not has_written.is_set()
+
+    async def cancel_partway():
+        async with await shardline.aio.connect(proxy.address, space=space.name) as proxied:
+            proxy.on_reply = hold_back
+            load = asyncio.create_task(proxied.load(path, "job"))
+            assert await asyncio.to_thread(has_written.wait, 60)
+            load.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await load
+
+    asyncio.run(cancel_partway())
+    removed = space.cancel(*JOB)
+    assert 0 < removed < total
+    assert is_held_up(space)
+    assert space.load(path, "job") == (JOB, total, 0)
+    assert removed + space.cancel(*JOB) == total
+    space.wait(*JOB, timeout=30)
+
+
+def test_the_environment_does_not_redirect_the_program(space, monkeypatch):
+    for name, value in {"ADDR": "nonsense", "SPACE": "absent", "CREDENTIALS": "absent"}.items():
+        monkeypatch.setenv(f"SHARDLINE_{name}", value)
+    space.load([(1, "C")], "job")
+    assert space.table(*JOB).num_rows == 1
+
+
+def test_a_table_has_typed_columns_for_pandas_and_polars(either_api, caplog):
+    space = either_api
+    empty = space.table(*RESULT, names=NAMES)
+    space.out_many([("result", 1, "CCO", -7.5), ("result", 2, "=7", math.nan)], priority=3)
+    table = space.table(*RESULT, names=NAMES)
+    assert not caplog.text
+    assert (empty.num_rows, empty.schema) == (0, table.schema)
+    assert list(map(str, table.schema.types)) == ["string", "int64", "string", "double"]
+    assert table.to_pandas().score.isna().tolist() == [False, True]
+    assert polars.from_arrow(table)["smiles"].to_list() == ["CCO", "=7"]
+
+    space.out("result", 3, "N", -11)
+    low = space.table("result", int, str, shardline.where(float, gt=-math.inf, lt=-7))
+    assert sorted(low["field3"].to_pylist()) == [-11.0, -7.5]
+    with pytest.raises(shardline.Invalid, match="field 1 of the pattern"):
+        space.table("result", ..., str, float)
+    with pytest.raises(shardline.Invalid, match="4 different names"):
+        space.table(*RESULT, names=["a", "b"])
+
+
+def test_only_tables_need_pyarrow(space, monkeypatch):
+    monkeypatch.setitem(sys.modules, "pyarrow.parquet", None)
+    assert space.load([(1, "C")], "job").rows == 1
+    with pytest.raises(ImportError, match="pip install pyarrow"):
+        space.table(*JOB)
+
+
+READERS = {
+    "csv": (pyarrow.csv.read_csv, polars.read_csv),
+    "jsonl": (pyarrow.json.read_json, polars.read_ndjson),
+    "parquet": (pyarrow.parquet.read_table, polars.read_parquet),
+}
+
+
+@pytest.mark.parametrize("suffix", READERS)
+def test_exports_with_nan_open_in_pyarrow_and_polars(
+    space, program, shardline_cluster, tmp_path, suffix
+):
+    space.out_many([("result", 1, "C", math.nan), ("result", 2, "N", -7.0)])
+    path = tmp_path / f"results.{suffix}"
+    where = [f"--addr={shardline_cluster.addresses}", f"--space={space.name}"]
+    what = ['("result", ?int, ?string, ?float)', f"--names={','.join(NAMES)}", f"--output={path}"]
+    subprocess.run([program, "export", *where, *what], check=True)
+    for read in READERS[suffix]:
+        scores = numpy.asarray(read(path)["score"])
+        numpy.testing.assert_array_equal(scores, numpy.array([math.nan, -7.0]), strict=True)
