@@ -45,7 +45,7 @@ So a job sends about 1.7 kB between nodes on 24 and 2.0 kB on three, where it se
 both ways, and the tails follow the machine's other load. Flat out through `Work`, three nodes did 169,000 jobs/s before and 173,000 after, in one run each. With two collectors for 24 nodes, the last
 result was collected 0.16 s after the end.
 
-**None of this has run on separate machines, nor on a thousand nodes,** because no machines could be had. The slow keyed campaign on a thousand is therefore explained only by the 1,024 shards above.
+The runs on separate machines, and on a thousand nodes, are in [real-machines.md](real-machines.md#after-working-ahead-and-reads-in-the-claim).
 
 ## Moving clients
 

@@ -76,4 +76,40 @@ Waits between jobs in ms, for 2,000 workers that each hold one job, at 4,000 job
 | Loses 10% of the packets that it sends | 29 to 37 | 349, 631, 588, 14 | 11 to 16 |
 | May send 20 Mbit/s | 11 to 37 | 13, 45, 25, 36 | 21 to 36; it was not found slow, and this load hardly filled its link |
 
-A delay of 60 ms was tried only in the simulation, where the node leads nothing after 2 s. None of this has run on separate machines, or for an hour.
+A delay of 60 ms was tried only in the simulation, where the node leads nothing after 2 s. None of this has run for an hour.
+
+### On separate machines
+
+Three 4-core servers with TLS, and 6,000 workers that each hold one job of 1.4 s, with two requests a job. The fault lasted 22 s of 35, and hit a server chosen without
+regard to what it led. Each row is one run. The p99s are of one load machine's waits, by the second in which they began. The longest wait is any worker's.
+
+| One of three | Load machines | Healthy p99 | Judged slow after | p99 in each second from the fault | Longest | Target |
+|---|--:|---|---|---|--:|---|
+| 60 ms of delay | 6 | 28 to 46 | 1.1 s | 538, 860, 154, 34, 36, 110, 60, then 29 to 61 | 1,065 | Back in 3 s, but for one second |
+| 10% loss | 6 | 15 to 19 | 1.2 s | 218, 221, 55, 22, then 16 to 36 | 1,081 | Met |
+| 20 Mbit/s, the record wiped after 1 s of silence | 6 | 19 to 23 | 4.4 s | 1,432, 1,070, 76, 37, 158, 119, 33, 94 | 4,719 | Missed |
+| 20 Mbit/s, the record kept for 5 s | 9 | 18 to 32 | 2.2 s | 21, 59, 275, 36, then 18 to 51 | 2,982 | The p99 is met; **the 1 s is missed** |
+| 40 or 160 busy loops beside it | 1 | 16 to 24 | Never | About 36; about 40 | 76; 157 | **Missed narrowly** |
+| At the lowest priority beside 16 busy loops | 9 | 20 to 28 | Never | 40 to 88 | 99 | **Missed** |
+| Gone silent | 6 | 20 to 38 | | 735, 756, 714, 705, 32 | 762 | **Missed:** 0.4 s |
+
+With that server choked, the whole run's p99 was still 700 ms in the last row of 20 Mbit/s, so the load machine shown was among the less hurt.
+
+A starved server added only a few milliseconds to a round trip, which is under the margin of 20. A smaller margin was not tried, since flat-out loads
+already got a healthy node judged slow three times, for 10 s each. For a silent server, peers wait 0.5 s and each client 0.67 s, counted from its own next request. Shorter waits would lie close to one
+resend of TCP, and were not tried. Open takes beside a silent server were not measured.
+
+**What the first design missed.** Both showed on one machine, with a relay that gave network namespaces a round trip of 2 ms.
+
+| Fault | Why it was never found | Remedy |
+|---|---|---|
+| Loss | Between nodes, later packets reveal a loss at once, so trips hardly grow. A client with one packet in flight waits 200 ms. | The kernel's counts of lost segments go into a path's figure (`cluster/health_path.go`). |
+| A full link | The node went down and up every second, and each change wiped its record. Its verdicts waited behind seconds of log. | Overdue echoes count by their age, the record outlasts short silences, and verdicts also take the Bulk lane. |
+
+Rejected on paper: a node that has lost most of its peers sends its clients away by itself. That might meet the 1 s, but in an overloaded cluster all nodes would do it at once.
+
+**Wrong guesses.** With all 6,000 workers on one load machine, delay, loss and the full link each gave waits of about 4 s. I blamed BBR, but with Reno they were 4 to 6 s. Most of it went with more load
+machines, so it was probably that machine's 4,000 handshakes. A plain rebalancing there gave waits of 1.7 s, against 75 ms on six machines.
+
+**A thousand nodes on 25 machines** judged 75 of themselves slow in two minutes, and moved 550 leaderships. Large clusters now allow four times the margin, and blame must outlast the figures' memory.
+Later runs had 5 and 8 such verdicts, overload and a destroyed machine included.

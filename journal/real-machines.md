@@ -356,3 +356,91 @@ row supports this cause, in one run. Why polling `status` during the start went 
 All shards were led afterwards each time. **The 27 s stall is unexplained:** its logs were not kept, and two more tries did not
 repeat it. In the first of those, new leaders were elected after 2 s, but 10 s later every sampled machine resent thousands of packets at
 once. A worse burst of that kind is one guess.
+
+## After working ahead, and reads in the claim
+
+All machines have 4 cores here, but for two load machines. Builds are without the compiler's profile. Runs last 12 to 25 s unless said otherwise, and each figure is one run.
+Rates are jobs over `--duration`, which leaves out the longest job's tail. Several small clusters often ran side by side. Sick servers are in [health.md](health.md#on-separate-machines).
+
+### The main number on three servers
+
+6,000 workers on four load machines, alternated. The release makes two requests a job, and its figures are those of the second.
+
+| Mean job | c5922eb with `--form reads`: jobs/s | Take p50 / p99 | The release: jobs/s | Take p50 / p99 |
+|--:|--:|---|--:|---|
+| 400 | 14,638 | 11.5 / 24.4 | 14,310 | 15.1 / 37.9 |
+| 280 | 20,420 | 13.0 / 58.9 | 19,985 | 15.4 / 27.8 |
+| 200 | 27,577 | 15.9 / 44.5 | 25,456 | 27.0 / 57.3 |
+| 130 | 39,443 | 20.7 / 53.5 | 33,239 | 38.1 / 86.5 |
+
+So the main number is about **14,600, against a target of 45,000.** The release kept 25 ms in none of these runs. At 27,000 jobs/s, five sets of machines ran one earlier build at once, with medians from 14 to 22 and p99s from 30 to 57.
+
+**The cause is the network, in series.** A finish takes five round trips: client to gateway, gateway to the jobs' leader, its commit, on to the results' leader, and that commit. The check before a keep-best adds a sixth.
+The profile at 27,000 jobs/s (7e574b0):
+
+| For each server | Measured |
+|---|---|
+| A bare round trip under that load, p50 / p99 | 2.4 to 3.1 / 7.5 to 13.5 |
+| A sync on an idle disk, p50 / p99; syncs a second | 0.25 / 2.7; 860 to 1,260 |
+| Cores: the node; the whole machine, with its tunnels | 0.8 to 1.2; 1.9 to 2.6 of 4 |
+| Packets sent a second | 17,000 to 18,000, so about two a job in all |
+| Bytes a job: each log; between all nodes | 0.9 kB; 3.0 kB, half of it from the jobs' leader |
+| A finish inside the gateway, mean: on the jobs' leader; elsewhere | 19.6; 22 and 26 |
+
+Five or six trips make the median, and one slow trip breaks the p99. Leading both shards on one node saves a trip at light load, and is in c5922eb. These did not help at 27,000 jobs/s:
+
+| Tried | p99 | Unchanged, on the same machines |
+|---|---|---|
+| Reno in place of BBR, on all connections | 138, 73 | 254, 44 |
+| No check before a keep-best | 73, 88, 72, 451, 55 | 55, 53, 57, 42, 30 |
+| Eight version checks in flight, in place of two | 51, 100, 346, 618, 594 | The same runs |
+
+The last two ran after the unchanged build, beside its idle processes, so their loss may be overstated.
+
+**200,000 separate requests a second** were not held (b0cdbd3, 7e574b0). Five runs made 185,000 to 199,000, with a take's p99 of 72 to 91, and writes up to 3 s behind their schedule. Two with Reno were no better.
+A server's machine sent 70,000 packets a second and used 2.7 to 3.3 cores, 1.6 to 1.9 of them in the node. A third of the node's time was in system calls, with no other hot spot. The bare round trip was 6 / 20, and a write needs three.
+This is worse than the earlier runs above, which had 8-core load machines. The release was not run beside it, so **a regression is not ruled out.**
+
+### Worker time lost, with jobs of 1.3 s
+
+| Workers | Run | Lost | Target |
+|---|---|--:|--:|
+| Go's `Work`, 6,000 | 65 s (7e574b0); 90 s (bc619ff) | 0.051%; **0.041%** | 0.05% |
+| The same, a server cut off for 15 s | 35 s; the longest wait was 836 | **0.129%** | 0.2% |
+| Python's rehearsal, 300 on each of 20 machines | 75 s (424028f) | 4.5%, of which 2.9% between the loop's jobs | 0.1% |
+
+The Python figure is mostly the start: 12,000 processes began at once, and waited up to 7 s. The median wait between the loop's jobs was 0.2. A steady figure was not obtained, and the run is **not verified:**
+on two machines a worker never ended, so only 18 sent their records. In a second run, one worker's `space.work` was still idle 27 s after its `stop_event`. The cause is not known. After the first run the cluster held no claim.
+
+### More servers
+
+A space with keys on jobs and results, and every worker given every address. Three servers had four load machines, and 24 had 12 or 13.
+
+| Work | 3 servers (bc619ff) | 24 (b0cdbd3) | 24 (df50e34) |
+|---|---|---|---|
+| `Work` flat out, jobs/s | 168,204, 171,436 | 850,970 | **1,467,343**, or 108% of linear |
+| `--form reads`: jobs/s, at a take's p50 / p99 | 7,900 at 8 / 36; 15,600 at 8 / 28 | 113,000 at 18 / 41 | 64,126 at 13 / 31; 122,837 at 16 / 53; 238,517 at 20 / 72 |
+
+`Work` meets its target, though the three servers had fewer workers and other machines, and the runs on 24 differ in collectors too. **No run on 24 servers kept 25 ms,** so the main number misses its target there.
+Clients were spread evenly, and the sampled machines used at most 2.5 of their cores. At b0cdbd3 a finish spent 14 to 17 ms in its gateway, and 11 on a few nodes, probably those with a replica of the best score.
+That pointed to the round trips of the check before the keep-best, and df50e34 has one less. The median fell by under 2 ms. The bare round trip was 2.3 / 5, so the rest of the tail is not explained.
+
+**Nine servers were added to three** under 18,000 workers with jobs of 200 ms, in second 25 of 75. The rate went from about 55,000 jobs/s to 80,000 within 25 s, near all that those workers can do. On one load machine the p99 of each second
+was at most 200 afterwards, and about 40 in the end. The longest wait of the whole run was 1,196. It probably fell in the first seconds, when three overloaded servers had p99s of 880, but its time was not recorded.
+
+### A thousand nodes on 25 machines
+
+Forty nodes a machine, with 1,024 shards and `--memory 384MiB`. They were ready in 12 s in the first run, and within 20 s in the others.
+
+| Commit | 6,000 workers | Jobs/s | p50 / p99 | Slowest | Elections |
+|---|---|--:|---|--:|--:|
+| b0cdbd3 | The peak, one job at a time | 3,800 | 112 / 1,622 | 4,981 | 550 |
+| df50e34 | The same | 4,145 | 22 / 754 | 2,261 | 1 |
+| c5922eb | The same | 4,220 | 17 / **342** | 2,179 | 190 |
+| df50e34 | `Work` with jobs of 30 ms for 40 s, a machine destroyed in the eighth | 18,413 | 0.03 / 5,341 | 23,986 | 102 |
+| df50e34 | The same for 25 s on the rest; ended by its time limit, **not verified** | | | | 5 |
+| c5922eb | `Work` for 50 s, a machine destroyed 3 s before the start | **60,135** | 0.03 / 946 | **9,306** | 150 |
+
+Both targets are missed: 50 ms at the peak, and 150,000 jobs/s with no wait over 3 s. At the peak on df50e34, a machine sent 11,000 packets a second, or 65 a job in all, and the bare round trip's p99 was already 21.
+Under `Work` most machines were 60 to 94% busy. A gateway took only 0.2 cores of that, and the tunnels over one. Each gateway's workers seemed to be spread over as many shards, so that nearly every job had its own round of consensus.
+c5922eb gathers them on one shard. It did about 100,000 jobs/s for its first 15 s, and then swung between 5,000 and 100,000. That was not profiled.
