@@ -397,7 +397,7 @@ Five or six trips make the median, and one slow trip breaks the p99. Leading bot
 
 The last two ran after the unchanged build, beside its idle processes, so their loss may be overstated.
 
-**200,000 separate requests a second** were not held (b0cdbd3, 7e574b0). Five runs made 185,000 to 199,000, with a take's p99 of 72 to 91, and writes up to 3 s behind their schedule. Two with Reno were no better.
+**200,000 separate requests a second** were not held (b0cdbd3, 7e574b0). Five runs made 181,000 to 199,000, with a take's p99 of 72 to 91, and writes up to 3 s behind their schedule. Two with Reno were no better.
 A server's machine sent 70,000 packets a second and used 2.7 to 3.3 cores, 1.6 to 1.9 of them in the node. A third of the node's time was in system calls, with no other hot spot. The bare round trip was 6 / 20, and a write needs three.
 This is worse than the earlier runs above, which had 8-core load machines. The release was not run beside it, so **a regression is not ruled out.**
 
