@@ -204,6 +204,17 @@ func TestATupleIsPutBackOnceTheDiskHasRoom(t *testing.T) {
 	})
 }
 
+func TestACancelledDelayedTupleIsNotPutBackBeforeItsTime(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		delayed := take
+		delayed.Area = wire.Delayed
+		cancel, done := giveUp(t, s, n, delayed)
+		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
+		n.reply(cancel, won)
+		n.expectNothing()
+	})
+}
+
 func TestUnknownNamedTakeKeepsItsTupleForTheRetry(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		named := take

@@ -124,7 +124,8 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 	s.end(c, nil)
 	s.outstanding--
 	named := request.Name != ""
-	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 {
+	// Delayed tuples are taken only to cancel them, and writing them back would end their delay.
+	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 && request.Area != wire.Delayed {
 		out := wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.WriteBack()}
 		if request.Area == wire.Loading { // the other areas cannot be written to
 			out.Area = request.Area

@@ -179,6 +179,9 @@ func (r *Request) computeDigest(op wire.Op, reads wire.Templates) uint64 {
 	if r.move != nil {
 		fixed = wire.Append(fixed, r.move)
 	}
+	if r.DelayMillis > 0 {
+		fixed = binary.BigEndian.AppendUint64(fixed, r.DelayMillis)
+	}
 	for i := range r.Updates {
 		fixed = wire.Append(fixed, &r.Updates[i])
 	}

@@ -21,3 +21,15 @@ func TestANamedTakeInAnyAreaCanBeAcknowledged(t *testing.T) {
 		require.Equal(t, digestOf(wire.OpInp), digestOf(wire.OpAcknowledge))
 	}
 }
+
+func TestANamedRequestMustRepeatItsDelay(t *testing.T) {
+	for _, op := range []wire.Op{wire.OpRelease, wire.OpFail} {
+		digests := map[uint64]bool{}
+		for _, millis := range []uint64{0, 1000, 2000} {
+			p, err := new(preparer).prepare(&wire.Request{Op: op, Name: "a", Claim: &wire.ClaimID{}, DelayMillis: millis}, tuple.Placement{Shards: 1})
+			require.NoError(t, err)
+			digests[p.digest] = true
+		}
+		require.Len(t, digests, 3)
+	}
+}
