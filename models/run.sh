@@ -8,6 +8,7 @@ shift
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cp "$(dirname "$0")/$model.pml" "$work"
+model=$(basename "$model")
 cd "$work"
 spin "$@" -a "$model.pml" || exit 2
 gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="${MEMORY_MB:-7500}" -o pan pan.c || exit 2

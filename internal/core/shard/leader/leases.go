@@ -26,8 +26,8 @@ type leases struct {
 	queue  timerQueue
 
 	lastCheck, nextCheck time.Duration
-	// delayed are Settles that have had to wait for a search. Some may have been logged since.
-	delayed []*call
+	// searching are Settles that have had to wait for a search. Some may have been logged since.
+	searching []*call
 }
 
 // secrets are those of the claims that one command made.

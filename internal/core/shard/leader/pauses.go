@@ -7,10 +7,10 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
 
-// delaySettle keeps a Settle's claims from running out while the leader searches for that Settle.
-func (l *leader) delaySettle(c *call) {
+// pauseForSearch keeps a Settle's claims from running out while the leader searches for that Settle.
+func (l *leader) pauseForSearch(c *call) {
 	l.pauseLeases(c.settle().Claims...)
-	l.leases.delayed = append(l.leases.delayed, c)
+	l.leases.searching = append(l.leases.searching, c)
 }
 
 // pauseLeases has the claims' leases and maximum ages start again at the next check.
@@ -26,8 +26,8 @@ func (l *leader) pauseLeases(secrets ...uint64) {
 // pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
 // the job that it has done, nor on the next one, which it has not seen yet.
 func (l *leader) pauseLeasesOfFinishes() {
-	l.leases.delayed = slices.DeleteFunc(l.leases.delayed, func(c *call) bool { return c.preSearches == 0 && c.place == nil })
-	for _, c := range l.leases.delayed {
+	l.leases.searching = slices.DeleteFunc(l.leases.searching, func(c *call) bool { return c.preSearches == 0 && c.place == nil })
+	for _, c := range l.leases.searching {
 		l.pauseLeases(c.settle().Claims...)
 	}
 	for _, sender := range l.senders.active {

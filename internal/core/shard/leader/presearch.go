@@ -43,7 +43,7 @@ func (l *leader) proposeEffects(c *call) {
 	case c.Kind == command.KindDeliver:
 		l.propose(c)
 	case c.preSearches > 0:
-		l.delaySettle(c)
+		l.pauseForSearch(c)
 	default:
 		l.proposeSettle(c)
 	}
