@@ -6,6 +6,8 @@ import runpy
 import subprocess
 import sys
 from contextlib import ExitStack
+from itertools import groupby
+from types import SimpleNamespace
 
 import pytest
 
@@ -88,3 +90,35 @@ def test_the_screen_equals_a_single_process_run_despite_kills(trio):
             for number, smiles in screen["molecules"]()
             if number not in rejected
         )
+
+
+def test_the_funnel_docks_each_candidate_once_and_in_the_steered_order(space, shardline_cluster):
+    script = EXAMPLES / "funnel.py"
+    funnel = SimpleNamespace(**runpy.run_path(str(script)))
+    settings = {"SHARDLINE_ADDR": shardline_cluster.addresses, "SHARDLINE_SPACE": space.name}
+    ran = subprocess.run(
+        [sys.executable, script], env=os.environ | settings, capture_output=True, text=True
+    )
+    assert ran.returncode == 0, ran.stderr
+
+    priority, expected = {}, []
+    for smiles, number in map(str.split, funnel.COMPOUNDS.read_text().splitlines()):
+        molecule = funnel.Chem.MolFromSmiles(smiles)
+        prepared = molecule and funnel.Chem.MolToSmiles(molecule)
+        cheap = funnel.similarity(prepared, funnel.CHEAP) if prepared else 0
+        if cheap >= funnel.WORTH_DOCKING:
+            priority[int(number)] = 5 if cheap >= funnel.PROMISING else 0
+            expected.append((int(number), prepared, funnel.similarity(prepared, funnel.DEAR)))
+    for number, smiles, _ in funnel.URGENT:
+        priority[number] = 9
+        expected.append((number, smiles, funnel.similarity(smiles, funnel.DEAR)))
+
+    results = [result[1:] for result in space.scan(*funnel.RESULT)]
+    assert sorted(results) == sorted(expected)
+    steered = (priority[number] for number, _, _ in results[funnel.PILOT :])
+    assert [level for level, _ in groupby(steered)] == [9, 5, 0]
+    best = sorted(expected, key=lambda row: (-row[2], row[0]))[:10]
+    assert ran.stdout.splitlines() == [f"{n}\t{smiles}\t{score:.3f}" for n, smiles, score in best]
+    shown = [line for line in ran.stderr.splitlines() if line.startswith("top ten:")]
+    assert "900001" not in shown[0]
+    assert "900001" in shown[-1]
