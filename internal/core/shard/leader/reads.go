@@ -196,10 +196,17 @@ func (l *leader) noMatch(c *call) {
 	case c.Kind == command.KindWatch:
 		token, _ := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
 		c.watch = cmp.Or(token, l.host.env.Random()|1)
+		if c.inProgress {
+			c.watch ^= waitTokenBit
+		}
 		l.waiters.watches[c.watch]++
 		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 	}
 }
+
+// The watches of a pattern take their token from its mark, and any of them can then confirm the others. A delayed
+// tuple answers only those of waits, so their token differs from the mark's in waitTokenBit.
+const waitTokenBit = 2
 
 // markLasts reports whether c's pattern has a mark that will stand for a while.
 func (l *leader) markLasts(c *call) bool {
@@ -211,7 +218,7 @@ func (l *leader) markLasts(c *call) bool {
 // erased its mark, so if either is left, there has been none since it was told Dry.
 func (l *leader) recheck(c *call, token uint64) {
 	status := command.Missed
-	if l.waiters.watches[token] > 0 || l.machine.Marked(token) {
+	if l.waiters.watches[token] > 0 || l.machine.Marked(token) || l.machine.Marked(token^waitTokenBit) {
 		status = command.None
 	}
 	c.answer(command.Outcome{Status: status})

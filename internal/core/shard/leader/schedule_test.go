@@ -78,12 +78,20 @@ func TestTuplesThatFallDueTogetherArePromotedALittleInEachTick(t *testing.T) {
 func TestAWaitHearsOfATupleThatIsDelayedAfterItBegan(t *testing.T) {
 	r := newRig(t, 1)
 	r.startCampaign(0, 0)
-	wait := r.do(&command.Watch{Query: queryOf(anyJob.pattern()), InProgress: true, Marked: true})
-	probe := r.do(&command.Watch{Query: queryOf(query{"job", 1}.pattern())})
-	token := wait.Token
+	recheck := func(token uint64) command.Status {
+		return r.do(&command.Recheck{Space: space, Token: token}).Outcome.Status
+	}
+	watch := command.Watch{Query: queryOf(anyJob.pattern()), InProgress: true, Marked: true}
+	waitToken := r.do(&watch).Token
+	r.restart()
+	require.Equal(t, command.None, recheck(waitToken), "a new leader goes by the mark")
+
+	r.do(&watch)
+	probe := r.do(&command.Watch{Query: queryOf(anyJob.pattern())})
 	r.do(r.request(outOf(jobNumber(1).delayed())))
-	require.Equal(t, command.Missed, r.do(&command.Recheck{Space: space, Token: token}).Outcome.Status)
+	require.Equal(t, command.Missed, recheck(waitToken), "the watch of a probe has confirmed a wait")
 	require.Equal(t, command.Dry, probe.Outcome.Status)
+	require.Equal(t, command.None, recheck(probe.Token))
 }
 
 func TestAHandOffDoesNotPassAHigherPriority(t *testing.T) {

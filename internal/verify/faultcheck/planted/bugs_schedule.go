@@ -3,6 +3,11 @@ package planted
 // scheduleBugs are in priorities, delays and moves.
 var scheduleBugs = []Bug{
 	{
+		Name:  "probe-confirms-a-wait",
+		edits: []edit{{"internal/core/shard/leader/reads.go", "c.watch ^= waitTokenBit", ""}},
+		test:  goTest{"./internal/core/shard/leader", "TestAWaitHearsOfATupleThatIsDelayedAfterItBegan", "has confirmed a wait"},
+	},
+	{
 		Name:  "lower-priority-is-served-first",
 		edits: []edit{{"internal/core/shard/leader/search.go", "s.leads[place-1].bag.Priority() < bag.Priority()", "false"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAShardBehavesLikeTheModel", "Not equal"},
