@@ -41,7 +41,7 @@ func changedNothing(err error) bool {
 	return errors.Is(err, shardline.ErrTimeout) || errors.Is(err, shardline.ErrUnavailable) || shed(err)
 }
 
-// partlyStored reports an out over several shards of which some had no room.
+// partlyStored reports an out or move over several shards of which some had no room.
 func partlyStored(err error) bool {
 	return unknown(err) && strings.Contains(err.Error(), "nearly full")
 }
@@ -73,7 +73,7 @@ func (c *client) try(patience time.Duration, op string, argument any, do request
 	r.Add("requests", 1)
 	switch {
 	case err == nil, errors.Is(err, shardline.ErrClaimLost):
-	case shed(err), op == "out many" && partlyStored(err):
+	case shed(err), (op == "out many" || op == "move") && partlyStored(err):
 		r.Add("requests refused as overloaded or disk full", 1)
 		pause(r.ctx, 100*time.Millisecond)
 	case patience > 0 && changedNothing(err):
@@ -90,6 +90,28 @@ func (c *client) try(patience time.Duration, op string, argument any, do request
 // owe notes that the cluster owes this client an answer.
 func (c *client) owe(op string, argument any) (paid func()) {
 	return c.run.stalls.Owe(func() string { return fmt.Sprintf("client %d's %s %.200s", c.number, op, fmt.Sprint(argument)) })
+}
+
+// oweAfter is owe for an answer that is due only after a grace.
+func (c *client) oweAfter(grace time.Duration, op string, argument any) (paid func()) {
+	unpaid, paid := context.WithCancel(c.run.ctx)
+	go func() {
+		pause(unpaid, grace)
+		defer c.owe(op, argument)()
+		<-unpaid.Done()
+	}()
+	return paid
+}
+
+// insistAfter is insist for a request that may rightly take as long as grace.
+func (c *client) insistAfter(grace time.Duration, op string, argument any, do request) span {
+	for {
+		paid := c.oweAfter(grace, op, argument)
+		s, err := c.try(0, op, argument, do)
+		if paid(); err == nil {
+			return s
+		}
+	}
 }
 
 // once makes a request that never waits for a match, so its answer is owed at once.

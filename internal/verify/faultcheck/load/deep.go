@@ -3,6 +3,7 @@ package load
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 
@@ -77,10 +78,39 @@ func (s *shelf) step() {
 	id := s.present[i]
 	s.find("rdp", (*shardline.Client).Rdp, id, true)
 	s.find("rdp", (*shardline.Client).Rdp, s.lastTaken, false)
+	if oneIn(8) {
+		s.findByRange(id)
+	}
 	s.find("inp", (*shardline.Client).Inp, id, true)
 	s.present[i] = s.present[len(s.present)-1]
 	s.present, s.lastTaken = s.present[:len(s.present)-1], id
 	s.add(1)
+}
+
+// findByRange asks for one value as a range, and for the best up to it. Field 2 is in no order, so
+// its blocks' minima and maxima rule out little.
+func (s *shelf) findByRange(id int64) {
+	field := 1 + rand.IntN(3)
+	kind := anyDeep()[field].(shardline.Wildcard)
+	bounded := func(bounds shardline.Range) shardline.Pattern {
+		p := anyDeep()
+		p[field] = bounds
+		return p
+	}
+	rdp := func(id int64) probe {
+		value := deepTuple(id)[field]
+		return func(c *shardline.Client, ctx context.Context, _ shardline.Pattern, _ ...shardline.Option) (shardline.Tuple, bool, error) {
+			return c.Rdp(ctx, bounded(shardline.Where(kind).Ge(value).Le(value)))
+		}
+	}
+	top := func(c *shardline.Client, ctx context.Context, _ shardline.Pattern, _ ...shardline.Option) (shardline.Tuple, bool, error) {
+		var f found
+		_, err := f.matched(c.Top(ctx, bounded(shardline.Where(kind).Le(deepTuple(id)[field])), shardline.Ranking{Field: field, Max: 3}))
+		return f.Tuple, f.Tuple != nil, err
+	}
+	s.find(fmt.Sprint("rdp by a range on field ", field), rdp(id), id, true)
+	s.find(fmt.Sprint("rdp by a range on field ", field), rdp(s.lastTaken), s.lastTaken, false)
+	s.find(fmt.Sprint("top by field ", field), top, id, true)
 }
 
 type probe func(*shardline.Client, context.Context, shardline.Pattern, ...shardline.Option) (shardline.Tuple, bool, error)

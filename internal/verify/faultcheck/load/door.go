@@ -18,6 +18,7 @@ type door interface {
 	claim(ctx context.Context, p shardline.Pattern, t terms) (*claim, error)
 	// settle is "finish", which alone has effects, "release", "fail" or "renew".
 	settle(ctx context.Context, op string, c *claim, e effects) error
+	steering
 }
 
 // The kinds of update, by their names in HTTP.
@@ -39,6 +40,10 @@ type update struct {
 type effects struct {
 	outs    []shardline.Tuple
 	updates []update
+	// schedule is that of a finish's outs. A release or fail gives its delay to the job.
+	schedule
+	// scheduled are further outs, which only the library can send.
+	scheduled []shardline.Scheduled
 }
 
 // terms are a claim's. One made over HTTP is always detached.
@@ -54,6 +59,7 @@ type claim struct {
 	id       string
 	tuple    shardline.Tuple
 	failures int
+	priority int
 	// library is nil for a claim that was made over HTTP, or handed to another client.
 	library *shardline.Claim
 }
@@ -75,6 +81,7 @@ func (d libraryDoor) out(ctx context.Context, tuples []shardline.Tuple, id strin
 
 func (d libraryDoor) match(ctx context.Context, op string, p shardline.Pattern, most int, id string) (_ []shardline.Tuple, err error) {
 	var t shardline.Tuple
+	p = withRanges(p)
 	switch name := shardline.WithID(id); {
 	case op == "in" && most > 0:
 		return d.InMany(ctx, p, most, name)
@@ -96,7 +103,7 @@ func (d libraryDoor) match(ctx context.Context, op string, p shardline.Pattern, 
 }
 
 func (d libraryDoor) count(ctx context.Context, p shardline.Pattern) (shardline.Counts, error) {
-	return d.Count(ctx, p)
+	return d.Count(ctx, withRanges(p))
 }
 
 func (d libraryDoor) update(ctx context.Context, u update, id string) (shardline.Tuple, bool, error) {
@@ -108,7 +115,7 @@ func (d libraryDoor) claim(ctx context.Context, p shardline.Pattern, t terms) (*
 	if t.detached {
 		options = append(options, shardline.Detached())
 	}
-	c, err := d.Claim(ctx, p, options...)
+	c, err := d.Claim(ctx, withRanges(p), options...)
 	return fromLibrary(c), err
 }
 
@@ -116,7 +123,7 @@ func fromLibrary(c *shardline.Claim) *claim {
 	if c == nil {
 		return nil
 	}
-	return &claim{c.ID(), c.Tuple, c.Failures, c}
+	return &claim{c.ID(), c.Tuple, c.Failures, c.Priority, c}
 }
 
 func (d libraryDoor) settle(ctx context.Context, op string, c *claim, e effects) (err error) {
@@ -128,11 +135,11 @@ func (d libraryDoor) settle(ctx context.Context, op string, c *claim, e effects)
 	}
 	switch op {
 	case "finish":
-		return held.Finish(ctx, e.forLibrary())
+		return held.Finish(ctx, e.forLibrary(), e.options()...)
 	case "release":
-		return held.Release(ctx)
+		return held.Release(ctx, e.options()...)
 	case "fail":
-		_, err = held.Fail(ctx, "on purpose")
+		_, err = held.Fail(ctx, "on purpose", e.options()...)
 		return err
 	default:
 		return held.Renew(ctx)
@@ -142,7 +149,7 @@ func (d libraryDoor) settle(ctx context.Context, op string, c *claim, e effects)
 func (u update) forLibrary() (converted shardline.Update) {
 	switch u.kind {
 	case add:
-		converted = shardline.Add(u.pattern, u.field, u.delta)
+		converted = shardline.Add(withRanges(u.pattern), u.field, u.delta)
 	case keepMax:
 		converted = shardline.KeepMax(u.pattern, u.field, u.tuple)
 	case keepMin:
@@ -154,7 +161,7 @@ func (u update) forLibrary() (converted shardline.Update) {
 }
 
 func (e effects) forLibrary() shardline.Effects {
-	converted := shardline.Effects{Outs: e.outs}
+	converted := shardline.Effects{Outs: e.outs, Scheduled: e.scheduled}
 	for _, u := range e.updates {
 		converted.Updates = append(converted.Updates, u.forLibrary())
 	}

@@ -54,7 +54,7 @@ func (r *Run) newHTTPNodes(number int, addrs []string) *httpNodes {
 func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpReply, error) {
 	node := int(d.lastGood.Load())
 	_, hasDeadline := ctx.Deadline()
-	if writes := !slices.Contains([]string{"rd", "rdp", "count", "renew"}, op); writes && id == "" {
+	if writes := !slices.Contains([]string{"rd", "rdp", "count", "renew", "top", "wait"}, op); writes && id == "" {
 		if hasDeadline {
 			return d.post(ctx, node, firstTry, op, body)
 		}
@@ -149,7 +149,7 @@ func (d httpDoor) match(ctx context.Context, op string, p shardline.Pattern, mos
 
 func (d httpDoor) count(ctx context.Context, p shardline.Pattern) (shardline.Counts, error) {
 	reply, err := d.call(ctx, "count", "", object{"pattern": fields(p)})
-	return shardline.Counts{Waiting: reply.Waiting, Claimed: reply.Claimed}, err
+	return shardline.Counts{Waiting: reply.Waiting, Claimed: reply.Claimed, Delayed: reply.Delayed}, err
 }
 
 func (d httpDoor) update(ctx context.Context, u update, id string) (shardline.Tuple, bool, error) {
@@ -166,11 +166,11 @@ func (d httpDoor) claim(ctx context.Context, p shardline.Pattern, t terms) (*cla
 	if err != nil {
 		return nil, err
 	}
-	return &claim{id: reply.Claim, tuple: shardline.Tuple(reply.Tuple), failures: reply.Failures}, nil
+	return &claim{id: reply.Claim, tuple: shardline.Tuple(reply.Tuple), failures: reply.Failures, priority: reply.Priority}, nil
 }
 
 func (d httpDoor) settle(ctx context.Context, op string, c *claim, e effects) error {
-	body := object{"claim": c.id}
+	body := e.addTo(object{"claim": c.id})
 	if op == "finish" {
 		updates := make([]object, len(e.updates))
 		for i, u := range e.updates {

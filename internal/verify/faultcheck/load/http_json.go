@@ -3,6 +3,7 @@ package load
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/shardline/shardline"
@@ -13,6 +14,8 @@ import (
 
 type object map[string]any
 
+const notANumber = `{"float":"nan"}`
+
 // fields is a tuple or a pattern.
 type fields []any
 
@@ -21,7 +24,11 @@ func (f fields) MarshalJSON() ([]byte, error) {
 	for i, value := range f {
 		switch v := value.(type) {
 		case float64:
-			value = object{"float": v}
+			if value = (object{"float": v}); math.IsNaN(v) {
+				value = json.RawMessage(notANumber)
+			}
+		case interval:
+			value = v.forHTTP()
 		case []byte:
 			value = object{"bytes": append([]byte{}, v...)}
 		case shardline.Wildcard:
@@ -52,6 +59,8 @@ func decodeField(text []byte) (any, error) {
 	switch {
 	case text[0] == '"':
 		return decodeAs[string](text)
+	case string(text) == notANumber:
+		return math.NaN(), nil
 	case text[0] == '{':
 		tagged, err := decodeAs[struct{ Bytes []byte }](text)
 		return tagged.Bytes, err
@@ -93,11 +102,12 @@ func (u update) forHTTP() object {
 
 // httpReply has the keys that are used of every operation's reply.
 type httpReply struct {
-	Waiting, Claimed int64
-	Tuple            fields
-	Tuples           []fields
-	Changed          bool
-	Claim            string
-	Failures         int
-	Error            *struct{ Code, Message string }
+	Waiting, Claimed, Delayed int64
+	Priority, Moved           int
+	Tuple                     fields
+	Tuples                    []fields
+	Changed                   bool
+	Claim                     string
+	Failures                  int
+	Error                     *struct{ Code, Message string }
 }

@@ -63,6 +63,11 @@ var workloads = map[string]workload{
 	"exports":    startExports,
 	"scans":      startScans,
 	"oldest":     startOldest,
+	"ladders":    startLadders,
+	"bounds":     startBounds,
+	"delays":     startDelays,
+	"moves":      startMoves,
+	"stages":     startStages,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

@@ -1,6 +1,7 @@
 """A worker process for the fault check: the twin of Work in workers.go.
 
 It runs either `jobs` or `work`. Any line that it prints besides its outcomes is a violation.
+Given a second space and a name, it is the twin of Move in moves.go.
 """
 
 import multiprocessing
@@ -34,7 +35,21 @@ def do(job: shardline.Job | shardline.WorkJob) -> int:
     return token
 
 
+def climb(space: shardline.Space) -> None:
+    """Check priorities, a delay, a range and `top` on a bag of this process's own."""
+    name, undelayed = f"rung-{random.getrandbits(64)}", shardline.where(int, lt=9)
+    space.out(name, 9, priority=9, delay=0.05)
+    for priority in random.sample(range(4), 4):
+        space.out(name, priority, priority=priority)
+    seen = [rung[1] for rung in space.top(name, undelayed, field=1, max=2)]
+    seen += [space.take(name, undelayed)[1] for _ in range(4)]
+    seen.append(space.take(name, int)[1])
+    if seen != [3, 2, 3, 2, 1, 0, 9]:
+        say("top and takes by priority gave", seen)
+
+
 def loop(space: shardline.Space) -> None:
+    climb(space)
     least = 0
     for job in space.jobs("job", int, reads=[DONE], **TERMS):
         done = job.reads[0][1]
@@ -86,4 +101,11 @@ def supervise(space: shardline.Space) -> None:
     space.work(check_and_do, "job", int, reads=[DONE], **options)
 
 
-random.choice((loop, supervise))(shardline.connect(space=sys.argv[1]))
+def move(space: shardline.Space) -> None:
+    to_space, name = sys.argv[2:]
+    say("moving")
+    space.move(shardline.ANY, int, name, shardline.where(int, ge=0), bytes, to_space=to_space)
+
+
+run = move if len(sys.argv) > 2 else random.choice((loop, supervise))
+run(shardline.connect(space=sys.argv[1]))

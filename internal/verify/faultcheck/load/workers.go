@@ -47,16 +47,21 @@ func Work(ctx context.Context, space string, report io.Writer) error {
 	}
 }
 
-// abuseWorker runs a worker process, perhaps freezes it until it has lost its claim,
-// and kills it.
-func (c *campaign) abuseWorker(language string) {
-	r := c.run
+func (r *Run) workerCommand(language string, args ...string) *exec.Cmd {
 	command := r.Workers[language]
-	worker := exec.Command(command[0], append(slices.Clone(command[1:]), c.clients[0].space)...)
+	worker := exec.Command(command[0], slices.Concat(command[1:], args)...)
 	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(r.Addrs, ","))
 	if r.Credentials != "" {
 		worker.Env = append(worker.Env, "SHARDLINE_CREDENTIALS="+r.Credentials)
 	}
+	return worker
+}
+
+// abuseWorker runs a worker process, perhaps freezes it until it has lost its claim,
+// and kills it.
+func (c *campaign) abuseWorker(language string) {
+	r := c.run
+	worker := r.workerCommand(language, c.clients[0].space)
 	var complaint bytes.Buffer
 	worker.Stderr = &complaint
 	report, err := worker.StdoutPipe()

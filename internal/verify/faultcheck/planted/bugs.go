@@ -28,6 +28,7 @@ var Bugs = slices.Concat(
 	machineBugs,
 	memberBugs,
 	startBugs,
+	steeringBugs,
 	repairBugs,
 	scheduleBugs,
 	settleBugs,

@@ -116,6 +116,7 @@ func (r *Rig) undo() {
 		n.Signal(syscall.SIGCONT)
 		n.Start()
 	}
+	r.ClocksMended(time.Second) // nodes read their conditions many times a second
 	r.stalls.Disturb()
 }
 
@@ -249,6 +250,7 @@ func (r *Rig) storm(crash func(*Node)) {
 // jumpClocks sets some clocks wrong by anything from a second to years, and forces new
 // leaders to be chosen meanwhile.
 func jumpClocks(r *Rig, nodes []*Node) {
+	r.ClocksWrong()
 	for _, n := range nodes[:1+r.random.IntN(len(nodes))] {
 		offset := time.Second << r.random.IntN(29)
 		if r.oneIn(2) {

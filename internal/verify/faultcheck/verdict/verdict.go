@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	OneResult    Promise = "one-result-per-job"
 	FullLease    Promise = "full-lease"
 	FairTries    Promise = "no-try-without-cause"
+	InOrder      Promise = "in-order"
+	NotEarly     Promise = "never-early"
 	Live         Promise = "live"
 	NoLeftovers  Promise = "nothing-stranded"
 	Repairs      Promise = "repairs-itself"
@@ -49,6 +52,8 @@ type Verdict struct {
 	counts     map[string]int64
 	violations map[Promise]int
 	examples   []string
+	// clocksWrongUntil is the last time at which a node's calendar may be wrong.
+	clocksWrongUntil time.Duration
 }
 
 // New starts a run that tells its story to log.
@@ -61,6 +66,27 @@ func New(log io.Writer) *Verdict {
 
 // Now is the time since the run began.
 func (v *Verdict) Now() time.Duration { return time.Since(v.start) }
+
+// ClocksWrong notes that a node's calendar may be wrong from now on, until ClocksMended.
+func (v *Verdict) ClocksWrong() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.clocksWrongUntil = math.MaxInt64
+}
+
+// ClocksMended notes that every node has the right calendar within the given time.
+func (v *Verdict) ClocksMended(within time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.clocksWrongUntil = min(v.clocksWrongUntil, v.Now()+within)
+}
+
+// ClocksRightSince reports whether every calendar has been right from that time until now.
+func (v *Verdict) ClocksRightSince(since time.Duration) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.clocksWrongUntil <= since
+}
 
 // Logf adds a line to the story.
 func (v *Verdict) Logf(format string, args ...any) {

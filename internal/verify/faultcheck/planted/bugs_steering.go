@@ -1,0 +1,101 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+const (
+	machineDir = "internal/core/shard/machine/"
+	leaderDir  = "internal/core/shard/leader/"
+)
+
+var (
+	outOfOrder      = []verdict.Promise{verdict.InOrder}
+	early           = []verdict.Promise{verdict.NotEarly}
+	notLinearizable = []verdict.Promise{verdict.Linearizable}
+	waitEndsEarly   = []verdict.Promise{verdict.OneResult}
+)
+
+// steeringBugs show that the fault check itself sees what priorities, delays, ranges, moves and stages promise.
+var steeringBugs = []Bug{
+	{
+		Name:  "lower-priority-is-served-first-under-load",
+		edits: []edit{{leaderDir + "search.go", "s.leads[place-1].bag.Priority() < bag.Priority()", "false"}},
+		flags: []string{"--workloads=ladders"}, breaks: outOfOrder,
+	},
+	{
+		Name:  "unpacked-results-lose-their-priority",
+		edits: []edit{{machineDir + "preview.go", "precutRun{run.Schedule.Priority,", "precutRun{runs[0].Schedule.Priority,"}},
+		flags: []string{"--workloads=ladders", "--small-thresholds"}, breaks: []verdict.Promise{verdict.InOrder, verdict.Linearizable},
+	},
+	{
+		Name:  "unpacked-results-skip-their-delay",
+		edits: []edit{{machineDir + "preview.go", "slices.ContainsFunc(runs, isDelayed)", "false"}},
+		flags: []string{"--workloads=delays"}, breaks: early,
+	},
+	{
+		Name:  "tuple-falls-due-a-step-early",
+		edits: []edit{{machineDir + "delays.go", "/timerStep + 1) * timerStep", "/timerStep - 1) * timerStep"}},
+		flags: []string{"--workloads=delays"}, breaks: early,
+	},
+	{
+		Name:  "wait-overlooks-delayed-tuples-under-load",
+		edits: []edit{{leaderDir + "delays.go", "if !l.machine.HasDelayed(g.space) ||", "if true ||"}},
+		flags: []string{"--workloads=delays"}, breaks: waitEndsEarly,
+	},
+	{
+		Name: "tuple-escapes-a-cancel-by-falling-due",
+		edits: []edit{{
+			"internal/tools/bulk/space.go", "if removed, err = s.RemoveAll(ctx, wire.Delayed, pattern); err != nil {",
+			"defer func() { n, _ := s.RemoveAll(ctx, wire.Delayed, pattern); removed += n }()\nif false {",
+		}},
+		flags: []string{"--workloads=delays"}, breaks: notLinearizable,
+	},
+	{
+		Name:  "move-loses-priorities-under-load",
+		edits: []edit{{machineDir + "move.go", "runs[shard].Schedule.Priority = priority", ""}},
+		flags: []string{"--workloads=moves"}, breaks: outOfOrder,
+	},
+	{
+		Name:   "move-ends-before-its-tuples-arrive-under-load",
+		edits:  []edit{{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"}},
+		faults: "slow-node,failovers", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
+	},
+	{
+		Name:  "move-ends-after-one-batch",
+		edits: []edit{{"internal/client/session/move.go", "moved += int(reply.Count)", "moved += int(reply.Count)\nbreak"}},
+		flags: []string{"--workloads=moves"}, breaks: notLinearizable,
+	},
+	{
+		Name:  "range-sleeps-through-its-bound-under-load",
+		edits: []edit{{leaderDir + "ranges.go", "v.Low > highest", "v.Low >= highest"}},
+		flags: []string{"--workloads=bounds"}, breaks: []verdict.Promise{verdict.Live},
+	},
+	{
+		Name:  "top-stops-at-the-first-shard-under-load",
+		edits: []edit{{gatewayDir + "top.go", "pending == 0 ||", "pending == 0 || best.Bytes() > 0 ||"}},
+		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
+	},
+	{
+		Name:  "joined-extents-lose-values-under-load",
+		edits: []edit{{"internal/core/store/extents.go", "joined.values.Including(last.values)", "joined.values"}},
+		flags: []string{"--workloads=deep", "--ops=20000", "--small-thresholds", "--deep=2000"}, breaks: falseNone,
+	},
+	{
+		Name: "wait-looks-at-one-stage-after-another",
+		edits: []edit{
+			{gatewayDir + "wait.go", "\twork, loads probeScope\n", "\twork, loads, last probeScope\n"},
+			{gatewayDir + "wait.go", "o.work.include(stage.text, stage.shards)", "o.last, o.work = o.work, probeScope{key: queryKey{space: o.Space, area: o.Area}}\no.work.include(stage.text, stage.shards)"},
+			{gatewayDir + "wait.go", "o.whenNone(o.loads, func() { o.reply(", "o.whenNone(o.last, func() { o.reply("},
+		},
+		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
+	},
+	{
+		Name:  "inp-waits-behind-blocked-takers",
+		edits: []edit{{leaderDir + "reads.go", "g.takers.MoveToFront(c.place)", ""}},
+		test:  goTest{leaderTests, "TestAnInpWhoseOnlyMatchIsGoingToABlockedTakerGetsTheNext", "waited behind a blocked taker"},
+	},
+	{
+		Name:  "token-change-runs-again",
+		edits: []edit{{"internal/core/topology/catalog/requests.go", " || c.Kind == PutSetting", ""}},
+		test:  goTest{"./internal/verify/sim", "TestATokenChangeThatWasSentToTwoNodesRunsOnce", "came back"},
+	},
+}
