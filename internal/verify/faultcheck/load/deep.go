@@ -129,7 +129,7 @@ func (s *shelf) find(op string, probe probe, id int64, present bool) {
 	case !present && t != nil:
 		s.run.Violate(verdict.Once, "deep: %s %v during %v found a tuple that had been taken", op, p, during)
 	case present && !isDeepTuple(t, id):
-		s.run.Violate(verdict.Intact, "deep: %s %v during %v gave %.200v", op, p, during, t)
+		s.run.Violate(verdict.Intact, "deep: %s %v during %v gave %.200s", op, p, during, fmt.Sprint(t))
 	}
 }
 

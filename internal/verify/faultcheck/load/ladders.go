@@ -160,7 +160,7 @@ func (l *ladder) identify(op string, s selection, t shardline.Tuple) *rung {
 	case r == nil:
 		l.run.Violate(verdict.Once, "%s: %s %v gave %v, which had gone", l.name, op, s.pattern, t[:rungScore+1])
 	case fmt.Sprint(t) != fmt.Sprint(l.tuple(r)):
-		l.run.Violate(verdict.Intact, "%s: %s %v gave %.200v for %+v", l.name, op, s.pattern, t, *r)
+		l.run.Violate(verdict.Intact, "%s: %s %v gave %.200s for %+v", l.name, op, s.pattern, fmt.Sprint(t), *r)
 	case !slices.Contains(s.matches, r):
 		l.run.Violate(verdict.Linearizable, "%s: %s %v gave %+v, which does not match or came twice", l.name, op, s.pattern, *r)
 	default:

@@ -213,7 +213,7 @@ func (c *client) finishWith(name string, e effects) {
 func (c *client) end(op string, held *claim, e effects) span {
 	s, accepted := c.settle(op, held, e)
 	if !accepted {
-		c.run.Violate(verdict.FullLease, "client %d's %s of %.200v during %v found its claim lost", c.number, op, held.tuple, s)
+		c.run.Violate(verdict.FullLease, "client %d's %s of %.200s during %v found its claim lost", c.number, op, fmt.Sprint(held.tuple), s)
 	}
 	return s
 }

@@ -41,7 +41,7 @@ def climb(space: shardline.Space) -> None:
     space.out(name, 9, priority=9, delay=0.05)
     for priority in random.sample(range(4), 4):
         space.out(name, priority, priority=priority)
-    seen = [rung[1] for rung in space.top(name, undelayed, field=1, max=2)]
+    seen = [rung[1] for rung in space.top(name, undelayed, field=1, limit=2)]
     seen += [space.take(name, undelayed)[1] for _ in range(4)]
     seen.append(space.take(name, int)[1])
     if seen != [3, 2, 3, 2, 1, 0, 9]:

@@ -77,7 +77,7 @@ var steeringBugs = []Bug{
 	{
 		Name:  "joined-extents-lose-values-under-load",
 		edits: []edit{{"internal/core/store/extents.go", "joined.values.Including(last.values)", "joined.values"}},
-		flags: []string{"--workloads=deep", "--ops=20000", "--small-thresholds", "--deep=2000"}, breaks: falseNone,
+		flags: []string{"--workloads=deep", "--ops=20000", "--small-thresholds", "--deep=2000"}, breaks: []verdict.Promise{verdict.TrueNone, verdict.Intact},
 	},
 	{
 		Name: "wait-looks-at-one-stage-after-another",
