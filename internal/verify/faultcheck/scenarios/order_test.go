@@ -57,6 +57,7 @@ func TestABatchIsTheOldestMatchesOfBagsWithTheSameTypes(t *testing.T) {
 		for _, taken := range batch {
 			bag := taken.Int(0)
 			require.Equal(t, shardline.Tuple{bag, oldest[bag], batch[0][2]}, taken)
+			require.Equal(t, c.shardOf(batch[0]...), c.shardOf(taken...))
 			oldest[bag]++
 		}
 		left -= len(batch)
