@@ -30,6 +30,10 @@ also gives values starts with their index, if there is one, and turns to sifting
 `top` could scan in order and tighten its threshold. That reads N ln(blocks / N) blocks of random scores, but every tuple when values improve with time, as IDs do. So it
 cuts the values into bands by the blocks' maxima, best first, and each band is an ordinary search with a range. The cuts change only the time.
 
+At first every block counted towards a cut. With a range whose bound lies among random scores, every block reaches that bound, so each band was a single value
+and still read the whole bag, once for each fourfold of the blocks. The fault check found it as a `top` that broke the 5 s bound. Blocks that reach the bound
+no longer count. Over 60,000 tuples of 1 KiB on a busy machine, such a `top` went from 0.88 s to 0.14 s on average, beside 0.1 s for one read of the bag.
+
 Three nodes on 12 CPUs of a machine that was busy with other work, 100 million results `("result", id, target, score)` with normally distributed scores, and files in the page cache.
 Times are of the whole command, of which about 10 ms is its start, and each is one run.
 

@@ -172,6 +172,7 @@ func (r *Reader) IsLarge(s *Shard, k BagKey) bool {
 const rankedExtents = 256
 
 // CutBand splits values into a band of the best, which about best.Most of a bag's blocks reach into, and the rest.
+// Blocks that reach the best of values do not count, since any band reads them.
 func (s *Shard) CutBand(k BagKey, best tuple.Ranking, values tuple.Interval, budget *int) (band, rest tuple.Interval) {
 	var list []extent
 	if b := s.bags[k]; b != nil && b.extentsOf(best.Field) != nil {
@@ -180,10 +181,11 @@ func (s *Shard) CutBand(k BagKey, best tuple.Ranking, values tuple.Interval, bud
 	}
 	step := 1 + best.Most/rankedExtents
 	most, cut := best.Most/step, tuple.Ordinal(math.MaxUint64)
+	bound := min(best.Rank(values.Low), best.Rank(values.High))
 	var ranks []tuple.Ordinal
 	for i := 0; i < len(list); i += step {
 		v := list[i].values.Intersect(values)
-		if rank := min(best.Rank(v.Low), best.Rank(v.High)); rank < cut && !v.IsEmpty() {
+		if rank := min(best.Rank(v.Low), best.Rank(v.High)); bound < rank && rank < cut && !v.IsEmpty() {
 			ranks = append(ranks, rank)
 			if len(ranks) == 2*most {
 				slices.Sort(ranks)

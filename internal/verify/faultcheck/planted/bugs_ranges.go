@@ -38,6 +38,11 @@ var rangeBugs = []Bug{
 		test:  goTest{leaderTests, "TestTopAndRangesInADeepBag", "Not equal"},
 	},
 	{
+		Name:  "top-reads-the-bag-for-each-band",
+		edits: []edit{{"internal/core/store/extents.go", "bound < rank", "bound <= rank"}},
+		test:  goTest{storeTests, "TestABandIsNotCutAmongBlocksThatEveryBandReads", "Should be true"},
+	},
+	{
 		Name:  "replicas-search-for-a-range",
 		edits: []edit{{"internal/core/shard/machine/take.go", " || m.isLongSearch(bag, parsed, pick.From)", ""}},
 		test:  goTest{leaderTests, "TestReplicasDoNotSearchADeepBagForARangeWhosePickHasGone", "is not less than"},
