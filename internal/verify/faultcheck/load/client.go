@@ -108,7 +108,8 @@ func (c *client) insistAfter(grace time.Duration, op string, argument any, do re
 	for {
 		paid := c.oweAfter(grace, op, argument)
 		s, err := c.try(0, op, argument, do)
-		if paid(); err == nil {
+		paid()
+		if err == nil {
 			return s
 		}
 	}
@@ -143,7 +144,8 @@ func (c *client) inSteps(op string, argument any, do func(ctx context.Context, s
 
 // encode gives the space's ID and a pattern's bytes, for a request on the run's session.
 func (c *client) encode(ctx context.Context, p shardline.Pattern) (space uint64, pattern []byte, err error) {
-	if pattern, err = tuple.Append(nil, p...); err == nil {
+	pattern, err = tuple.Append(nil, p...)
+	if err == nil {
 		space, err = c.run.session.SpaceID(ctx, c.space)
 	}
 	return space, pattern, err

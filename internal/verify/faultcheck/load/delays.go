@@ -63,7 +63,8 @@ func (p *postponed) write(first int64) (next int64) {
 	for id := first; id < first+count; id++ {
 		tuples, p.left[id] = append(tuples, shardline.Tuple{p.name, id, bytes.Repeat(payload(id, 512), 2)}), true
 	}
-	switch p.sent = p.run.Now(); op {
+	p.sent = p.run.Now()
+	switch op {
 	case "out":
 		c.outScheduled(tuples, p.schedule)
 	case "finish":
@@ -95,7 +96,8 @@ func (p *postponed) await() {
 	lastEnding := pick([]func() time.Duration{p.claim, p.claim, p.cancel})()
 	paid := c.owe("wait", pattern)
 	waiting.Wait()
-	if paid(); waited.end < lastEnding {
+	paid()
+	if waited.end < lastEnding {
 		r.Violate(verdict.OneResult, "%s: a wait ended during %v, but work was left until %.6f", p.name, waited, lastEnding.Seconds())
 	}
 }
@@ -116,7 +118,8 @@ func (p *postponed) claim() time.Duration {
 		return nil, err
 	})
 	p.shown("claim")
-	if p.took(held.tuple); held.priority != p.priority {
+	p.took(held.tuple)
+	if held.priority != p.priority {
 		p.run.Violate(verdict.InOrder, "%s: a tuple of priority %d fell due with %d", p.name, p.priority, held.priority)
 	}
 	for len(p.left) > 0 {

@@ -24,7 +24,8 @@ func (f fields) MarshalJSON() ([]byte, error) {
 	for i, value := range f {
 		switch v := value.(type) {
 		case float64:
-			if value = (object{"float": v}); math.IsNaN(v) {
+			value = object{"float": v}
+			if math.IsNaN(v) {
 				value = json.RawMessage(notANumber)
 			}
 		case interval:

@@ -188,7 +188,8 @@ func (l *ladder) served(op string, s selection, tuples ...shardline.Tuple) []*ru
 // copy, so one take may pass those over. That is rare, and a second soon after has no such excuse.
 func (l *ladder) taken(op string, s selection, tuples ...shardline.Tuple) []*rung {
 	taken, disorder := l.follow(op, s, tuples)
-	switch l.strictTakes--; {
+	l.strictTakes--
+	switch {
 	case disorder == "":
 	case l.strictTakes >= 0:
 		l.run.Violate(verdict.InOrder, "%s", disorder)
@@ -243,7 +244,8 @@ func (l *ladder) take(s selection) {
 	c.insist(op, s.pattern, do)
 	taken := l.taken(op, s, tuples...)
 	for _, r := range taken {
-		if delete(l.rungs, r.id); r.priority != taken[0].priority {
+		delete(l.rungs, r.id)
+		if r.priority != taken[0].priority {
 			l.run.Violate(verdict.InOrder, "%s: one batch of %v had %+v and %+v", l.name, s.pattern, *taken[0], *r)
 		}
 	}
@@ -269,7 +271,8 @@ func (l *ladder) claim(s selection) {
 		if held.priority != r.priority {
 			l.run.Violate(verdict.InOrder, "%s: %+v was claimed with priority %d", l.name, *r, held.priority)
 		}
-		if r.joined, r.failed = l.tick(), op == "fail"; op == "finish" {
+		r.joined, r.failed = l.tick(), op == "fail"
+		if op == "finish" {
 			delete(l.rungs, r.id)
 		}
 	}

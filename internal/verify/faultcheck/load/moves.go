@@ -37,7 +37,8 @@ func startMoves(r *Run) (audit func()) {
 		r.repeat(r.OpsPerSecond/2000, func() {
 			round++
 			s := &shipment{layout: pick(r.layouts("shipped")), run: r, name: fmt.Sprint("shipment-", i, "-", round), from: plain, to: keyed, priority: samePriority}
-			if s.size = pick([]int{5, 60, 600}); oneIn(2) {
+			s.size = pick([]int{5, 60, 600})
+			if oneIn(2) {
 				s.from, s.to = keyed, plain
 			}
 			s.ship()
@@ -188,7 +189,8 @@ func (s *shipment) receive(interrupted bool) {
 	if want == samePriority {
 		want = sample % shipmentPriorities
 	}
-	if took(held.tuple, during); held.priority != want {
+	took(held.tuple, during)
+	if held.priority != want {
 		r.Violate(verdict.InOrder, "%s: tuple %d arrived with priority %d, not %d", s.name, sample, held.priority, want)
 	}
 	for len(arrived) < s.size {

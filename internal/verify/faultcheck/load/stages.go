@@ -38,7 +38,8 @@ func circle(r *Run, l layout, round int64) {
 	var patterns []shardline.Pattern
 	for stage := range int64(stages) {
 		p := shardline.Pattern(job(stage))
-		if p[1] = shardline.Int; l.kind == "open" {
+		p[1] = shardline.Int
+		if l.kind == "open" {
 			p[0] = shardline.Int
 		}
 		patterns = append(patterns, p)

@@ -147,7 +147,8 @@ func (d httpDoor) move(ctx context.Context, p shardline.Pattern, to destination)
 			body["priority"] = to.priority
 		}
 		reply, err := d.call(ctx, "move", "", body)
-		if moved += reply.Moved; reply.Moved == 0 {
+		moved += reply.Moved
+		if reply.Moved == 0 {
 			return moved, err
 		}
 	}
