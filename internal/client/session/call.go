@@ -244,7 +244,7 @@ func (s *Session) giveUp(c *call, cause error) {
 func cancellable(op wire.Op) bool {
 	switch op {
 	case wire.OpIn, wire.OpInp, wire.OpClaim, wire.OpUpdate, wire.OpRequeue, wire.OpMove,
-		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpWait:
+		wire.OpRd, wire.OpRdp, wire.OpCount, wire.OpScan, wire.OpTop, wire.OpHeld, wire.OpWait:
 		return true
 	default:
 		return false

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -151,6 +152,9 @@ func (s *Session) hello() wire.Hello {
 	hello := wire.Hello{Version: wire.Version, Client: s.id}
 	if s.bound {
 		hello.ClusterVersion = s.version
+	}
+	if !s.config.InProcess { // such a session serves other hosts' requests
+		hello.Host, hello.Process = machineName(), uint32(os.Getpid())
 	}
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token

@@ -57,18 +57,21 @@ type bagList struct{ Request }
 
 func (o *bagList) start() {
 	shards := o.gateway.cluster.View().Shards
-	reports := map[uint32]*admin.Bags{}
-	answer := func() {
+	reports, work := map[uint32]*admin.Bags{}, activities{}
+	answer := sync.OnceFunc(func() {
+		o.withdrawCalls()
 		total := sumBags(reports, shards)
-		o.gateway.countOwnWaiters(total.Blocked)
-		body, _ := json.Marshal(total) // plain data
-		o.reply(&wire.Reply{Body: body})
-	}
+		o.gateway.completeBags(&total, work, func() {
+			body, _ := json.Marshal(total) // plain data
+			o.reply(&wire.Reply{Body: body})
+		})
+	})
 	inspect := &command.Inspect{}
 	for shard := range shards {
 		o.call(shard, inspect, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
+				work.add(a.Activity)
 			}
 			if len(reports) == int(shards) {
 				answer()
@@ -107,30 +110,6 @@ func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 	g.after(inspectPatience, answer)
 }
 
-// countOwnWaiters corrects the shards' counts. A shard sees one waiter for all of a gateway's takers of an open
-// pattern, and often for its readers of any pattern. Only this gateway's own numbers are known here.
-func (g *Gateway) countOwnWaiters(blocked []admin.Blocked) {
-	readers := map[queryKey]uint64{}
-	anyReads := slices.ContainsFunc(blocked, func(row admin.Blocked) bool { return row.OnlyReads })
-	for place := g.clients.Front(); place != nil && anyReads; place = place.Next() {
-		for _, r := range place.Value.(*Client).running {
-			if r != nil && r.Op == wire.OpRd {
-				readers[r.queryKey()]++
-			}
-		}
-	}
-	for i := range blocked {
-		row := &blocked[i]
-		key := queryKey{space: row.Space, pattern: string(row.Pattern)}
-		if pool := g.pools[key]; pool != nil && pool.takers.Len() > 0 {
-			others := row.Waiters - 1
-			row.Waiters, row.AtLeast = others+uint64(pool.takers.Len()), others > 0
-		}
-		row.Waiters = max(row.Waiters, readers[key])
-		row.AtLeast = row.AtLeast || row.OnlyReads && len(g.cluster.View().Gateways()) > 1
-	}
-}
-
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 	total := admin.Bags{Bags: []admin.Bag{}, Blocked: []admin.Blocked{}}
 	bags, blocked := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}
@@ -151,6 +130,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped
 			bag.Failed, bag.Error = bag.Failed+sum.Failed, cmp.Or(sum.Error, bag.Error)
+			bag.Urgent = addCounts(bag.Urgent, sum.Urgent)
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers
@@ -169,6 +149,16 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 	}
 	total.Bags, total.Blocked = appendSorted(total.Bags, bags), appendSorted(total.Blocked, blocked)
 	return total
+}
+
+func addCounts(sum, more map[uint8]uint64) map[uint8]uint64 {
+	if sum == nil {
+		return more
+	}
+	for key, count := range more {
+		sum[key] += count
+	}
+	return sum
 }
 
 func appendSorted[Row any](dst []Row, rows map[queryKey]Row) []Row {

@@ -55,6 +55,8 @@ type Gateway struct {
 	prechecks      precheckRate
 	holds          holds
 	shares         [callKinds]share
+	directory      directory
+	surveys        map[uint64]*survey
 	resumingDrop   bool
 	acceptTime     acceptTime
 	cutOff         cutOffWatch
@@ -90,8 +92,9 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		env: e, links: links, cluster: c, maxStuckBytes: memory / 4,
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
+		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{},
 	}
-	g.reads = newReads(g, memory/64)
+	g.reads, links.OnNote = newReads(g, memory/64), g.receiveNote
 	return g
 }
 

@@ -46,6 +46,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(scan)
 	case wire.OpTop:
 		return new(top)
+	case wire.OpHeld:
+		return new(heldList)
 	case wire.OpWait:
 		return new(wait)
 	case wire.OpRd, wire.OpRdp:

@@ -40,6 +40,7 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 	if outcome.Count == 0 {
 		return nil
 	}
+	r.client.hasClaimed = true
 	claims, now, lease := make([]wire.ClaimID, outcome.Count), r.gateway.env.Now(), r.lease()
 	for i := range claims {
 		claims[i] = wire.ClaimID{Shard: shard, Secret: outcome.Secret + uint64(i)}

@@ -37,6 +37,8 @@ type Links struct {
 	forGateway bool
 	// Clock is the cluster's clock. Every batch carries it.
 	Clock *Clock
+	// OnNote, if set, gets the notes of other gateways. See notes.go.
+	OnNote func(from topology.NodeID, note []byte)
 
 	callers
 	servers  map[uint32]*Server
@@ -81,6 +83,10 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	switch {
 	case h.Flags&isForRelay != 0:
 		l.forward(from, h, batch)
+	case h.Flags&isNote != 0:
+		if l.OnNote != nil {
+			l.OnNote(from, batch[headerBytes:])
+		}
 	case h.Flags&isEcho != 0:
 		l.receiveEcho(sender, &h)
 	case h.Flags&isForWitness != 0:
@@ -123,6 +129,8 @@ const (
 	isGateways
 	// isForWitness marks a question to a witness, and its reply. See witness.go.
 	isForWitness
+	// isNote is explained in notes.go.
+	isNote
 )
 
 // header starts a batch. Pairs of a call's number and its command or answer follow.

@@ -19,6 +19,8 @@ const (
 
 type gateways struct {
 	addrs []string
+	// nodes are the members that are not spared.
+	nodes []NodeID
 	// spared are the members that are left out for the cluster's size.
 	spared map[NodeID]bool
 }
@@ -35,6 +37,12 @@ func (v *View) SomeGateways(random uint64) []string {
 		some[i] = all[(int(random>>33)+i)%len(all)]
 	}
 	return some
+}
+
+// ClientNodes returns the members that may have clients. In a large cluster those are not all, and
+// a client that cannot reach them stays with another.
+func (v *View) ClientNodes() (nodes []NodeID, all bool) {
+	return v.gateways().nodes, len(v.gateways().spared) == 0
 }
 
 // Redirects reports whether a node should send its clients to the Gateways.
@@ -67,6 +75,11 @@ func chooseGateways(members []catalog.Member) *gateways {
 			g.addrs = append(g.addrs, c.Addr)
 		} else {
 			g.spared[NodeID(c.ID)] = true
+		}
+	}
+	for i := range members {
+		if id := NodeID(members[i].ID); !g.spared[id] {
+			g.nodes = append(g.nodes, id)
 		}
 	}
 	return g

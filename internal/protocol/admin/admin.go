@@ -123,6 +123,36 @@ type Bag struct {
 	// Failed counts failed tries since each leader took office. Error is that of one in the last minute.
 	Failed uint64 `json:"failed,omitempty"`
 	Error  string `json:"error,omitempty"`
+	Work
+	// Oldest are the first of the Overdue jobs.
+	Oldest []OverdueJob `json:"oldest,omitempty"`
+}
+
+// Work is how a bag's jobs are being served.
+type Work struct {
+	// Urgent counts the waiting tuples of each priority above 0.
+	Urgent map[uint8]uint64 `json:"urgent,omitempty"`
+	// Workers counts the clients that hold claims, however many each has, and the requests that made detached ones.
+	Workers uint64 `json:"workers,omitempty"`
+	// MedianMillis and P95Millis are about how long recent jobs took from claim to finish, or 0 if none is known.
+	MedianMillis uint64 `json:"median_ms,omitempty"`
+	P95Millis    uint64 `json:"p95_ms,omitempty"`
+	// Overdue counts the jobs that have been claimed for far longer than that.
+	Overdue uint64 `json:"overdue,omitempty"`
+	// AtLeast is set if a shard had too many claims to look at, so that Workers and Overdue may be too low.
+	AtLeast bool `json:"at_least,omitempty"`
+}
+
+// ListedOverdue is how many of a bag's overdue jobs are listed.
+const ListedOverdue = 5
+
+// OverdueJob is a claimed job. Tuple is encoded, and is left out if it is large.
+type OverdueJob struct {
+	Tuple     []byte `json:"tuple,omitempty"`
+	AgeMillis uint64 `json:"age_ms"`
+	Tries     uint32 `json:"tries"`
+	Host      string `json:"host,omitempty"`
+	Process   uint32 `json:"process,omitempty"`
 }
 
 // Blocked is the requests that wait on one encoded pattern.
@@ -130,7 +160,7 @@ type Blocked struct {
 	Space   uint64 `json:"space"`
 	Pattern []byte `json:"pattern"`
 	Waiters uint64 `json:"waiters"`
-	// AtLeast is set where the requests at another node may count as one: for reads, and for takes of an open pattern.
+	// AtLeast is set if a node was not heard from. Its reads, and its takes of an open pattern, may then count as one.
 	AtLeast bool `json:"at_least,omitempty"`
 	// OnlyReads is set if none of the requests would take its match.
 	OnlyReads bool `json:"only_reads,omitempty"`

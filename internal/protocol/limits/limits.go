@@ -12,6 +12,7 @@ const (
 	RequestTuples = 1 << 18 // the tuples of one out or finish
 	FrameBytes    = RequestBytes + 2<<20
 	NameBytes     = 256   // a named request ID
+	HostBytes     = 255   // what is kept of the name of a worker's host
 	ErrorBytes    = 4096  // the text kept with a failed try
 	Updates       = 64    // updates in one finish
 	Reads         = 16    // reads that one job brings
@@ -24,6 +25,7 @@ const (
 const (
 	BatchTuples = 65536
 	BatchClaims = 1024
+	BatchHeld   = 4096                    // claims in one page of a listing
 	BatchParked = BatchBytes / ErrorBytes // each parked job comes with its error
 	BatchBytes  = 1 << 20
 	// TopBytes bounds the answer to a top, which is refused rather than cut short.

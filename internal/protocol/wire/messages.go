@@ -24,6 +24,9 @@ type Hello struct {
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 	// Machine names the client's machine. Only a client that sets it gets Reply.Addrs.
 	Machine string `msg:"machine,omitempty"`
+	// Host and Process are shown beside the client's claims.
+	Host    string `msg:"host,omitempty"`
+	Process uint32 `msg:"process,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -72,6 +75,7 @@ const (
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
 	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"
+	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -306,6 +310,8 @@ type Reply struct {
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
+	// Held has the claim on each tuple of an OpHeld.
+	Held []Holding `msg:"held,omitempty"`
 
 	// Addrs come unasked, with Seq 0, and are nodes that the client may use. With Redirect, it
 	// should move to the first if that one serves it. The connection stays open either way.
@@ -326,4 +332,20 @@ type Note struct {
 	Losses uint32 `msg:"losses,omitempty"`
 	// Interruptions counts the job's free endings by EndInterrupt.
 	Interruptions uint32 `msg:"interruptions,omitempty"`
+}
+
+// Holding describes a claim in force.
+type Holding struct {
+	// Shard and Secret are the claim's ID. A token that may not write gets no Secret.
+	Shard     uint32 `msg:"shard,omitempty"`
+	Secret    uint64 `msg:"secret,omitempty"`
+	AgeMillis uint64 `msg:"age_ms,omitempty"`
+	Failures  uint32 `msg:"failures,omitempty"`
+	Priority  uint8  `msg:"priority,omitempty"`
+	Detached  bool   `msg:"detached,omitempty"`
+	// Host and Process are from the Hello of the client that made the claim, if a node still knows it.
+	Host    string `msg:"host,omitempty"`
+	Process uint32 `msg:"process,omitempty"`
+	// Gone is set if the claim is not detached, and that client is connected to no node.
+	Gone bool `msg:"gone,omitempty"`
 }

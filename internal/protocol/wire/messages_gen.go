@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(6)
-	var zb0001Mask uint8 /* 6 bits */
+	zb0001Len := uint32(8)
+	var zb0001Mask uint8 /* 8 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -328,6 +328,14 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Machine == "" {
 		zb0001Len--
 		zb0001Mask |= 0x20
+	}
+	if z.Host == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Process == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -365,6 +373,16 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "machine"
 			o = append(o, 0xa7, 0x6d, 0x61, 0x63, 0x68, 0x69, 0x6e, 0x65)
 			o = msgp.AppendString(o, z.Machine)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "host"
+			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Host)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "process"
+			o = append(o, 0xa7, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+			o = msgp.AppendUint32(o, z.Process)
 		}
 	}
 	return
@@ -452,6 +470,18 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Machine")
 				return
 			}
+		case "host":
+			z.Host, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Host")
+				return
+			}
+		case "process":
+			z.Process, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Process")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -466,7 +496,194 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine)
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
+	_ = zb0001Mask
+	if z.Shard == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x1
+	}
+	if z.Secret == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.AgeMillis == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	if z.Failures == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	if z.Priority == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10
+	}
+	if z.Detached == false {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.Host == "" {
+		zb0001Len--
+		zb0001Mask |= 0x40
+	}
+	if z.Process == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80
+	}
+	if z.Gone == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		if (zb0001Mask & 0x1) == 0 { // if not omitted
+			// string "shard"
+			o = append(o, 0xa5, 0x73, 0x68, 0x61, 0x72, 0x64)
+			o = msgp.AppendUint32(o, z.Shard)
+		}
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "secret"
+			o = append(o, 0xa6, 0x73, 0x65, 0x63, 0x72, 0x65, 0x74)
+			o = msgp.AppendUint64(o, z.Secret)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "age_ms"
+			o = append(o, 0xa6, 0x61, 0x67, 0x65, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint64(o, z.AgeMillis)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "failures"
+			o = append(o, 0xa8, 0x66, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65, 0x73)
+			o = msgp.AppendUint32(o, z.Failures)
+		}
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "priority"
+			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
+			o = msgp.AppendUint8(o, z.Priority)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "detached"
+			o = append(o, 0xa8, 0x64, 0x65, 0x74, 0x61, 0x63, 0x68, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Detached)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "host"
+			o = append(o, 0xa4, 0x68, 0x6f, 0x73, 0x74)
+			o = msgp.AppendString(o, z.Host)
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "process"
+			o = append(o, 0xa7, 0x70, 0x72, 0x6f, 0x63, 0x65, 0x73, 0x73)
+			o = msgp.AppendUint32(o, z.Process)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "gone"
+			o = append(o, 0xa4, 0x67, 0x6f, 0x6e, 0x65)
+			o = msgp.AppendBool(o, z.Gone)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "shard":
+			z.Shard, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shard")
+				return
+			}
+		case "secret":
+			z.Secret, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Secret")
+				return
+			}
+		case "age_ms":
+			z.AgeMillis, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AgeMillis")
+				return
+			}
+		case "failures":
+			z.Failures, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failures")
+				return
+			}
+		case "priority":
+			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+		case "detached":
+			z.Detached, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Detached")
+				return
+			}
+		case "host":
+			z.Host, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Host")
+				return
+			}
+		case "process":
+			z.Process, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Process")
+				return
+			}
+		case "gone":
+			z.Gone, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gone")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Holding) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.Uint8Size + 9 + msgp.BoolSize + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 5 + msgp.BoolSize
 	return
 }
 
@@ -856,8 +1073,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(27)
-	var zb0001Mask uint32 /* 27 bits */
+	zb0001Len := uint32(28)
+	var zb0001Mask uint32 /* 28 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -951,13 +1168,17 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x8000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1154,14 +1375,26 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
-			// string "addrs"
-			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0006 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0006])
+			// string "held"
+			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+			for za0006 := range z.Held {
+				o, err = z.Held[za0006].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006)
+					return
+				}
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "addrs"
+			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
+			for za0007 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0007])
+			}
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -1515,22 +1748,41 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "addrs":
+		case "held":
 			var zb0011 uint32
 			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			if cap(z.Held) >= int(zb0011) {
+				z.Held = (z.Held)[:zb0011]
+			} else {
+				z.Held = make([]Holding, zb0011)
+			}
+			for za0006 := range z.Held {
+				bts, err = z.Held[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006)
+					return
+				}
+			}
+		case "addrs":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0011) {
-				z.Addrs = (z.Addrs)[:zb0011]
+			if cap(z.Addrs) >= int(zb0012) {
+				z.Addrs = (z.Addrs)[:zb0012]
 			} else {
-				z.Addrs = make([]string, zb0011)
+				z.Addrs = make([]string, zb0012)
 			}
-			for za0006 := range z.Addrs {
-				z.Addrs[za0006], bts, err = msgp.ReadStringBytes(bts)
+			for za0007 := range z.Addrs {
+				z.Addrs[za0007], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0006)
+					err = msgp.WrapError(err, "Addrs", za0007)
 					return
 				}
 			}
@@ -1578,9 +1830,13 @@ func (z *Reply) Msgsize() (s int) {
 	for za0005 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0005])
 	}
+	s += 5 + msgp.ArrayHeaderSize
+	for za0006 := range z.Held {
+		s += z.Held[za0006].Msgsize()
+	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0006 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0006])
+	for za0007 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0007])
 	}
 	s += 9 + msgp.BoolSize
 	return

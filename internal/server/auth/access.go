@@ -16,6 +16,21 @@ func (g *Grant) Limited() bool { return len(g.Spaces) > 0 }
 // Operator reports whether the token may manage nodes and tokens.
 func (g *Grant) Operator() bool { return g.Role == Admin && !g.Limited() }
 
+func (g *Grant) mayWrite() bool { return g.Role == ReadWrite || g.Role == Admin }
+
+// ShowHeld returns a page of claims as the token may see it: without their secrets, unless it may end claims.
+func (g *Grant) ShowHeld(reply *wire.Reply) *wire.Reply {
+	if g.mayWrite() {
+		return reply
+	}
+	shown := *reply
+	shown.Held = slices.Clone(reply.Held)
+	for i := range shown.Held {
+		shown.Held[i].Secret = 0
+	}
+	return &shown
+}
+
 // Check returns nil if the token allows r. An error with the code errcode.NoSpace means
 // that catalog does not know r's space, so a newer one may give another answer.
 func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
@@ -26,7 +41,7 @@ func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 		return g.checkName(r.Name)
 	case r.Op == wire.OpAdmin:
 		return g.checkAdmin(r, catalog)
-	case r.Op.Writes() && g.Role != ReadWrite && g.Role != Admin:
+	case r.Op.Writes() && !g.mayWrite():
 		return errcode.New(errcode.Forbidden, "the token %q is read-only", g.Name)
 	case r.ToSpace != 0:
 		return cmp.Or(g.checkID(r.Space, catalog), g.checkID(r.ToSpace, catalog))

@@ -96,6 +96,9 @@ type bag struct {
 	Written uint64 `json:"written"`
 	Failed  uint64 `json:"failed"`
 	Error   string `json:"error,omitempty"`
+	Delayed uint64 `json:"delayed,omitempty"`
+	admin.Work
+	Oldest []overdueJob `json:"oldest,omitempty"`
 }
 
 type load struct {
@@ -143,7 +146,10 @@ func serveBags(x *exchange) error {
 	}
 	for _, b := range found.Bags {
 		if at, ok := locate(b.Space, b.Pattern); ok {
-			reply.Named = append(reply.Named, bag{at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written, b.Failed, b.Error})
+			reply.Named = append(reply.Named, bag{
+				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written, b.Failed, b.Error,
+				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest),
+			})
 		}
 	}
 	stored := mismatch.NewUnfinishedIndex(found.Bags)

@@ -356,6 +356,50 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/ParkedPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/held:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: held
+      summary: List a page of claimed matches, with who holds each. A page has at most 4,096.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: From the previous page.}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/HeldPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/take_back:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: takeBack
+      summary: End a listed claim without counting a try, and have its job served next.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [claim]
+              properties:
+                claim: {$ref: "#/components/schemas/ClaimID"}
+                id: {$ref: "#/components/schemas/ID"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/requeue:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -623,6 +667,40 @@ components:
       properties:
         jobs: {type: array, items: {$ref: "#/components/schemas/ParkedJob"}}
         cursor: {type: string, nullable: true, description: Null after the last page.}
+    HeldPage:
+      type: object
+      additionalProperties: false
+      required: [jobs, cursor]
+      properties:
+        jobs: {type: array, items: {$ref: "#/components/schemas/HeldJob"}}
+        cursor: {type: string, nullable: true, description: Null after the last page.}
+    HeldJob:
+      type: object
+      description: A read-only token gets no claim. The host and process are left out if they are not known.
+      additionalProperties: false
+      required: [tuple, age_ms, tries]
+      properties:
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        claim: {$ref: "#/components/schemas/ClaimID"}
+        host: {type: string}
+        process: {type: integer}
+        age_ms: {type: integer}
+        tries: {type: integer, description: The failed tries and this one.}
+        priority: {$ref: "#/components/schemas/Priority"}
+        detached: {type: boolean}
+        gone: {type: boolean, description: "Given if the worker is connected to no node, so that the claim is running out."}
+    OverdueJob:
+      type: object
+      description: A tuple over 512 bytes is left out, with its text.
+      additionalProperties: false
+      required: [age_ms, tries]
+      properties:
+        tuple: {$ref: "#/components/schemas/Tuple"}
+        text: {type: string}
+        host: {type: string}
+        process: {type: integer}
+        age_ms: {type: integer}
+        tries: {type: integer}
     Requeued:
       type: object
       additionalProperties: false
@@ -715,6 +793,14 @@ components:
         written: {type: integer}
         failed: {type: integer, description: Failed tries since each shard's leader took office.}
         error: {type: string, description: The error of a try that failed in the last minute.}
+        delayed: {type: integer, description: The part of claimed that is tuples which are not due yet.}
+        urgent: {type: object, additionalProperties: {type: integer}, description: The waiting tuples of each priority above 0.}
+        workers: {type: integer, description: "The clients that hold claims, and the requests that made detached ones."}
+        median_ms: {type: integer, description: About how long recent jobs took from claim to finish.}
+        p95_ms: {type: integer}
+        overdue: {type: integer, description: Jobs that have been claimed for far longer than the rest.}
+        oldest: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/OverdueJob"}}
+        at_least: {type: boolean, description: "Given if a shard had too many claims to look at, so that workers and overdue may be too low."}
     Load:
       type: object
       description: A load that is running or was interrupted.
@@ -734,7 +820,7 @@ components:
         pattern: {$ref: "#/components/schemas/Pattern"}
         text: {type: string}
         waiters: {type: integer}
-        at_least: {type: boolean, description: 'Given for reads and for a pattern on many shards, where the requests at another node may count as one.'}
+        at_least: {type: boolean, description: 'Given if a node was not heard from, so that its requests may count as one.'}
         only_reads: {type: boolean, description: Given if none of the requests would take its match.}
         advice: {type: string, description: Given when the stored tuples of this name have other types.}
     Error:

@@ -161,7 +161,7 @@ func readError(m *members, r *wire.Request) {
 func readCursor(m *members, r *wire.Request) {
 	var err error
 	if r.Cursor, err = base64.RawURLEncoding.DecodeString(m.text("cursor")); err != nil {
-		m.fail("cursor", errors.New("it is not one that a scan returned"))
+		m.fail("cursor", errors.New("it is not one that an earlier page returned"))
 	}
 }
 

@@ -48,6 +48,179 @@ func (z *Acknowledge) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Activity) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Clients)))
+	for za0001 := range z.Clients {
+		o = msgp.AppendUint64(o, z.Clients[za0001])
+	}
+	o = msgp.AppendUint64(o, z.Detached)
+	o = msgp.AppendBool(o, z.Partial)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lengths)))
+	for za0002 := range z.Lengths {
+		o = msgp.AppendUint32(o, z.Lengths[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
+	for za0003 := range z.Ages {
+		o = msgp.AppendUint32(o, z.Ages[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Oldest)))
+	for za0004 := range z.Oldest {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Oldest[za0004].Holding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest", za0004, "Holding")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Oldest[za0004].Client)
+		o = msgp.AppendBytes(o, z.Oldest[za0004].Tuple)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Activity) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Clients")
+		return
+	}
+	if cap(z.Clients) >= int(zb0002) {
+		z.Clients = (z.Clients)[:zb0002]
+	} else {
+		z.Clients = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Clients {
+		z.Clients[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clients", za0001)
+			return
+		}
+	}
+	z.Detached, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Detached")
+		return
+	}
+	z.Partial, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Partial")
+		return
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Lengths")
+		return
+	}
+	if cap(z.Lengths) >= int(zb0003) {
+		z.Lengths = (z.Lengths)[:zb0003]
+	} else {
+		z.Lengths = make(Histogram, zb0003)
+	}
+	for za0002 := range z.Lengths {
+		z.Lengths[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lengths", za0002)
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ages")
+		return
+	}
+	if cap(z.Ages) >= int(zb0004) {
+		z.Ages = (z.Ages)[:zb0004]
+	} else {
+		z.Ages = make(Histogram, zb0004)
+	}
+	for za0003 := range z.Ages {
+		z.Ages[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ages", za0003)
+			return
+		}
+	}
+	var zb0005 uint32
+	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Oldest")
+		return
+	}
+	if cap(z.Oldest) >= int(zb0005) {
+		z.Oldest = (z.Oldest)[:zb0005]
+	} else {
+		z.Oldest = make([]HeldJob, zb0005)
+	}
+	for za0004 := range z.Oldest {
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest", za0004)
+			return
+		}
+		if zb0006 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0006}
+			return
+		}
+		bts, err = z.Oldest[za0004].Holding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest", za0004, "Holding")
+			return
+		}
+		z.Oldest[za0004].Client, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest", za0004, "Client")
+			return
+		}
+		z.Oldest[za0004].Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Oldest[za0004].Tuple)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest", za0004, "Tuple")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Activity) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.ArrayHeaderSize + (len(z.Clients) * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Lengths) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Ages) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Oldest {
+		s += 1 + z.Oldest[za0004].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Oldest[za0004].Tuple)
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Advance) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -107,8 +280,8 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -166,8 +339,16 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.Held == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.Activity == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -268,6 +449,34 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint64(o, z.Versions[za0005].Tail)
 				o = msgp.AppendUint64(o, z.Versions[za0005].Live)
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "held"
+			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+			for za0006 := range z.Held {
+				// array header, size 3
+				o = append(o, 0x93)
+				o, err = z.Held[za0006].Holding.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006, "Holding")
+					return
+				}
+				o = msgp.AppendUint64(o, z.Held[za0006].Client)
+				o = msgp.AppendBytes(o, z.Held[za0006].Tuple)
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "activity"
+			o = append(o, 0xa8, 0x61, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
+			for za0007 := range z.Activity {
+				o, err = z.Activity[za0007].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity", za0007)
+					return
+				}
 			}
 		}
 	}
@@ -462,6 +671,64 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "held":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Held")
+				return
+			}
+			if cap(z.Held) >= int(zb0008) {
+				z.Held = (z.Held)[:zb0008]
+			} else {
+				z.Held = make([]HeldJob, zb0008)
+			}
+			for za0006 := range z.Held {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006)
+					return
+				}
+				if zb0009 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
+					return
+				}
+				bts, err = z.Held[za0006].Holding.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006, "Holding")
+					return
+				}
+				z.Held[za0006].Client, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006, "Client")
+					return
+				}
+				z.Held[za0006].Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Held[za0006].Tuple)
+				if err != nil {
+					err = msgp.WrapError(err, "Held", za0006, "Tuple")
+					return
+				}
+			}
+		case "activity":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Activity")
+				return
+			}
+			if cap(z.Activity) >= int(zb0010) {
+				z.Activity = (z.Activity)[:zb0010]
+			} else {
+				z.Activity = make([]Activity, zb0010)
+			}
+			for za0007 := range z.Activity {
+				bts, err = z.Activity[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Activity", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -476,7 +743,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 1 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
+	s = 3 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
@@ -484,7 +751,14 @@ func (z *Answer) Msgsize() (s int) {
 	for za0004 := range z.Others {
 		s += z.Others[za0004].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size))
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize
+	for za0006 := range z.Held {
+		s += 1 + z.Held[za0006].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Held[za0006].Tuple)
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0007 := range z.Activity {
+		s += z.Activity[za0007].Msgsize()
+	}
 	return
 }
 
@@ -1431,6 +1705,232 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
 	s = 1 + z.Ending.Msgsize() + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Error) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Held) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Query.Space)
+	o, err = z.Query.Area.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Area")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Query.Pattern)
+	o, err = z.After.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Max)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Held) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query")
+		return
+	}
+	if zb0002 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
+		return
+	}
+	z.Query.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Space")
+		return
+	}
+	bts, err = z.Query.Area.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Area")
+		return
+	}
+	z.Query.Pattern, bts, err = msgp.ReadBytesZC(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Query", "Pattern")
+		return
+	}
+	bts, err = z.After.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
+	z.Max, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Max")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Held) Msgsize() (s int) {
+	s = 1 + 1 + msgp.Uint64Size + z.Query.Area.Msgsize() + msgp.BytesPrefixSize + len(z.Query.Pattern) + z.After.Msgsize() + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeldCursor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Listing)
+	o = msgp.AppendUint64(o, z.Until)
+	o = msgp.AppendUint64(o, z.Stamp)
+	o = msgp.AppendUint64(o, z.Tag)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeldCursor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.Listing, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Listing")
+		return
+	}
+	z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Until")
+		return
+	}
+	z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Stamp")
+		return
+	}
+	z.Tag, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Tag")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeldCursor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *HeldJob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Holding.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holding")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Client)
+	o = msgp.AppendBytes(o, z.Tuple)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *HeldJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Holding.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Holding")
+		return
+	}
+	z.Client, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Client")
+		return
+	}
+	z.Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Tuple)
+	if err != nil {
+		err = msgp.WrapError(err, "Tuple")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *HeldJob) Msgsize() (s int) {
+	s = 1 + z.Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Tuple)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Histogram) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		o = msgp.AppendUint32(o, z[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Histogram) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Histogram, zb0002)
+	}
+	for zb0001 := range *z {
+		(*z)[zb0001], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, zb0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Histogram) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (len(z) * (msgp.Uint32Size))
 	return
 }
 

@@ -38,6 +38,7 @@ const (
 	KindInspect     Kind = 73
 	KindBagVersions Kind = 74
 	KindTop         Kind = 75
+	KindHeld        Kind = 76
 	KindUrgency     Kind = 80
 )
 
@@ -75,6 +76,7 @@ var makers = [128]func() Command{
 	KindHome:        func() Command { return new(Home) },
 	KindInspect:     func() Command { return new(Inspect) },
 	KindBagVersions: func() Command { return new(BagVersions) },
+	KindHeld:        func() Command { return new(Held) },
 	KindTop:         func() Command { return new(Top) },
 }
 
@@ -113,3 +115,4 @@ func (*Home) Kind() Kind        { return KindHome }
 func (*Inspect) Kind() Kind     { return KindInspect }
 func (*BagVersions) Kind() Kind { return KindBagVersions }
 func (*Top) Kind() Kind         { return KindTop }
+func (*Held) Kind() Kind        { return KindHeld }

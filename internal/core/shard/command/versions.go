@@ -31,7 +31,7 @@ func Needs(command Command) uint32 {
 		later = c.Name == ""
 	case *Close:
 		later = c.Ending == Refused
-	case *Elapse, *Spill, *Promote, *Urgency, *BagVersions, *Top:
+	case *Elapse, *Spill, *Promote, *Urgency, *BagVersions, *Top, *Held:
 		later = true
 	}
 	if later {

@@ -190,6 +190,7 @@ func (l *leader) report(x *inspection) {
 		if r := rows[bag]; r != nil {
 			l.measure(bag, r)
 			r.Pattern = bag.Signature().Pattern()
+			r.Urgent = l.waitingByPriority(bag)
 			l.failures[bag].describe(r, l.now())
 			report.Bags = append(report.Bags, *r)
 		}
@@ -199,8 +200,9 @@ func (l *leader) report(x *inspection) {
 		report.Outbox += posted - delivered
 	}
 	body, _ := json.Marshal(report) // plain data
+	activity := l.inspectActivity(report.Bags)
 	for _, caller := range x.callers {
-		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body})
+		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Activity: activity})
 	}
 }
 

@@ -52,6 +52,8 @@ func (l *leader) serveUnlogged(c *call) {
 		l.scan(c, asked)
 	case *command.Top:
 		l.top(c, asked)
+	case *command.Held:
+		l.queueHeld(c)
 	}
 }
 

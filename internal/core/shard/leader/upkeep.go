@@ -27,6 +27,7 @@ func (l *leader) tickUpkeep() {
 	if now >= l.leases.nextCheck {
 		l.checkLeases()
 		l.server.DropSilent()
+		l.dropIdleListings()
 	}
 	if now >= l.upkeep.forgetAt {
 		l.forgetRecords()

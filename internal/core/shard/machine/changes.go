@@ -169,5 +169,6 @@ func (c capturedClaim) record() claimRecord {
 // follows reports whether c is the next claim of previous's run, and differs in its tuple only.
 func (c capturedClaim) follows(previous capturedClaim) bool {
 	x, y := previous.claim, c.claim
-	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks
+	return x.run == y.run && x.index+1 == y.index && previous.alone == c.alone && x.Note() == y.Note() && x.comebacks == y.comebacks &&
+		x.client == y.client
 }

@@ -99,7 +99,7 @@ func (r *savingRig) claim(client, count uint64, size int) {
 		outcome.Notes = []wire.Note{{Index: 2, Failures: 1}}
 	}
 	r.stamp = r.serial
-	r.addClaims(r.BagOf(1, wire.Waiting, outcome.Tuples), &wire.Lease{Shared: true, Tries: 100}, &outcome)
+	r.addClaims(r.BagOf(1, wire.Waiting, outcome.Tuples), 0, &wire.Lease{Shared: true, Tries: 100}, &outcome)
 	request := &command.Request{Client: client, Seq: r.serial, Space: 1, Stamp: r.serial}
 	r.recordSlot(request, r.slots.get(slotOf(request)), &outcome)
 }

@@ -77,8 +77,8 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 	return false
 }
 
-func (m *Machine) addClaims(bag store.BagKey, lease *wire.Lease, haul *command.Outcome) {
-	m.claims.add(haul.Secret, bag, lease, int(haul.Count), haul.Tuples)
+func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
+	m.claims.add(haul.Secret, claimOrigin{client, m.stamp}, bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
 		note.Index = 0
@@ -108,6 +108,7 @@ func (m *Machine) dropClaims(space uint64) {
 		}
 	}
 	delete(m.claims.spaces, space)
+	maps.DeleteFunc(m.lengths, func(bag store.BagKey, _ *jobLengths) bool { return bag.Space() == space })
 }
 
 // hasMostClaims reports whether a space may claim no more on this shard.
@@ -166,6 +167,7 @@ func (m *Machine) tallyFinished(claims []*Claim) {
 		if finished, key := m.ledger.finished, bag.key.Plain(); len(finished) < talliedBags && len(key) <= talliedKeyBytes || finished[key] > 0 {
 			finished[key] += uint64(alike)
 		}
+		m.timeJobs(bag, claims[:alike])
 		claims = claims[alike:]
 	}
 }

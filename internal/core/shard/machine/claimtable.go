@@ -20,8 +20,9 @@ const runBits = 10
 // Claim is a tuple that was removed under a lease. Once the command that made it has run, only
 // alone, ended, saved and usage may change, because checkpoints read the rest off the loop.
 type Claim struct {
-	Tuple []byte
-	run   *claimRun
+	Tuple  []byte
+	run    *claimRun
+	client uint64
 	// note is nil for a job that has never failed or been lost.
 	note  *wire.Note
 	index uint16
@@ -67,10 +68,10 @@ func (c *Claim) Note() wire.Note {
 }
 
 type claimRun struct {
-	first  uint64
-	bag    *claimedBag
-	lease  wire.Lease
-	claims []Claim
+	first, stamp uint64
+	bag          *claimedBag
+	lease        wire.Lease
+	claims       []Claim
 	// next is another run whose secrets have the same high bits.
 	next *claimRun
 	// inForce counts the claims that have not ended, and place is the run's index in its bag.
@@ -88,6 +89,8 @@ type claimedBag struct {
 	count   int
 	space   *claimTotal
 	indexes []*claimIndex
+	// lengths is nil until one of these claims has finished.
+	lengths *jobLengths
 }
 
 // claimTotal counts claims and the bytes of their jobs.
@@ -125,8 +128,11 @@ func (t *claimTable) bag(key store.BagKey) *claimedBag {
 	return t.recent
 }
 
+// claimOrigin is by which client, and at which stamp, claims were made.
+type claimOrigin struct{ client, stamp uint64 }
+
 // add claims count tuples, which lie end to end, with the secrets from first on.
-func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, count int, tuples []byte) {
+func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lease *wire.Lease, count int, tuples []byte) {
 	bag := t.bag(key)
 	if bag == nil {
 		if t.spaces[key.Space()] == nil {
@@ -138,14 +144,14 @@ func (t *claimTable) add(first uint64, key store.BagKey, lease *wire.Lease, coun
 	t.tally(bag, count, len(tuples))
 	for count > 0 {
 		size := min(count, int(1<<runBits-first%(1<<runBits)))
-		run := &claimRun{first: first, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs))}
+		run := &claimRun{first: first, stamp: origin.stamp, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs))}
 		run.claims = run.lone[:]
 		if size > 1 {
 			run.claims = make([]Claim, size)
 		}
 		for i := range run.claims {
 			claim := &run.claims[i]
-			claim.run, claim.index, claim.Tuple = run, uint16(i), tuples
+			claim.run, claim.index, claim.Tuple, claim.client = run, uint16(i), tuples, origin.client
 			if count--; count > 0 {
 				claim.Tuple, tuples = tuple.Cut(tuples)
 			}

@@ -42,6 +42,7 @@ type Machine struct {
 	notes    noteIndex
 	hauls    hauls
 	previews previews
+	lengths  map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
 	answerBytes int
@@ -72,6 +73,7 @@ func Open(shard uint32, s *store.Shard) *Machine {
 		slots:    newTable[slotID, slotRecord](slotID.hash),
 		claims:   newClaimTable(),
 		outboxes: map[uint32]*outbox{},
+		lengths:  map[store.BagKey]*jobLengths{},
 		targets:  map[string]*target{},
 	}
 	m.load()

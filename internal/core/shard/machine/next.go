@@ -39,13 +39,13 @@ func (m *Machine) claimNext(s *settling) {
 	if haul.Count == 0 {
 		return
 	}
-	m.addClaims(bag, &s.Lease, &haul)
+	m.addClaims(bag, 0, &s.Lease, &haul) // deal names the clients
 	copies := len(s.Requests) > 1 && len(haul.Tuples) > sharedHaulBytes
 	for i := range s.Requests {
 		r, outcome := &s.Requests[i].Request, &s.outcomes[i]
 		switch count := min(uint64(s.wants(i)), haul.Count); {
 		case count > 0:
-			m.deal(&haul, count, copies, outcome)
+			m.deal(&haul, r.Client, count, copies, outcome)
 			m.amendRecord(r, s.runs[i].record, outcome)
 		case !s.runs[i].ran && outcome.Status == command.Done:
 			*outcome = m.Decided(r) // it may be a copy of a request that has just been dealt its jobs
@@ -54,11 +54,11 @@ func (m *Machine) claimNext(s *settling) {
 }
 
 // deal moves a haul's first count jobs, which have been claimed, to a request's outcome.
-func (m *Machine) deal(haul *command.Outcome, count uint64, copies bool, to *command.Outcome) {
+func (m *Machine) deal(haul *command.Outcome, client, count uint64, copies bool, to *command.Outcome) {
 	size := 0
 	for i := range count {
 		claim := m.claims.get(haul.Secret + i)
-		size += len(claim.Tuple)
+		size, claim.client = size+len(claim.Tuple), client
 		if claim.note != nil {
 			to.Notes = append(to.Notes, *claim.note)
 			to.Notes[len(to.Notes)-1].Index = uint32(i)

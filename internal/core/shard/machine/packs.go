@@ -68,8 +68,9 @@ func (w *packWriter) addClaims(claims []capturedClaim) {
 		for ; count == 0 || count < len(claims) && claims[count].follows(claims[count-1]) && weight < packBytes; count++ {
 			tuples, weight = append(tuples, claims[count].claim.Tuple...), weight+claims[count].claim.weight()
 		}
-		record, claims = claims[0].record(), claims[count:]
-		record.Tuple, record.More = tuples, count-1
+		record = claims[0].record()
+		record.Tuple, record.More, record.Client, record.Stamp = tuples, count-1, claims[0].claim.client, claims[0].claim.run.stamp
+		claims = claims[count:]
 		w.add(claimEntry, &record, weight)
 	}
 }

@@ -51,6 +51,9 @@ type claimRecord struct {
 	Note      wire.Note  `msg:"n"`
 	Comebacks uint8      `msg:"b,omitempty"`
 	Priority  uint8      `msg:"p,omitempty"`
+	// Client and Stamp are a claimOrigin. Only packs have them.
+	Client uint64 `msg:"c,omitempty"`
+	Stamp  uint64 `msg:"z,omitempty"`
 	// More, in a pack, counts further claims with the next secrets and the same terms. Their tuples follow in Tuple.
 	More int `msg:"m,omitempty"`
 }

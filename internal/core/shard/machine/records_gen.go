@@ -101,8 +101,8 @@ func (z bucketValue) Msgsize() (s int) {
 func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Comebacks == 0 {
 		zb0001Len--
@@ -112,9 +112,17 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.More == 0 {
+	if z.Client == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Stamp == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100
+	}
+	if z.More == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -155,6 +163,16 @@ func (z *claimRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint8(o, z.Priority)
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "c"
+			o = append(o, 0xa1, 0x63)
+			o = msgp.AppendUint64(o, z.Client)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "z"
+			o = append(o, 0xa1, 0x7a)
+			o = msgp.AppendUint64(o, z.Stamp)
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "m"
 			o = append(o, 0xa1, 0x6d)
 			o = msgp.AppendInt(o, z.More)
@@ -223,6 +241,18 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Priority")
 				return
 			}
+		case "c":
+			z.Client, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Client")
+				return
+			}
+		case "z":
+			z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stamp")
+				return
+			}
 		case "m":
 			z.More, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -243,7 +273,7 @@ func (z *claimRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *claimRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.IntSize
+	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Tuple) + 2 + z.Lease.Msgsize() + 2 + z.Note.Msgsize() + 2 + msgp.Uint8Size + 2 + msgp.Uint8Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.IntSize
 	return
 }
 

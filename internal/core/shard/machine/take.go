@@ -70,7 +70,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 		return command.Outcome{Status: command.Done, Count: haul.Count}
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
-		m.addClaims(bag, c.Lease, &haul)
+		m.addClaims(bag, c.Client, c.Lease, &haul)
 	default:
 		m.tallyRemoval(bag, haul.Count)
 	}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// A job is overdue once it has been claimed for overdueFactor times as long as 95% of the recent jobs
+// were, if enoughLengths of those are known. leastOverdueMillis is longer than an election, and than a job can stay unstarted.
+const overdueFactor, enoughLengths, leastOverdueMillis = 4, 5, 3000
+
+// surveyPatience is how long a list of bags waits for other gateways.
+const surveyPatience = 300 * time.Millisecond
+
+// activities adds up what the shards report of the work on each bag.
+type activities map[queryKey]*command.Activity
+
+func (all activities) add(reports []command.Activity) {
+	for i := range reports {
+		part := &reports[i]
+		key := queryKey{space: part.Space, pattern: string(part.Pattern)}
+		if all[key] == nil {
+			all[key] = new(command.Activity)
+		}
+		sum := all[key]
+		sum.Clients, sum.Oldest = append(sum.Clients, part.Clients...), append(sum.Oldest, part.Oldest...)
+		sum.Detached, sum.Partial = sum.Detached+part.Detached, sum.Partial || part.Partial
+		sum.Lengths.Merge(part.Lengths)
+		sum.Ages.Merge(part.Ages)
+	}
+}
+
+// summarize fills in a bag's workers and lengths, and returns its oldest overdue jobs.
+func (all activities) summarize(bag *admin.Bag) (overdue []command.HeldJob) {
+	sum := all[queryKey{space: bag.Space, pattern: string(bag.Pattern)}]
+	if sum == nil {
+		return nil
+	}
+	slices.Sort(sum.Clients)
+	bag.Workers, bag.AtLeast = uint64(len(slices.Compact(sum.Clients)))+sum.Detached, sum.Partial
+	finished := sum.Lengths.From(0)
+	if finished > 0 {
+		bag.MedianMillis, bag.P95Millis = max(sum.Lengths.Percentile(50), 1), max(sum.Lengths.Percentile(95), 1)
+	}
+	if finished < enoughLengths {
+		return nil
+	}
+	first := command.BucketOf(max(overdueFactor*bag.P95Millis, leastOverdueMillis)) + 1
+	bag.Overdue = sum.Ages.From(first)
+	overdue = slices.DeleteFunc(sum.Oldest, func(job command.HeldJob) bool { return job.Holding.AgeMillis < command.BucketStart(first) })
+	slices.SortStableFunc(overdue, func(a, b command.HeldJob) int { return cmp.Compare(b.Holding.AgeMillis, a.Holding.AgeMillis) })
+	return overdue[:min(len(overdue), admin.ListedOverdue)]
+}
+
+// completeBags adds to the shards' sums what only gateways know: who holds the overdue jobs, and how many requests wait.
+func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) {
+	var q question
+	overdue := make([][]command.HeldJob, len(total.Bags))
+	for i := range total.Bags {
+		overdue[i] = work.summarize(&total.Bags[i])
+		q.Clients = append(q.Clients, clientsOf(overdue[i])...)
+	}
+	// A shard sees one waiter for all of a gateway's takers of an open pattern, and often for its readers of any pattern.
+	var uncertain []*admin.Blocked
+	for i := range total.Blocked {
+		row := &total.Blocked[i]
+		if row.AtLeast || row.OnlyReads || g.pools[queryKey{space: row.Space, pattern: string(row.Pattern)}] != nil {
+			uncertain, q.Patterns = append(uncertain, row), append(q.Patterns, *row)
+		}
+	}
+	g.survey(q, surveyPatience, func(found *findings) {
+		for i, row := range uncertain {
+			row.Waiters, row.AtLeast = max(row.Waiters, found.Waiters[i]), !found.isWhole
+			if found.isWhole && found.Waiters[i] > 0 {
+				row.Waiters = found.Waiters[i]
+			}
+		}
+		for i, jobs := range overdue {
+			for _, job := range jobs {
+				claim := found.describe(job.Holding, job.Client)
+				listed := admin.OverdueJob{Tuple: job.Tuple, AgeMillis: claim.AgeMillis, Tries: claim.Failures + 1, Host: claim.Host, Process: claim.Process}
+				total.Bags[i].Oldest = append(total.Bags[i].Oldest, listed)
+			}
+		}
+		done()
+	})
+}

@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Only a client's gateway knows which host and process it is, and what it waits for. A gateway that must display
+// those asks all the others, so they cost nothing while nobody looks, and no shard has to follow a worker that moves.
+
+// departedWorkers is how many clients a gateway still knows after they have claimed a job and left.
+const departedWorkers = 32768
+
+// knownClient is what a client has said of itself.
+type knownClient struct {
+	Host    string `json:"h,omitempty"`
+	Process uint32 `json:"p,omitempty"`
+	// Connections is how many it has to this gateway.
+	Connections int `json:"c,omitempty"`
+	// hasClaimed keeps it known after it has left, and isListed says that it is in the directory's departed.
+	hasClaimed, isListed bool
+}
+
+// directory has the workers by their client IDs.
+type directory struct {
+	workers  map[uint64]*knownClient
+	departed []uint64 // oldest first
+}
+
+func (d *directory) enter(hello *wire.Hello) {
+	w := d.workers[hello.Client]
+	if w == nil {
+		host := strings.ToValidUTF8(hello.Host[:min(len(hello.Host), limits.HostBytes)], "\uFFFD")
+		w = &knownClient{Host: strings.Clone(host), Process: hello.Process}
+		d.workers[hello.Client] = w
+	}
+	w.Connections++
+}
+
+func (d *directory) leave(id uint64, hasClaimed bool) {
+	w := d.workers[id]
+	switch w.hasClaimed = w.hasClaimed || hasClaimed; {
+	case w.Connections > 1 || w.isListed:
+		w.Connections--
+	case w.hasClaimed:
+		w.Connections, w.isListed, d.departed = 0, true, append(d.departed, id)
+	default:
+		delete(d.workers, id)
+	}
+	if len(d.departed) > departedWorkers {
+		oldest := d.departed[0]
+		d.departed, d.workers[oldest].isListed = d.departed[1:], false
+		if d.workers[oldest].Connections == 0 {
+			delete(d.workers, oldest)
+		}
+	}
+}
+
+// question asks who some clients are, and how many requests wait on some patterns.
+type question struct {
+	Clients  []uint64        `json:"clients,omitempty"`
+	Patterns []admin.Blocked `json:"patterns,omitempty"`
+}
+
+// findings answer a question. Waiters has a count for each of its patterns.
+type findings struct {
+	Workers map[uint64]knownClient `json:"workers,omitempty"`
+	Waiters []uint64          `json:"waiters,omitempty"`
+	// isWhole is set if every node has answered.
+	isWhole bool
+}
+
+// surveyNote is a question or its answer, between two gateways.
+type surveyNote struct {
+	ID       uint64    `json:"id"`
+	Question *question `json:"question,omitempty"`
+	Findings findings  `json:"findings"`
+}
+
+// survey is a question that awaits answers.
+type survey struct {
+	question
+	found  findings
+	silent []topology.NodeID
+	done   func(*findings)
+}
+
+// survey asks every gateway. It calls done once, when nothing more is to be learnt or after patience.
+func (g *Gateway) survey(q question, patience time.Duration, done func(*findings)) {
+	slices.Sort(q.Clients)
+	q.Clients = slices.Compact(q.Clients)
+	s := &survey{question: q, found: g.look(&q), done: done}
+	if s.isSettled() {
+		done(&s.found)
+		return
+	}
+	nodes, all := g.cluster.View().ClientNodes()
+	s.silent = slices.DeleteFunc(slices.Clone(nodes), func(node topology.NodeID) bool { return node == g.cluster.Self() })
+	s.found.isWhole = all
+	id := g.env.Random()
+	g.surveys[id] = s
+	if len(s.silent) == 0 || g.clusterVersion() < wire.Version2 {
+		g.endSurvey(id)
+		return
+	}
+	note, _ := json.Marshal(surveyNote{ID: id, Question: &q}) // plain data
+	for _, node := range s.silent {
+		g.links.SendNote(node, note)
+	}
+	g.after(patience, func() { g.endSurvey(id) })
+}
+
+// isSettled reports whether the answers that are still to come could add nothing.
+func (s *survey) isSettled() bool {
+	return len(s.Patterns) == 0 && !slices.ContainsFunc(s.Clients, func(id uint64) bool { return s.found.Workers[id].Connections == 0 })
+}
+
+func (g *Gateway) endSurvey(id uint64) {
+	if s := g.surveys[id]; s != nil {
+		delete(g.surveys, id)
+		s.found.isWhole = s.found.isWhole && len(s.silent) == 0
+		s.done(&s.found)
+	}
+}
+
+func (g *Gateway) receiveNote(from topology.NodeID, encoded []byte) {
+	var note surveyNote
+	if json.Unmarshal(encoded, &note) != nil {
+		return
+	}
+	if note.Question != nil {
+		answer, _ := json.Marshal(surveyNote{ID: note.ID, Findings: g.look(note.Question)}) // plain data
+		g.links.SendNote(from, answer)
+		return
+	}
+	s := g.surveys[note.ID]
+	if s == nil || !slices.Contains(s.silent, from) || len(note.Findings.Waiters) != len(s.Patterns) {
+		return
+	}
+	s.silent = slices.DeleteFunc(s.silent, func(node topology.NodeID) bool { return node == from })
+	maps.DeleteFunc(note.Findings.Workers, func(id uint64, _ knownClient) bool { return s.found.Workers[id].Connections > 0 })
+	maps.Copy(s.found.Workers, note.Findings.Workers)
+	for i, waiters := range note.Findings.Waiters {
+		s.found.Waiters[i] += waiters
+	}
+	if len(s.silent) == 0 || s.isSettled() {
+		g.endSurvey(note.ID)
+	}
+}
+
+// look answers a question for this gateway's own clients.
+func (g *Gateway) look(q *question) findings {
+	found := findings{Workers: map[uint64]knownClient{}}
+	for _, id := range q.Clients {
+		if w := g.directory.workers[id]; w != nil {
+			found.Workers[id] = *w
+		}
+	}
+	waiters := map[queryKey]uint64{}
+	for place := g.clients.Front(); place != nil && len(q.Patterns) > 0; place = place.Next() {
+		for _, r := range place.Value.(*Client).running {
+			if r != nil && r.route != nil && (r.Op == wire.OpRd || r.Op == wire.OpIn || r.Op == wire.OpClaim) {
+				waiters[r.queryKey()]++
+			}
+		}
+	}
+	for _, row := range q.Patterns {
+		found.Waiters = append(found.Waiters, waiters[queryKey{space: row.Space, pattern: string(row.Pattern)}])
+	}
+	return found
+}
+
+// describe adds to a claim what is known of the client that made it.
+func (f *findings) describe(claim wire.Holding, client uint64) wire.Holding {
+	w := f.Workers[client]
+	claim.Host, claim.Process, claim.Gone = w.Host, w.Process, !claim.Detached && client != 0 && w.Connections == 0 && f.isWhole
+	return claim
+}

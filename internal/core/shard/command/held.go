@@ -1,0 +1,98 @@
+package command
+
+import (
+	"math/bits"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+//msgp:tuple Held HeldCursor HeldJob Activity
+
+// Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Held
+// with the jobs in Outcome.Tuples. Answer.Cursor is an encoded HeldCursor, or empty at the end.
+type Held struct {
+	Query
+	After HeldCursor
+	Max   uint32
+}
+
+// HeldCursor is a place in a listing, from which any leader can go on. The zero HeldCursor is the start.
+type HeldCursor struct {
+	// Listing names what the leader has sorted for this listing. Until is the stamp of its newest claim.
+	Listing, Until uint64
+	// Stamp and Tag are the last listed claim's. A tag is a hash, so that a cursor gives no secret away.
+	Stamp, Tag uint64
+}
+
+// HeldJob is a claim, and the ID of the client that made it. That ID never reaches another client.
+type HeldJob struct {
+	Holding wire.Holding
+	Client  uint64
+	// Tuple is set in an Activity, unless it is large.
+	Tuple []byte
+}
+
+// Activity is what a leader knows of the work on one bag. It is only for display.
+type Activity struct {
+	Space   uint64
+	Pattern []byte
+	// Clients hold claims that last while they are connected. Detached counts the requests that made the others.
+	Clients  []uint64
+	Detached uint64
+	// Partial is set if there were too many claims to look at.
+	Partial bool
+	// Lengths are those of recently finished claims, and Ages those of the claims in force.
+	Lengths, Ages Histogram
+	Oldest        []HeldJob
+}
+
+// Histogram counts spans of milliseconds, in four buckets for each power of two.
+type Histogram []uint32
+
+const lastBucket = 127
+
+// BucketOf returns the bucket of a span.
+func BucketOf(millis uint64) int {
+	shift := max(bits.Len64(millis)-3, 0)
+	return min(4*shift+int(millis>>shift), lastBucket)
+}
+
+// BucketStart returns the shortest span of a bucket.
+func BucketStart(bucket int) uint64 {
+	shift := max(bucket/4-1, 0)
+	return uint64(bucket-4*shift) << shift
+}
+
+// Add counts spans in a bucket.
+func (h *Histogram) Add(bucket int, count uint32) {
+	if missing := bucket + 1 - len(*h); missing > 0 {
+		*h = append(*h, make(Histogram, missing)...)
+	}
+	(*h)[bucket] += count
+}
+
+// Merge adds the counts of another.
+func (h *Histogram) Merge(other Histogram) {
+	for bucket, count := range other {
+		h.Add(bucket, count)
+	}
+}
+
+// From counts the spans from a bucket on.
+func (h Histogram) From(bucket int) (total uint64) {
+	for _, count := range h[min(bucket, len(h)):] {
+		total += uint64(count)
+	}
+	return total
+}
+
+// Percentile returns the middle of the bucket that this share of the spans reaches, or 0 if there are none.
+func (h Histogram) Percentile(percent uint64) (millis uint64) {
+	wanted, seen := h.From(0)*percent, uint64(0)
+	for bucket, count := range h {
+		if seen += uint64(count); count > 0 && 100*seen >= wanted {
+			return (BucketStart(bucket) + BucketStart(bucket+1)) / 2
+		}
+	}
+	return 0
+}

@@ -1,0 +1,144 @@
+package leader
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Claims are kept in no order, since that would cost every job. So a listing's first page has them sorted off the
+// loop, and its other pages read that list. The order is the same on every replica, so a leader that does not have the
+// list sorts again and goes on from the cursor. A claim that lasts for the whole listing is therefore listed once.
+
+const (
+	// A leader keeps keptListings lists, each until it has gone unread for listingIdle.
+	keptListings, listingIdle = 4, 30 * time.Second
+	// heldCost is the budget that listing one claim uses up.
+	heldCost = 8
+)
+
+type listings struct {
+	// kept has the one that was read longest ago first.
+	kept []*listing
+	// One list is sorted at a time, which bounds their memory. waiting are the calls that need another.
+	isSorting bool
+	waiting   []*call
+}
+
+type listing struct {
+	id, space uint64
+	pattern   string
+	claims    []listedClaim
+	readAt    time.Duration
+}
+
+type listedClaim struct{ stamp, tag, secret uint64 }
+
+func (c listedClaim) compare(other listedClaim) int {
+	return cmp.Or(cmp.Compare(c.stamp, other.stamp), cmp.Compare(c.tag, other.tag))
+}
+
+func (l *leader) queueHeld(c *call) {
+	c.ticket.Await(c)
+	l.queueSearch(func() { l.listHeld(c, c.Command.(*command.Held)) })
+}
+
+func (l *leader) listHeld(c *call, asked *command.Held) {
+	s := &l.listings
+	i := slices.IndexFunc(s.kept, func(list *listing) bool {
+		return list.id == asked.After.Listing && list.space == c.Space && list.pattern == string(c.Pattern)
+	})
+	switch {
+	case c.withdrawn:
+		c.answer(command.Outcome{Status: command.Cancelled})
+	case i >= 0:
+		list := s.kept[i]
+		s.kept = slices.Delete(s.kept, i, i+1)
+		l.answerHeld(c, asked, list)
+	case l.machine.ClaimedBytesIn(c.Space) == 0:
+		l.answerHeld(c, asked, &listing{})
+	case s.isSorting:
+		s.waiting = append(s.waiting, c)
+	default:
+		l.startListing(c, asked)
+	}
+}
+
+func (l *leader) startListing(c *call, asked *command.Held) {
+	s, list := &l.listings, &listing{id: l.host.env.Random() | 1, space: c.Space, pattern: string(c.Pattern)}
+	claims := l.machine.CaptureClaims(c.Space, tuple.MustParsePattern(c.Pattern))
+	l.spend(l.machine.ClaimCount() / heldCost)
+	s.isSorting = true
+	l.host.env.Go(func() { list.claims = sortClaims(claims) }, func() {
+		if l.deposed {
+			return
+		}
+		waiting := s.waiting
+		s.isSorting, s.waiting = false, nil
+		l.answerHeld(c, asked, list)
+		for _, other := range waiting {
+			l.queueHeld(other)
+		}
+	})
+}
+
+// sortClaims runs off the loop.
+func sortClaims(claims iter.Seq[*machine.Claim]) (sorted []listedClaim) {
+	var secret [8]byte
+	for claim := range claims {
+		binary.BigEndian.PutUint64(secret[:], claim.Secret())
+		hash := sha256.Sum256(secret[:])
+		sorted = append(sorted, listedClaim{claim.Stamp(), binary.BigEndian.Uint64(hash[:]), claim.Secret()})
+	}
+	slices.SortFunc(sorted, listedClaim.compare)
+	return sorted
+}
+
+// answerHeld gives one page, and keeps the list if there are more.
+func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
+	at, rest := asked.After, list.claims
+	if at.Listing != 0 {
+		next, found := slices.BinarySearchFunc(rest, listedClaim{stamp: at.Stamp, tag: at.Tag}, listedClaim.compare)
+		if rest = rest[next:]; found {
+			rest = rest[1:]
+		}
+	} else if len(rest) > 0 {
+		at.Until = rest[len(rest)-1].stamp
+	}
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
+	page, more := &answer.Outcome, func() bool { return len(rest) > 0 && rest[0].stamp <= at.Until }
+	budget := pageBudget
+	for ; more() && budget > 0 && page.Count < uint64(asked.Max) && len(page.Tuples) < limits.BatchBytes; rest = rest[1:] {
+		at.Listing, at.Stamp, at.Tag, budget = list.id, rest[0].stamp, rest[0].tag, budget-heldCost
+		if claim := l.machine.Claim(rest[0].secret); claim != nil {
+			page.Tuples, page.Count = append(page.Tuples, claim.Tuple...), page.Count+1
+			answer.Held = append(answer.Held, l.describeClaim(claim))
+		}
+	}
+	l.spend(pageBudget - budget)
+	if s := &l.listings; more() {
+		answer.Cursor, list.readAt = wire.Append(nil, &at), l.now()
+		s.kept = append(slices.Delete(s.kept, 0, max(len(s.kept)+1-keptListings, 0)), list)
+	}
+	l.answerPage(c, &answer)
+}
+
+func (l *leader) describeClaim(claim *machine.Claim) command.HeldJob {
+	return command.HeldJob{Client: claim.Client(), Holding: wire.Holding{
+		Shard: l.shard, Secret: claim.Secret(), AgeMillis: claim.Age(l.host.links.Clock.Now()),
+		Failures: claim.Note().Failures, Priority: claim.Bag().Priority(), Detached: claim.Lease().Detached,
+	}}
+}
+
+func (l *leader) dropIdleListings() {
+	l.listings.kept = slices.DeleteFunc(l.listings.kept, func(list *listing) bool { return l.now()-list.readAt > listingIdle })
+}

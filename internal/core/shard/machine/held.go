@@ -1,0 +1,124 @@
+package machine
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Every entry already has a stamp and every request a client, so a claim knows when and by whom it was
+// made without a byte more in the log. All of this is for display, and changes no outcome.
+
+const (
+	// timedBags bounds the bags whose jobs' lengths are counted.
+	timedBags = 256
+	// The counts of lengths are halved whenever they reach rememberedLengths, so that they follow recent jobs.
+	rememberedLengths = 8192
+)
+
+// jobLengths counts how long finished jobs were claimed. Every replica does, so that a new leader knows. It is not saved.
+type jobLengths struct {
+	counts command.Histogram
+	total  int
+}
+
+// Client is the ID of the client that made the claim, and Stamp the cluster's clock at that time.
+// Both are 0 for a claim that was saved before cluster version 2.
+func (c *Claim) Client() uint64 { return c.client }
+
+// Stamp is explained at Client.
+func (c *Claim) Stamp() uint64 { return c.run.stamp }
+
+// Age is the milliseconds from the claim to a stamp, or 0 if that is not known.
+func (c *Claim) Age(now uint64) uint64 {
+	if c.run.stamp == 0 {
+		return 0
+	}
+	return now - min(now, c.run.stamp)
+}
+
+// IsNear reports whether one command made both claims. That may be denied of a large batch's.
+func (c *Claim) IsNear(other *Claim) bool { return other != nil && c.run == other.run }
+
+// timeJobs counts the lengths of finished claims, which are all of one bag.
+func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
+	if bag.lengths == nil {
+		key := bag.key.Plain()
+		if m.lengths[key] == nil {
+			if len(m.lengths) >= timedBags || len(key) > talliedKeyBytes {
+				return
+			}
+			m.lengths[key] = new(jobLengths)
+		}
+		bag.lengths = m.lengths[key]
+	}
+	lengths := bag.lengths
+	for _, claim := range claims {
+		if claim.run.stamp != 0 {
+			lengths.counts.Add(command.BucketOf(claim.Age(m.stamp)), 1)
+		}
+	}
+	if lengths.total += len(claims); lengths.total >= rememberedLengths {
+		lengths.total /= 2
+		for i := range lengths.counts {
+			lengths.counts[i] /= 2
+		}
+	}
+}
+
+// JobLengths returns how long a bag's recently finished jobs were claimed.
+func (m *Machine) JobLengths(bag store.BagKey) command.Histogram {
+	if lengths := m.lengths[bag]; lengths != nil {
+		return slices.Clone(lengths.counts)
+	}
+	return nil
+}
+
+// ClaimsOn yields the claims in force from a bag, with all its priorities. Old ones tend to come first.
+func (m *Machine) ClaimsOn(bag store.BagKey) iter.Seq[*Claim] {
+	return func(yield func(*Claim) bool) {
+		for part := range m.EachPriority(bag) {
+			claimed := m.claims.bag(part)
+			if claimed == nil {
+				continue
+			}
+			for claim := range claimed.all {
+				if !yield(claim) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// CaptureClaims returns the claims on a pattern's matches as a sequence that may be read off the loop.
+// It has all that are in force now, and may have some that have ended. Capturing copies one pointer for each run.
+func (m *Machine) CaptureClaims(space uint64, pattern *tuple.Pattern) iter.Seq[*Claim] {
+	var bags [][]*claimRun
+	if only := store.OnlyBag(space, wire.Waiting, pattern); only != "" {
+		for part := range m.EachPriority(only) {
+			if bag := m.claims.bag(part); bag != nil {
+				bags = append(bags, slices.Clone(bag.runs))
+			}
+		}
+	} else {
+		for key, bag := range m.claims.bags {
+			if key.Space() == space && pattern.Admits(key.Signature()) {
+				bags = append(bags, slices.Clone(bag.runs))
+			}
+		}
+	}
+	return func(yield func(*Claim) bool) {
+		for _, run := range slices.Concat(bags...) {
+			for i := range run.claims {
+				if claim := &run.claims[i]; pattern.Matches(claim.Tuple) && !yield(claim) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/claimid"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+type heldJob struct {
+	Tuple     json.RawMessage `json:"tuple"`
+	Claim     string          `json:"claim,omitempty"`
+	Host      string          `json:"host,omitempty"`
+	Process   uint32          `json:"process,omitempty"`
+	AgeMillis uint64          `json:"age_ms"`
+	Tries     uint32          `json:"tries"`
+	Priority  uint8           `json:"priority,omitempty"`
+	Detached  bool            `json:"detached,omitempty"`
+	Gone      bool            `json:"gone,omitempty"`
+}
+
+func (p printer) replyHeld(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	jobs, batch := make([]heldJob, len(reply.Held)), reply.Tuples
+	for i, h := range reply.Held {
+		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone}
+		if _, batch = tuple.Cut(batch); h.Secret != 0 {
+			jobs[i].Claim = claimid.Handle{Space: reply.Space, Claim: wire.ClaimID{Shard: h.Shard, Secret: h.Secret}}.String()
+		}
+	}
+	listed, _ := json.Marshal(jobs) // plain data
+	return fmt.Appendf(beginPage(reply), `"jobs":%s}`, listed)
+}
+
+// readTakenBack makes the request return a claim's job, as if it had never been started.
+func readTakenBack(m *members, r *wire.Request) {
+	readClaim(m, r)
+	r.Shard, r.Groups, r.Claim = r.Claim.Shard, []wire.Group{{Ending: wire.EndReturn, Claims: []uint64{r.Claim.Secret}}}, nil
+}
+
+// overdueJob replaces the encoded tuple of an admin.OverdueJob.
+type overdueJob struct {
+	admin.OverdueJob
+	Tuple json.RawMessage `json:"tuple,omitempty"`
+	Text  string          `json:"text,omitempty"`
+}
+
+func (p printer) overdueJobs(jobs []admin.OverdueJob) (printed []overdueJob) {
+	for _, job := range jobs {
+		row := overdueJob{OverdueJob: job}
+		if job.Tuple != nil {
+			row.Tuple, row.Text = p(nil, job.Tuple), notation.Text(job.Tuple)
+		}
+		printed = append(printed, row)
+	}
+	return printed
+}

@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// heldRow is a line of held --json.
+type heldRow struct {
+	Tuple     jsonTuple `json:"tuple"`
+	Host      string    `json:"host"`
+	Process   int       `json:"process"`
+	AgeMillis int64     `json:"age_ms"`
+	Tries     int       `json:"tries"`
+	Priority  int       `json:"priority,omitempty"`
+	Detached  bool      `json:"detached,omitempty"`
+	Gone      bool      `json:"gone,omitempty"`
+}
+
+func newHeldCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "held PATTERN",
+		Short: "List claimed jobs with their workers, or take them back",
+		Long: `List the claimed matches, oldest first, with each one's host, process, age and tries.
+With --take-back, end those claims instead, and print how many. Their jobs are served next, and lose no try.
+The workers are not stopped, but their results for these jobs are refused.`,
+		Example: `  shardline held '("job", ?int, ?string)' --older-than 1h
+  shardline held '("job", 17, ?string)' --take-back`,
+	}
+	set := cmd.Flags()
+	takeBack := set.Bool("take-back", false, "take back every job that would be listed")
+	olderThan := set.Duration("older-than", 0, "only jobs that were claimed at least this long ago, such as 10m")
+	host := set.String("host", "", "only jobs of workers on the host of this `name`")
+	process := set.Int("process", 0, "only jobs of workers with this process `ID`")
+	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
+		if *olderThan < 0 {
+			return fmt.Errorf("--older-than cannot be negative, as %v is", *olderThan)
+		}
+		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
+			var jobs []shardline.HeldJob
+			for job, err := range client.Held(ctx, valuesOf(pattern.Encoded)) {
+				if err != nil {
+					return err
+				}
+				if job.Age >= *olderThan && (!set.Changed("host") || job.Host == *host) && (!set.Changed("process") || job.Process == *process) {
+					jobs = append(jobs, job)
+				}
+			}
+			if !*takeBack {
+				return printHeld(cmd, flags, jobs)
+			}
+			taken, err := client.TakeBack(ctx, jobs...)
+			switch {
+			case err != nil && taken > 0:
+				return stoppedPartway(err, "some jobs were taken back; list the rest before you run it again")
+			case err != nil:
+				return err
+			}
+			return flags.report(cmd, map[string]int{"taken_back": taken}, "%d", taken)
+		})
+	})
+}
+
+func printHeld(cmd *cobra.Command, flags *clientFlags, jobs []shardline.HeldJob) error {
+	slices.SortStableFunc(jobs, func(a, b shardline.HeldJob) int { return cmp.Compare(b.Age, a.Age) })
+	out := bufio.NewWriter(cmd.OutOrStdout())
+	lines, columns := json.NewEncoder(out), tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	lines.SetEscapeHTML(false)
+	if len(jobs) > 0 && !flags.json {
+		_, _ = fmt.Fprintln(columns, "HOST\tPROCESS\tAGE\tTRIES\tJOB")
+	}
+	for _, job := range jobs { // out.Flush reports the errors
+		encoded := encodeChecked(job.Tuple)
+		if flags.json {
+			_ = lines.Encode(heldRow{encoded, job.Host, job.Process, job.Age.Milliseconds(), job.Tries, job.Priority, job.Detached, job.Gone})
+			continue
+		}
+		worker := workerCells(job.Host, job.Process)
+		if job.Gone {
+			worker += " (gone)"
+		}
+		_, _ = fmt.Fprintf(columns, "%s\t%s\t%d\t%s\n", worker, roughly(job.Age), job.Tries, notation.Text(encoded))
+	}
+	_ = columns.Flush()
+	return out.Flush()
+}
+
+// workerCells gives a host and a process as two cells. A name that could pass for something else is quoted.
+func workerCells(host string, process int) string {
+	if quoted := strconv.Quote(host); quoted != `"`+host+`"` || strings.Contains(host, " ") || host == "-" {
+		host = quoted
+	}
+	if process == 0 {
+		return cmp.Or(host, "-") + "\t-"
+	}
+	return fmt.Sprintf("%s\t%d", cmp.Or(host, "-"), process)
+}
+
+// roughly rounds a time to what a person reads at a glance.
+func roughly(d time.Duration) time.Duration {
+	switch {
+	case d >= 10*time.Second:
+		return d.Round(time.Second)
+	case d >= time.Second:
+		return d.Round(100 * time.Millisecond)
+	default:
+		return d
+	}
+}
