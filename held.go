@@ -102,7 +102,7 @@ func (c *Client) TakeBack(ctx context.Context, jobs ...HeldJob) (taken int, err 
 	for len(jobs) > 0 {
 		request := wire.Request{Op: wire.OpSettle, Space: jobs[0].space, Shard: jobs[0].claim.Shard}
 		for ; len(jobs) > 0 && len(request.Groups) < limits.BatchClaims && jobs[0].space == request.Space && jobs[0].claim.Shard == request.Shard; jobs = jobs[1:] {
-			request.Groups = append(request.Groups, wire.Group{Ending: wire.EndReturn, Claims: []uint64{jobs[0].claim.Secret}})
+			request.Groups = append(request.Groups, wire.Group{Ending: wire.EndTakeBack, Claims: []uint64{jobs[0].claim.Secret}})
 		}
 		reply, err := c.session.Call(ctx, &request)
 		switch {

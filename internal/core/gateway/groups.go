@@ -114,7 +114,7 @@ func (o *settle) checkTotals() error {
 // checkGroup returns the parcels of a group's effects.
 func (r *router) checkGroup(g *wire.Group, tuples []byte, updates []wire.Update) ([]command.Parcel, error) {
 	switch {
-	case g.Ending < wire.EndFinish || g.Ending > wire.EndInterrupt:
+	case g.Ending < wire.EndFinish || g.Ending > wire.EndTakeBack:
 		return nil, errcode.New(errcode.Invalid, "unknown ending %d", g.Ending)
 	case len(g.Claims) == 0:
 		return nil, errcode.New(errcode.Invalid, "a group needs at least one claim")

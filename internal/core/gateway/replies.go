@@ -21,7 +21,7 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 		}
 	case command.None:
 	case command.Refused:
-		reply.Code, reply.Message = outcome.Code, outcome.Message
+		reply.Code, reply.Message, reply.TakenBack = outcome.Code, outcome.Message, outcome.Changed
 	case command.Cancelled:
 		reply.Code, reply.Message = string(errcode.Timeout), timedOut
 	default:

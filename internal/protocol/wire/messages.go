@@ -183,6 +183,9 @@ const (
 	// EndInterrupt is for jobs that were started and then stopped. It is EndRelease for a job's first
 	// limits.FreeInterruptions, and EndFail after that.
 	EndInterrupt
+	// EndTakeBack is EndReturn for another client's claims. If their worker ends one later, the
+	// refusal usually has Reply.TakenBack, so that its loop can tell this from a fault.
+	EndTakeBack
 )
 
 // Group is claims that end together, or are refused together.
@@ -310,6 +313,8 @@ type Reply struct {
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
+	// TakenBack may come with the code "claim_lost". See EndTakeBack.
+	TakenBack bool `msg:"taken_back,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.
 	Held []Holding `msg:"held,omitempty"`
 

@@ -136,7 +136,7 @@ func TestALimitedTokenHearsOfLostNodesAndIsGivenOthers(t *testing.T) {
 	require.Equal(t, "https://"+addrs[1]+"/", evaluate[string](p, `document.querySelector("#notices a").href`))
 }
 
-func TestWaitersOnAKeyedBagAreCountedOrCalledALowerBound(t *testing.T) {
+func TestWaitersOnAKeyedBagAreCountedAtEveryNode(t *testing.T) {
 	p, client, cluster := start(t, 3, 8)
 	createKeyedSpace(t, client, "screen")
 	block := func(node, workers int) {
@@ -150,7 +150,9 @@ func TestWaitersOnAKeyedBagAreCountedOrCalledALowerBound(t *testing.T) {
 	block(0, 12)
 	p.shows("#blocked tbody", `screen 12$`)
 	block(1, 3)
-	p.shows("#blocked tbody", `screen \d+ or more$`)
+	p.shows("#blocked tbody", `screen 15$`)
+	cluster.Kill(2)
+	p.shows("#blocked tbody", `screen 15 or more$`)
 }
 
 func TestReadsBesideOtherTypesAreCountedAndRaiseNoNotice(t *testing.T) {

@@ -35,10 +35,10 @@ func (p printer) replyHeld(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(beginPage(reply), `"jobs":%s}`, listed)
 }
 
-// readTakenBack makes the request return a claim's job, as if it had never been started.
+// readTakenBack makes the request a settle that takes one claim back.
 func readTakenBack(m *members, r *wire.Request) {
 	readClaim(m, r)
-	r.Shard, r.Groups, r.Claim = r.Claim.Shard, []wire.Group{{Ending: wire.EndReturn, Claims: []uint64{r.Claim.Secret}}}, nil
+	r.Shard, r.Groups, r.Claim = r.Claim.Shard, []wire.Group{{Ending: wire.EndTakeBack, Claims: []uint64{r.Claim.Secret}}}, nil
 }
 
 // overdueJob replaces the encoded tuple of an admin.OverdueJob.

@@ -33,8 +33,14 @@ type statusReport struct {
 
 type bagReport struct {
 	admin.Bag
-	Space   string    `json:"space"`
-	Pattern jsonTuple `json:"pattern"`
+	Space   string          `json:"space"`
+	Pattern jsonTuple       `json:"pattern"`
+	Oldest  []overdueReport `json:"oldest,omitempty"`
+}
+
+type overdueReport struct {
+	admin.OverdueJob
+	Tuple jsonTuple `json:"tuple,omitempty"`
 }
 
 type blockedReport struct {
@@ -155,7 +161,11 @@ func (r *statusReport) addBags(bags admin.Bags, spaces []admin.Space) {
 	}
 	for _, bag := range bags.Bags {
 		if name, ok := names[bag.Space]; ok {
-			r.Bags = append(r.Bags, bagReport{bag, name, bag.Pattern})
+			row := bagReport{Bag: bag, Space: name, Pattern: bag.Pattern}
+			for _, job := range bag.Oldest {
+				row.Oldest = append(row.Oldest, overdueReport{job, job.Tuple})
+			}
+			r.Bags = append(r.Bags, row)
 		}
 	}
 	stored := mismatch.NewUnfinishedIndex(bags.Bags)

@@ -22,6 +22,7 @@ func (r *statusReport) text(since *statusReport) string {
 	unused := func(bag bagReport) bool { return bag.Waiting+bag.Claimed+bag.Done+bag.Parked == 0 }
 	if bags := slices.DeleteFunc(slices.Clone(r.Bags), unused); len(bags) > 0 {
 		sections = append(sections, r.bagsText(bags, since))
+		sections = slices.Concat(sections, workText(bags), overdueText(bags))
 	}
 	var blocked []string
 	for _, b := range r.Blocked {
@@ -74,15 +75,22 @@ func (r *statusReport) nodesText() string {
 
 func (r *statusReport) bagsText(bags []bagReport, since *statusReport) string {
 	slices.SortStableFunc(bags, func(a, b bagReport) int { // bags of jobs first
-		return cmp.Or(cmp.Compare(min(1, b.Claimed+b.Done), min(1, a.Claimed+a.Done)), cmp.Compare(b.Waiting, a.Waiting))
+		return cmp.Or(cmp.Compare(min(1, b.Claimed-b.Delayed+b.Done), min(1, a.Claimed-a.Delayed+a.Done)), cmp.Compare(b.Waiting, a.Waiting))
 	})
 	header := "SPACE\tBAG\tWAITING\tCLAIMED\tDONE\tPARKED"
+	anyDelayed := slices.ContainsFunc(bags, func(bag bagReport) bool { return bag.Delayed > 0 })
+	if anyDelayed {
+		header += "\tDELAYED"
+	}
 	if since != nil {
 		header += "\tDONE/S\tTIME LEFT"
 	}
 	var rows []string
 	for _, bag := range bags {
-		row := fmt.Sprintf("%s\t%.70s\t%d\t%d\t%d\t%d", bag.Space, notation.Text(bag.Pattern), bag.Waiting, bag.Claimed, bag.Done, bag.Parked)
+		row := fmt.Sprintf("%s\t%.70s\t%d\t%d\t%d\t%d", bag.Space, notation.Text(bag.Pattern), bag.Waiting, bag.Claimed-bag.Delayed, bag.Done, bag.Parked)
+		if anyDelayed {
+			row += fmt.Sprintf("\t%d", bag.Delayed)
+		}
 		if since != nil {
 			row += "\t" + r.pace(bag, since)
 		}

@@ -23,6 +23,7 @@ from ._reads import Answer, Reads
 from ._results import Results
 from ._wire import ClaimID, Message
 from .errors import (
+    ClaimLost,
     Invalid,
     OutcomeUnknown,
     Refused,
@@ -407,6 +408,9 @@ class BaseJob(Results):
         try:
             yield self._finish(None)
         except ShardlineError as failure:
+            if self._loop is not None and isinstance(failure, ClaimLost) and failure.taken_back:
+                warn(f"job {self.tuple!r:.200} was taken back, so its results were dropped")
+                return
             goes_on = yield from self._exit_block(failure)
             if not goes_on:
                 raise

@@ -301,12 +301,18 @@ class Engine:
         elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
             message = "ending several claims at once needs every node to run a later release"
             self._end(call, errors.VersionMismatch(message))
+        elif code == "invalid" and self.cluster_version == 1 and request["op"] == _wire.HELD:
+            self._end(call, errors.VersionMismatch("listing claims needs cluster version 2"))
         elif code == "invalid" and self.cluster_version == 1 and needs_ranges(request):
             self._end(call, errors.VersionMismatch("ranges and top need cluster version 2"))
         elif code == "invalid" and self.cluster_version == 1 and _has_set(request):
             self._end(call, errors.VersionMismatch("a set needs cluster version 2"))
         elif code == "invalid" and self._lacks_schedules_for(request):
             self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+        elif reply.get("taken_back"):
+            lost = errors.ClaimLost(reply["message"])
+            lost.taken_back = True
+            self._end(call, lost)
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:

@@ -268,6 +268,7 @@ class Link:
 
     def _hello(self) -> _wire.Message:
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
+        hello.update(host=_machine_name(), process=os.getpid())
         if self.cluster_version > 1:
             hello["cluster_version"] = self.cluster_version
         return hello

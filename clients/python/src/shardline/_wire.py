@@ -37,16 +37,18 @@ HEADER_BYTES = 4
     SETTLE,
     TOP,
     MOVE,
-) = range(1, 23)
+    HELD,
+) = range(1, 24)
 ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
 WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
-# The cluster version that has SETTLE, TOP, MOVE, SET, ranges and schedules.
+END_TAKE_BACK = 6
+# The cluster version that has SETTLE, TOP, MOVE, HELD, SET, ranges and schedules.
 SETTLE_VERSION = 2
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
-READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT})
+READS = frozenset({SPACE, RD, RDP, COUNT, SCAN, TOP, WAIT, HELD})
 
 MAX_FIELDS = 64
 MAX_TUPLE_BYTES = 1 << 20

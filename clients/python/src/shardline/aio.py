@@ -8,7 +8,7 @@ from contextlib import closing, suppress
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
-from . import _campaign, _claims, _operations, _wire
+from . import _campaign, _claims, _held, _operations, _wire
 from ._call import Call, Steps, ignore, seconds
 from ._campaign import Stages, check_options
 from ._claims import BaseJob, Claimed
@@ -16,6 +16,7 @@ from ._client import Client
 from ._dial import Addresses, Path, find_space, find_target
 from ._engine import SETTLE_SECONDS
 from ._fields import Tuple
+from ._held import HeldJob
 from ._loop import JobLoop
 from ._operations import Counts, Fields, Loaded, ParkedJob, Updated, check_name, lease_terms
 from ._progress import Progress
@@ -290,6 +291,17 @@ class Space:
         timeout: float | None = None,
     ) -> list[Tuple]:
         return await self._run(_operations.top(self.name, pattern, field, limit, lowest), timeout)
+
+    async def held(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[HeldJob]:
+        listing = _held.Listing(self.name, pattern)
+        while not listing.done:
+            for job in await self._run(listing.next_page(), timeout):
+                yield job
+
+    async def take_back(
+        self, jobs: HeldJob | Iterable[HeldJob], *, timeout: float | None = None
+    ) -> int:
+        return await self._drive(_held.take_back(jobs, timeout))
 
     async def parked(
         self, *pattern: object, timeout: float | None = None

@@ -51,6 +51,8 @@ class ClaimLost(Refused):
     """The claim ran out or has already ended, so this call wrote nothing."""
 
     code = "claim_lost"
+    taken_back = False
+    """Whether the cluster knows that someone took the job back."""
 
 
 class Overflow(Refused):

@@ -30,8 +30,9 @@ const (
 
 // Outcome is the part of an answer that a shard records for retries.
 type Outcome struct {
-	Status  Status `msg:"s,omitempty"`
-	Changed bool   `msg:"c,omitempty"`
+	Status Status `msg:"s,omitempty"`
+	// Changed, in a refusal, says that the claim was taken back. A leader adds that, and it is not recorded.
+	Changed bool `msg:"c,omitempty"`
 	// Priority is that of the tuples that were taken.
 	Priority uint8       `msg:"p,omitempty"`
 	Count    uint64      `msg:"n,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -141,4 +142,25 @@ func (l *leader) describeClaim(claim *machine.Claim) command.HeldJob {
 
 func (l *leader) dropIdleListings() {
 	l.listings.kept = slices.DeleteFunc(l.listings.kept, func(list *listing) bool { return l.now()-list.readAt > listingIdle })
+}
+
+// explainLosses tells the requests that were refused for a claim which was taken back that this is why.
+func (l *leader) explainLosses(c *command.Settle, first *command.Outcome, others []command.Outcome) {
+	if !l.machine.AnyTakenBack() {
+		return
+	}
+	groups, claims := c.Groups, c.Claims
+	for i := range c.Requests {
+		outcome, count := first, uint32(0)
+		if i > 0 {
+			outcome = &others[i-1]
+		}
+		for _, group := range groups[:c.Requests[i].Groups] {
+			count += group.Claims
+		}
+		if errcode.Code(outcome.Code) == errcode.ClaimLost && slices.ContainsFunc(claims[:count], l.machine.WasTakenBack) {
+			outcome.Changed, outcome.Message = true, "the job was taken back; it may have gone to another worker"
+		}
+		groups, claims = groups[c.Requests[i].Groups:], claims[count:]
+	}
 }

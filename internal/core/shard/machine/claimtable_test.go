@@ -26,7 +26,7 @@ func TestTheClaimTableBehavesLikeAMap(t *testing.T) {
 			model[next], _ = tuple.Append(nil, "job", int64(next))
 			tuples, next = append(tuples, model[next]...), next+1
 		}
-		m.claims.add(first, store.NewBagKey(random.Uint64N(3), wire.Waiting, nil), &wire.Lease{}, count, tuples)
+		m.claims.add(first, claimOrigin{}, store.NewBagKey(random.Uint64N(3), wire.Waiting, nil), &wire.Lease{}, count, tuples)
 
 		from, span := start+random.Uint64N(next-start), random.Uint64N(1500)
 		for _, claim := range slices.Collect(m.ClaimsFrom(from, span)) {

@@ -122,3 +122,24 @@ func (m *Machine) CaptureClaims(space uint64, pattern *tuple.Pattern) iter.Seq[*
 		}
 	}
 }
+
+// rememberedTakeBacks is how many of the claims that were taken back a replica remembers at least.
+const rememberedTakeBacks = 16384
+
+// takenBack has the secrets of claims that were taken back. It is not saved.
+type takenBack struct{ recent, earlier map[uint64]bool }
+
+func (t *takenBack) add(secret uint64) {
+	if t.recent == nil || len(t.recent) == rememberedTakeBacks {
+		t.recent, t.earlier = map[uint64]bool{}, t.recent
+	}
+	t.recent[secret] = true
+}
+
+// AnyTakenBack reports whether WasTakenBack may be true of some claim.
+func (m *Machine) AnyTakenBack() bool { return m.takenBack.recent != nil }
+
+// WasTakenBack reports whether this replica remembers that a claim was taken back.
+func (m *Machine) WasTakenBack(secret uint64) bool {
+	return m.takenBack.recent[secret] || m.takenBack.earlier[secret]
+}

@@ -32,17 +32,18 @@ type Machine struct {
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
 	Opener *command.Opener
 
-	ledger   ledger
-	slots    table[slotID, slotRecord]
-	claims   claimTable
-	outboxes map[uint32]*outbox
-	changes  changes
-	marks    []mark // oldest first
-	returned returned
-	notes    noteIndex
-	hauls    hauls
-	previews previews
-	lengths  map[store.BagKey]*jobLengths
+	ledger    ledger
+	slots     table[slotID, slotRecord]
+	claims    claimTable
+	outboxes  map[uint32]*outbox
+	changes   changes
+	marks     []mark // oldest first
+	returned  returned
+	notes     noteIndex
+	hauls     hauls
+	previews  previews
+	takenBack takenBack
+	lengths   map[store.BagKey]*jobLengths
 
 	// answerBytes is the size of the tuples in slots.
 	answerBytes int

@@ -124,6 +124,9 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			parked = m.fail(claim, group.Error, group.DelayMillis) || parked
 		case group.Ending == wire.EndInterrupt:
 			parked = m.interrupt(claim, group.Error, group.DelayMillis) || parked
+		case group.Ending == wire.EndTakeBack:
+			m.takenBack.add(secret)
+			fallthrough
 		case group.Ending == wire.EndReturn:
 			m.handBackAhead(claim, claim.Note(), group.DelayMillis)
 		default:

@@ -4,6 +4,7 @@ import { progressBar, rateChart, sparkline } from "./charts.js";
 import { badge, byId, errorText, heading, html, patternLink, quiet, show, table } from "./dom.js";
 import { NONE, count, counted, duration, percent, plainError, rate } from "./format.js";
 import { isFailing, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds } from "./history.js";
+import { overdueJobs, urgentJobs, workFigures } from "./work.js";
 
 const CAMPAIGNS = 3;
 const BAG_ROWS = 100;
@@ -14,9 +15,9 @@ const HOT_WRITES = 1;
 
 // Jobs that were taken without a claim never ran. From any other bag, such takes are its normal use.
 const cancelled = (bag) => (isJobs(bag) ? bag.removed : 0);
-const size = (bag) => bag.waiting + bag.claimed + bag.done + bag.parked + bag.dropped + cancelled(bag);
+const size = (bag) => bag.waiting + bag.claimed + bag.delayed + bag.done + bag.parked + bag.dropped + cancelled(bag);
 const nameOf = (space, first) => JSON.stringify([space, first]);
-const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed > 0;
+const isRunning = (bag) => isJobs(bag) && bag.waiting + bag.claimed + bag.delayed > 0;
 const limited = (rows, most) => rows.length > most && quiet(`And ${count(rows.length - most)} more.`);
 
 // A read often waits for a tuple that has yet to be written, beside others of its name.
@@ -43,7 +44,8 @@ export function showBags({ bags: allBags, blocked, loads, whole }) {
 // The parts of a campaign, each as [kind, amount]. The rare ones appear only when there are some.
 function states(bag) {
   const rare = [["cancelled", cancelled(bag)], ["dropped", bag.dropped]].filter(([, amount]) => amount > 0);
-  return [["done", bag.done], ...rare, ["parked", bag.parked], ["claimed", bag.claimed], ["waiting", bag.waiting]];
+  const delayed = bag.delayed > 0 ? [["delayed", bag.delayed]] : [];
+  return [["done", bag.done], ...rare, ["parked", bag.parked], ["claimed", bag.claimed], ["waiting", bag.waiting], ...delayed];
 }
 
 function state(bag) {
@@ -56,6 +58,7 @@ function state(bag) {
   }
   if (isFailing(bag)) return badge("bad", "tries are failing");
   if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
+  if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
   return bag.claimed > 0 || pace(bag) > 0 ? badge("good", "running") : badge("warn", "nothing is claimed");
 }
 
@@ -83,8 +86,14 @@ function campaign(bag) {
         figure("left", "Time left", duration(secondsLeft(bag)))),
       progressBar(states(bag)),
       html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind, kind === "parked" ? parkedLink(bag) : count(amount)))),
-      failures(bag)),
-    rateChart(series(bag, 150)));
+      workFigures(bag), failures(bag)),
+    rateChart(series(bag, 150)), overdueJobs(bag));
+}
+
+// What a campaign's card would show in full.
+function asides(bag) {
+  const parts = [[urgentJobs(bag), "urgent"], [bag.delayed, "more delayed"], [bag.overdue, "claimed for long"]];
+  return parts.filter(([amount]) => amount > 0).map(([amount, what]) => html("small", { class: "aside" }, `${count(amount)} ${what}`));
 }
 
 function bagTable(title, bags, whole) {
@@ -92,7 +101,7 @@ function bagTable(title, bags, whole) {
   const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
   const row = (bag) => [
-    patternLink(bag), count(bag.waiting),
+    patternLink(bag), [count(bag.waiting), asides(bag)],
     ...[count(bag.claimed), count(bag.done), parkedLink(bag), count(cancelled(bag) + bag.dropped)].map((cell) => (isJobs(bag) ? cell : NONE)),
     pace(bag) === null ? NONE : `${rate(pace(bag))} ${isJobs(bag) ? "done" : "written"}/s`,
     sparkline(series(bag, 40)), duration(secondsLeft(bag)),

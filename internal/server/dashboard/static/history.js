@@ -11,7 +11,7 @@ const STALL_GAPS = 5;
 
 export const isJobs = (bag) => bag.claimed + bag.done + bag.parked + bag.dropped > 0 || bag.failed > 0;
 const keyOf = (bag) => `${bag.space} ${bag.text}`;
-const unfinished = (bag) => bag.waiting + bag.claimed;
+const unfinished = (bag) => bag.waiting + bag.claimed + bag.delayed;
 
 export class History {
   #tracks = new Map();

@@ -42,13 +42,16 @@ async function refresh() {
     showOptions(byId("try-space"), options, byId("try-space").value || byId("space").value);
     previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
-  if (bags.value) tuples = { ...bags.value, bags: history.record(bags.value.bags, bags.value.missing, bags.time) };
+  if (bags.value) tuples = { ...bags.value, bags: history.record(bags.value.bags.map(withDelayedApart), bags.value.missing, bags.time) };
   tuples = { ...tuples, whole: Boolean(bags.value) && !bags.value.missing };
   byId("sign-out").hidden = !hasToken();
   main.classList.toggle("stale", !status.value);
   problems = listProblems(status, bags);
   showTuples();
 }
+
+// A node counts delayed tuples as claimed, but no worker has them.
+const withDelayedApart = ({ delayed = 0, ...bag }) => ({ ...bag, delayed, claimed: bag.claimed - delayed });
 
 // The time is when the request left, as shards that do not answer delay the reply.
 async function getBags() {

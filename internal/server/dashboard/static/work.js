@@ -1,0 +1,31 @@
+// How a campaign's jobs are being served: its workers, its jobs' lengths, and the jobs that have run far longer.
+
+import { html, patternLink, quiet, table } from "./dom.js";
+import { NONE, count, counted, duration } from "./format.js";
+
+const length = (millis) => (millis < 1000 ? `${millis} ms` : millis < 10000 ? `${(millis / 1000).toFixed(1)} s` : duration(millis / 1000));
+const orMore = (bag) => (bag.at_least ? " or more" : "");
+
+export const urgentJobs = ({ urgent = {} }) => Object.values(urgent).reduce((sum, amount) => sum + amount, 0);
+
+export function workFigures(bag) {
+  const figure = (label, value) => html("div", {}, html("dt", {}, label), html("dd", {}, value));
+  const urgent = Object.entries(bag.urgent ?? {}).toReversed();
+  return html("dl", { class: "work" },
+    figure("Workers", count(bag.workers ?? 0) + orMore(bag)),
+    urgent.map(([priority, amount]) => figure(`Waiting at priority ${priority}`, count(amount))),
+    figure("Median job", bag.median_ms ? length(bag.median_ms) : NONE),
+    figure("95% within", bag.p95_ms ? length(bag.p95_ms) : NONE));
+}
+
+export function overdueJobs(bag) {
+  if (!bag.overdue) return null;
+  const row = (job) => [
+    job.text ? patternLink({ space: bag.space, text: job.text }) : "A large tuple",
+    html("bdi", { class: "host" }, job.host ?? NONE), String(job.process ?? NONE), length(job.age_ms), count(job.tries),
+  ];
+  return html("div", { class: "overdue" },
+    html("h3", {}, `${counted(bag.overdue, "job")}${orMore(bag)} claimed for far longer than the rest`),
+    table(["Job", "Host", "Process", "Age", "Tries"], (bag.oldest ?? []).map(row)),
+    quiet("`shardline held` lists every claim, and `--take-back` gives a job to another worker."));
+}

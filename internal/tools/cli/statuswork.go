@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/notation"
+)
+
+// workText returns a section on the bags that have workers or urgent jobs, if there are any.
+func workText(bags []bagReport) (sections []string) {
+	var rows []string
+	anyUrgent := slices.ContainsFunc(bags, func(bag bagReport) bool { return len(bag.Urgent) > 0 })
+	for _, bag := range bags {
+		if bag.Workers+bag.MedianMillis == 0 && len(bag.Urgent) == 0 {
+			continue
+		}
+		row := fmt.Sprintf("%s\t%.70s\t%s\t%s\t%s\t%s", bag.Space, notation.Text(bag.Pattern),
+			bag.orMore(bag.Workers), lengthText(bag.MedianMillis), lengthText(bag.P95Millis), bag.orMore(bag.Overdue))
+		if anyUrgent {
+			row += "\t" + urgentText(bag.Urgent)
+		}
+		rows = append(rows, row)
+	}
+	header := "SPACE\tBAG\tWORKERS\tMEDIAN JOB\t95% WITHIN\tOVERDUE"
+	if anyUrgent {
+		header += "\tWAITING BY PRIORITY"
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table(header, rows)}
+}
+
+// overdueText returns a section on the jobs that have run far longer than the rest, if there are any.
+func overdueText(bags []bagReport) (sections []string) {
+	var rows []string
+	for _, bag := range bags {
+		for _, job := range bag.Oldest {
+			text := "a large tuple of " + notation.Text(bag.Pattern)
+			if job.Tuple != nil {
+				text = notation.Text(job.Tuple)
+			}
+			rows = append(rows, fmt.Sprintf("%s\t%.70s\t%s\t%s\t%d", bag.Space, text, workerCells(job.Host, int(job.Process)), lengthText(job.AgeMillis), job.Tries))
+		}
+	}
+	if rows == nil {
+		return nil
+	}
+	return []string{table("SPACE\tOVERDUE JOB\tHOST\tPROCESS\tAGE\tTRIES", rows) +
+		"\nThese have run far longer than the rest. 'shardline held' lists all claims, and can take them back."}
+}
+
+func (b *bagReport) orMore(count uint64) string {
+	if b.AtLeast {
+		return fmt.Sprintf("%d or more", count)
+	}
+	return fmt.Sprint(count)
+}
+
+func lengthText(millis uint64) string {
+	if millis == 0 {
+		return "-"
+	}
+	return roughly(time.Duration(millis) * time.Millisecond).String()
+}
+
+func urgentText(counts map[uint8]uint64) string {
+	var parts []string
+	for _, priority := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
+		parts = append(parts, fmt.Sprintf("%d at %d", counts[priority], priority))
+	}
+	if parts == nil {
+		return "-"
+	}
+	return strings.Join(parts, ", ")
+}
