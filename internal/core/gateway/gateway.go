@@ -94,7 +94,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{},
 	}
-	g.reads, links.OnNote = newReads(g, memory/64), g.receiveNote
+	g.reads, links.OnMemo = newReads(g, memory/64), g.receiveMemo
 	return g
 }
 

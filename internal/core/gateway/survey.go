@@ -73,13 +73,13 @@ type question struct {
 // findings answer a question. Waiters has a count for each of its patterns.
 type findings struct {
 	Workers map[uint64]knownClient `json:"workers,omitempty"`
-	Waiters []uint64          `json:"waiters,omitempty"`
+	Waiters []uint64               `json:"waiters,omitempty"`
 	// isWhole is set if every node has answered.
 	isWhole bool
 }
 
-// surveyNote is a question or its answer, between two gateways.
-type surveyNote struct {
+// surveyMemo is a question or its answer, between two gateways.
+type surveyMemo struct {
 	ID       uint64    `json:"id"`
 	Question *question `json:"question,omitempty"`
 	Findings findings  `json:"findings"`
@@ -111,9 +111,9 @@ func (g *Gateway) survey(q question, patience time.Duration, done func(*findings
 		g.endSurvey(id)
 		return
 	}
-	note, _ := json.Marshal(surveyNote{ID: id, Question: &q}) // plain data
+	memo, _ := json.Marshal(surveyMemo{ID: id, Question: &q}) // plain data
 	for _, node := range s.silent {
-		g.links.SendNote(node, note)
+		g.links.SendMemo(node, memo)
 	}
 	g.after(patience, func() { g.endSurvey(id) })
 }
@@ -131,28 +131,28 @@ func (g *Gateway) endSurvey(id uint64) {
 	}
 }
 
-func (g *Gateway) receiveNote(from topology.NodeID, encoded []byte) {
-	var note surveyNote
-	if json.Unmarshal(encoded, &note) != nil {
+func (g *Gateway) receiveMemo(from topology.NodeID, encoded []byte) {
+	var memo surveyMemo
+	if json.Unmarshal(encoded, &memo) != nil {
 		return
 	}
-	if note.Question != nil {
-		answer, _ := json.Marshal(surveyNote{ID: note.ID, Findings: g.look(note.Question)}) // plain data
-		g.links.SendNote(from, answer)
+	if memo.Question != nil {
+		answer, _ := json.Marshal(surveyMemo{ID: memo.ID, Findings: g.look(memo.Question)}) // plain data
+		g.links.SendMemo(from, answer)
 		return
 	}
-	s := g.surveys[note.ID]
-	if s == nil || !slices.Contains(s.silent, from) || len(note.Findings.Waiters) != len(s.Patterns) {
+	s := g.surveys[memo.ID]
+	if s == nil || !slices.Contains(s.silent, from) || len(memo.Findings.Waiters) != len(s.Patterns) {
 		return
 	}
 	s.silent = slices.DeleteFunc(s.silent, func(node topology.NodeID) bool { return node == from })
-	maps.DeleteFunc(note.Findings.Workers, func(id uint64, _ knownClient) bool { return s.found.Workers[id].Connections > 0 })
-	maps.Copy(s.found.Workers, note.Findings.Workers)
-	for i, waiters := range note.Findings.Waiters {
+	maps.DeleteFunc(memo.Findings.Workers, func(id uint64, _ knownClient) bool { return s.found.Workers[id].Connections > 0 })
+	maps.Copy(s.found.Workers, memo.Findings.Workers)
+	for i, waiters := range memo.Findings.Waiters {
 		s.found.Waiters[i] += waiters
 	}
 	if len(s.silent) == 0 || s.isSettled() {
-		g.endSurvey(note.ID)
+		g.endSurvey(memo.ID)
 	}
 }
 

@@ -37,8 +37,8 @@ type Links struct {
 	forGateway bool
 	// Clock is the cluster's clock. Every batch carries it.
 	Clock *Clock
-	// OnNote, if set, gets the notes of other gateways. See notes.go.
-	OnNote func(from topology.NodeID, note []byte)
+	// OnMemo, if set, gets the memos of other gateways. See memos.go.
+	OnMemo func(from topology.NodeID, memo []byte)
 
 	callers
 	servers  map[uint32]*Server
@@ -83,9 +83,9 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	switch {
 	case h.Flags&isForRelay != 0:
 		l.forward(from, h, batch)
-	case h.Flags&isNote != 0:
-		if l.OnNote != nil {
-			l.OnNote(from, batch[headerBytes:])
+	case h.Flags&isMemo != 0:
+		if l.OnMemo != nil {
+			l.OnMemo(from, batch[headerBytes:])
 		}
 	case h.Flags&isEcho != 0:
 		l.receiveEcho(sender, &h)
@@ -129,8 +129,8 @@ const (
 	isGateways
 	// isForWitness marks a question to a witness, and its reply. See witness.go.
 	isForWitness
-	// isNote is explained in notes.go.
-	isNote
+	// isMemo is explained in memos.go.
+	isMemo
 )
 
 // header starts a batch. Pairs of a call's number and its command or answer follow.

@@ -212,7 +212,7 @@ func TestRatesAndTimeLeft(t *testing.T) {
 			const { rate, duration } = await import("/dashboard/format.js");
 			const history = new History();
 			const [bag] = [`+c.refreshes+`].map(([time, counts, missing]) =>
-				history.record([{ waiting: 0, claimed: 0, done: 0, parked: 0, dropped: 0, written: 0, ...counts }], missing, time)).at(-1);
+				history.record([{ waiting: 0, claimed: 0, delayed: 0, done: 0, parked: 0, dropped: 0, written: 0, ...counts }], missing, time)).at(-1);
 			return rate(pace(bag)) + " " + duration(secondsLeft(bag));
 		})()`), name)
 	}

@@ -25,6 +25,7 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 	exerciseUpdates(a)
 	exerciseClaims(a)
 	exerciseSchedules(a)
+	exerciseHeld(a)
 	exerciseSpaces(a)
 
 	spec, err := description()
@@ -37,6 +38,29 @@ func TestEveryDescribedOperationWorks(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, described, slices.Collect(maps.Keys(endpoints())))
+}
+
+func exerciseHeld(a *api) {
+	const slow = `"pattern":["slow",{"any":"int"}]`
+	type page struct {
+		Jobs   []struct{ Claim, Host string }
+		Cursor string
+	}
+	a.expect("held", `{`+slow+`}`, `{"cursor":null,"jobs":[]}`)
+	a.ok("out", `{"tuples":[["slow",1],["slow",2]]}`)
+	a.ok("claim", `{`+slow+`,"max":2,"lease_ms":600000}`)
+	first := decode[page](a.t, a.ok("held", `{`+slow+`,"max":1}`))
+	second := decode[page](a.t, a.ok("held", `{`+slow+`,"cursor":"`+first.Cursor+`"}`))
+	require.Len(a.t, second.Jobs, 1)
+	require.Empty(a.t, second.Cursor)
+	for _, job := range slices.Concat(first.Jobs, second.Jobs) {
+		a.expect("take_back", `{"claim":"`+job.Claim+`"}`, `{}`)
+		a.refused("POST", inDefault+"take_back", `{"claim":"`+job.Claim+`"}`, 409, "claim_lost", "")
+		a.refused("POST", inDefault+"finish", `{"claim":"`+job.Claim+`"}`, 409, "claim_lost", "")
+	}
+	a.expect("count", `{`+slow+`}`, `{"waiting":2,"claimed":0,"parked":0,"delayed":0}`)
+	a.refused("POST", inDefault+"held", `{`+slow+`,"cursor":"AAAAAAAA"}`, 400, "invalid", "cursor")
+	a.refused("POST", inDefault+"take_back", `{}`, 400, "invalid", "claim")
 }
 
 func exerciseRanges(a *api) {

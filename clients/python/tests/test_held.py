@@ -1,0 +1,50 @@
+"""Listing claims, and taking them back."""
+
+import os
+import socket
+
+import pytest
+
+import shardline
+
+
+def test_a_listed_job_is_taken_back_once(either_api, space):
+    space.out("job", 1, priority=4)
+    space.claim("job", int).fail("once")
+    late = space.claim("job", int)
+    [held] = either_api.held("job", int)
+    assert (held.host, held.process) == (socket.gethostname(), os.getpid())
+    assert (held.tuple, held.tries, held.priority, held.gone) == (("job", 1), 2, 4, False)
+    assert held.age >= 0
+    assert either_api.take_back(held) == 1
+    with pytest.raises(shardline.ClaimLost):
+        late.finish()
+    with space.claim("job", int) as again:
+        assert again.failures == 1
+        assert either_api.take_back([held]) == 0
+    assert list(either_api.held("job", int)) == []
+    with pytest.raises(shardline.Invalid):
+        either_api.take_back(("job", 1))
+
+
+def test_many_claims_come_in_pages(either_api, space):
+    space.out_many(("job", n) for n in range(5000))
+    claimed = []
+    while len(claimed) < 5000:
+        claimed += space.claim_many("job", int, limit=1024)
+    held = list(either_api.held("job", int))
+    assert sorted(job.tuple[1] for job in held) == list(range(5000))
+    assert either_api.take_back(held) == 5000
+    assert space.count("job", int) == (5000, 0, 0)
+
+
+def test_a_loop_carries_on_after_its_job_is_taken_back(space):
+    space.out_many(("job", n) for n in range(20))
+    taken = 0
+    for job in space.jobs("job", int, until_done=True, keep_going=True):
+        with job:
+            if job.tuple[1] == 7 and not taken:
+                taken = space.take_back(space.held("job", 7))
+            job.out("done", job.tuple[1])
+    assert taken == 1
+    assert sorted(space.scan("done", int)) == [("done", n) for n in range(20)]
