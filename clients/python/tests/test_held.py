@@ -17,7 +17,7 @@ def test_a_listed_job_is_taken_back_once(either_api, space):
     assert (held.tuple, held.tries, held.priority, held.gone) == (("job", 1), 2, 4, False)
     assert held.age >= 0
     assert either_api.take_back(held) == 1
-    with pytest.raises(shardline.ClaimLost):
+    with pytest.raises(shardline.ClaimLost, match="taken back"):
         late.finish()
     with space.claim("job", int) as again:
         assert again.failures == 1
@@ -41,7 +41,7 @@ def test_many_claims_come_in_pages(either_api, space):
 def test_a_loop_carries_on_after_its_job_is_taken_back(space):
     space.out_many(("job", n) for n in range(20))
     taken = 0
-    for job in space.jobs("job", int, until_done=True, keep_going=True):
+    for job in space.jobs("job", int, until_done=True):
         with job:
             if job.tuple[1] == 7 and not taken:
                 taken = space.take_back(space.held("job", 7))
