@@ -94,7 +94,10 @@ func (n *Network) Isolate(side ...*Machine) (heal func()) {
 // Delay returns the travel time of one message.
 func (n *Network) Delay() time.Duration { return n.world.Between(n.Latency, n.Latency+n.Jitter) }
 
-func (n *Network) send(from *Machine, addr string, lane env.Lane, msg []byte) {
+func (n *Network) send(from *Machine, addr string, lane env.Lane, given []byte) {
+	// A server uses a message's memory again, so a sender that keeps any of it must not get away with that here.
+	msg := slices.Clone(given)
+	clear(given)
 	w, to := n.world, n.at[addr]
 	if addr == Anyone {
 		to = Pick(w, w.Machines...)
