@@ -11,7 +11,7 @@ var shortcutBugs = []Bug{
 	},
 	{
 		Name:  "keep-best-checked-against-the-newest",
-		edits: []edit{{"internal/core/shard/leader/waiters.go", "return &c.group.peekers", "return &c.group.readers"}},
+		edits: []edit{{"internal/core/shard/leader/queues.go", "return &c.group.peekers", "return &c.group.readers"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive", "Not equal"},
 	},
 	{

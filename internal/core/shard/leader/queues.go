@@ -1,0 +1,72 @@
+package leader
+
+import (
+	"container/list"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A call that must wait is parked in one of its group's queues, until it is answered or withdrawn.
+
+// park adds c to one of its group's queues, in order of arrival.
+func (c *call) park(queue *list.List) {
+	c.group.users++
+	if back := queue.Back(); back == nil || back.Value.(*call).arrival < c.arrival {
+		c.place = queue.PushBack(c)
+		return
+	}
+	later := queue.Front()
+	for later.Value.(*call).arrival < c.arrival {
+		later = later.Next()
+	}
+	c.place = queue.InsertBefore(c, later)
+}
+
+func (c *call) reads() bool { return c.Kind == command.KindRead || c.Kind == command.KindWatch }
+
+// readQueue is where a read waits.
+func (c *call) readQueue() *list.List {
+	if c.Patience == command.Probe {
+		return &c.group.peekers
+	}
+	return &c.group.readers
+}
+
+// unpark takes c out of its queue.
+func (c *call) unpark() {
+	if c.reads() {
+		c.readQueue().Remove(c.place)
+		if watches := c.leader.waiters.watches; watches[c.watch] > 1 {
+			watches[c.watch]--
+		} else {
+			delete(watches, c.watch)
+		}
+	} else {
+		c.group.takers.Remove(c.place)
+		c.leader.forgetTwin(c)
+	}
+	c.place = nil
+	c.leader.leave(c.group)
+}
+
+// Withdraw ends c if it waits, and otherwise keeps it from waiting later.
+func (c *call) Withdraw() {
+	c.withdrawn = true
+	if c.place != nil {
+		c.unpark()
+		c.answer(command.Outcome{Status: command.Cancelled})
+	}
+}
+
+func (l *leader) refuseWaiters(space uint64) {
+	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
+		g := place.Value.(*group)
+		for _, queue := range [...]*list.List{&g.takers, &g.readers, &g.peekers} {
+			for g.space == space && queue.Len() > 0 {
+				c := queue.Front().Value.(*call)
+				c.unpark()
+				c.answer(command.SpaceDropped())
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package shardline
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// These are the ways in which a slot ends a job's claim by a request of its own, and reports that.
+
+// finish stores a job's effects, and keeps them while the cluster has no room. It may claim the slot's next job.
+func (l *loop) finish(claim *Claim, effects encodedEffects, claimNext bool) (next *Claim, err error) {
+	if claim.terms.lease.Shared != processIsShared() { // another loop has started or ended
+		terms := *claim.terms
+		terms.lease = l.nextLease()
+		claim = &Claim{Tuple: claim.Tuple, Failures: claim.Failures, id: claim.id, terms: &terms}
+	}
+	for tries := 0; ; tries++ {
+		sentAt := clock()
+		if claimNext && l.claiming.Err() == nil {
+			next, err = claim.finishAndClaimUnread(l.ending, effects, false)
+		} else {
+			_, err = claim.finish(l.ending, &wire.Request{Op: wire.OpFinish}, effects, nil)
+		}
+		if !passing(err) || l.working.Err() != nil {
+			return l.receive(next, sentAt), err
+		}
+		if heldUp := err; tries == 0 {
+			// The observer's own calls may wait for this very finish.
+			l.background.Go(func() { l.report(claim, JobHeldUp, heldUp) })
+		}
+		pace.Sleep(l.working, retryPause)
+	}
+}
+
+// conclude accounts for a job whose finish returned err.
+func (l *loop) conclude(claim *Claim, took time.Duration, err error) (health.Verdict, error) {
+	if err != nil {
+		return l.blame(claim, took, err, "its results were refused")
+	}
+	l.health.Finished(took)
+	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
+}
+
+// blame ends a claim after a request for its job returned err. That is a failure only if the request was bad.
+func (l *loop) blame(claim *Claim, took time.Duration, err error, what string) (health.Verdict, error) {
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrOverflow) {
+		return l.charge(claim, took, fmt.Errorf("%s: %w", what, err))
+	}
+	return health.Verdict{}, l.giveUp(claim, err)
+}
+
+// giveUp ends a claim that cause kept from starting or finishing, through no fault of its
+// job. It returns cause if the loop cannot go on.
+func (l *loop) giveUp(claim *Claim, cause error) error {
+	if claimIsGone(cause) {
+		return l.ended(claim, JobLost, nil, cause)
+	}
+	// A live connection would hold the job forever. If a finish did take effect, this is refused.
+	releaseErr := claim.Release(l.ending)
+	l.letGo(claim, releaseErr)
+	if releaseErr == nil {
+		l.report(claim, JobReleased, nil)
+	}
+	if errors.Is(cause, errNoTurn) || releaseErr == nil && passing(cause) || releaseErr == nil && l.working.Err() != nil {
+		return nil
+	}
+	return cause
+}
+
+func (l *loop) release(claim *Claim, cause error) error {
+	return l.ended(claim, JobReleased, cause, claim.Release(l.ending))
+}
+
+// interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
+func (l *loop) interrupt(claim *Claim, cause error) error {
+	reply, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: fitError(describeFailure(cause))}, nil)
+	if reply.Changed {
+		return l.ended(claim, JobParked, cause, err)
+	}
+	return l.ended(claim, JobReleased, nil, err)
+}
+
+func (l *loop) fail(claim *Claim, cause error, opts ...Option) error {
+	parked, err := claim.Fail(l.ending, describeFailure(cause), opts...)
+	if parked {
+		return l.ended(claim, JobParked, cause, err)
+	}
+	return l.ended(claim, JobFailed, cause, err)
+}
+
+// ended reports a job whose claim was ended by a call that returned callErr.
+func (l *loop) ended(claim *Claim, outcome Outcome, cause, callErr error) error {
+	l.letGo(claim, callErr)
+	switch {
+	case claimIsGone(callErr):
+		l.report(claim, JobLost, callErr)
+	case callErr != nil:
+		return callErr
+	default:
+		l.report(claim, outcome, cause)
+	}
+	return nil
+}
+
+// letGo stops counting a claim whose last call returned callErr. If that may have left it
+// standing, the client releases it when it can, since its connection may outlive the loop.
+func (l *loop) letGo(claim *Claim, callErr error) {
+	l.hold(-1)
+	if callErr != nil && !claimIsGone(callErr) {
+		claim.terms.session.Abandon(claim.terms.space, []wire.ClaimID{claim.id})
+	}
+}
+
+func (l *loop) report(claim *Claim, outcome Outcome, cause error) {
+	if l.observe != nil && *l.observe != nil {
+		(*l.observe)(JobReport{claim.Tuple, claim.Failures, outcome, cause})
+	}
+}
