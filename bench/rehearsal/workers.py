@@ -23,6 +23,7 @@ Connect = Callable[[], shardline.Space]
 # Job lengths are log-normal, and cut off at this many times their mean.
 LONGEST_JOB = 15
 KILL_EVERY = 10
+_ENDING_SECONDS = 15
 
 
 class Plan(NamedTuple):
@@ -167,7 +168,11 @@ def launch(connect: Connect, machine: int, numbers: range, plan: Plan) -> None:
             victim.join()
             Recorder(folder, number, schedule.start).record(Kind.KILLED)
 
+    # A worker that hangs counts as crashed, and must not keep the others' records from the check.
+    deadline = schedule.start + schedule.duration + LONGEST_JOB * plan.job_time + _ENDING_SECONDS
     for worker in workers.values():
+        worker.join(max(0.0, deadline - time.time()))
+        worker.kill()
         worker.join()
     crashed = sum(worker.exitcode != 0 for worker in workers.values())
     with connect() as space:
