@@ -43,7 +43,7 @@ So the leader sends its notice then, and holds back reads of that bag until the 
 | A follower collects the gateways' checks and asks the leader | 4 | It spares the leader, which was not full: 0.9 of a core against a median of 0.7 on real servers. |
 | The call goes through a follower, and the answer comes directly | 3 | A dead follower would stall the whole stream until it found another way. |
 | Any two replicas answer with their versions | 2 | A follower cannot tell whether its unapplied entries touch the bag, and it always has some. |
-| **The gateway asks the leader and a follower at once** | 2 | Chosen (`link/witness.go`, `models/witness.pml`). |
+| **The gateway asks the leader and a follower at once** | 2 | Chosen (`link/attester.go`, `models/attester.pml`). |
 
 It costs two more messages for each check, which the two followers share, and spares the leader its rounds of heartbeats. The first follower to answer used to be enough. Now
 a check waits for one particular follower, for up to 60 ms if that one dies. Groups of five, and the fetch of a parameter that the gateway has no copy of, still take two round trips.
@@ -60,14 +60,14 @@ A quiet machine of family 25, with 27 cores for the nodes. Each node has 500 wor
 |---|---|---|--:|---|
 | Before (12f5302) | 4.1, 3.7, 3.6; 8.1, 6.6, 6.4 | 11.8, 9.1, 8.7; 30.8, 16.4, 15.5 | 2.5 | 2.1; 16.8 |
 | The check beside the commit (ba87e55) | 3.5, 3.2, 3.2; 7.8, 6.4, 6.5 | 7.7, 7.0, 7.4; 14.7, 13.5, 13.8 | 2.1 | 2.3; 16.7 |
-| The witness too (d2c084d), in another session | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
+| The attester too (d2c084d), in another session | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
 
-**The target of 2 is missed, narrowly.** The medians are within 1.8. On one machine the witness lowered the median by a fifth and left the p99 alone. It cost a tenth more
-processor time, and the slowest request took 50 to 90 ms, presumably when a witness was slow. In one pair of runs on 12 nodes it rose from 23 to 61. It stays because of real networks, where it saves a round trip of 2 to 3 ms.
+**The target of 2 is missed, narrowly.** The medians are within 1.8. On one machine the attester lowered the median by a fifth and left the p99 alone. It cost a tenth more
+processor time, and the slowest request took 50 to 90 ms, presumably when an attester was slow. In one pair of runs on 12 nodes it rose from 23 to 61. It stays because of real networks, where it saves a round trip of 2 to 3 ms.
 Three nodes answer no slower, but at this light load they use a tenth more processor time than before. That was not traced to one change. At 80,000 jobs/s on a busy machine,
 two pairs of runs with and without the early notice did not differ beyond the noise.
 
-What still crosses the cluster, counted on 12 nodes before the witness, for each job:
+What still crosses the cluster, counted on 12 nodes before the attester, for each job:
 
 | Version checks | Fetches of parameters | Collectors' reservations and takes | Counts of stock and by the loader | Finishes | Reports on claims |
 |--:|--:|--:|--:|--:|--:|

@@ -24,8 +24,8 @@ type Call struct {
 	index     int
 	bytes     int
 	withdrawn bool
-	// check is set if a witness is to confirm the answer.
-	check *witnessedCheck
+	// check is set if an attester is to confirm the answer.
+	check *attestedCheck
 }
 
 // Shard is where the call goes.
@@ -42,7 +42,7 @@ func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
 	l.account(s, call.bytes)
 	l.number(call)
 	if check, ok := c.(*command.BagVersions); ok {
-		l.seekWitness(s, call, check)
+		l.seekAttester(s, call, check)
 	}
 	s.calls = append(s.calls, call)
 	if !s.isBusy {

@@ -89,8 +89,8 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 		}
 	case h.Flags&isEcho != 0:
 		l.receiveEcho(sender, &h)
-	case h.Flags&isForWitness != 0:
-		l.receiveWitnessBatch(sender, &h)
+	case h.Flags&isForAttester != 0:
+		l.receiveAttesterBatch(sender, &h)
 	case h.Flags&isAnswer != 0:
 		l.receiveAnswers(sender.node, &h, batch[headerBytes:])
 	default:
@@ -127,8 +127,8 @@ const (
 	isEcho
 	// isGateways marks both directions of a stream whose caller is a gateway.
 	isGateways
-	// isForWitness marks a question to a witness, and its reply. See witness.go.
-	isForWitness
+	// isForAttester marks a question to an attester, and its reply. See attester.go.
+	isForAttester
 	// isMemo is explained in memos.go.
 	isMemo
 )

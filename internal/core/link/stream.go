@@ -65,7 +65,7 @@ type stream struct {
 	// routedAt is when the route last changed or carried something.
 	routedAt, echoAt time.Duration
 
-	witness *witness
+	attester *attester
 
 	isBusy, isDirty, isStuck bool
 }
@@ -233,7 +233,7 @@ func (l *Links) Tick() {
 		if silence >= suspectAfter*l.patience() {
 			l.router.Refresh(s.shard)
 		}
-		l.tickWitness(s)
+		l.tickAttester(s)
 		if s.epoch != 0 {
 			l.tickRoute(s)
 		}

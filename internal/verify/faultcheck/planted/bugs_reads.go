@@ -45,17 +45,17 @@ var readBugs = []Bug{
 		test:  goTest{gatewayPackage, "TestANoticeBeforeTheCommitServesNoReadOfItsOwnShard", "the reply came too early"},
 	},
 	{
-		Name:  "witness-asked-too-early",
-		edits: []edit{{"internal/core/link/witness.go", " || w.heard < check.question:", ":"}},
+		Name:  "attester-asked-too-early",
+		edits: []edit{{"internal/core/link/attester.go", " || w.heard < check.question:", ":"}},
 		test:  goTest{"./internal/verify/sim", "TestADeposedLeaderConfirmsNoCopyOfAGatewayWithoutAReplica", "got a stale read"},
 	},
 	{
-		Name:  "witness-need-not-agree",
-		edits: []edit{{"internal/core/link/witness.go", "case w.last != check.command.Expects:", "case false:"}},
-		test:  goTest{"./internal/core/link", "TestACheckIsSentAgainUnlessItsWitnessAgrees", "it ended without a majority"},
+		Name:  "attester-need-not-agree",
+		edits: []edit{{"internal/core/link/attester.go", "case w.last != check.command.Expects:", "case false:"}},
+		test:  goTest{"./internal/core/link", "TestACheckIsSentAgainUnlessItsAttesterAgrees", "it ended without a majority"},
 	},
 	{
-		Name:  "superseded-witness-believed",
+		Name:  "superseded-attester-believed",
 		edits: []edit{{"internal/core/consensus/attestation.go", "(!a.IsHearsay || a.Start == r.host.StartOf(m.Node))", "true"}},
 		test:  goTest{"./internal/core/consensus", "TestHearsayOfASupersededProcessConfirmsNothing", "Should be false"},
 	},

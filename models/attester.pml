@@ -1,7 +1,7 @@
-/* A read from a gateway that asks the leader and a follower, its witness, at the same time.
+/* A read from a gateway that asks the leader and a follower, its attester, at the same time.
  *
- * The group has three voters. L leads term 1. The third replica can win term 2 with the witness's vote, and L
- * need not hear of that. The witness's folder may be copied. The copy takes a later start, and votes only once L knows that
+ * The group has three voters. L leads term 1. The third replica can win term 2 with the attester's vote, and L
+ * need not hear of that. The attester's folder may be copied. The copy takes a later start, and votes only once L knows that
  * start (twins.pml). Its original goes on running, and the gateway cannot tell which of the two is the later.
  * The new leader then changes the value.
  *
@@ -11,11 +11,11 @@
  *   EARLIER_REPLY  the gateway trusts a reply to a question that it asked before the read began
  *   ANY_REPLY      it trusts a reply that differs from the one that the leader expected
  *   NO_START       the leader does not compare the expected start with the latest that it knows
- * REACH asserts that no read ends by a witness's word, so it must fail too.
+ * REACH asserts that no read ends by an attester's word, so it must fail too.
  */
 #define WORD(process) (2 * term[process] + process)
 
-/* The witness's original is process 0, and its copy is 1. A process's number is its start. */
+/* The attester's original is process 0, and its copy is 1. A process's number is its start. */
 byte term[2] = 1;
 bit start_known_to_l;
 bool written;

@@ -18,30 +18,30 @@ func (n *node) sendVersions() {
 
 func (n *node) lastExpected() command.Attestation { return n.checks[len(n.checks)-1].Expects }
 
-// findWitness plays the outsider's first check, which the leader must confirm itself.
-func (n *network) findWitness() (witness *node) {
+// findAttester plays the outsider's first check, which the leader must confirm itself.
+func (n *network) findAttester() (attester *node) {
 	n.a.word, n.c.word = consensus.TermAttestation{Replica: 1, Term: 7, Start: 5}, consensus.TermAttestation{Replica: 3, Term: 7, Start: 5}
 	n.outsider.send(&command.BagVersions{})
 	n.run()
 	require.Zero(n.t, n.b.lastExpected())
 	n.b.answer("check", "")
 	n.run()
-	return n.nodes()[n.outsider.stream(shard).witness.node-1]
+	return n.nodes()[n.outsider.stream(shard).attester.node-1]
 }
 
-func TestACheckEndsWhenItsLeaderAndItsWitnessHaveBothSpoken(t *testing.T) {
-	for _, witnessIsFirst := range []bool{true, false} {
+func TestACheckEndsWhenItsLeaderAndItsAttesterHaveBothSpoken(t *testing.T) {
+	for _, attesterIsFirst := range []bool{true, false} {
 		n := newNetwork(t)
-		witness := n.findWitness()
+		attester := n.findAttester()
 		check := n.outsider.send(&command.BagVersions{})
 		for _, p := range n.take() {
 			p.deliver()
 		}
-		require.Equal(t, command.Attestation{Replica: witness.word.Replica, Term: 7, Start: 5}, n.b.lastExpected())
+		require.Equal(t, command.Attestation{Replica: attester.word.Replica, Term: 7, Start: 5}, n.b.lastExpected())
 		n.b.sendVersions()
 		replies := n.take()
 		require.Len(t, replies, 2)
-		if (replies[0].from == witness) != witnessIsFirst {
+		if (replies[0].from == attester) != attesterIsFirst {
 			replies[0], replies[1] = replies[1], replies[0]
 		}
 		replies[0].deliver()
@@ -52,20 +52,20 @@ func TestACheckEndsWhenItsLeaderAndItsWitnessHaveBothSpoken(t *testing.T) {
 	}
 }
 
-func TestACheckIsSentAgainUnlessItsWitnessAgrees(t *testing.T) {
-	for name, change := range map[string]func(n *network, witness *node){
-		"it is in a later term":  func(_ *network, witness *node) { witness.word.Term++ },
-		"it is another process":  func(_ *network, witness *node) { witness.word.Start++ },
-		"it has lost its folder": func(_ *network, witness *node) { witness.word = consensus.TermAttestation{} },
-		"it is silent":           func(n *network, witness *node) { n.cut = between(n.outsider, witness) },
+func TestACheckIsSentAgainUnlessItsAttesterAgrees(t *testing.T) {
+	for name, change := range map[string]func(n *network, attester *node){
+		"it is in a later term":  func(_ *network, attester *node) { attester.word.Term++ },
+		"it is another process":  func(_ *network, attester *node) { attester.word.Start++ },
+		"it has lost its folder": func(_ *network, attester *node) { attester.word = consensus.TermAttestation{} },
+		"it is silent":           func(n *network, attester *node) { n.cut = between(n.outsider, attester) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			change(n, n.findWitness())
+			change(n, n.findAttester())
 			check := n.outsider.send(&command.BagVersions{})
 			n.run()
 			n.b.sendVersions()
-			n.pass(witnessPatience)
+			n.pass(attesterPatience)
 			n.b.sendVersions() // a late copy
 			n.run()
 			require.Empty(t, check.answers, "it ended without a majority")

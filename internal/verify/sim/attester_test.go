@@ -27,7 +27,7 @@ func TestADeposedLeaderConfirmsNoCopyOfAGatewayWithoutAReplica(t *testing.T) {
 		s.space = writer.createSpace(task, admin.Space{Name: "plain"}).ID
 		s.raiseSetting(task, writer)
 		read := wire.Request{Op: wire.OpRdp, Space: s.space, Pattern: jobReads[0]}
-		for range 6 { // the gateway comes to trust its copy, and finds a witness
+		for range 6 { // the gateway comes to trust its copy, and finds an attester
 			task.Sleep(60*time.Millisecond, 60*time.Millisecond)
 			reader.must(task, read)
 		}

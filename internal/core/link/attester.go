@@ -12,39 +12,39 @@ import (
 
 // A version check needs the word of a follower, as every read does (consensus/attestation.go). A node
 // with a replica of the shard sends its own. For any other node the leader would ask a follower, which
-// is a second round trip. So such a node asks a follower itself, its witness, while it calls the leader.
+// is a second round trip. So such a node asks a follower itself, its attester, while it calls the leader.
 //
-// The call says which attestation it expects: the witness's last. If that would confirm the leader, the
-// leader answers at once, with a Dry notice that holds the versions. They count only when the witness, asked
+// The call says which attestation it expects: the attester's last. If that would confirm the leader, the
+// leader answers at once, with a Dry notice that holds the versions. They count only when the attester, asked
 // after the call began, has repeated that attestation. Otherwise the call is sent again without it.
-// models/witness.pml checks this.
+// models/attester.pml checks this.
 
-// witnessPatience is how long a witness may be silent before another takes its place.
-const witnessPatience = 2 * env.TickInterval
+// attesterPatience is how long an attester may be silent before another takes its place.
+const attesterPatience = 2 * env.TickInterval
 
-// witnessedVoters is the size of group in which one follower and the leader are a majority.
-const witnessedVoters = 3
+// attestedVoters is the size of group in which one follower and the leader are a majority.
+const attestedVoters = 3
 
-// attester is a Router whose node holds replicas.
-type attester interface {
+// replicaHolder is a Router whose node holds replicas.
+type replicaHolder interface {
 	AttestTerm(shard uint32) consensus.TermAttestation
 }
 
-// witness is the follower that one stream asks.
-type witness struct {
+// attester is the follower that one stream asks.
+type attester struct {
 	node topology.NodeID
-	// epoch tells its replies from those to an earlier witness, or an earlier life of this node.
+	// epoch tells its replies from those to an earlier attester, or an earlier life of this node.
 	epoch uint64
 	// The questions are numbered, and last is the reply to number heard.
 	asked, heard uint64
 	last         command.Attestation
 	// silentSince is when it last replied, or was asked after that.
 	silentSince time.Duration
-	checks      []*witnessedCheck
+	checks      []*attestedCheck
 }
 
-// witnessedCheck is a call that expects an attestation.
-type witnessedCheck struct {
+// attestedCheck is a call that expects an attestation.
+type attestedCheck struct {
 	call    *Call
 	command *command.BagVersions
 	// question is the first that was asked after the call began.
@@ -53,12 +53,12 @@ type witnessedCheck struct {
 	versions []command.BagVersion
 }
 
-// seekWitness is for a call that has yet to be written.
-func (l *Links) seekWitness(s *stream, call *Call, c *command.BagVersions) {
-	if s.witness == nil {
-		s.witness = l.chooseWitness(s, 0)
+// seekAttester is for a call that has yet to be written.
+func (l *Links) seekAttester(s *stream, call *Call, c *command.BagVersions) {
+	if s.attester == nil {
+		s.attester = l.chooseAttester(s, 0)
 	}
-	w := s.witness
+	w := s.attester
 	if w == nil {
 		return
 	}
@@ -66,51 +66,51 @@ func (l *Links) seekWitness(s *stream, call *Call, c *command.BagVersions) {
 		w.silentSince = l.env.Now()
 	}
 	w.asked++
-	l.send(route{party: party{node: w.node}}, header{Flags: isForWitness, Shard: s.shard, Epoch: w.epoch, Seq: w.asked}, nil)
+	l.send(route{party: party{node: w.node}}, header{Flags: isForAttester, Shard: s.shard, Epoch: w.epoch, Seq: w.asked}, nil)
 	if w.heard > 0 {
-		c.Expects, call.check = w.last, &witnessedCheck{call: call, command: c, question: w.asked}
+		c.Expects, call.check = w.last, &attestedCheck{call: call, command: c, question: w.asked}
 		w.checks = append(w.checks, call.check)
 	}
 }
 
-// chooseWitness returns a follower at random, so that they share the gateways, or nil if none is needed or would do.
-func (l *Links) chooseWitness(s *stream, except topology.NodeID) *witness {
+// chooseAttester returns a follower at random, so that they share the gateways, or nil if none is needed or would do.
+func (l *Links) chooseAttester(s *stream, except topology.NodeID) *attester {
 	view := l.router.View()
 	leader, _ := l.router.Leader(s.shard)
 	if view == nil || leader == 0 || leader == l.router.Self() {
 		return nil
 	}
 	nodes := view.Replicas(s.shard)
-	if len(nodes) != witnessedVoters || slices.Contains(nodes, l.router.Self()) {
+	if len(nodes) != attestedVoters || slices.Contains(nodes, l.router.Self()) {
 		return nil
 	}
 	nodes = slices.DeleteFunc(nodes, func(node topology.NodeID) bool { return node == leader || node == except })
-	return &witness{node: nodes[l.env.Random()%uint64(len(nodes))], epoch: l.env.Random()}
+	return &attester{node: nodes[l.env.Random()%uint64(len(nodes))], epoch: l.env.Random()}
 }
 
-// tickWitness replaces a witness that is silent, has lost its replica, or has become the leader.
-func (l *Links) tickWitness(s *stream) {
-	w := s.witness
-	if w == nil || w.node != s.leader.node && (w.asked == w.heard || l.env.Now()-w.silentSince < witnessPatience) {
+// tickAttester replaces an attester that is silent, has lost its replica, or has become the leader.
+func (l *Links) tickAttester(s *stream) {
+	w := s.attester
+	if w == nil || w.node != s.leader.node && (w.asked == w.heard || l.env.Now()-w.silentSince < attesterPatience) {
 		return
 	}
-	s.witness = l.chooseWitness(s, w.node)
+	s.attester = l.chooseAttester(s, w.node)
 	for _, check := range w.checks {
 		l.askAgain(check)
 	}
 }
 
-// receiveWitnessBatch takes a question or a reply. A reply has the witness's start in place of a session.
-func (l *Links) receiveWitnessBatch(from route, h *header) {
+// receiveAttesterBatch takes a question or a reply. A reply has the attester's start in place of a session.
+func (l *Links) receiveAttesterBatch(from route, h *header) {
 	if h.Flags&isAnswer == 0 {
-		if replicas, ok := l.router.(attester); ok {
+		if replicas, ok := l.router.(replicaHolder); ok {
 			word := replicas.AttestTerm(h.Shard)
-			h.Flags, h.Attestation, h.Session = isForWitness|isAnswer, word, uint64(word.Start)
+			h.Flags, h.Attestation, h.Session = isForAttester|isAnswer, word, uint64(word.Start)
 			l.send(from, *h, nil)
 		}
 		return
 	}
-	w := l.stream(h.Shard).witness
+	w := l.stream(h.Shard).attester
 	if w == nil || h.Epoch != w.epoch || h.Seq <= w.heard || h.Attestation == (consensus.TermAttestation{}) {
 		return
 	}
@@ -119,8 +119,8 @@ func (l *Links) receiveWitnessBatch(from route, h *header) {
 	l.decideChecks(w)
 }
 
-// decideChecks ends the checks for which both the leader and the witness have spoken.
-func (l *Links) decideChecks(w *witness) {
+// decideChecks ends the checks for which both the leader and the attester have spoken.
+func (l *Links) decideChecks(w *attester) {
 	checks := w.checks
 	w.checks = nil // a handler may make more
 	for _, check := range checks {
@@ -141,12 +141,12 @@ func (l *Links) decideChecks(w *witness) {
 func (l *Links) hearVersions(call *Call, versions []command.BagVersion) {
 	if check := call.check; check.command.Expects != (command.Attestation{}) {
 		check.versions = versions
-		l.decideChecks(call.stream.witness)
+		l.decideChecks(call.stream.attester)
 	}
 }
 
 // askAgain leaves it to the leader to confirm itself.
-func (l *Links) askAgain(check *witnessedCheck) {
+func (l *Links) askAgain(check *attestedCheck) {
 	check.command.Expects = command.Attestation{}
 	if call := check.call; call.Waiting() && call.written && !call.withdrawn {
 		l.write(call.stream, call)
