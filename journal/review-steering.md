@@ -8,12 +8,12 @@ Each bug was found by reading.
 | What went wrong | Cause | Fix | Test |
 |---|---|---|---|
 | A `wait` over several shards could return although a delayed job had just been stored. | After a change of leader, the watches of a pattern share its mark's token, so any of them confirms a recheck. That was safe while a new tuple answered them all. A delayed one answers only a wait's. It also takes a reader of the same pattern, and the loss of that answer. | A wait's token differs from the mark's in one bit. | `TestAWaitHearsOfATupleThatIsDelayedAfterItBegan`, and the planted `probe-confirms-a-wait` |
-| An interrupted `cancel` could make a delayed tuple appear at once. | The Go library writes back what an abandoned take has won, and a write-back has no delay. | Nothing is written back from the delayed area. | `TestACancelledDelayedTupleIsNotPutBackBeforeItsTime` |
+| An interrupted `cancel` could make a delayed tuple appear at once, and an interrupted `parked drop` could have its jobs run again. | The Go library writes back what an abandoned take has won, and can write only waiting tuples. | Nothing is written back from those two areas. | `TestADiscardedTupleIsNotPutBackAsAWaitingOne` |
 | A move to another space on a full disk hung, with its batch in the outbox where nobody could take it. | A move is a take, and takes go on when a disk is full. Deliveries do not. | It is refused with `disk_full`, like a finish. | `TestAFullDiskRefusesAMoveThatCouldNotArrive` |
 | An early notice could hold for a job that was younger than it, or be dropped for no reason. | It looked for the picked job's number in the bag of priority 0. | It looks in the job's own bag. | `TestANoticeDoesNotHoldForAJobThatIsYoungerThanIt` |
 | A named `release` or `fail` that was repeated with another delay succeeded, with the first delay. | The digest left the delay out. | It is part of the digest. | `TestANamedRequestMustRepeatItsDelay` |
 
-The first, third and fourth tests were seen to fail before their fixes. The first had a predecessor that could not have failed, because its probe had another pattern than its wait.
+Each test fails without its fix. The first had a predecessor that could not have failed, because its probe had another pattern than its wait.
 
 For the wait I first meant to take the token from the other watches when a delayed tuple comes. Their probes would then have started again for as long as such tuples kept coming.
 
@@ -49,7 +49,6 @@ waiting tuples, delayed counts and priorities. It found nothing. Each client ran
 
 - A move that is run again after an interruption does not wait for the first run's last batch. If that batch's target shard is down, the move ends with it still on its way, and `wait` in the target space does not know of it.
 - A move still waits, with its batch out of reach, if only the target shard's disk is full.
-- An interrupted `parked drop` still writes its last batch back as waiting jobs.
 - Once a signature has had a priority, the version of its bag changes with every write to the shard while one of its priorities is empty. That is safe, but a parameter with a priority is then read anew each time.
 - "Gather" names three things: a batch over bags, leaders on one node, and workers on one shard. "Twins" names two: copies of a folder, and copies of a request.
 - The detection of slow nodes, the placement of leaders, the worker loops' depth and the Python supervisor were only skimmed, or not read.

@@ -204,15 +204,17 @@ func TestATupleIsPutBackOnceTheDiskHasRoom(t *testing.T) {
 	})
 }
 
-func TestACancelledDelayedTupleIsNotPutBackBeforeItsTime(t *testing.T) {
-	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
-		delayed := take
-		delayed.Area = wire.Delayed
-		cancel, done := giveUp(t, s, n, delayed)
-		requireCode(t, errcode.OutcomeUnknown, (<-done).err)
-		n.reply(cancel, won)
-		n.expectNothing()
-	})
+func TestADiscardedTupleIsNotPutBackAsAWaitingOne(t *testing.T) {
+	for _, area := range []wire.Area{wire.Delayed, wire.Parked} {
+		script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+			discard := take
+			discard.Area = area
+			cancel, done := giveUp(t, s, n, discard)
+			requireCode(t, errcode.OutcomeUnknown, (<-done).err)
+			n.reply(cancel, won)
+			n.expectNothing()
+		})
+	}
 }
 
 func TestUnknownNamedTakeKeepsItsTupleForTheRetry(t *testing.T) {

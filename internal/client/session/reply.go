@@ -124,12 +124,10 @@ func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
 	s.end(c, nil)
 	s.outstanding--
 	named := request.Name != ""
-	// Delayed tuples are taken only to cancel them, and writing them back would end their delay.
-	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 && request.Area != wire.Delayed {
-		out := wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.WriteBack()}
-		if request.Area == wire.Loading { // the other areas cannot be written to
-			out.Area = request.Area
-		}
+	// Parked and delayed tuples are taken only to be discarded, and could only be written back as waiting ones.
+	discards := request.Area == wire.Parked || request.Area == wire.Delayed
+	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 && !discards {
+		out := wire.Request{Op: wire.OpOut, Space: request.Space, Area: request.Area, Tuples: reply.WriteBack()}
 		s.start(&out, true).putsBack = true
 	}
 	for _, claim := range reply.Claims {
