@@ -140,3 +140,18 @@ A program without `keep_going` usually exits at its first failure, so it never h
 ever. That first failure always costs a try. If the program catches the exception and goes on, the rules apply from the second.
 
 With one broken worker and four healthy ones, all started before the load of 2,000 jobs of which 20 were bad, exactly those 20 were parked and only the broken worker exited with an error.
+
+## A fork that copies a held lock
+
+With 6,000 workers starting at once over TLS, about one `space.work` in 4,000 never returned. Five thousand loops without TLS did not repeat it, and
+reading the supervisor showed nothing. The guess that held was its child: it is forked while another thread may be inside OpenSSL.
+A program that forks beside two threads that keep connecting showed it, each time in the child's first `wrap_socket`.
+
+| Build | Children that hung |
+|---|--:|
+| Before | 13 of 2,669 |
+| A fork waits until no thread of the library is in a TLS call or a name lookup | 5 of 3,042 |
+| It also waits for the library's ended threads to be gone, since OpenSSL cleans up after each under a lock | 0 of 4,379 |
+
+The hung workers' children were not inspected, so that this was their cause is likely and not shown. A fork can now wait for a handshake with a silent node,
+which has its own time limit. Threads of the host program that use OpenSSL are not covered.

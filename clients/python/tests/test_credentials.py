@@ -3,6 +3,7 @@
 import json
 import ssl
 import subprocess
+import sys
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -41,6 +42,36 @@ def test_large_and_concurrent_requests_cross_tls(secured):
         assert all(pool.map(round_trip, range(4)))
         with pytest.raises(shardline.Forbidden):
             space.drop_space("default")
+
+
+FORK_WHILE_CONNECTING = """
+import os, signal, sys, threading, shardline
+
+def use():
+    with shardline.connect(sys.argv[1], credentials=sys.argv[2]) as space:
+        space.try_read("nothing")
+
+def keep_connecting():
+    while True:
+        use()
+
+use()
+for _ in range(2):
+    threading.Thread(target=keep_connecting, daemon=True).start()
+for _ in range(400):
+    if os.fork() == 0:
+        signal.alarm(60)
+        use()
+        os._exit(0)
+    assert os.wait()[1] == 0, "a child hung"
+os._exit(0)
+"""
+
+
+def test_a_child_that_is_forked_while_other_threads_connect_can_connect(secured):
+    address, folder = secured
+    program = [sys.executable, "-c", FORK_WHILE_CONNECTING, address, folder / "worker.json"]
+    subprocess.run(program, check=True)
 
 
 def test_wrong_credentials_are_refused_with_the_cause(secured):

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import _wire, errors
+from ._fork import no_fork
 
 if TYPE_CHECKING:
     import ssl
@@ -93,7 +94,10 @@ class Dialer:
         # The socket being opened, so that a forked child can close its copy.
         self.socket: socket.socket | None = None
         self._target = target
-        self._tls = _tls_context(target.ca) if target.ca else None
+        with no_fork:
+            self._tls = _tls_context(target.ca) if target.ca else None
+        # Every read and write of this dialer's sockets goes inside it.
+        self.tls_calls = no_fork if target.ca else contextlib.nullcontext()
         self._cluster: int | None = None
         self._last = ""
         self._preferred: list[str] = []
@@ -159,11 +163,13 @@ class Dialer:
             hello = {**hello, "token": self._target.token}
         sock = self._connect(address)
         try:
-            if self._tls is not None:
-                sock = self.socket = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
-            sock.sendall(_wire.PREAMBLE + _wire.frame(hello))
-            size = _wire.body_size(_read(sock, _wire.HEADER_BYTES))
-            welcome = _wire.parse(_read(sock, size))
+            with self.tls_calls:
+                if self._tls is not None:
+                    sock = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)
+                    self.socket = sock
+                sock.sendall(_wire.PREAMBLE + _wire.frame(hello))
+                size = _wire.body_size(_read(sock, _wire.HEADER_BYTES))
+                welcome = _wire.parse(_read(sock, size))
             self._accept(welcome)
         except Exception as error:
             sock.close()
@@ -180,10 +186,10 @@ class Dialer:
     def _connect(self, address: str) -> socket.socket:
         failure = OSError("the name has no address")
         host, port = _split(address)
-        # As bytes, the name is looked up without loading the IDNA codec.
-        for family, kind, _, _, where in socket.getaddrinfo(
-            host.encode(), port, type=socket.SOCK_STREAM
-        ):
+        with no_fork:
+            # As bytes, the name is looked up without loading the IDNA codec.
+            found = socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)
+        for family, kind, _, _, where in found:
             sock = self.socket = socket.socket(family, kind)
             try:
                 sock.settimeout(self._wait)

@@ -24,6 +24,7 @@ from ._call import Call
 from ._clock import Clock
 from ._dial import Dialer, Target
 from ._engine import Engine
+from ._fork import no_fork
 from ._log import warn
 from ._stream import Stream
 from ._threads import start_thread
@@ -56,6 +57,7 @@ def _as_link_thread(target: Callable[[], object]) -> None:
         target()
     finally:
         _link_threads.discard(threading.get_ident())
+        no_fork.note_thread_exit()
 
 
 def _start_dialing(dial: Callable[[], object]) -> None:
@@ -209,7 +211,8 @@ class Link:
         while stream.outgoing:
             size = self._stalled_write or min(len(stream.outgoing), _WRITE_BYTES)
             try:
-                del stream.outgoing[: sock.send(stream.outgoing[:size])]
+                with self._dialer.tls_calls:
+                    del stream.outgoing[: sock.send(stream.outgoing[:size])]
             except self._would_block:
                 self._stalled_write = size
                 self._poll.modify(sock, select.POLLIN | select.POLLOUT)
@@ -226,7 +229,8 @@ class Link:
         assert self._socket is not None
         try:
             # This is more than a TLS record, so none is left half read where poll cannot see it.
-            data = self._socket.recv(_READ_BYTES)
+            with self._dialer.tls_calls:
+                data = self._socket.recv(_READ_BYTES)
             if not data:
                 raise ConnectionError("the node closed the connection")
             self._engine.received(data)
