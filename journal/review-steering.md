@@ -44,6 +44,7 @@ waiting tuples, delayed counts and priorities. It found nothing. Each client ran
 - `loop.go` and `leader/waiters.go` each gave a job to a new file.
 - A search for unreachable functions found none, and one for repeated code found only generated code, imports, tables and the signatures of Python's two interfaces.
 - The designs that were tried before this work and dropped are now [recorded](not-adopted.md), with their models.
+- Of 142 planted bugs, `late-finish-accepted` no longer compiled. The quick test checks only that each substitution's text is there.
 
 ## Left
 
