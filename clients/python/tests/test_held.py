@@ -2,6 +2,7 @@
 
 import os
 import socket
+import subprocess
 
 import pytest
 
@@ -48,3 +49,16 @@ def test_a_loop_carries_on_after_its_job_is_taken_back(space):
             job.out("done", job.tuple[1])
     assert taken == 1
     assert sorted(space.scan("done", int)) == [("done", n) for n in range(20)]
+
+
+def test_a_hosts_name_stays_text_on_the_command_line(
+    monkeypatch, program, shardline_cluster, space
+):
+    monkeypatch.setattr(socket, "gethostname", lambda: "a\x1b[2J\tb\nc")
+    space.out("job", 1)
+    with shardline.connect(shardline_cluster.nodes, space=space.name) as worker:
+        job = worker.claim("job", int)
+        place = ["--addr", shardline_cluster.addresses, "--space", space.name]
+        printed = subprocess.check_output([program, "held", '("job", ?int)', *place], text=True)
+        job.finish()
+    assert printed.splitlines()[1].startswith(r'"a\x1b[2J\tb\nc" ')

@@ -19,9 +19,10 @@ const surveyPatience = 300 * time.Millisecond
 // activities adds up what the shards report of the work on each bag.
 type activities map[queryKey]*command.Activity
 
-func (all activities) add(reports []command.Activity) {
-	for i := range reports {
-		part := &reports[i]
+// add takes a shard's report, which is nil from a leader of release 0.1.
+func (all activities) add(report *command.Shown) {
+	for i := 0; report != nil && i < len(report.Activity); i++ {
+		part := &report.Activity[i]
 		key := queryKey{space: part.Space, pattern: string(part.Pattern)}
 		if all[key] == nil {
 			all[key] = new(command.Activity)
@@ -75,10 +76,12 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 	g.survey(q, surveyPatience, func(found *findings) {
 		for i, row := range uncertain {
 			row.Waiters, row.AtLeast = max(row.Waiters, found.Waiters[i]), !found.isWhole
-			if found.isWhole && found.Waiters[i] > 0 {
+			if found.isWhole && !row.OnlyReads { // the shards count a wait as a read, and the gateways do not
 				row.Waiters = found.Waiters[i]
 			}
 		}
+		// A gateway goes on asking a dry shard for a while after its takers have been served by others.
+		total.Blocked = slices.DeleteFunc(total.Blocked, func(row admin.Blocked) bool { return row.Waiters == 0 })
 		for i, jobs := range overdue {
 			for _, job := range jobs {
 				claim := found.describe(job.Holding, job.Client)

@@ -71,7 +71,7 @@ func (o *bagList) start() {
 		o.call(shard, inspect, func(a *command.Answer) {
 			if report := new(admin.Bags); json.Unmarshal(a.Body, report) == nil {
 				reports[shard] = report
-				work.add(a.Activity)
+				work.add(a.Shown)
 			}
 			if len(reports) == int(shards) {
 				answer()

@@ -55,14 +55,14 @@ func (o *heldList) start() {
 			o.conclude(0, &a.Outcome)
 			return
 		}
-		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Held...)
+		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
 		if o.resumeAt(a.Cursor); len(a.Cursor) == 0 {
 			o.index++
 		}
 		switch {
 		case o.index == len(o.shards):
 			o.nameWorkers()
-		case len(a.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes:
+		case len(a.Shown.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes:
 			o.page.Cursor = clientCursor(o.shards[o.index], a.Cursor)
 			o.nameWorkers()
 		default:

@@ -38,7 +38,7 @@ type directory struct {
 func (d *directory) enter(hello *wire.Hello) {
 	w := d.workers[hello.Client]
 	if w == nil {
-		host := strings.ToValidUTF8(hello.Host[:min(len(hello.Host), limits.HostBytes)], "\uFFFD")
+		host := strings.ToValidUTF8(hello.Host[:min(len(hello.Host), limits.HostBytes)], "")
 		w = &knownClient{Host: strings.Clone(host), Process: hello.Process}
 		d.workers[hello.Client] = w
 	}

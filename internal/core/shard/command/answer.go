@@ -83,9 +83,8 @@ type Answer struct {
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.
 	Versions []BagVersion `msg:"v,omitempty"`
-	// Held answers a Held, and Activity comes with the answer to an Inspect.
-	Held     []HeldJob  `msg:"held,omitempty"`
-	Activity []Activity `msg:"activity,omitempty"`
+	// Shown answers a Held, and comes with the answer to an Inspect. It is one pointer, since every job pays for an Answer's size.
+	Shown *Shown `msg:"shown,omitempty"`
 }
 
 // AppendHead appends what the outcome's tuples, which must not be empty, complete to an encoded Answer.

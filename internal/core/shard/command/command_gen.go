@@ -280,8 +280,8 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -339,13 +339,9 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Held == nil {
+	if z.Shown == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
-	}
-	if z.Activity == nil {
-		zb0001Len--
-		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -452,29 +448,14 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "held"
-			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0006 := range z.Held {
-				// array header, size 3
-				o = append(o, 0x93)
-				o, err = z.Held[za0006].Holding.MarshalMsg(o)
+			// string "shown"
+			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
+			if z.Shown == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Shown.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006, "Holding")
-					return
-				}
-				o = msgp.AppendUint64(o, z.Held[za0006].Client)
-				o = msgp.AppendBytes(o, z.Held[za0006].Tuple)
-			}
-		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
-			// string "activity"
-			o = append(o, 0xa8, 0x61, 0x63, 0x74, 0x69, 0x76, 0x69, 0x74, 0x79)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
-			for za0007 := range z.Activity {
-				o, err = z.Activity[za0007].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Activity", za0007)
+					err = msgp.WrapError(err, "Shown")
 					return
 				}
 			}
@@ -671,61 +652,20 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "held":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Held")
-				return
-			}
-			if cap(z.Held) >= int(zb0008) {
-				z.Held = (z.Held)[:zb0008]
+		case "shown":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Shown = nil
 			} else {
-				z.Held = make([]HeldJob, zb0008)
-			}
-			for za0006 := range z.Held {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006)
-					return
+				if z.Shown == nil {
+					z.Shown = new(Shown)
 				}
-				if zb0009 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0009}
-					return
-				}
-				bts, err = z.Held[za0006].Holding.UnmarshalMsg(bts)
+				bts, err = z.Shown.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006, "Holding")
-					return
-				}
-				z.Held[za0006].Client, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006, "Client")
-					return
-				}
-				z.Held[za0006].Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Held[za0006].Tuple)
-				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006, "Tuple")
-					return
-				}
-			}
-		case "activity":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Activity")
-				return
-			}
-			if cap(z.Activity) >= int(zb0010) {
-				z.Activity = (z.Activity)[:zb0010]
-			} else {
-				z.Activity = make([]Activity, zb0010)
-			}
-			for za0007 := range z.Activity {
-				bts, err = z.Activity[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Activity", za0007)
+					err = msgp.WrapError(err, "Shown")
 					return
 				}
 			}
@@ -751,13 +691,11 @@ func (z *Answer) Msgsize() (s int) {
 	for za0004 := range z.Others {
 		s += z.Others[za0004].Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize
-	for za0006 := range z.Held {
-		s += 1 + z.Held[za0006].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Held[za0006].Tuple)
-	}
-	s += 9 + msgp.ArrayHeaderSize
-	for za0007 := range z.Activity {
-		s += z.Activity[za0007].Msgsize()
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6
+	if z.Shown == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Shown.Msgsize()
 	}
 	return
 }
@@ -4116,6 +4054,119 @@ func (z *ShardTime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ShardTime) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Shown) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
+	for za0001 := range z.Held {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Held[za0001].Holding.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001, "Holding")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Held[za0001].Client)
+		o = msgp.AppendBytes(o, z.Held[za0001].Tuple)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Activity)))
+	for za0002 := range z.Activity {
+		o, err = z.Activity[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Activity", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shown) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Held")
+		return
+	}
+	if cap(z.Held) >= int(zb0002) {
+		z.Held = (z.Held)[:zb0002]
+	} else {
+		z.Held = make([]HeldJob, zb0002)
+	}
+	for za0001 := range z.Held {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001)
+			return
+		}
+		if zb0003 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+			return
+		}
+		bts, err = z.Held[za0001].Holding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001, "Holding")
+			return
+		}
+		z.Held[za0001].Client, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001, "Client")
+			return
+		}
+		z.Held[za0001].Tuple, bts, err = msgp.ReadBytesBytes(bts, z.Held[za0001].Tuple)
+		if err != nil {
+			err = msgp.WrapError(err, "Held", za0001, "Tuple")
+			return
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Activity")
+		return
+	}
+	if cap(z.Activity) >= int(zb0004) {
+		z.Activity = (z.Activity)[:zb0004]
+	} else {
+		z.Activity = make([]Activity, zb0004)
+	}
+	for za0002 := range z.Activity {
+		bts, err = z.Activity[za0002].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Activity", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Shown) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Held {
+		s += 1 + z.Held[za0001].Holding.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Held[za0001].Tuple)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Activity {
+		s += z.Activity[za0002].Msgsize()
+	}
 	return
 }
 

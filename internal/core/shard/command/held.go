@@ -6,9 +6,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-//msgp:tuple Held HeldCursor HeldJob Activity
+//msgp:tuple Held HeldCursor HeldJob Activity Shown
 
-// Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Held
+// Held is never logged. It lists up to Max claims on matching jobs, oldest first, as Answer.Shown
 // with the jobs in Outcome.Tuples. Answer.Cursor is an encoded HeldCursor, or empty at the end.
 type Held struct {
 	Query
@@ -22,6 +22,12 @@ type HeldCursor struct {
 	Listing, Until uint64
 	// Stamp and Tag are the last listed claim's. A tag is a hash, so that a cursor gives no secret away.
 	Stamp, Tag uint64
+}
+
+// Shown is what a leader says of its claims, for display.
+type Shown struct {
+	Held     []HeldJob
+	Activity []Activity
 }
 
 // HeldJob is a claim, and the ID of the client that made it. That ID never reaches another client.

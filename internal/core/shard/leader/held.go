@@ -115,14 +115,14 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 	} else if len(rest) > 0 {
 		at.Until = rest[len(rest)-1].stamp
 	}
-	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)}
 	page, more := &answer.Outcome, func() bool { return len(rest) > 0 && rest[0].stamp <= at.Until }
 	budget := pageBudget
 	for ; more() && budget > 0 && page.Count < uint64(asked.Max) && len(page.Tuples) < limits.BatchBytes; rest = rest[1:] {
 		at.Listing, at.Stamp, at.Tag, budget = list.id, rest[0].stamp, rest[0].tag, budget-heldCost
 		if claim := l.machine.Claim(rest[0].secret); claim != nil {
 			page.Tuples, page.Count = append(page.Tuples, claim.Tuple...), page.Count+1
-			answer.Held = append(answer.Held, l.describeClaim(claim))
+			answer.Shown.Held = append(answer.Shown.Held, l.describeClaim(claim))
 		}
 	}
 	l.spend(pageBudget - budget)

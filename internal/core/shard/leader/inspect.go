@@ -200,9 +200,9 @@ func (l *leader) report(x *inspection) {
 		report.Outbox += posted - delivered
 	}
 	body, _ := json.Marshal(report) // plain data
-	activity := l.inspectActivity(report.Bags)
+	shown := &command.Shown{Activity: l.inspectActivity(report.Bags)}
 	for _, caller := range x.callers {
-		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Activity: activity})
+		caller.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Body: body, Shown: shown})
 	}
 }
 

@@ -78,7 +78,7 @@ func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
 }
 
 func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
-	m.claims.add(haul.Secret, claimOrigin{client, m.stamp}, bag, lease, int(haul.Count), haul.Tuples)
+	m.claims.add(haul.Secret, m.originOf(client), bag, lease, int(haul.Count), haul.Tuples)
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
 		note.Index = 0

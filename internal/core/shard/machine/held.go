@@ -26,8 +26,16 @@ type jobLengths struct {
 	total  int
 }
 
+// originOf gives no stamp where a checkpoint would not keep it, since all replicas must list claims in one order.
+func (m *Machine) originOf(client uint64) claimOrigin {
+	if m.Version() < wire.Version2 {
+		return claimOrigin{client: client}
+	}
+	return claimOrigin{client, m.stamp}
+}
+
 // Client is the ID of the client that made the claim, and Stamp the cluster's clock at that time.
-// Both are 0 for a claim that was saved before cluster version 2.
+// A claim from before cluster version 2 has no stamp, and may have no client.
 func (c *Claim) Client() uint64 { return c.client }
 
 // Stamp is explained at Client.
