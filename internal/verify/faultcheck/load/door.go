@@ -19,6 +19,7 @@ type door interface {
 	// settle is "finish", which alone has effects, "release", "fail" or "renew".
 	settle(ctx context.Context, op string, c *claim, e effects) error
 	steering
+	overseeing
 }
 
 // The kinds of update, by their names in HTTP.
@@ -27,6 +28,7 @@ const (
 	keepMax = "keep_max"
 	keepMin = "keep_min"
 	swap    = "swap"
+	set     = "set"
 )
 
 type update struct {
@@ -154,6 +156,8 @@ func (u update) forLibrary() (converted shardline.Update) {
 		converted = shardline.KeepMax(u.pattern, u.field, u.tuple)
 	case keepMin:
 		converted = shardline.KeepMin(u.pattern, u.field, u.tuple)
+	case set:
+		return shardline.Set(u.pattern, u.tuple)
 	default:
 		converted = shardline.Swap(u.pattern, u.expected, u.tuple)
 	}

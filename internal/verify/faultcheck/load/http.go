@@ -54,7 +54,7 @@ func (r *Run) newHTTPNodes(number int, addrs []string) *httpNodes {
 func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpReply, error) {
 	node := int(d.lastGood.Load())
 	_, hasDeadline := ctx.Deadline()
-	if writes := !slices.Contains([]string{"rd", "rdp", "count", "renew", "top", "wait"}, op); writes && id == "" {
+	if writes := !slices.Contains([]string{"rd", "rdp", "count", "renew", "top", "wait", "held"}, op); writes && id == "" {
 		if hasDeadline {
 			return d.post(ctx, node, firstTry, op, body)
 		}

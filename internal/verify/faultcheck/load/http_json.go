@@ -60,6 +60,8 @@ func decodeField(text []byte) (any, error) {
 	switch {
 	case text[0] == '"':
 		return decodeAs[string](text)
+	case text[0] == 't', text[0] == 'f':
+		return decodeAs[bool](text)
 	case string(text) == notANumber:
 		return math.NaN(), nil
 	case text[0] == '{':
@@ -90,6 +92,8 @@ func (u update) forHTTP() object {
 	switch u.kind {
 	case add:
 		body["field"], body["delta"] = u.field, u.delta
+	case set:
+		body["tuple"] = fields(u.tuple)
 	case swap:
 		body["expected"], body["tuple"] = fields(u.expected), fields(u.tuple)
 	default:
@@ -110,5 +114,11 @@ type httpReply struct {
 	Changed                   bool
 	Claim                     string
 	Failures                  int
-	Error                     *struct{ Code, Message string }
+	Jobs                      []struct {
+		Tuple fields
+		Claim string
+		Tries int
+	}
+	Cursor *string
+	Error  *struct{ Code, Message string }
 }

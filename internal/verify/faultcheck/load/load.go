@@ -62,6 +62,8 @@ var workloads = map[string]workload{
 	"drops":      startDrops,
 	"exports":    startExports,
 	"scans":      startScans,
+	"settings":   startSettings,
+	"holdings":   startHoldings,
 	"oldest":     startOldest,
 	"ladders":    startLadders,
 	"bounds":     startBounds,

@@ -14,7 +14,7 @@ var (
 	waitEndsEarly   = []verdict.Promise{verdict.OneResult}
 )
 
-// steeringBugs show that the fault check itself sees what priorities, delays, ranges, moves and stages promise.
+// steeringBugs show that the fault check itself sees what priorities, delays, ranges, moves, stages, sets and `held` promise.
 var steeringBugs = []Bug{
 	{
 		Name:  "lower-priority-is-served-first-under-load",
@@ -87,6 +87,21 @@ var steeringBugs = []Bug{
 			{gatewayDir + "wait.go", "o.whenNone(o.loads, func() { o.reply(", "o.whenNone(o.last, func() { o.reply("},
 		},
 		flags: []string{"--workloads=stages"}, breaks: waitEndsEarly,
+	},
+	{
+		Name:  "set-keeps-the-old-value",
+		edits: []edit{{machineDir + "update.go", "case wire.Set:\n\t\tchanged = true", "case wire.Set:"}},
+		flags: []string{"--workloads=settings"}, breaks: notLinearizable,
+	},
+	{
+		Name:  "page-of-claims-repeats-the-last",
+		edits: []edit{{leaderDir + "held.go", "\t\t\trest = rest[1:]\n", ""}},
+		flags: []string{"--workloads=holdings"}, breaks: notLinearizable,
+	},
+	{
+		Name:  "take-back-costs-a-try",
+		edits: []edit{{machineDir + "settle.go", "m.takenBack.add(secret)\n\t\t\tfallthrough", "m.fail(claim, group.Error, 0)"}},
+		flags: []string{"--workloads=holdings"}, breaks: []verdict.Promise{verdict.FairTries},
 	},
 	{
 		Name:  "inp-waits-behind-blocked-takers",
