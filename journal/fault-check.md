@@ -120,6 +120,20 @@ goes: with a disk gone for good, none of three may reboot, and one of five.
    would find its sender in doubt, and such a replica is neither promoted nor handed a leadership
    (`consensus.TestALearnerIsPromotedOnlyOnceItsDoubtHasEndedOnDisk`, which fails without that).
 
+## Extending it to priorities, delays, ranges and moves
+
+The workloads were written from the manual, before reading the code. Adding priorities to Porcupine's model was the obvious way, but order holds only
+within a shard and among free matches, and its histories last a moment. `ladders` has one owner with an exact copy instead. That knows every answer,
+and its tuples live through checkpoints, copies and restarts. Races have small workloads of their own, each with one right outcome.
+
+| Finding | What was done |
+|---|---|
+| A `top` whose range ends among random values read the bag five to seven times, and broke the 5 s bound. | Mended in the store; see [ranges](ranges.md). |
+| A move of 600 tuples took over 30 s with small thresholds and slow syncs. | The check was wrong. It allowed a second for each bag and priority, but a batch may be a single tuple. It now allows 250 ms a tuple. |
+| A late copy of a take sets matches aside, so the next take may rightly pass them over. | A lone take out of order is logged, and a second fails. Reads stay exact. |
+| With small thresholds and slow syncs, two drains took over 30 s where others take 5. The leaving node still led one shard. | Not traced. It fits the wait for a successor's indexes, which are built one piece a tick, and a piece is then 64 tuples. |
+| Python's test of a job that circles between stages passed nine times in nine against a node that looks at one stage after another. | The simulation's test and `stages` both catch that node. Python's shows only that the library sends its stages. |
+
 ## Fuzzing
 
 Each of 16 fuzzers ran for 125 s on one core, nine of them new. One failed.

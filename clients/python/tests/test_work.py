@@ -153,6 +153,7 @@ def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
     with pytest.raises(shardline.WorkerFailing, match=r"no such atom|SIGSEGV"):
         space.work(lambda _: fault(), "job", int, processes=2, until_done=True)
     assert_all_back(space, 20)
+    eventually(lambda: space.count("job", int).delayed == 0)
     assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
 
 
