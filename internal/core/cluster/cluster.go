@@ -159,7 +159,12 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindHeartbeat:
 		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
 	case kindTiming:
-		decode(c, body, func(m *timing) { c.onTiming(c.peers.byID[from], m) })
+		decode(c, body, func(m *timing) {
+			p := c.peers.byID[from]
+			if c.onTiming(p, m); m.Echo {
+				c.noteTrip(p, time.Duration(m.SentAt))
+			}
+		})
 	case kindReport:
 		decode(c, body, func(m *report) { c.onReport(from, m) })
 	case kindPull:

@@ -15,7 +15,7 @@ const (
 	heartbeatGap, heartbeatGapPerPeer = 100 * time.Millisecond, 4 * time.Millisecond
 	// quietHeartbeatGap is for the quiet nodes of a large cluster, which often share machines.
 	quietHeartbeatGap = 300 * time.Millisecond
-	// missedHeartbeats of silence make a peer down.
+	// missedHeartbeats make a peer down. Complete silence may do so sooner: see silence.go.
 	missedHeartbeats = 5
 	// addressLoyalty is how long an address must be silent before its node is believed
 	// to have moved. It keeps a copy of a running node's folder from taking that node's place.
@@ -42,7 +42,8 @@ type peers struct {
 	// heardStamp is set once a member has sent a stamp.
 	heardStamp bool
 
-	health health
+	health  health
+	silence silenceWatch
 
 	stranger   string
 	strangerAt time.Duration
@@ -68,6 +69,9 @@ type peer struct {
 	echoed, gap, slowest time.Duration
 	resigning, diskFull  bool
 	health               peerHealth
+	// silentFrom is when it was last heard, while it is down for its silence but has not yet missed its heartbeats.
+	// outageAt is when it was last seen to have missed them, on the Env's clock.
+	silentFrom, outageAt time.Duration
 }
 
 func (c *Cluster) peer(id NodeID) *peer {
@@ -177,7 +181,7 @@ func (c *Cluster) rewatch() {
 	c.peers.watched = make([]*peer, len(ids))
 	for _, p := range old {
 		if _, stays := slices.BinarySearch(ids, p.id); !stays {
-			p.watched, p.down = false, false
+			p.watched, p.down, p.silentFrom = false, false, 0
 			c.host.SetReachable(p.id, true)
 		}
 	}
@@ -209,9 +213,8 @@ func (c *Cluster) tickPeers() {
 		c.peers.nextHeartbeat = max(min(c.peers.nextHeartbeat, c.awake)+gap, c.awake+gap/2)
 	}
 	for _, p := range c.peers.watched {
-		if p.slowest = max(p.slowest, gap, p.gap); !p.down && c.awake-p.echoed > missedHeartbeats*p.slowest {
-			c.setDown(p, true)
-		}
+		p.slowest = max(p.slowest, gap, p.gap)
+		c.checkPeer(p)
 		if beat {
 			c.sendHeartbeat(p, false)
 		}
@@ -245,6 +248,7 @@ func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
 		}
 		p.boot = m.Boot
 		if p.echo, p.echoed, p.slowest = m.Echo, c.awake, 0; p.down {
+			c.noteReturn(p)
 			c.setDown(p, false)
 		}
 	}

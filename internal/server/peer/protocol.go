@@ -4,7 +4,8 @@
 // wire.PeerPreamble and a greeting, and the listener answers with a greeting. Then
 // come frames: a length, four bytes big-endian, and a message. The length goodbye
 // ends an idle connection. The listener sends back one byte within receiptDelay of
-// any input, so that the dialler can tell a quiet connection from a dead one.
+// any input, so that the dialler can tell a quiet connection from a dead one. It also
+// sends such bytes while its loop is behind (pulse.go).
 package peer
 
 import (

@@ -1,0 +1,86 @@
+package cluster
+
+import (
+	"math"
+	"time"
+)
+
+// Missed heartbeats find every kind of fault, but must allow for the longest turn of a loop. A peer that is frozen
+// or cut off can be found sooner, because nothing at all comes from it, while one that is only behind still sends
+// pulses (server/peer/pulse.go). How long a sound peer may send nothing follows from the round trips: where
+// processors or links are crowded, they are slow now and then, and only missed heartbeats count.
+
+const (
+	// A peer is down after silentGaps heartbeats of complete silence, and silentTrips times the peak round trip.
+	silentGaps, silentTrips = 2, 3
+	// peakHalfLife is how fast a slow round trip is forgotten.
+	peakHalfLife = 5 * time.Second
+	// Round trips count once they have been timed for settlingTime without a break that long.
+	settlingTime = time.Second
+	// After a peer came back before it would have missed its heartbeats, only those count for falseAlarmMemory.
+	falseAlarmMemory = 10 * time.Minute
+)
+
+// silenceWatch is what the round trips to all peers say about how long one may be silent.
+type silenceWatch struct {
+	wireSilence func(addr string) time.Duration
+	// peak is the slowest round trip, faded until timedAt.
+	peak, timedAt, timedSince time.Duration
+	distrustedUntil           time.Duration
+}
+
+// SetWireSilence gives the time for which no byte has come from a peer, whether or not the loop has seen it.
+// Without it, whole messages count.
+func (c *Cluster) SetWireSilence(silence func(addr string) time.Duration) {
+	c.peers.silence.wireSilence = silence
+}
+
+// noteTrip takes the round trip of a probe that left at sentAt. Those that waited out an outage say nothing of sound peers.
+func (c *Cluster) noteTrip(p *peer, sentAt time.Duration) {
+	w, trip := &c.peers.silence, c.env.Now()-sentAt
+	if trip > missedHeartbeats*heartbeatGap {
+		p.outageAt = c.env.Now()
+	}
+	if sentAt <= p.outageAt {
+		return
+	}
+	if c.awake-w.timedAt > settlingTime {
+		w.timedSince = c.awake
+	}
+	faded := float64(w.peak) * math.Exp2(-float64(c.awake-w.timedAt)/float64(peakHalfLife))
+	w.peak, w.timedAt = max(time.Duration(faded), trip), c.awake
+}
+
+// hasFallenSilent reports whether a peer has sent nothing for longer than the round trips explain.
+// The nodes of larger clusters often share machines, whose stalls no round trip foretells.
+func (c *Cluster) hasFallenSilent(p *peer) bool {
+	w := &c.peers.silence
+	isTimed := c.awake-w.timedAt <= settlingTime && w.timedAt-w.timedSince >= settlingTime
+	if !isTimed || c.awake < w.distrustedUntil || len(c.state.Members) > smallCluster || p.heard == 0 {
+		return false
+	}
+	patience := silentGaps*p.slowest + silentTrips*w.peak
+	return c.awake-p.heard > patience && (w.wireSilence == nil || w.wireSilence(p.addr) > patience)
+}
+
+// checkPeer finds a watched peer down.
+func (c *Cluster) checkPeer(p *peer) {
+	switch {
+	case c.awake-max(p.echoed, p.silentFrom) > missedHeartbeats*p.slowest:
+		p.outageAt, p.silentFrom = c.env.Now(), 0
+	case !p.down && c.hasFallenSilent(p):
+		p.silentFrom = p.heard
+	default:
+		return
+	}
+	if !p.down {
+		c.setDown(p, true)
+	}
+}
+
+// noteReturn is called when a peer that was down answers again.
+func (c *Cluster) noteReturn(p *peer) {
+	if p.silentFrom != 0 {
+		c.peers.silence.distrustedUntil, p.silentFrom = c.awake+falseAlarmMemory, 0
+	}
+}
