@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -61,6 +62,14 @@ func (c *Cluster) hasFallenSilent(p *peer) bool {
 	}
 	patience := silentGaps*p.slowest + silentTrips*w.peak
 	return c.awake-p.heard > patience && (w.wireSilence == nil || w.wireSilence(p.addr) > patience)
+}
+
+// HearsNobody reports whether all peers have fallen silent without hanging up, so that this node is probably the one cut off.
+// An overloaded cluster does not look like that: its nodes miss heartbeats, but still hear each other.
+func (c *Cluster) HearsNobody() bool {
+	return len(c.peers.watched) > 0 && !slices.ContainsFunc(c.peers.watched, func(p *peer) bool {
+		return !p.down || p.closed || p.heard == 0 || c.awake-p.heard <= silentGaps*p.slowest
+	})
 }
 
 // checkPeer finds a watched peer down.

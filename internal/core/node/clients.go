@@ -13,6 +13,9 @@ func (b *back) evacuate() {
 	if refuges := b.Refuges(); len(refuges) > 0 {
 		b.post(func() { b.front.balancer.Evacuate(refuges) })
 	}
+	if b.HearsNobody() {
+		b.post(b.front.gateway.MoveWaitingClients)
+	}
 }
 
 func (b *back) Relocate(relocations []topology.Relocation) {

@@ -17,10 +17,13 @@ type suspended struct{}
 
 func (suspended) Reply(*wire.Reply) {}
 
-func (s *simulation) suspendTaker(v *server, pattern []byte) {
+func (s *simulation) suspendTaker(v *server, pattern []byte) { s.startOn(v, suspended{}, pattern) }
+
+// startOn begins a take on a connection that no fault of the network touches.
+func (s *simulation) startOn(v *server, conn gateway.Conn, pattern []byte) {
 	id := s.Rand.Uint64() | 1
 	v.Life().Post(func() {
-		c, _ := v.node.Gateway().Connect(suspended{}, &wire.Hello{Version: wire.Version, Client: id})
+		c, _ := v.node.Gateway().Connect(conn, &wire.Hello{Version: wire.Version, Client: id})
 		c.Handle(gateway.Prepare(&wire.Request{Op: wire.OpIn, Space: s.space, Seq: 1, Pattern: pattern}, v.node.Cluster().View()))
 	})
 }
