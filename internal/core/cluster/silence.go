@@ -20,6 +20,8 @@ const (
 	settlingTime = time.Second
 	// After a peer came back before it would have missed its heartbeats, only those count for falseAlarmMemory.
 	falseAlarmMemory = 10 * time.Minute
+	// longestReprieve bounds the extra time that an overloaded cluster gives a late heartbeat.
+	longestReprieve = 2 * time.Second
 )
 
 // silenceWatch is what the round trips to all peers say about how long one may be silent.
@@ -60,8 +62,29 @@ func (c *Cluster) hasFallenSilent(p *peer) bool {
 	if !isTimed || c.awake < w.distrustedUntil || len(c.state.Members) > smallCluster || p.heard == 0 {
 		return false
 	}
-	patience := silentGaps*p.slowest + silentTrips*w.peak
-	return c.awake-p.heard > patience && (w.wireSilence == nil || w.wireSilence(p.addr) > patience)
+	return c.isSilentFor(p, silentGaps*p.slowest+silentTrips*w.peak)
+}
+
+func (c *Cluster) isSilentFor(p *peer, d time.Duration) bool {
+	wireSilence := c.peers.silence.wireSilence
+	return c.awake-p.heard > d && (wireSilence == nil || wireSilence(p.addr) > d)
+}
+
+// hasMissedHeartbeats gives a peer that still sends something more time if the round trips to all others are
+// slow too. The whole cluster is then overloaded, and an election would only add to that.
+func (c *Cluster) hasMissedHeartbeats(p *peer) bool {
+	limit := missedHeartbeats * p.slowest
+	overdue := c.awake - max(p.echoed, p.silentFrom) - limit
+	if overdue <= 0 || p.down || c.isSilentFor(p, limit) {
+		return overdue > 0
+	}
+	var usual []time.Duration
+	for _, other := range c.peers.watched {
+		if other != p && !other.closed && !c.isSilentFor(other, limit) {
+			usual = append(usual, other.health.path.figure())
+		}
+	}
+	return len(usual) == 0 || overdue > min(silentTrips*slices.Min(usual), longestReprieve)
 }
 
 // HearsNobody reports whether all peers have fallen silent without hanging up, so that this node is probably the one cut off.
@@ -75,7 +98,7 @@ func (c *Cluster) HearsNobody() bool {
 // checkPeer finds a watched peer down.
 func (c *Cluster) checkPeer(p *peer) {
 	switch {
-	case c.awake-max(p.echoed, p.silentFrom) > missedHeartbeats*p.slowest:
+	case c.hasMissedHeartbeats(p):
 		p.outageAt, p.silentFrom = c.env.Now(), 0
 	case !p.down && c.hasFallenSilent(p):
 		p.silentFrom = p.heard

@@ -85,3 +85,17 @@ func TestAHiccupCausesNoElectionWhereOneIsToBeExpected(t *testing.T) {
 		})
 	}
 }
+
+func TestAClusterThatBecomesOverloadedHoldsNoElection(t *testing.T) {
+	r := busyCluster(t, 3)
+	before := r.elections()
+	for _, n := range r.nodes {
+		n.SetWireSilence(func(string) time.Duration { return 0 })
+	}
+	// Each step holds up the heartbeats' round trips by longer than a calm cluster would wait.
+	for _, latency := range []time.Duration{100, 350, 700} {
+		r.Net.Latency = latency * time.Millisecond
+		r.work(5 * time.Second)
+	}
+	require.Equal(t, before, r.elections())
+}
