@@ -152,7 +152,7 @@ func (w *worker) record(r shardline.JobReport) {
 		}
 	case shardline.JobLost:
 		w.totals.Lost++
-		w.logf(r.Job, "its lease ran out, so it was given to another worker")
+		w.logf(r.Job, "its lease ran out or it was taken back, so it was given to another worker")
 	case shardline.JobHeldUp:
 		w.logf(r.Job, "waiting to write its results: %s", cause)
 	}
