@@ -214,3 +214,17 @@ func TestAJobThatAlwaysMeetsItsLoopsDeadlineIsParkedInTheEnd(t *testing.T) {
 	}
 	s.requireCounts(anyJob, sl.Counts{Parked: 1})
 }
+
+func TestCancelRemovesWaitingAndDelayedMatchesOnly(t *testing.T) {
+	s := newSpace(t, nil)
+	s.outWith(sl.Tuple{"job", 1})
+	_, err := s.Claim(s.ctx, anyJob)
+	require.NoError(t, err)
+	s.outWith(sl.Tuple{"job", 2})
+	s.outWith(sl.Tuple{"job", 3}, sl.WithPriority(4))
+	s.outWith(sl.Tuple{"job", 4}, sl.WithDelay(time.Hour))
+	removed, err := s.Cancel(s.ctx, anyJob)
+	require.NoError(t, err)
+	require.Equal(t, 3, removed)
+	s.requireCounts(anyJob, sl.Counts{Claimed: 1})
+}

@@ -123,3 +123,12 @@ def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, pro
     assert old_space.count(*JOB) == (0, 1, 0)
     sent = list(proxy.requests.queue)
     assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]
+
+
+def test_top_warns_of_scores_of_the_other_kind(either_api, caplog):
+    space = either_api
+    space.out_many([("score", -7.5), ("score", -30)])
+    assert space.top("score", shardline.where(float, gt=-20), lowest=True) == [("score", -7.5)]
+    assert not caplog.text
+    assert space.top("score", float, lowest=True) == [("score", -7.5)]
+    assert "whose best is ('score', -30)" in caplog.text

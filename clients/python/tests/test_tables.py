@@ -72,6 +72,25 @@ def test_a_filtered_pandas_frame_gains_no_column(space):
     assert space.load(frame[frame.id != 2], "job") == (JOB, 3, 0)
 
 
+def test_a_named_pandas_index_is_the_first_column(space):
+    frame = pandas.DataFrame({"smiles": list("CN")}).rename_axis("id")
+    assert space.load(frame, "job") == (JOB, 2, 0)
+
+
+def test_categories_load_as_text(space):
+    frame = polars.DataFrame({"id": [1], "kind": ["x"]}).cast({"kind": polars.Categorical})
+    assert space.read(*space.load(frame, "job").pattern) == ("job", 1, "x")
+
+
+def test_a_closed_space_starts_no_program(space, shardline_cluster):
+    with shardline_cluster.connect(space.name) as closed:
+        pass
+    with pytest.raises(shardline.Closed):
+        closed.load([(1, "C")], "job")
+    with pytest.raises(shardline.Closed):
+        closed.table(*JOB)
+
+
 def test_sd_and_parquet_files_load(space, tmp_path):
     with Chem.SDWriter(str(tmp_path / "a.sdf")) as writer:
         for smiles in "CCO", "c1ccccc1":
@@ -97,8 +116,10 @@ def test_a_source_that_breaks_writes_nothing_and_holds_up_nobody(either_api):
         space.load(["CCO"], "job")
     with pytest.raises(shardline.Invalid, match="row 2: the row has 1 values"):
         space.load([(1, "C"), (2,), *[(3, "C")] * 100_000], "job")
-    with pytest.raises(shardline.Invalid, match="name="):
+    with pytest.raises(shardline.Invalid, match='name="job"'):
         space.load([(1, "C"), (2, "C")])
+    with pytest.raises(shardline.Invalid, match="Series is not a table"):
+        space.load(pandas.Series(["C"]), "job")
     with pytest.raises(FileNotFoundError):
         space.load("absent.csv", "job")
     with pytest.raises(shardline.NoSpace):

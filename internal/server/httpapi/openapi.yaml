@@ -446,6 +446,27 @@ paths:
       responses:
         "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Moved"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{space}/cancel:
+    parameters: [{$ref: "#/components/parameters/Space"}]
+    post:
+      operationId: cancel
+      summary: Remove a batch of delayed or waiting matches.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [pattern]
+              properties:
+                pattern: {$ref: "#/components/schemas/Pattern"}
+                max: {$ref: "#/components/schemas/Max"}
+                timeout_ms: {$ref: "#/components/schemas/Timeout"}
+                exact: {$ref: "#/components/schemas/Exact"}
+      responses:
+        "200": {description: Done., content: {application/json: {schema: {$ref: "#/components/schemas/Removed"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{space}/wait:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
@@ -707,6 +728,12 @@ components:
       required: [requeued]
       properties:
         requeued: {type: integer}
+    Removed:
+      type: object
+      additionalProperties: false
+      required: [removed]
+      properties:
+        removed: {type: integer}
     Moved:
       type: object
       additionalProperties: false

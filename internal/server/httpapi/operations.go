@@ -53,6 +53,7 @@ var operations = map[string]operation{
 	"parked":    {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
 	"requeue":   {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
 	"move":      {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
+	"cancel":    {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
 	"wait":      {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},
 }
 
@@ -92,6 +93,9 @@ func (o operation) serve(x *exchange) error {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
+	if request.Area == wire.Delayed {
+		return o.serveCancel(ctx, x, request)
+	}
 	reply, err := x.callInSpace(ctx, request)
 	if err != nil {
 		return explainCutOff(ctx, err)
@@ -110,6 +114,22 @@ func (o operation) serve(x *exchange) error {
 	if write(x.w, http.StatusOK, o.reply(newPrinter(exact), request, reply)) != nil {
 		x.putBack(request, reply)
 	}
+	return nil
+}
+
+// serveCancel removes a batch of delayed matches, so that none escapes by falling due, or else
+// a batch of waiting ones. Nothing is put back after a hang-up.
+func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.Request) error {
+	waiting := *request
+	waiting.Area = wire.Waiting
+	reply, err := x.callInSpace(ctx, request)
+	if err == nil && reply.Count == 0 || errors.Is(err, &errcode.Error{Code: errcode.Version}) { // version 1 has no delays
+		reply, err = x.callInSpace(ctx, &waiting)
+	}
+	if err != nil {
+		return explainCutOff(ctx, err)
+	}
+	_ = write(x.w, http.StatusOK, o.reply(newPrinter(false), request, reply)) // nobody is left to tell
 	return nil
 }
 

@@ -167,6 +167,12 @@ func exerciseSchedules(a *api) {
 	a.refused("POST", inDefault+"move", `{`+tasks+`,"to_space":"missing"}`, 404, "no_space", "missing")
 	a.expect("release", claim(`"priority":7`)+`"delay_ms":3600000}`, `{}`)
 	a.expect("count", `{`+tasks+`}`, `{"waiting":0,"claimed":3,"parked":0,"delayed":3}`)
+	a.expect("out", `{"tuples":[["spare",1],["spare",2],["spare",3]]}`, `{}`)
+	a.expect("out", `{"tuple":["spare",4],"delay_ms":3600000}`, `{}`)
+	for _, removed := range []string{"1", "2", "0"} {
+		a.expect("cancel", `{"pattern":["spare",{"any":"int","gt":1}]}`, `{"removed":`+removed+`}`)
+	}
+	a.expect("count", `{"pattern":["spare",{"any":"int"}]}`, `{"waiting":1,"claimed":0,"parked":0,"delayed":0}`)
 }
 
 func exerciseSpaces(a *api) {

@@ -57,6 +57,10 @@ func (printer) replyCounts(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"waiting":%d,"claimed":%d,"parked":%d,"delayed":%d}`, reply.Count, reply.Claimed, reply.Parked, reply.Delayed)
 }
 
+func (printer) replyCancelled(_ *wire.Request, reply *wire.Reply) json.RawMessage {
+	return fmt.Appendf(nil, `{"removed":%d}`, reply.Count)
+}
+
 func (printer) replyMoved(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	return fmt.Appendf(nil, `{"moved":%d}`, reply.Count)
 }

@@ -165,6 +165,8 @@ func readCursor(m *members, r *wire.Request) {
 	}
 }
 
+func inDelayed(_ *members, r *wire.Request) { r.Area = wire.Delayed }
+
 func inParked(_ *members, r *wire.Request) { r.Area = wire.Parked }
 
 func readUpdates(m *members, r *wire.Request) {

@@ -88,6 +88,9 @@ it again completes the file, with each tuple exactly once.`,
 			case err != nil || f.output == "":
 				return err
 			}
+			if f.Format == tabular.JSONLines && f.Names == nil && !flags.json {
+				cmd.PrintErrln("shardline: the rows are arrays; --names makes them objects, which pyarrow and Polars need")
+			}
 			return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
 		})
 	})

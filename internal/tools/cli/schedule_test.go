@@ -10,6 +10,7 @@ import (
 func TestSchedules(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"priorities": priorities, "delays": delays, "resumed load": resumedLoadKeepsItsPriority, "move": moveJobs, "held jobs": heldJobsAreReportedAsLeft,
+		"top of two kinds": topPointsOutTheOtherKindOfNumber,
 	})
 }
 
@@ -80,4 +81,11 @@ func moveJobs(s *shell) {
 	s.space = keyed
 	s.untilPrints(fmt.Sprint(manyRows), "count", jobs) // the killed move's last batch may still be on its way
 	s.prints("1", "move", `("job", 17, ?string)`, "--priority", "0")
+}
+
+func topPointsOutTheOtherKindOfNumber(s *shell) {
+	s.ok("out", `("score", -7.5)`, `("score", -11)`, `("score", -8)`, `("score", -30)`)
+	ranked := s.start("top", `("score", ?float>-20)`, "--lowest")
+	require.Equal(s, `("score", -7.5)`, ranked.exits(0))
+	require.Contains(s, ranked.stderr.String(), `their best is ("score", -11)`)
 }

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -32,6 +34,7 @@ func newTopCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			noteOtherNumbers(ctx, cmd, client, pattern, ranking)
 			var batch []byte
 			for _, t := range best {
 				batch = append(batch, encodeChecked(t)...)
@@ -39,4 +42,20 @@ func newTopCommand() *cobra.Command {
 			return flags.printTuples(cmd, batch)
 		})
 	})
+}
+
+// noteOtherNumbers points out scores such as -11 beside -7.5, which the pattern leaves out although they may be the best.
+func noteOtherNumbers(ctx context.Context, cmd *cobra.Command, client *shardline.Client, pattern *tuple.Pattern, ranking shardline.Ranking) {
+	twin := slices.Clone(pattern.Fields)
+	ranked := &twin[ranking.Field]
+	if !ranked.Wild {
+		return
+	}
+	ranked.Kind = map[tuple.Kind]tuple.Kind{tuple.Int: tuple.Float, tuple.Float: tuple.Int}[ranked.Kind]
+	ranking.Max = 1
+	best, _ := client.Top(ctx, valuesOf(tuple.AppendFields(nil, twin)), ranking) // it only serves a note
+	for _, t := range best {
+		cmd.PrintErrf("shardline: tuples with the other kind of number are left out, and their best is %.200s; 'export --top' ranks both kinds\n",
+			notation.Text(encodeChecked(t)))
+	}
 }

@@ -6,14 +6,17 @@ import math
 import operator
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from typing import Any, NamedTuple, TypeVar
 
 from . import _schedule, _wire
 from ._call import Call, Steps, ignore, seconds
 from ._fields import Tuple, decode_tuples, encode_pattern, encode_tuple
+from ._log import warn
 from ._progress import Progress
+from ._ranges import Range
 from ._wire import Message
-from .errors import Invalid, InvalidField, TooLarge, VersionMismatch
+from .errors import Invalid, InvalidField, Timeout, TooLarge, VersionMismatch
 from .updates import Update
 
 T = TypeVar("T")
@@ -21,6 +24,7 @@ Fields = Sequence[object]
 
 # One step of a move is short for the other users of its shard.
 _MOVED_AT_ONCE = 16384
+_OTHER_NUMBER: dict[type, type] = {int: float, float: int}
 
 
 class _States(NamedTuple):
@@ -158,7 +162,7 @@ def counts(reply: Message) -> Counts:
     return found
 
 
-def top(
+def _top(
     space: str, pattern: Fields, field: int | None, limit: int, lowest: bool
 ) -> Call[list[Tuple]]:
     request: Message = {"op": _wire.TOP, "pattern": encode_pattern(pattern)}
@@ -168,6 +172,29 @@ def top(
     request["max"] = positive("limit", limit, _wire.MAX_BATCH_TUPLES)
     request["field"], request["lowest"] = operator.index(position), bool(lowest)
     return new_call(space, request, many)
+
+
+def top(
+    space: str, pattern: Fields, field: int | None, limit: int, lowest: bool, timeout: float | None
+) -> Steps[list[Tuple]]:
+    """Rank the matches, and warn of scores such as -11 beside -7.5, which it leaves out."""
+    call = _top(space, pattern, field, limit, lowest)
+    call.timeout = None if timeout is None else seconds("timeout", timeout)
+    best: list[Tuple] = yield call
+    twin, position = list(pattern), call.request["field"]
+    ranked = twin[position]
+    if isinstance(ranked, Range):
+        twin[position] = replace(ranked, kind=_OTHER_NUMBER[ranked.kind])
+    elif isinstance(ranked, type):
+        twin[position] = _OTHER_NUMBER[ranked]
+    else:
+        return best
+    probe = _top(space, twin, position, 1, lowest)
+    probe.timeout = call.timeout
+    with suppress(Timeout):  # it only serves a warning
+        for other in (yield probe):
+            warn(f"top leaves out the other kind of number, whose best is {other!r:.200}")
+    return best
 
 
 def requeue(space: str, pattern: Fields) -> Call[int]:

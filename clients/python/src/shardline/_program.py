@@ -89,7 +89,6 @@ class Command:
         with tempfile.TemporaryDirectory(prefix="shardline-") as name, ExitStack() as stack:
             folder = Path(name)
             ours, theirs = map(stack.enter_context, socket.socketpair())
-            self._client.link()  # which refuses a closed client
             _client.before_closing[self.interrupt] = self._client
             stack.callback(_client.before_closing.pop, self.interrupt, None)
             stack.callback(self.stop)
@@ -124,7 +123,7 @@ class Command:
             open(folder / "output", "wb") as out,
             open(folder / "notes", "wb") as notes,
         ):
-            if self._is_stopped:
+            if self._is_stopped or self._client.closed:
                 raise errors.Closed("the client was closed")
             self._process = subprocess.Popen(
                 command,

@@ -35,7 +35,7 @@ _ARGUMENTS = {
     "no-header": "header=False",
     "as": "name=",
 }
-_FLAG = re.compile(rf"(?<!\S)--({'|'.join(_ARGUMENTS)})\b(?: (?=skip\b|load\b|job\b|csv\b))?")
+_FLAG = re.compile(rf"(?<!\S)--({'|'.join(_ARGUMENTS)})\b(?: (skip|load|job|csv)\b)?")
 _ROWS_AT_ONCE = 4096
 _GZIP_BITS = 31
 
@@ -66,10 +66,11 @@ def load_arguments(
 def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     feed: Feed | None = None
     if isinstance(source, (str, os.PathLike)):
-        os.stat(source)  # for Python's own FileNotFoundError
-        arguments = [*arguments, os.path.abspath(source)]
+        path = os.path.abspath(os.path.expanduser(source))
+        os.stat(path)  # for Python's own FileNotFoundError
+        arguments = [*arguments, path]
     elif hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
-        feed, arguments = partial(_write_table, _as_table(source)), [*arguments, "--format=parquet"]
+        feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
     elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping, io.IOBase)):
         feed = partial(_write_rows, source)
         arguments = [*arguments, "--format=jsonl", "--notes=load"]
@@ -98,7 +99,9 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
 
 def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pyarrow.Table:
     parquet = _import_parquet()
-    if names is not None and (isinstance(names, str) or len(set(names)) != len(pattern)):
+    if names is not None and (
+        isinstance(names, str) or {len(names), len(set(names))} != {len(pattern)}
+    ):
         raise Invalid(f"names needs {len(pattern)} different names, one for each field")
     with command.run(["export", "--format=parquet", pattern_to_json(pattern)]) as (output, notes):
         found = parquet.ParquetFile(output, memory_map=True).read()
@@ -121,7 +124,11 @@ def _listed(what: str, values: Sequence[object] | None) -> str | None:
 
 def _in_python_terms(message: str) -> str:
     message = message.replace("stdin: line ", "row ").replace("stdin: ", "this source: ")
-    return _FLAG.sub(lambda flag: _ARGUMENTS[flag[1]], message)
+    return _FLAG.sub(_as_argument, message)
+
+
+def _as_argument(flag: re.Match[str]) -> str:
+    return _ARGUMENTS[flag[1]] + (f'"{flag[2]}"' if flag[2] else "")
 
 
 def _import_parquet() -> Any:
@@ -132,18 +139,22 @@ def _import_parquet() -> Any:
     return pyarrow.parquet
 
 
-def _as_table(frame: Any) -> pyarrow.Table:
-    _import_parquet()
+def _write_frame(frame: Any, sink: IO[bytes]) -> None:
+    """Write Parquet, which the program refuses if it is cut short."""
+    if hasattr(frame, "write_parquet"):  # Polars has types that pyarrow cannot write
+        whole = io.BytesIO()
+        frame.write_parquet(whole)
+        sink.write(whole.getbuffer())
+        return
+    parquet = _import_parquet()
     import pyarrow
 
-    whole = pyarrow.table(frame)
-    # That is what pandas calls an index without a name, which is not a column to its user.
-    return whole.drop_columns([n for n in whole.column_names if n.startswith("__index_level_")])
-
-
-def _write_table(rows: pyarrow.Table, sink: IO[bytes]) -> None:
-    """Write Parquet, which the program refuses if it is cut short."""
-    _import_parquet().write_table(rows, sink)
+    try:
+        if hasattr(frame, "to_parquet"):  # a pandas index is a column only if it has a name
+            frame = frame.reset_index(drop=not any(frame.index.names))
+        parquet.write_table(pyarrow.table(frame), sink)
+    except pyarrow.ArrowException as error:
+        raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None
 
 
 def _write_rows(rows: Iterable[Any], sink: IO[bytes]) -> None:
