@@ -152,7 +152,8 @@ func TestAListingOutlivesLeadersAndFollowsWorkers(t *testing.T) {
 	var restarted time.Duration
 	for job, err := range s.at(1).Held(s.ctx, jobs) {
 		require.NoError(t, err)
-		if listed = append(listed, job); len(listed) == 1 {
+		listed = append(listed, job)
+		if len(listed) == 1 {
 			for node := range cluster.Addrs() {
 				cluster.Kill(node)
 				require.NoError(t, cluster.Restart(s.ctx, node))

@@ -79,7 +79,8 @@ func (s *Session) Queue(ctx context.Context, request *wire.Request, then func(wi
 
 // Flush sends the queued requests. Unless mayBlock, it leaves that to another goroutine.
 func (s *Session) Flush(mayBlock bool) {
-	if s.mu.Lock(); mayBlock {
+	s.mu.Lock()
+	if mayBlock {
 		s.unlockAndFlush()
 	} else {
 		s.unlockAndFlushLater()

@@ -35,7 +35,8 @@ func (s *Session) readReplies(conn *connection) error {
 		}
 		next := s.afterReply
 		s.receiving, s.afterReply = false, nil
-		if s.unlockAndFlushLater(); next != nil {
+		s.unlockAndFlushLater()
+		if next != nil {
 			next()
 		}
 	}

@@ -202,7 +202,8 @@ type moves struct{ pause, lastAt, heardAt time.Duration }
 // move leaves the current node, if there is another and c still needs one.
 func (s *Session) move(c *call) {
 	conn, seq, at := s.conn, c.seq, now()
-	if s.moves.heardAt = at; len(s.addrs) < 2 {
+	s.moves.heardAt = at
+	if len(s.addrs) < 2 {
 		return
 	}
 	if at-s.moves.lastAt > 2*maxBackoff {

@@ -161,7 +161,8 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindTiming:
 		decode(c, body, func(m *timing) {
 			p := c.peers.byID[from]
-			if c.onTiming(p, m); m.Echo {
+			c.onTiming(p, m)
+			if m.Echo {
 				c.noteTrip(p, time.Duration(m.SentAt))
 			}
 		})

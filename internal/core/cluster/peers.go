@@ -116,7 +116,8 @@ func (c *Cluster) listPeers() {
 			continue
 		}
 		if p := c.peer(NodeID(member.ID)); p.listed != member.Addr {
-			if p.listed = member.Addr; !c.lately(p) {
+			p.listed = member.Addr
+			if !c.lately(p) {
 				p.addr = member.Addr
 			}
 		}
@@ -187,7 +188,8 @@ func (c *Cluster) rewatch() {
 	}
 	for i, id := range ids {
 		p := c.peer(id)
-		if c.peers.watched[i] = p; !p.watched {
+		c.peers.watched[i] = p
+		if !p.watched {
 			p.watched, p.echoed = true, c.awake
 			c.sendHeartbeat(p, false)
 		}
@@ -247,7 +249,8 @@ func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {
 			c.host.Restarted(p.id)
 		}
 		p.boot = m.Boot
-		if p.echo, p.echoed, p.slowest = m.Echo, c.awake, 0; p.down {
+		p.echo, p.echoed, p.slowest = m.Echo, c.awake, 0
+		if p.down {
 			c.noteReturn(p)
 			c.setDown(p, false)
 		}

@@ -56,7 +56,8 @@ func (o *heldList) start() {
 			return
 		}
 		o.page.Tuples, o.jobs = append(o.page.Tuples, a.Outcome.Tuples...), append(o.jobs, a.Shown.Held...)
-		if o.resumeAt(a.Cursor); len(a.Cursor) == 0 {
+		o.resumeAt(a.Cursor)
+		if len(a.Cursor) == 0 {
 			o.index++
 		}
 		switch {

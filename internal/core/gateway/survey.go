@@ -47,7 +47,8 @@ func (d *directory) enter(hello *wire.Hello) {
 
 func (d *directory) leave(id uint64, hasClaimed bool) {
 	w := d.workers[id]
-	switch w.hasClaimed = w.hasClaimed || hasClaimed; {
+	w.hasClaimed = w.hasClaimed || hasClaimed
+	switch {
 	case w.Connections > 1 || w.isListed:
 		w.Connections--
 	case w.hasClaimed:

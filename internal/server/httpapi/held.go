@@ -27,7 +27,8 @@ func (p printer) replyHeld(_ *wire.Request, reply *wire.Reply) json.RawMessage {
 	jobs, batch := make([]heldJob, len(reply.Held)), reply.Tuples
 	for i, h := range reply.Held {
 		jobs[i] = heldJob{p(nil, batch), "", h.Host, h.Process, h.AgeMillis, h.Failures + 1, h.Priority, h.Detached, h.Gone}
-		if _, batch = tuple.Cut(batch); h.Secret != 0 {
+		_, batch = tuple.Cut(batch)
+		if h.Secret != 0 {
 			jobs[i].Claim = claimid.Handle{Space: reply.Space, Claim: wire.ClaimID{Shard: h.Shard, Secret: h.Secret}}.String()
 		}
 	}

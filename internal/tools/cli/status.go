@@ -134,7 +134,8 @@ func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*sta
 		report.Loads, _ = loader.ListPending(brief, own)
 	})
 	err := callAdmin(ctx, space, admin.GetStatus, &report.Status)
-	if calls.Wait(); err != nil {
+	calls.Wait()
+	if err != nil {
 		return nil, err
 	}
 	if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {

@@ -223,10 +223,12 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		if err != nil {
 			return err
 		}
-		if takes = takes[1:]; reply.Count == 0 {
+		takes = takes[1:]
+		if reply.Count == 0 {
 			nones++
 		}
-		if d.state.Take++; reply.Count > 0 || nones == 1 {
+		d.state.Take++
+		if reply.Count > 0 || nones == 1 {
 			startTake()
 		}
 		if err := write(reply.Tuples); err != nil {

@@ -96,7 +96,8 @@ func (h Histogram) From(bucket int) (total uint64) {
 func (h Histogram) Percentile(percent uint64) (millis uint64) {
 	wanted, seen := h.From(0)*percent, uint64(0)
 	for bucket, count := range h {
-		if seen += uint64(count); count > 0 && 100*seen >= wanted {
+		seen += uint64(count)
+		if count > 0 && 100*seen >= wanted {
 			return (BucketStart(bucket) + BucketStart(bucket+1)) / 2
 		}
 	}

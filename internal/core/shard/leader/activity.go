@@ -37,7 +37,8 @@ func (l *leader) inspectClaims(activity *command.Activity, bag store.BagKey, mos
 	var oldest []*machine.Claim
 	now, seen := l.host.links.Clock.Now(), 0
 	for claim := range l.machine.ClaimsOn(bag) {
-		if seen++; seen > most {
+		seen++
+		if seen > most {
 			activity.Partial = true
 			break
 		}

@@ -109,7 +109,8 @@ func (l *leader) answerHeld(c *call, asked *command.Held, list *listing) {
 	at, rest := asked.After, list.claims
 	if at.Listing != 0 {
 		next, found := slices.BinarySearchFunc(rest, listedClaim{stamp: at.Stamp, tag: at.Tag}, listedClaim.compare)
-		if rest = rest[next:]; found {
+		rest = rest[next:]
+		if found {
 			rest = rest[1:]
 		}
 	} else if len(rest) > 0 {

@@ -45,7 +45,8 @@ func TestALastingClaimIsListedOnceWhileOthersComeAndGoAndLeadersChange(t *testin
 			require.Equal(t, command.Done, r.do(r.request(settleOne(wire.EndTakeBack, ended))).Outcome.Status)
 			delete(lasting, ended)
 			claim()
-			if r.now += time.Millisecond; r.random.IntN(3) == 0 {
+			r.now += time.Millisecond
+			if r.random.IntN(3) == 0 {
 				r.checkpoint()
 				r.restart()
 			}

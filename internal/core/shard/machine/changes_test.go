@@ -178,7 +178,8 @@ func TestARestartFindsTheStateAsItWasAtTheLastCheckpoint(t *testing.T) {
 			r.diskFull = random.IntN(4) == 0
 			r.beginCheckpoint()
 			changeSome()
-			if r.endCheckpoint(); !r.diskFull {
+			r.endCheckpoint()
+			if !r.diskFull {
 				saved = captured
 			}
 			if random.IntN(4) == 0 {

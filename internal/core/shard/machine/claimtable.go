@@ -152,7 +152,8 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 		for i := range run.claims {
 			claim := &run.claims[i]
 			claim.run, claim.index, claim.Tuple, claim.client = run, uint16(i), tuples, origin.client
-			if count--; count > 0 {
+			count--
+			if count > 0 {
 				claim.Tuple, tuples = tuple.Cut(tuples)
 			}
 			if len(bag.indexes) > 0 {

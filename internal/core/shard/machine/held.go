@@ -70,7 +70,8 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 			lengths.counts.Add(command.BucketOf(claim.Age(m.stamp)), 1)
 		}
 	}
-	if lengths.total += len(claims); lengths.total >= rememberedLengths {
+	lengths.total += len(claims)
+	if lengths.total >= rememberedLengths {
 		lengths.total /= 2
 		for i := range lengths.counts {
 			lengths.counts[i] /= 2

@@ -72,7 +72,8 @@ func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpRep
 			return reply, err
 		}
 		d.run.Add("HTTP tries with no answer", 1)
-		if pause(ctx, rand.N(100*time.Millisecond)); ctx.Err() != nil {
+		pause(ctx, rand.N(100*time.Millisecond))
+		if ctx.Err() != nil {
 			return httpReply{}, fmt.Errorf("%w, which leaves its ID open; the last try: %s", shardline.ErrTimeout, err.Error())
 		}
 	}
@@ -81,7 +82,8 @@ func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpRep
 // post makes one try. Half of those that meet ctx's deadline hang up right then.
 func (d httpDoor) post(ctx context.Context, node int, patience time.Duration, op string, body object) (reply httpReply, err error) {
 	if deadline, ok := ctx.Deadline(); ok {
-		if patience = min(patience, time.Until(deadline)); oneIn(2) {
+		patience = min(patience, time.Until(deadline))
+		if oneIn(2) {
 			ctx = d.run.ctx
 		}
 	}

@@ -211,7 +211,8 @@ func paced(ctx context.Context, perSecond float64, step func()) {
 		if time.Since(due) > time.Second {
 			due = time.Now().Add(-time.Second)
 		}
-		if pause(ctx, time.Until(due)); ctx.Err() != nil {
+		pause(ctx, time.Until(due))
+		if ctx.Err() != nil {
 			return
 		}
 	}

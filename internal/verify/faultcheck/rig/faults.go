@@ -88,7 +88,8 @@ func (r *Rig) Inject(names []string, done func(rounds int) bool) error {
 	names = slices.DeleteFunc(slices.Clone(names), tooFew)
 	for rounds := 0; len(names) > 0; rounds++ {
 		for _, i := range r.random.Perm(len(names)) {
-			if r.sleep(r.Hold / 4); done(rounds) || len(r.Broken()) > 0 || r.ctx.Err() != nil {
+			r.sleep(r.Hold / 4)
+			if done(rounds) || len(r.Broken()) > 0 || r.ctx.Err() != nil {
 				return nil
 			}
 			nodes := r.shuffled()
@@ -180,7 +181,8 @@ func thawAlone(r *Rig, nodes []*Node) {
 // failovers moves leaders again and again, without letting the cluster settle.
 func failovers(r *Rig, nodes []*Node) {
 	for _, n := range nodes[:3] {
-		if r.stalls.Disturb(); r.oneIn(3) {
+		r.stalls.Disturb()
+		if r.oneIn(3) {
 			n.Signal(syscall.SIGSTOP)
 			r.sleep(r.upTo(2 * r.Hold))
 			n.Signal(syscall.SIGCONT)
