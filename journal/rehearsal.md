@@ -71,7 +71,7 @@ After the power cut, the machine answered with resets, and the longest wait was 
 
 **Time lost** is mostly the ordinary cost of a job: a claim, a read and a finish come to about 20 ms at the median, against a mean
 job of 1.3 s. The stalls over 1 s account for about 0.1 of the 1.99 points. A practice run with 300 workers and no server fault lost 1.31%. At these
-latencies the target needs jobs of 2.6 s or more, and 6,000 workers could then not reach the peak. Fernleaf's weekly mean is about 40 s a job.
+latencies the target needs jobs of 2.6 s or more, and 6,000 workers could then not reach the peak. Over a week of 90 million jobs, the mean is about 40 s a job.
 
 **The finish p99** was measured with the bag's servers near 90% busy, of which the product took about a fifth. That the tunnels
 cause the tail is likely but was not shown. The practice run had 16.1 ms.

@@ -42,7 +42,7 @@ These runs have 300 nodes and 304 shards on 27 quiet cores, which is about the t
 | The same | After (d2c084d) | 29,500 | 219 | 705 |
 | One request a job, jobs of 1.4 s, 25 s | After | 1,290 | 27 | 201 |
 
-The last row is the brief's peak for each node. The `Work` runs filled the cores, and the second comes to 110,000 jobs/s on 100 such cores, with no network in between. So **150,000 is not shown.**
+The last row is each node's share of the main job's peak. The `Work` runs filled the cores, and the second comes to 110,000 jobs/s on 100 such cores, with no network in between. So **150,000 is not shown.**
 [real-machines.md](real-machines.md) has the runs on a thousand.
 
 ## Growing and shrinking under the fault check

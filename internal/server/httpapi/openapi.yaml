@@ -471,7 +471,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Space"}]
     post:
       operationId: wait
-      summary: Wait until no match is waiting or claimed.
+      summary: Wait until no match is waiting, claimed or delayed, and no load of such tuples is unfinished.
       requestBody:
         required: true
         content:
@@ -482,6 +482,7 @@ paths:
               required: [pattern]
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
+                after: {type: array, maxItems: 16, description: Earlier stages that must be done at the same instant., items: {$ref: "#/components/schemas/Pattern"}}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -818,7 +819,7 @@ components:
         removed: {type: integer, description: "Waiting tuples that were taken without a claim, as by cancel."}
         dropped: {type: integer, description: Parked jobs that were dropped.}
         written: {type: integer}
-        failed: {type: integer, description: Failed tries since each shard's leader took office.}
+        failed: {type: integer, description: Failed tries since each shard's leader was elected.}
         error: {type: string, description: The error of a try that failed in the last minute.}
         delayed: {type: integer, description: The part of claimed that is tuples which are not due yet.}
         urgent: {type: object, additionalProperties: {type: integer}, description: The waiting tuples of each priority above 0.}

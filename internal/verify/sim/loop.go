@@ -11,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
-// These are the rules of "Worker loops" in docs/concepts.md that package depth does not decide.
+// These are the rules of docs/workers.md that package depth does not decide.
 const (
 	loopLease     = time.Second
 	haltLength    = time.Second

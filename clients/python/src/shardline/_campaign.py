@@ -89,7 +89,7 @@ def _encode_stages(after: Stages) -> list[bytes]:
 
 
 class Campaign:
-    """Follows "When a loop is done" in docs/concepts.md."""
+    """Follows "When a loop is done" in docs/workers.md."""
 
     def __init__(self, options: Options) -> None:
         self.options = options

@@ -1,4 +1,4 @@
-"""How many jobs to claim ahead, by "Working ahead" in docs/concepts.md.
+"""How many jobs to claim ahead, by "Working ahead" in docs/workers.md.
 
 It sends nothing and reads no clock.
 """

@@ -1,4 +1,4 @@
-"""Decides when to claim, start and hand back jobs, by "Worker loops" in docs/concepts.md.
+"""Decides when to claim, start and hand back jobs, by docs/workers.md.
 
 Each event changes some counts and wakes `_advance`, which does whatever the counts call for.
 """
