@@ -152,7 +152,7 @@ waits of over 9 s to 4.4 s with the slices and entries mended, and to 3.1 s with
 
 **Open probes still stall on full processors.** With only `replace` faults, 96 shards and ten cores, three checks side by side, the longest waits of nine runs were 9.4, 6.8,
 3.7, 5.6, 2.8, 2.5, 3.4, 4.8 and 6.2 s. The first request over the bound was always an open probe or count, which needs every shard, twice for a probe. A profile gave a third of the
-loop's time to scanning marks, and the checker suspected that leaders still queued behind followers. c5033c5 indexed the marks and applied for leaders first, and gave 5.6, 7.1,
+loop's time to scanning marks, and the independent check suspected that leaders still queued behind followers. c5033c5 indexed the marks and applied for leaders first, and gave 5.6, 7.1,
 3.1, 5.8, 5.6, 11.0, 4.4, 12.9 and 4.3 s, on a host that was busier. With no gain to show, it was reverted. The cause was the marks' memory;
 see [Stalls over five seconds](long-stalls.md#marks-filled-the-heap).
 

@@ -60,7 +60,7 @@ A quiet machine of family 25, with 27 cores for the nodes. Each node has 500 wor
 |---|---|---|--:|---|
 | Before (12f5302) | 4.1, 3.7, 3.6; 8.1, 6.6, 6.4 | 11.8, 9.1, 8.7; 30.8, 16.4, 15.5 | 2.5 | 2.1; 16.8 |
 | The check beside the commit (ba87e55) | 3.5, 3.2, 3.2; 7.8, 6.4, 6.5 | 7.7, 7.0, 7.4; 14.7, 13.5, 13.8 | 2.1 | 2.3; 16.7 |
-| The attester too (d2c084d), in another session | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
+| The attester too (d2c084d), in a later series | 3.5, 3.6, 3.3; 6.9, 7.0, 6.9 | 6.2, 6.0, 5.9; 14.1, 13.5, 14.2 | 2.04 | 2.3; 18.4 |
 
 **The target of 2 is missed, narrowly.** The medians are within 1.8. On one machine the attester lowered the median by a fifth and left the p99 alone. It cost a tenth more
 processor time, and the slowest request took 50 to 90 ms, presumably when an attester was slow. In one pair of runs on 12 nodes it rose from 23 to 61. It stays because of real networks, where it saves a round trip of 2 to 3 ms.

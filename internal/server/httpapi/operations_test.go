@@ -141,6 +141,7 @@ func exerciseClaims(a *api) {
 			"updates":[{"kind":"add","pattern":["n",{"any":"int"}],"field":1,"delta":1,"initial":["n",0]}]}`, `{}`)
 	}
 	a.expect("wait", `{`+anyJob+`}`, `{}`)
+	a.expect("wait", `{`+anyJob+`,"after":[["earlier",{"any":"int"}]]}`, `{}`)
 	a.refused("POST", inDefault+"wait", `{`+anyJob+`,"after":[["result",{"any":"int"}]],"timeout_ms":20}`, 504, "timeout", "")
 	a.expect("inp", `{"pattern":["result",5],"max":2}`, `{"tuples":[["result",5]]}`)
 	a.expect("rd", `{"pattern":["n",{"any":"int"}]}`, `{"tuple":["n",1]}`)
