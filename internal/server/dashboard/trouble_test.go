@@ -170,6 +170,7 @@ func TestTheChosenSpaceIsInTheAddress(t *testing.T) {
 	writeJobs(t, client, "job", 2)
 	writeJobs(t, createKeyedSpace(t, client, "screen"), "job", 3)
 	p.showsText("#bags", "screen")
+	p.showsText("#space", "screen") // the list of spaces is fetched apart from the bags, and may be one poll behind
 	p.do(chromedp.SendKeys(chromedp.CSS("#space"), "screen"))
 	address := evaluate[string](p, "location.href")
 	require.Equal(t, "http://"+cluster.Addrs()[0]+"/?space=screen", address)
