@@ -44,6 +44,13 @@ def test_large_and_concurrent_requests_cross_tls(secured):
             space.drop_space("default")
 
 
+def test_load_and_table_use_the_connections_credentials(secured):
+    address, folder = secured
+    with shardline.connect(address, credentials=folder / "worker.json") as space:
+        loaded = space.load([(1, "CCO")], "secured")
+        assert space.table(*loaded.pattern)["field2"].to_pylist() == ["CCO"]
+
+
 FORK_WHILE_CONNECTING = """
 import os, signal, sys, threading, shardline
 

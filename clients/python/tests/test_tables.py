@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import multiprocessing
+import signal
 import subprocess
 import sys
 import threading
@@ -136,6 +138,20 @@ def test_wait_knows_of_rows_that_are_still_being_made(space):
         yield 2, "N"
 
     assert space.load(rows(), "job").rows == 2
+
+
+def test_a_child_forked_during_a_load_does_not_keep_it_open(space):
+    child = multiprocessing.get_context("fork").Process(target=signal.pause)
+
+    def rows():
+        child.start()
+        yield 1, "C"
+
+    try:
+        assert space.load(rows(), "job").rows == 1
+    finally:
+        child.kill()
+        child.join()
 
 
 def is_held_up(space):

@@ -15,7 +15,6 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from pathlib import Path
 from typing import IO
 
 from . import _client, errors
@@ -81,59 +80,59 @@ class Command:
     @contextmanager
     def run(
         self, arguments: Sequence[str], feed: Feed | None = None
-    ) -> Iterator[tuple[Path, list[str]]]:
-        """Give the file of the program's output and its notes, or raise its error.
+    ) -> Iterator[tuple[IO[bytes], list[str]]]:
+        """Give the program's output and its notes, or raise its error.
 
         No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
+        The files have no names, so a killed process leaves none behind.
         """
-        with tempfile.TemporaryDirectory(prefix="shardline-") as name, ExitStack() as stack:
-            folder = Path(name)
+        with ExitStack() as stack:
+            output = stack.enter_context(tempfile.TemporaryFile())
+            messages = stack.enter_context(tempfile.TemporaryFile())
             ours, theirs = map(stack.enter_context, socket.socketpair())
+            environment = stack.enter_context(self._environment())
             _client.before_closing[self.interrupt] = self._client
             stack.callback(_client.before_closing.pop, self.interrupt, None)
             stack.callback(self.stop)
-            process = self._start(arguments, folder, theirs)
+            timeout = f"--timeout={math.ceil(self._timeout * 1000) or 1}ms"
+            with self._lock:
+                if self._is_stopped or self._client.closed:
+                    raise errors.Closed("the client was closed")
+                self._process = process = subprocess.Popen(
+                    [find_program(), "--error-code", timeout, *arguments],
+                    stdin=theirs.fileno(),
+                    stdout=output,
+                    stderr=messages,
+                    env=environment,
+                    close_fds=False,  # so that Popen needs no pipe either
+                )
             theirs.close()
             if feed is not None:
                 self._feed(feed, ours, process)
             status = process.wait()
-            notes = (folder / "notes").read_text(errors="replace")
+            output.seek(0)
+            messages.seek(0)
+            notes = messages.read().decode(errors="replace")
             if status != 0:
                 raise self._error(status, notes)
-            yield folder / "output", notes.splitlines()
+            yield output, notes.splitlines()
 
-    def _start(
-        self, arguments: Sequence[str], folder: Path, source: socket.socket
-    ) -> subprocess.Popen[bytes]:
-        """Give the program this client's own settings, and none from the environment."""
+    @contextmanager
+    def _environment(self) -> Iterator[dict[str, str]]:
+        """Give the program this client's own settings, with the token kept off the disk."""
         target = self._client.target
-        settings = {"addrs": target.addresses, "token": target.token, "ca": target.ca}
-        (folder / "connection").write_text(json.dumps(settings))
-        environment = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")}
-        command = [
-            find_program(),
-            "--error-code",
-            f"--credentials={folder / 'connection'}",
-            f"--space={self._space}",
-            f"--timeout={math.ceil(self._timeout * 1000) or 1}ms",
-            *arguments,
-        ]
-        with (
-            self._lock,
-            open(folder / "output", "wb") as out,
-            open(folder / "notes", "wb") as notes,
-        ):
-            if self._is_stopped or self._client.closed:
-                raise errors.Closed("the client was closed")
-            self._process = subprocess.Popen(
-                command,
-                stdin=source.fileno(),
-                stdout=out,
-                stderr=notes,
-                env=environment,
-                close_fds=False,  # so that Popen needs no pipe either
-            )
-            return self._process
+        settings = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")} | {
+            "SHARDLINE_ADDR": ",".join(target.addresses),
+            "SHARDLINE_SPACE": self._space,
+            "SHARDLINE_TOKEN": target.token,
+        }
+        if not target.ca:
+            yield settings
+            return
+        with tempfile.NamedTemporaryFile("w", prefix="shardline-ca-") as authority:
+            json.dump({"ca": target.ca}, authority)
+            authority.flush()
+            yield settings | {"SHARDLINE_CREDENTIALS": authority.name}
 
     def _feed(self, feed: Feed, sink: socket.socket, process: subprocess.Popen[bytes]) -> None:
         try:

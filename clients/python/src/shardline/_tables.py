@@ -78,7 +78,7 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
         raise Invalid(f"load takes a path, a data frame or rows, not {type(source).__name__}")
     try:
         with command.run(arguments, feed) as (output, _):
-            report = json.loads(output.read_bytes())
+            report = json.load(output)
     except ShardlineError as error:
         error.args = (_in_python_terms(str(error)),)
         raise
@@ -104,7 +104,7 @@ def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pya
     ):
         raise Invalid(f"names needs {len(pattern)} different names, one for each field")
     with command.run(["export", "--format=parquet", pattern_to_json(pattern)]) as (output, notes):
-        found = parquet.ParquetFile(output, memory_map=True).read()
+        found = parquet.ParquetFile(output).read()
     for note in notes:
         if not note.startswith("shardline: rows have no priority"):  # which matters only to a file
             warn(note.removeprefix("shardline: "))
