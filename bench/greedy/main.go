@@ -105,7 +105,7 @@ func measure(ctx context.Context, l load) error {
 		return err
 	}
 
-	electionsBefore, errBefore := elections(addrs)
+	electionsBefore, errBefore := forcedElections(addrs)
 	var rate bytes.Buffer
 	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), l.name)
 	greedy.Stdout, greedy.Stderr = &rate, os.Stderr
@@ -114,7 +114,7 @@ func measure(ctx context.Context, l load) error {
 	}
 	waits, errSmall := timeSmallRequests(ctx, addrs)
 	errGreedy := greedy.Wait()
-	electionsAfter, errAfter := elections(addrs)
+	electionsAfter, errAfter := forcedElections(addrs)
 	if err := errors.Join(errBefore, errSmall, errGreedy, errAfter); err != nil {
 		return err
 	}
@@ -168,9 +168,10 @@ func timeSmallRequests(ctx context.Context, addrs []string) ([]time.Duration, er
 	return waits, err
 }
 
-var electionsMetric = regexp.MustCompile(`(?m)^shardline_elections_total (\d+)$`)
+var leadersMetric = regexp.MustCompile(`(?m)^shardline_(elections|leader_moves)_total (\d+)$`)
 
-func elections(addrs []string) (total int, err error) {
+// forcedElections counts the changes of leader that were not planned.
+func forcedElections(addrs []string) (total int, err error) {
 	for _, addr := range addrs {
 		response, err := http.Get("http://" + addr + "/metrics")
 		if err != nil {
@@ -178,12 +179,17 @@ func elections(addrs []string) (total int, err error) {
 		}
 		text, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		match := electionsMetric.FindSubmatch(text)
-		if match == nil {
-			return 0, errors.Join(err, errors.New("the metrics do not count elections"))
+		matches := leadersMetric.FindAllStringSubmatch(string(text), -1)
+		if len(matches) != 2 {
+			return 0, errors.Join(err, errors.New("the metrics do not count elections and moves"))
 		}
-		count, _ := strconv.Atoi(string(match[1])) // only digits match
-		total += count
+		for _, match := range matches {
+			count, _ := strconv.Atoi(match[2]) // only digits match
+			if match[1] == "leader_moves" {
+				count = -count
+			}
+			total += count
+		}
 	}
 	return total, nil
 }

@@ -129,5 +129,8 @@ func (c *Config) admittedBytes() int64 { return min(c.MemoryBytes/64, 8<<20) }
 // largeFrameBytes is the room for large frames that are being read or wait their turn.
 func (c *Config) largeFrameBytes() int64 { return max(c.MemoryBytes/32, 2*limits.FrameBytes) }
 
+// peerQueueBytes is how much a node holds for one connection to a peer that is not reading.
+func (c *Config) peerQueueBytes() int64 { return c.MemoryBytes / 8 }
+
 // unsentBytes is how much a node holds of replies that its clients have not read.
 func (c *Config) unsentBytes() int64 { return c.MemoryBytes / 8 }

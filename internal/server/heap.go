@@ -22,6 +22,8 @@ const (
 	usualHeapPercent              = 38
 	// The room is a percentage of the live heap, so it must be set anew before a grown heap has used it.
 	weighHeapEvery, weighBusyHeapEvery = 500 * time.Millisecond, 100 * time.Millisecond
+	// crowdedHeapPercent is of the limit that Go is given.
+	crowdedHeapPercent = 70
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
 	smallestHeap = 4 << 20
 	// programBytes is the resident size of the executable, with room for the collector to overshoot.
@@ -58,6 +60,13 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 			return
 		}
 	}
+}
+
+// heapIsCrowded reports whether the live heap leaves the collector too little room to keep the process within its limit.
+func heapIsCrowded() bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() > samples[1].Value.Uint64()/100*crowdedHeapPercent
 }
 
 // collectorPercent returns the GOGC that leaves room for garbage bytes.

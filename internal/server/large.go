@@ -1,5 +1,10 @@
 package server
 
+import "time"
+
+// A large write is copied many times on its way to the disk. So while the heap is crowded, large frames go in at only crowdedRate bytes a second.
+const crowdedRate = 16 << 20
+
 // overdueBacklog is how many times the usual backlog an overdue frame may meet.
 const overdueBacklog = 6
 
@@ -9,6 +14,8 @@ const overdueBacklog = 6
 type largeQueue struct {
 	frames []clientEvent
 	passed int
+	// paidAt is when the last frame will have been within crowdedRate.
+	paidAt time.Duration
 }
 
 // notePassing counts a small request that has gone in.
@@ -21,6 +28,11 @@ func (q *largeQueue) notePassing(size int) {
 // isDue reports whether the oldest frame may go in. bound is the usual backlog.
 func (q *largeQueue) isDue(backlog, bound int64) bool {
 	return len(q.frames) > 0 && (backlog <= bound || q.passed >= q.frames[0].size && backlog <= overdueBacklog*bound)
+}
+
+// notePace starts the pause that follows a frame if the heap is crowded.
+func (q *largeQueue) notePace(now time.Duration, size int) {
+	q.paidAt = now + time.Duration(size)*time.Second/crowdedRate
 }
 
 func (q *largeQueue) pop() clientEvent {

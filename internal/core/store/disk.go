@@ -121,7 +121,7 @@ func (d *disk) pebbleOptions(t tuning) *pebble.Options {
 		MaxOpenFiles:               t.openTables,
 		TargetByteDeletionRate:     deletionRate,
 		LBaseMaxBytes:              32 << 20,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 2 },
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, t.compactions },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 			BackgroundError: func(err error) {

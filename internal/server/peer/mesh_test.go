@@ -168,7 +168,7 @@ func TestASilentConnectionIsReplacedAndItsQueueIsBounded(t *testing.T) {
 	a.runUntil(func() bool { return l.conn != nil })
 	for msg := make([]byte, 1<<20); a.Stats().Dropped == 0; a.Release(true) {
 		a.Send(b.addr, env.Fast, msg)
-		require.LessOrEqual(t, l.conn.Unsent(), int64(2*queueBytes))
+		require.LessOrEqual(t, l.conn.Unsent(), int64(2*mostQueueBytes))
 	}
 	a.ticks(silentTicks + sweepTicks)
 	require.Equal(t, []string{b.addr}, a.closed)

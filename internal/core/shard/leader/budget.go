@@ -14,7 +14,7 @@ import (
 
 var (
 	// turnBudget is about a millisecond of work.
-	turnBudget = threshold.Of(32768, 32)
+	turnBudget = threshold.Of(32768, 512)
 	// A search may examine searchBudget tuples at once, or smallSearch when the turn's small work has had its budget.
 	searchBudget, smallSearch = threshold.Of(8192, 16), threshold.Of(128, 4)
 )

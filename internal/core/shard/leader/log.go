@@ -47,9 +47,20 @@ type log struct {
 type entry struct {
 	data  []byte
 	calls []*call
+	// isEnded is set if the entry is as much work to apply as a full one.
+	isEnded bool
 }
 
+func (e *entry) isFull() bool { return e.isEnded || len(e.data) >= entryBytes }
+
 func (g *log) waiting() bool { return len(g.unsent) > 0 }
+
+// endEntry has the next command start a new entry. Replicas can pause only between entries.
+func (g *log) endEntry() {
+	if g.waiting() {
+		g.unsent[len(g.unsent)-1].isEnded = true
+	}
+}
 
 // propose puts c in the next entry.
 func (l *leader) propose(c *call) {
@@ -58,7 +69,7 @@ func (l *leader) propose(c *call) {
 	}
 	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))
 	g, version := &l.log, l.logVersion()
-	if n := len(g.unsent); n == 0 || len(g.unsent[n-1].data) >= entryBytes {
+	if n := len(g.unsent); n == 0 || g.unsent[n-1].isFull() {
 		g.unsent = append(g.unsent, entry{data: machine.BeginEntry(l.host.takeBuffer(), l.host.links.Clock.Now())})
 	}
 	last := &g.unsent[len(g.unsent)-1]
@@ -116,7 +127,7 @@ func (l *leader) flushLog() (proposed bool) {
 	g := &l.log
 	for g.waiting() {
 		limit := fullEntries
-		if len(g.unsent) == 1 && len(g.unsent[0].data) < entryBytes {
+		if len(g.unsent) == 1 && !g.unsent[0].isFull() {
 			limit = openEntries
 		}
 		if len(g.inFlight) >= limit || !l.raft.Propose(g.unsent[0].data) {

@@ -32,8 +32,10 @@ type memoryWatch struct {
 	// replicas are all that are open on this node.
 	replicas    []*replica
 	recordBytes int
-	claimsFull  bool
-	spills      uint32
+	// takenBytes is the size of the heavy takes since recordBytes was measured.
+	takenBytes int
+	claimsFull bool
+	spills     uint32
 }
 
 func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }
@@ -46,7 +48,7 @@ func (h *Host) watchMemory() {
 	for _, r := range h.memory.replicas {
 		claims, records = claims+r.machine.ClaimedBytes(), records+r.machine.RecordBytes()
 	}
-	h.memory.recordBytes = records
+	h.memory.recordBytes, h.memory.takenBytes = records, 0
 	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
 	switch share := h.memoryBytes() / recordsShare; {
 	case len(h.leaders) == 0:
@@ -66,14 +68,31 @@ func (h *Host) spillRecords(averageBytes int, age time.Duration) {
 		return l.machine.RecordBytes()
 	}
 	l := slices.MaxFunc(h.leaders, func(a, b *leader) int { return cmp.Compare(weight(a), weight(b)) })
-	if weight(l) <= averageBytes/2 {
-		return
+	if weight(l) > averageBytes/2 {
+		l.spill(age)
 	}
+}
+
+// spill moves some of the records of this age to the store.
+func (l *leader) spill(age time.Duration) {
+	h := l.host
+	l.takenBytes = 0
 	parts := uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
 	h.memory.spills++
 	l.nextSpill = l.now() + max(age/time.Duration(2*parts), 2*env.TickInterval)
 	before := h.links.Clock.Now() - uint64(age.Milliseconds())
 	l.proposeOwn(&command.Spill{Before: before, Part: h.memory.spills % parts, Parts: parts})
+}
+
+// keepRoomForRecord follows a take of so many bytes, which its record will keep. Large takes can fill
+// memory between two ticks, so the Spill that makes room is logged among them.
+func (l *leader) keepRoomForRecord(bytes int) {
+	h := l.host
+	h.memory.takenBytes, l.takenBytes = h.memory.takenBytes+bytes, l.takenBytes+bytes
+	share := h.memoryBytes() / recordsShare
+	if h.memory.recordBytes+h.memory.takenBytes > share && l.takenBytes > share/len(h.memory.replicas)/2 && l.logVersion() >= wire.Version2 {
+		l.spill(0)
+	}
 }
 
 // withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,

@@ -15,7 +15,7 @@ import (
 // its turn: it has passed its read barrier, and any later state answers it as well.
 
 // pageBudget is about how many tuples one page may examine.
-var pageBudget = turnBudget
+var pageBudget = threshold.Of(32768, 32)
 
 // tallyCost is the budget that counting one run of bags uses up.
 var tallyCost = threshold.Of(8192, 8)
