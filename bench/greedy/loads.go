@@ -74,6 +74,13 @@ var loads = []load{
 		_, err := c.Move(ctx, rows, shardline.WithPriority(loop))
 		return err
 	}},
+	{"drains", writeRows, 10, 30, func(ctx context.Context, c *shardline.Client, _ int) error {
+		taken, err := c.InpBatch(ctx, rows, batchTuples)
+		if err != nil || taken == nil || taken.Len() == 0 {
+			return err
+		}
+		return c.OutBatch(ctx, taken)
+	}},
 	{name: "delays", prepare: writeDelayed},
 }
 

@@ -7,14 +7,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"log"
-	"net/http"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -105,7 +101,7 @@ func measure(ctx context.Context, l load) error {
 		return err
 	}
 
-	electionsBefore, errBefore := forcedElections(addrs)
+	electionsBefore, errBefore := localcluster.UnplannedElections(addrs)
 	var rate bytes.Buffer
 	greedy := exec.Command(os.Args[0], "-be-greedy-at", strings.Join(addrs, ","), "-duration", duration.String(), l.name)
 	greedy.Stdout, greedy.Stderr = &rate, os.Stderr
@@ -114,7 +110,7 @@ func measure(ctx context.Context, l load) error {
 	}
 	waits, errSmall := timeSmallRequests(ctx, addrs)
 	errGreedy := greedy.Wait()
-	electionsAfter, errAfter := forcedElections(addrs)
+	electionsAfter, errAfter := localcluster.UnplannedElections(addrs)
 	if err := errors.Join(errBefore, errSmall, errGreedy, errAfter); err != nil {
 		return err
 	}
@@ -166,30 +162,4 @@ func timeSmallRequests(ctx context.Context, addrs []string) ([]time.Duration, er
 	err := asking.Wait()
 	slices.Sort(waits)
 	return waits, err
-}
-
-var leadersMetric = regexp.MustCompile(`(?m)^shardline_(elections|leader_moves)_total (\d+)$`)
-
-// forcedElections counts the changes of leader that were not planned.
-func forcedElections(addrs []string) (total int, err error) {
-	for _, addr := range addrs {
-		response, err := http.Get("http://" + addr + "/metrics")
-		if err != nil {
-			return 0, err
-		}
-		text, err := io.ReadAll(response.Body)
-		response.Body.Close()
-		matches := leadersMetric.FindAllStringSubmatch(string(text), -1)
-		if len(matches) != 2 {
-			return 0, errors.Join(err, errors.New("the metrics do not count elections and moves"))
-		}
-		for _, match := range matches {
-			count, _ := strconv.Atoi(match[2]) // only digits match
-			if match[1] == "leader_moves" {
-				count = -count
-			}
-			total += count
-		}
-	}
-	return total, nil
 }

@@ -45,7 +45,7 @@ func (f *fixture) total(name string) (sum float64) {
 
 // forcedElections leaves out leaders that moved by choice, which win a term too.
 func (f *fixture) forcedElections() float64 {
-	return f.total("shardline_elections_total") - f.total("shardline_leader_moves_total")
+	return f.total("shardline_unplanned_elections_total")
 }
 
 // startReaders has many clients read one large tuple, which the result waits for and checks.

@@ -32,6 +32,8 @@ type election struct {
 	wait, tries int
 	// yielded is set while the replica backs another's campaign.
 	yielded bool
+	// invited is set while it campaigns because its leader has asked it to take over.
+	invited bool
 }
 
 func (r *replica) backOff(ticks int) {
@@ -100,6 +102,9 @@ func (r *replica) roleChanged() {
 	}
 	switch {
 	case r.role == raft.StateLeader:
+		if r.leadership == nil && !r.election.invited {
+			r.host.stats.UnplannedElections++
+		}
 		r.election = election{}
 		if r.leadership == nil {
 			r.beginLeadership()
@@ -141,7 +146,7 @@ func (r *replica) forgetLeader() {
 
 func (r *replica) campaign() {
 	r.election.tries++
-	r.election.yielded = false
+	r.election.yielded, r.election.invited = false, false
 	r.backOff(preVoteTicks)
 	if r.mayCampaign() {
 		_ = r.raft.Campaign()
@@ -196,7 +201,8 @@ func (r *replica) resign() {
 func (r *replica) admitElectionMessage(from NodeID, m *message) bool {
 	switch m.kind {
 	case pb.MsgTimeoutNow:
-		return r.mayCampaign()
+		r.election.invited = r.mayCampaign()
+		return r.election.invited
 	case pb.MsgPreVoteResp:
 		// Vouching's rule: a grant counts only for the term that it was given for.
 		return m.flag || !r.election.yielded && m.term == r.state.Term+1

@@ -2,12 +2,15 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/verify/faultcheck/network"
+	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
 // holdUntilJudged leaves a node time to be found slow, and to give up its leaderships and clients.
@@ -30,8 +33,25 @@ func starve(r *Rig, nodes []*Node) {
 	}
 }
 
-// greedyClients repeats costly requests that change nothing, many at once, on every node.
+// greedyClients repeats costly requests that change nothing, many at once, on every node. No leader may fall meanwhile.
 func greedyClients(r *Rig, nodes []*Node) {
+	var addrs []string
+	for _, n := range nodes {
+		addrs = append(addrs, n.host.listen)
+	}
+	before, errBefore := localcluster.UnplannedElections(addrs)
+	beGreedy(r, nodes)
+	after, errAfter := localcluster.UnplannedElections(addrs)
+	switch err := errors.Join(errBefore, errAfter); {
+	case r.ctx.Err() != nil:
+	case err != nil:
+		r.Violate(verdict.Checked, "cannot count elections: %v", err)
+	case after > before:
+		r.Violate(verdict.NoElection, "greedy clients caused %d elections", after-before)
+	}
+}
+
+func beGreedy(r *Rig, nodes []*Node) {
 	const copies = 16
 	absent := shardline.Pattern{shardline.Any, "greedy", shardline.Int}
 	requests := []func(context.Context, *shardline.Client){

@@ -33,6 +33,7 @@ const (
 	Repairs      Promise = "repairs-itself"
 	CopiesKept   Promise = "no-copy-spent"
 	NoFailure    Promise = "no-failed-request"
+	NoElection   Promise = "no-election-by-load"
 	NoCrash      Promise = "no-crash"
 	WholeBackup  Promise = "whole-backup"
 	// Checked is broken when the check itself could not reach a conclusion.
