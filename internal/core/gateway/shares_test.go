@@ -60,7 +60,9 @@ func TestSlowCallsGiveUpTheirPlaces(t *testing.T) {
 func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	w := r.connect(1)
-	w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job", 7), Cancel: true})
+	w.send(wire.Request{Op: wire.OpIn, Pattern: encode("job", 7)})
+	expectCall[*command.Take](r)
+	w.cancel()
 	w.client.Close()
 	expectCall[*command.Close](r)
 }

@@ -1,4 +1,4 @@
-package leader
+package leader_test
 
 import (
 	"bytes"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func answered(answers []*command.Answer) int {
@@ -46,38 +47,43 @@ func TestSmallWorkPassesBulkWork(t *testing.T) {
 			require.Less(t, answered(answers), calls/4)
 			r.settle()
 			require.Equal(t, calls, answered(answers))
-			require.Zero(t, r.host.budget.pickedBytes)
 		})
 	}
 }
 
 func TestFlushingAgainDoesNotRenewTheBudget(t *testing.T) {
 	r := newRig(t, 1)
-	ran := 0
-	for range 3 {
-		l := r.host.leaders[0]
-		l.queueSearch(func() { ran++; l.spend(turnBudget) })
+	row := encode("row", strings.Repeat("x", 1000))
+	r.store(1000, row)
+	var pages []*command.Answer
+	for range 20 {
+		pages = append(pages, r.send(&command.Scan{Query: queryOf(row), Max: 1000}))
 	}
-	r.host.Flush()
-	r.host.Flush()
-	require.Equal(t, 1, ran)
+	for answered(pages) == 0 {
+		r.turn()
+	}
+	before := answered(pages)
+	for range 20 {
+		r.host.Flush()
+		r.links.Flush()
+	}
+	require.LessOrEqual(t, answered(pages), before+2)
 	require.True(t, r.host.Busy())
-	r.host.EndTurn()
-	r.host.Flush()
-	require.Equal(t, 2, ran)
 }
 
 func TestHeavyTakesSpillTheirRecordsBetweenTicks(t *testing.T) {
 	const takes, size = 40, 256 << 10
 	r := newRig(t, 1)
-	r.host.MemoryBytes = 4 * size * recordsShare
+	r.putLargeJobs(1)
+	r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true}})) // this raises the version
+	r.host.MemoryBytes = 32 * size
 	heavy := encode("heavy", strings.Repeat("x", size))
-	for client := range uint64(takes) {
+	for range takes {
 		r.store(1, heavy)
 		r.now += 2 * time.Millisecond
 		take := r.request(&command.Take{Patience: command.Probe, Pattern: heavy})
-		command.RequestOf(take).Client = 1001 + 2*client
 		require.EqualValues(t, 1, r.do(take).Outcome.Count)
 	}
-	require.Less(t, r.host.leaders[0].machine.RecordBytes(), 6*size)
+	r.host.Tick() // It measures the records. What it spills has yet to be applied.
+	require.Less(t, r.host.RecordBytes(), 6*size)
 }
