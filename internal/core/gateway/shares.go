@@ -25,7 +25,7 @@ const (
 	callKinds
 )
 
-var callsAtOnce = [callKinds]int{largePage: threshold.Of(6, 2), search: threshold.Of(128, 4), cancellation: threshold.Of(256, 2)}
+var callsAtOnce = [callKinds]int{largePage: 6, search: 128, cancellation: threshold.Of(256, 16)}
 
 // slowCall is the age at which a call gives up its place, since a search may take any time.
 const slowCall = 250 * time.Millisecond

@@ -14,7 +14,7 @@ import (
 
 var (
 	// turnBudget is about a millisecond of work.
-	turnBudget = threshold.Of(32768, 512)
+	turnBudget = threshold.Of(32768, 1024)
 	// A search may examine searchBudget tuples at once, or smallSearch when the turn's small work has had its budget.
 	searchBudget, smallSearch = threshold.Of(8192, 16), threshold.Of(128, 4)
 )
@@ -33,7 +33,7 @@ const (
 
 var (
 	// mostPickedBytes bounds what large takes have picked and the log has yet to remove.
-	mostPickedBytes = threshold.Of(8<<20, 256)
+	mostPickedBytes = threshold.Of(8<<20, 16<<10)
 	// pacedTuples is the size from which an answer counts towards the rate.
 	pacedTuples = threshold.Of(2048, 4)
 )
