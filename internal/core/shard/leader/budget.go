@@ -15,6 +15,8 @@ import (
 var (
 	// turnBudget is about a millisecond of work.
 	turnBudget = threshold.Of(32768, 1024)
+	// stepBudget is for one step of a search that stays with its leader until it ends.
+	stepBudget = threshold.Of(32768, 256)
 	// A search may examine searchBudget tuples at once, or smallSearch when the turn's small work has had its budget.
 	searchBudget, smallSearch = threshold.Of(8192, 16), threshold.Of(128, 4)
 )

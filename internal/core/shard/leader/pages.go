@@ -77,11 +77,20 @@ func (l *leader) fillPage(c *call, p *pager, queue func(step func()), fill, answ
 		fill()
 		l.spend(budget - p.budget)
 		if p.reader.Waiting() {
-			p.reader.Then(func() { l.fillPage(c, p, queue, fill, answer) })
+			p.reader.Then(func() { l.fillPage(c, p, l.resume, fill, answer) })
 		} else {
 			answer()
 		}
 	})
+}
+
+// resume stands in for a queue, for a page that has had its turn and then waited for the disk.
+func (l *leader) resume(step func()) {
+	if l.host.budget.bulk < turnBudget {
+		l.atOnce(step)
+	} else {
+		l.queueSearch(step)
+	}
 }
 
 // atOnce stands in for a queue, for a page that is small work.

@@ -39,7 +39,7 @@ func (l *leader) top(c *call, asked *command.Top) {
 }
 
 func (l *leader) searchTop(c *call, t *topSearch) {
-	t.budget = pageBudget
+	t.budget = stepBudget
 	l.fillPage(c, t.pager, l.queueSearch, t.search, func() {
 		if t.ended || t.isTooLarge() {
 			l.answerPage(c, &command.Answer{Outcome: command.BestOutcome(t.best)})

@@ -301,7 +301,7 @@ func (g *group) oldest() uint64 {
 }
 
 // serve does what can be done for g's waiters within the budget. If that was not all, g
-// goes on as bulk work, or wakes when the disk has been read.
+// stays awake, goes on as bulk work if small work has had its budget, or wakes when the disk has been read.
 func (l *leader) serve(g *group, budget *int) {
 	if unfinished := l.serveTakers(g, budget); unfinished != nil {
 		l.wakeAfter(g, unfinished)
@@ -311,9 +311,12 @@ func (l *leader) serve(g *group, budget *int) {
 }
 
 func (l *leader) wakeAfter(g *group, r *store.Reader) {
-	if r.Waiting() {
+	switch {
+	case r.Waiting():
 		r.Then(func() { l.wake(g) })
-	} else {
+	case l.host.budget.small < turnBudget && !g.isPutOff:
+		l.wake(g)
+	default:
 		l.putOff(g, l.queueSearch)
 	}
 }
@@ -325,9 +328,9 @@ func (l *leader) putOff(g *group, queue func(step func())) {
 	}
 	g.isPutOff = true
 	queue(func() {
-		budget := searchBudget
+		budget := stepBudget
 		g.isPutOff = false
 		l.serve(g, &budget)
-		l.spend(searchBudget - budget)
+		l.spend(stepBudget - budget)
 	})
 }
