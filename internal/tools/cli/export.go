@@ -71,7 +71,8 @@ it again completes the file, with each tuple exactly once.`,
 			if export.Priority == nil && export.Ranking == nil {
 				defer seen.note(cmd, f.drain)
 			}
-			if export.Progress = seen.add; f.output == "" && isTerminal(cmd.OutOrStdout()) {
+			export.Progress = seen.add
+			if f.output == "" && isTerminal(cmd.OutOrStdout()) {
 				_, err = export.Write(ctx, cmd.OutOrStdout())
 				return err
 			}
@@ -124,10 +125,12 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 		f.output = ""
 	}
 	named, compression := tabular.FormatOf(f.output)
-	if f.Gzip = compression == ".gz"; named == "" && flags.json {
+	f.Gzip = compression == ".gz"
+	if named == "" && flags.json {
 		named = tabular.JSONLines
 	}
-	if f.Format = cmp.Or(f.Format, named, tabular.CSV); slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
+	f.Format = cmp.Or(f.Format, named, tabular.CSV)
+	if slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
 		f.Format = tabular.JSONLines
 	}
 	e = exporter.Export{Pattern: pattern, Layout: f.Layout}

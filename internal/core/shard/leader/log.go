@@ -212,9 +212,9 @@ func (l *leader) confirm(c *call, attestation consensus.TermAttestation) {
 	isConfirmed := l.raft.ConfirmedBy(attestation)
 	if check, ok := c.Command.(*command.BagVersions); ok && !isConfirmed {
 		word := check.Expects
-		c.needsWitness = l.raft.ConfirmedBy(consensus.TermAttestation{Replica: word.Replica, Term: word.Term, IsHearsay: true, Start: consensus.Start(word.Start)})
+		c.needsAttester = l.raft.ConfirmedBy(consensus.TermAttestation{Replica: word.Replica, Term: word.Term, IsHearsay: true, Start: consensus.Start(word.Start)})
 	}
-	if isConfirmed || c.needsWitness {
+	if isConfirmed || c.needsAttester {
 		l.host.Stats.Reads++
 		l.serveConfirmed(c)
 	} else {

@@ -137,7 +137,8 @@ func (l *leader) count(c *call, cursor []byte) {
 			}
 		}
 		if p.area != wire.Parked && p.area != wire.Delayed {
-			if answer.Outcome.Count += p.count(); p.ended && p.area == wire.Waiting {
+			answer.Outcome.Count += p.count()
+			if p.ended && p.area == wire.Waiting {
 				p.start(l.newQuery(c.Space, wire.Parked, c.Pattern))
 			}
 		}
@@ -145,7 +146,8 @@ func (l *leader) count(c *call, cursor []byte) {
 			answer.Parked += p.count()
 		}
 	}, func() {
-		if answer.Cursor = p.cursor(); p.ended && c.Area == wire.Waiting {
+		answer.Cursor = p.cursor()
+		if p.ended && c.Area == wire.Waiting {
 			answer.Claimed = uint64(l.machine.ClaimedMatches(c.Space, p.pattern))
 		}
 		l.answerPage(c, &answer)

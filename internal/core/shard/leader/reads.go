@@ -63,7 +63,7 @@ func (l *leader) answerVersions(c *call, patterns [][]byte) {
 		versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
 	}
 	status := command.Done
-	if c.needsWitness {
+	if c.needsAttester {
 		status = command.Dry
 	}
 	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: status}, Versions: versions})
