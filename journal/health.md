@@ -42,8 +42,7 @@ claim outlasted 20 s. The grace is now only an earliest end. The used time is no
 | 6,000 clients `wait` for their own jobs | 979, then 0 | 1.4 s, then 0.08 s | Each poll searched all claims. They are now indexed, and a node's polls are spaced. |
 
 Pages and inspections also share a budget for each turn. Beside 26,000 time-outs a second, a small request's p99 was 14 ms, and beside 337 batches of 1 MiB a
-second it was 26 ms, and beside 3,000 scans of 1 MB pages at once 192 ms, all without an election. The last misses the target of 25 ms, probably because pages and small answers
-share one connection between nodes. The gateway does not yet serve clients by cost.
+second it was 26 ms, and beside 3,000 scans of 1 MB pages at once 192 ms, all without an election. [shares.md](shares.md) has what was done about those since.
 
 ## Memory
 
