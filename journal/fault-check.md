@@ -129,6 +129,7 @@ and its tuples live through checkpoints, copies and restarts. Races have small w
 | Finding | What was done |
 |---|---|
 | A `top` whose range ends among random values read the bag five to seven times, and broke the 5 s bound. | Mended in the store; see [ranges](ranges.md). |
+| On a starved machine, `held` of an open pattern never ended over HTTP. One page walked all 64 shards in turn, and each try timed out and began again. | A page now ends after half a second, with its cursor. |
 | A move of 600 tuples took over 30 s with small thresholds and slow syncs. | The check was wrong. It allowed a second for each bag and priority, but a batch may be a single tuple. It now allows 250 ms a tuple. |
 | A late copy of a take sets matches aside, so the next take may rightly pass them over. | A lone take out of order is logged, and a second fails. Reads stay exact. |
 | With small thresholds and slow syncs, two drains took over 30 s where others take 5. The leaving node still led one shard. | Not traced. It fits the wait for a successor's indexes, which are built one piece a tick, and a piece is then 64 tuples. |

@@ -15,6 +15,10 @@ import (
 // namingPatience is how long a page of claims waits for other gateways to say who holds them.
 const namingPatience = time.Second
 
+// A page asks one shard after another. It ends after longestHeldPage, even if it is empty, so that a caller
+// whose time-out is shorter than the way through all the shards still gets on.
+const longestHeldPage = 500 * time.Millisecond
+
 // heldList fills one page with the claims of the candidate shards, in order. Its cursor is like a scan's.
 type heldList struct {
 	readOnly
@@ -23,6 +27,7 @@ type heldList struct {
 	after command.HeldCursor
 	page  wire.Reply
 	jobs  []command.HeldJob
+	endBy time.Duration
 }
 
 func (o *heldList) check(p *preparer) error {
@@ -49,6 +54,11 @@ func (o *heldList) resumeAt(cursor []byte) bool {
 }
 
 func (o *heldList) start() {
+	o.endBy = o.gateway.env.Now() + longestHeldPage
+	o.askShard()
+}
+
+func (o *heldList) askShard() {
 	room := min(cmp.Or(o.Max, limits.BatchHeld), limits.BatchHeld) - uint32(len(o.jobs))
 	o.call(o.shards[o.index], &command.Held{Query: o.query(), After: o.after, Max: room}, func(a *command.Answer) {
 		if a.Outcome.Status != command.Done {
@@ -63,11 +73,11 @@ func (o *heldList) start() {
 		switch {
 		case o.index == len(o.shards):
 			o.nameWorkers()
-		case len(a.Shown.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes:
+		case len(a.Shown.Held) == int(room) || len(o.page.Tuples) >= limits.BatchBytes || o.gateway.env.Now() >= o.endBy:
 			o.page.Cursor = clientCursor(o.shards[o.index], a.Cursor)
 			o.nameWorkers()
 		default:
-			o.start()
+			o.askShard()
 		}
 	})
 }

@@ -23,6 +23,24 @@ func TestHeldIsRefusedBeforeVersion2(t *testing.T) {
 	r.expectNoCall()
 }
 
+func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w, request := r.connect(1), wire.Request{Op: wire.OpHeld, Pattern: encode(tuple.Int)}
+	asked := map[uint32]bool{}
+	for range r.placement.Shards / 2 {
+		w.send(request)
+		for range 2 {
+			_, call := expectCall[*command.Held](r)
+			asked[call.shard] = true
+			r.pass(longestHeldPage * 3 / 5)
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)})
+		}
+		request.Cursor = w.expectReply().Cursor
+	}
+	require.Empty(t, request.Cursor)
+	require.Len(t, asked, int(r.placement.Shards))
+}
+
 func TestTheDirectoryKeepsConnectedWorkersAndABoundedNumberOfOthers(t *testing.T) {
 	d := directory{workers: map[uint64]*knownClient{}}
 	visit := func(id uint64, hasClaimed bool) {

@@ -99,6 +99,11 @@ var steeringBugs = []Bug{
 		flags: []string{"--workloads=holdings"}, breaks: notLinearizable,
 	},
 	{
+		Name:  "page-of-claims-walks-every-shard",
+		edits: []edit{{gatewayDir + "held.go", " || o.gateway.env.Now() >= o.endBy", ""}},
+		test:  goTest{gatewayPackage, "TestASlowListingOfClaimsEndsItsPageWithACursor", "a reply is due"},
+	},
+	{
 		Name:  "take-back-costs-a-try",
 		edits: []edit{{machineDir + "settle.go", "m.takenBack.add(secret)\n\t\t\tfallthrough", "m.fail(claim, group.Error, 0)"}},
 		flags: []string{"--workloads=holdings"}, breaks: []verdict.Promise{verdict.FairTries},
