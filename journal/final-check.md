@@ -243,7 +243,7 @@ By reading, `node remove OLD-ADDRESS` has a like gap, which was not reproduced. 
 ### What the check does not hold
 
 The promises were listed again from the requirements and [the guarantees](../docs/guarantees.md). The five main ones are held under faults, and every test that
-[Testing](../docs/testing.md) names exists. A search of the tests found nothing aimed at the first four of these:
+[the table of promises](../docs/promises.md) names exists. A search of the tests found nothing aimed at the first four of these:
 
 | Promise | What there is |
 |---|---|
@@ -254,4 +254,4 @@ The promises were listed again from the requirements and [the guarantees](../doc
 | Order, leases across elections and restarts, and upgrades | Scripted tests and the simulation, but not the fault check |
 | All of them at 6,000 workers and 200,000 operations a second | These runs made about 10,000 requests a second or fewer |
 
-The gaps that [Testing](../docs/testing.md#what-the-fault-check-does-not-cover) lists remain.
+The gaps that [its manual](../docs/fault-check.md#what-the-fault-check-does-not-cover) lists remain.

@@ -3,12 +3,14 @@ package limits
 import (
 	"fmt"
 	"go/ast"
+	"go/build"
 	"go/constant"
 	"go/importer"
 	"go/parser"
 	"go/token"
 	"go/types"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -22,6 +24,10 @@ import (
 var documented = regexp.MustCompile("(?m)^\\|.*\\| ([^|]+) \\| `(\\w+)` \\|$")
 
 func TestTheManualListsEveryLimit(t *testing.T) {
+	// A test that is built with -trimpath does not know where the standard library's source is.
+	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	build.Default.GOROOT = strings.TrimSpace(string(goRoot))
 	files := token.NewFileSet()
 	source, err := parser.ParseFile(files, "limits.go", nil, 0)
 	require.NoError(t, err)
