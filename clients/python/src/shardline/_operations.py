@@ -162,7 +162,7 @@ def counts(reply: Message) -> Counts:
     return found
 
 
-def _top(
+def top(
     space: str, pattern: Fields, field: int | None, limit: int, lowest: bool
 ) -> Call[list[Tuple]]:
     request: Message = {"op": _wire.TOP, "pattern": encode_pattern(pattern)}
@@ -174,11 +174,11 @@ def _top(
     return new_call(space, request, many)
 
 
-def top(
+def rank(
     space: str, pattern: Fields, field: int | None, limit: int, lowest: bool, timeout: float | None
 ) -> Steps[list[Tuple]]:
     """Rank the matches, and warn of scores such as -11 beside -7.5, which it leaves out."""
-    call = _top(space, pattern, field, limit, lowest)
+    call = top(space, pattern, field, limit, lowest)
     call.timeout = None if timeout is None else seconds("timeout", timeout)
     best: list[Tuple] = yield call
     twin, position = list(pattern), call.request["field"]
@@ -189,7 +189,7 @@ def top(
         twin[position] = _OTHER_NUMBER[ranked]
     else:
         return best
-    probe = _top(space, twin, position, 1, lowest)
+    probe = top(space, twin, position, 1, lowest)
     probe.timeout = call.timeout
     with suppress(Timeout):  # it only serves a warning
         for other in (yield probe):

@@ -290,7 +290,9 @@ class Space:
         lowest: bool = False,
         timeout: float | None = None,
     ) -> list[Tuple]:
-        return await self._drive(_operations.top(self.name, pattern, field, limit, lowest, timeout))
+        return await self._drive(
+            _operations.rank(self.name, pattern, field, limit, lowest, timeout)
+        )
 
     async def held(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[HeldJob]:
         listing = _held.Listing(self.name, pattern)
