@@ -102,3 +102,13 @@ They took 6 s on a quiet machine.
 
 The goal was 2 cores and at most 2 ms over the release. The kept design is within both, narrowly for the cores, at 0.9 and 1.2 ms over. One goroutine that syncs is far cheaper, but every hop then waits for half a sync, and a
 stalled disk would leave the node deaf. With two, one is always free, and it takes any kind of work, so the core needed no new call.
+
+## Lone requests against the release
+
+With 6,000 workers that each write and take one tuple flat out, ded6481 did 288,000 to 296,000 operations a second and the release 321,000 to 335,000, in three alternated
+runs of 5 s. Both spent 30 µs on an operation, but the release kept one more core busy. Two guesses were wrong, in three runs each of ad92ea6, which itself did 287,000 to 299,000:
+
+| Variant | Operations a second |
+|---|--:|
+| No gap between rounds of reading for clients that do no work of their own | 281,000 to 307,000 |
+| That, and 12 threads a node in place of six | 272,000 to 284,000 |
