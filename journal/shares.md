@@ -24,6 +24,8 @@ with the nodes on 12 cores. No run had an election. "Before" is 324f728. "After"
 The main job (6,000 workers, 48 ms jobs, `--form reads`, 8 s) took 79, 81 and 93 µs of the servers' CPU for each job before, and 79, 79 and 82 after.
 Its p99 was 26, 31 and 49 ms before, and 24, 27 and 49 after.
 
+Beside a campaign, a drain and an export still run at 2.4 million tuples a second (`bench deep`).
+
 ## Causes
 
 I expected the shared connection between nodes to be the cause, as health.md guesses. The code and two profiles showed four:
@@ -48,7 +50,9 @@ I expected the shared connection between nodes to be the cause, as health.md gue
 ## Still missed
 
 Large writes are not scheduled by this budget: they share the log, its syncs and the peers' connections with small ones. The wait follows the bytes under way. It is 26 ms
-with 4 MiB, and 149 ms when 300 writers fill each gateway's 8 MiB. Smaller windows are the next thing to try; they must be weighed against loading over a real network.
+with 4 MiB, and 149 ms when 300 writers fill each gateway's 8 MiB. I tried 1 MiB in flight to each leader (`link/window.go`) and 2 MiB of picks, in place of 8 and 8. At a load
+average of 95, single runs went from 186 to 76 ms and from 496 to 193 ms, at no lower rate. It was not kept, because it was not weighed against loading over a real network.
+At that load, which put the idle p99 at 13 ms, the 3,000 scans also missed, with 128 ms.
 
 The first count or wait of one job among 100,000 claims builds an index on the loop, which shows as a longest wait of 40 ms. Many `top`s at once get less than half of
 their former rate. I put that down to sifting on four processors where it had six, and to the budget, but did not profile it.
@@ -75,6 +79,7 @@ With `--memory 128MiB`, 15% over is 147 MiB. Peak resident size in MiB, in singl
 
 Heap profiles at the peaks had records, their encoded copies, and Pebble's buffers for values of 1 MB, much of it probably garbage that a slow collection had yet to free.
 Logging a Spill among heavy takes, ending an entry after each, and running one compaction at a time left the first load at 165. Pacing large frames while the live heap
-is over 70% of Go's limit brought it down. That sees only the node's own clients, and a starved collector still overshoots.
+is over 70% of Go's limit brought it down. That sees only the node's own clients, and a starved collector still overshoots. Pacing from 36 MiB of live heap, in place of 56,
+did not help the HTTP writers: 211 against 174, side by side.
 
 A connection to a peer may now hold an eighth of `--memory`, up to the former 128 MiB. That was not measured with a frozen peer.
