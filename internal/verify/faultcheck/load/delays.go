@@ -97,7 +97,7 @@ func (p *postponed) await() {
 	paid := c.owe("wait", pattern)
 	waiting.Wait()
 	paid()
-	if waited.end < lastEnding {
+	if waited.end < lastEnding && r.ctx.Err() == nil {
 		r.Violate(verdict.OneResult, "%s: a wait ended during %v, but work was left until %.6f", p.name, waited, lastEnding.Seconds())
 	}
 }

@@ -109,6 +109,9 @@ func (h *holding) play() {
 	h.finish(claims[0])
 	var listed []listedJob
 	atOnce(func() { listed = h.list() }, func() { h.finish(claims[1]) })
+	if h.run.ctx.Err() != nil {
+		return
+	}
 	var races []func()
 	for number, held := range claims {
 		own := slices.DeleteFunc(slices.Clone(listed), func(job listedJob) bool { return job.Tuple.Int(heldNumber) != int64(number) })

@@ -4,9 +4,9 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 var catalogBugs = []Bug{
 	{
-		// With a node to spare, the replicas would be rebuilt there.
+		// With a node to spare, the replicas would be rebuilt there. More load could end the run with a stall before the repair is overdue.
 		Name:   "returned-folder-stays-replaced",
 		edits:  []edit{{"internal/core/topology/catalog/apply.go", "s.reinstate(s.Member(c.Member.ID))", ""}},
-		faults: "folder-returns", flags: []string{"--nodes=3"}, breaks: []verdict.Promise{verdict.Repairs},
+		faults: "folder-returns", flags: []string{"--nodes=3", "--workloads=bags"}, breaks: []verdict.Promise{verdict.Repairs},
 	},
 }
