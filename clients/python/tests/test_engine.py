@@ -209,7 +209,7 @@ def test_a_silent_node_is_left_in_time_to_ask_another_within_a_second(script):
     assert script.sent(pings=True)
 
 
-@pytest.mark.parametrize(("last_reply", "left_after"), [(0.005, 0.22), (0.12, 0.62)])
+@pytest.mark.parametrize(("last_reply", "left_after"), [(0.005, 0.22), (0.12, 0.45)])
 def test_the_patience_with_a_silent_node_follows_its_replies(script, last_reply, left_after):
     for took in [0.005] * 20 + [last_reply]:
         script.take()

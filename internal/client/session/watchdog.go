@@ -23,7 +23,7 @@ const (
 	// A pinged node may stay silent for leastPongWait to pongWait, before slack.
 	leastPongWait, pongWait = 130 * time.Millisecond, 400 * time.Millisecond
 	// slowReply is the peak from which both waits are at their longest. Each reply takes a peakFading'th off the peak.
-	slowReply, peakFading = 100 * time.Millisecond, 4
+	slowReply, peakFading = 200 * time.Millisecond, 4
 	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
 	slowLinkPerByte = 250 * time.Nanosecond
 	// lastChance is the least that the reader gets to collect a pong that has arrived.

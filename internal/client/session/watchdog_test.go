@@ -16,8 +16,8 @@ func TestThePatienceWithASilentNodeFollowsItsReplies(t *testing.T) {
 		leftAfter   int
 	}{
 		"prompt":      {quick, quick, 225},
-		"slow":        {slow, slow, 670},
-		"lately slow": {quick, slow, 670},
+		"slow":        {slow, slow, 480},
+		"lately slow": {quick, slow, 480},
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {

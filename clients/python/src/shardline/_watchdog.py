@@ -13,7 +13,7 @@ _FIRST_PING_AFTER = 0.2
 # the slowest of those replies, up to their full length at _SLOW_REPLY.
 _PROMPT_PING_AFTER = 0.05
 _PROMPT_PATIENCE = 0.13
-_SLOW_REPLY = 0.1
+_SLOW_REPLY = 0.2
 _PEAK_KEPT_PER_REPLY = 0.75
 _BUSY_PING_EVERY = 3.5
 _IDLE_PING_EVERY = 30.0
