@@ -219,7 +219,14 @@ Each of the other five had one stall. The log names a stall once a second, so th
 | SIGKILL of all | 4 s | 8.1 s | 4.9 s |
 
 The last is close to the bound. By the record of requests, answers came again 0.8 s after the restart, but the waiting finishes of one space took 2.8 s,
-and those of the other 4.1 s. Release 0.1 took at most 3.3 s after that fault, on five servers. The nodes logged nothing, and the cause is not known.
+and those of the other 4.1 s. Release 0.1 took at most 3.3 s after that fault, on five servers. The nodes logged nothing.
+
+The fault check restarts killed nodes at once, so it never showed this. With 4 s between, `--nodes 3 --jobs 2000 --deep 50000` and 1 GiB, two runs on one machine stalled for 4.7 and 4.0 s.
+A build that logged each leadership showed that **the time goes into applying the log again.** Nodes had opened their logs and elected leaders after 1.1 s. Most shards served
+within another 1.6 s, and one after 2.7 s, with 4,200 entries since its checkpoint. That fits finishes of different spaces ending at different times, though the real run cannot be checked.
+Elections were my first suspect, but 120 simulated restarts needed at most 0.16 s for them. Clients pause for up to 2 s between tries, which runs side by side with the rest.
+
+It is not mended. Checkpoints are up to 15 s apart, and more frequent ones cost a busy node throughput. A smaller `--log-size` makes that trade.
 
 ### A planted bug was missed
 

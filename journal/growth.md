@@ -67,3 +67,7 @@ On one machine, nine nodes were added to three under 2,400 workers. After 6 s ea
 
 Raft changes one voter at a time, so a restored group passes through two, and losing the second's folder then stops it. The sole voter now waits until two learners have caught up, and takes the second
 vote back if the third falls away in between. A folder that is lost within the few ticks between the two promotions still stops the restore, which must then be run again. Only joint consensus would close that.
+
+Letting the first voter begin again by itself looks safe, since a restored group serves nobody before it has three voters. But the first voter cannot know that it has not. It may have committed the second
+promotion, told the others and crashed before saving that, and those two may then have served clients. Starting again would need the third node's word, a rule for a disk in doubt and a model
+that checks both. That was not built: a mistake there loses data, while the present gap costs a second run of the restore.

@@ -96,7 +96,7 @@ With that server choked, the whole run's p99 was still 700 ms in the last row of
 
 A starved server added only a few milliseconds to a round trip, which is under the margin of 20. A smaller margin was not tried, since flat-out loads
 already got a healthy node judged slow three times, for 10 s each. For a silent server, peers wait 0.5 s and each client 0.67 s, counted from its own next request. Shorter waits would lie close to one
-resend of TCP, and were not tried. Open takes beside a silent server were not measured.
+resend of TCP, and were not tried. Open takes beside a silent server were not measured. [A server that goes silent](silent-nodes.md) has what was done since.
 
 **What the first design missed.** Both showed on one machine, with a relay that gave network namespaces a round trip of 2 ms.
 

@@ -1,0 +1,81 @@
+# A server that goes silent
+
+**Problem.** When one of three servers froze or was cut off, workers that hold one job waited 0.76 s on real machines. The target is 0.4 s, with no needless election.
+
+All figures below are from one shared 32-core machine at load averages of 85 to 120, unless they are simulated. None of this has run on separate machines.
+
+## Where the time went
+
+Times are from the fault, or for clients from their next request, in ms. "Before" is by the constants, and "after" by a build that logged each step.
+
+| Step | Before | After |
+|---|---:|---:|
+| Peers find the node down | 400 to 520 | 190 to 300 |
+| The election, and gateways reach the new leader | Not a time-out | The same; the simulated total is 220 |
+| The node's own clients leave it | 670 | 230 at the median |
+| They connect elsewhere and get an answer | | 30 to 120 for 500 clients; 170 to 380 for 2,000 with TLS in one process |
+| A node that only its clients can reach sends them away | 500 to 700, and for its own shards 250 more | With the first step |
+
+So nearly all of it was two fixed time-outs that ran side by side, and both had to shrink.
+
+## Nodes
+
+| Option | Verdict |
+|---|---|
+| Three missed heartbeats in place of five | A turn of 300 ms would depose a leader, and greedy clients have caused turns of 200. |
+| Scale the heartbeats' deadline by measured round trips alone | The first long turn after a calm spell still looks like death. |
+| Go by TCP's unacknowledged data | Immune to load, but a frozen process's kernel acknowledges, and so does a proxy. |
+| **Complete silence, for two heartbeats and three times the peak round trip** | Chosen (`cluster/silence.go`). Only this one was built. |
+
+Two things keep load from looking like silence. A loop that misses its tick sends a byte every 40 ms from a timer (`peer/pulse.go`). That is an ordinary receipt,
+so the protocol is as it was, and it costs nothing while the loop keeps up. And the observer asks the kernel when input last came, so its own backlog does not count.
+
+A whole process that stalls for over 0.2 s out of a calm cannot be told from a frozen one, and now loses its leaderships. That can happen once in ten minutes:
+an observer whose verdict proves early goes back to missed heartbeats. Round trips that waited out an outage are ignored, or one failure would slow down the finding of the next.
+
+## Clients
+
+A client's two waits, before and after its ping, now grow from 50 and 130 ms to their old lengths as the peak of its replies grows to 200 ms. My first version reached
+the old lengths at 100 ms. The longest wait is that of the least lucky of 2,000 clients, so one slow reply anywhere undid the gain.
+
+Asking another node before leaving was rejected on paper: it needs a handshake too, and handshakes are most of what a needless move costs.
+
+## Measured
+
+Any worker's longest wait, in ms, in each trial. The first three rows are `bench/failover`, with the first version of the clients.
+
+| Fault | Before | After |
+|---|---|---|
+| Frozen | 729, 811, 877, 795 | 270, 332, 309, 578 |
+| Cut off from everyone | 827, 807, 799, 836 | 393, 414, 573, 569 |
+| Cut off from its peers only | 942, 844, 778, 934 | 750, 565, 420, 467 |
+| All packets lost; network namespaces, TLS, 6,000 workers with jobs of 1.4 s | 881 | 610, 461, 401; with the first clients 403, 651, 946 |
+
+Earlier trials of the first two rows gave 365 to 799. **The 0.4 s is met in some trials here and missed in most.** Slow replies and round trips on this machine lengthen the waits by design, and what remains is mostly reconnecting.
+
+In the simulation, an open taker on a live node gets a match within 0.4 s although the match's leader is cut off with a taker of its own. A silent node's offer on another
+leader's shard still keeps a match for 0.5 s, within the 0.6 s allowed. Neither was timed on real processes.
+
+## Needless elections
+
+Three nodes shared three cores with busy loops that ran for 35 s of each minute, under 6,000 workers with jobs of 1.4 s. With six loops the cluster could not keep up, and requests took up to 35 s.
+
+| Busy loops | Build | Time | Peers found down | Of those, by the new rule | Clients that left a node |
+|--:|---|--:|--:|--:|--:|
+| 6 | As before | 170 s | 49 | | 23,700 |
+| 6 | With the new rule and clients | 170 s | 80 | 0 | 45,300 |
+| 6 | Also with the reprieve | 170 s | 13 | 0 | 47,000 |
+| 3 | With the reprieve | 150 s | 0 | 0 | 0 |
+| 3 | The same, as other work on those cores came and went | 12 min | 23 | 0 | 26,800 |
+
+The first three ran side by side on different cores, beside other work, so only large differences count. They showed that the old rule held elections by itself in an overloaded
+cluster, among nodes that were all still sending. Hence the reprieve: while the round trips to all other peers are slow too, one that still sends gets up to 2 s more. A node that alone is slow gets none.
+
+**The price** is that twice as many clients moved in vain when such an overload set in. Jobs done were 522, 426 and 491 thousand. Elections are not ruled out there either.
+
+## Still missed
+
+- **A link of 20 Mbit/s.** In the namespaces, the node was judged slow after 1.3 s, and the longest wait was 2.8 s. I did not trace it. Probably its clients' pongs come late but do come, which makes them
+  more patient, while the log that it still receives keeps its link full. Holding back the log from a sick follower might cure that, but leaves two copies for longer, and was not built.
+- **A mildly starved server** adds less to a round trip than the margin of [health.md](health.md#on-separate-machines). Comparing the time that nodes' threads wait for a processor
+  would show it without a smaller margin. That needs separate machines to calibrate, and was not built.
