@@ -3,7 +3,7 @@
 No load caused elections any more ([health.md](health.md)), but small requests still waited 70 to 190 ms beside some. The target is a p99 of 25 ms.
 
 `bench/greedy` sends each of three nodes an `out` and an `inp` every 10 ms, beside one greedy load. These are single runs of 3 s on a quiet 32-core machine,
-with the nodes on 12 cores. No run had an election. "Before" is 324f728. "After" is the state before the last two changes under "What went wrong".
+with the nodes on 12 cores. No run had an election. "Before" is 324f728. "After" is the state before the changes under "What went wrong".
 
 | Greedy load | p99 before, ms | p99 after | Its own rate a second, before and after |
 |---|--:|--:|---|
@@ -42,7 +42,7 @@ I expected the shared connection between nodes to be the cause, as health.md gue
 | **One budget a turn at the leaders, half for small work and half for a queue of steps** | Built (`leader/budget.go`). It replaces the queue of pages, the budget for gathering and the leaders' pacer. |
 | Hold large answers back, as that pacer did | Its rate is kept, but now decides when a page or take is made. So nothing waits in memory, and its bounds on time and number are gone. |
 | Measure steps in time | Not built: the simulation could not repeat itself. |
-| **A few costly calls under way at each gateway, with clients in turn** | Built (`gateway/shares.go`), for large pages, searches and logged cancels. A leader does not know whose page it makes. |
+| **A few costly requests under way at each gateway, with clients in turn** | Built (`gateway/shares.go`), for large pages, searches and logged cancels. A leader does not know whose page it makes. |
 | One weighted queue for all three kinds | Not built. A cancel would wait behind pages, and all HTTP callers of a token share four connections. |
 | A connection of its own for bulk calls | Not built. Six pages under way were few enough here. It may matter on a slow network, which was not tried. |
 | Replace `server/pacer.go` too | No. It holds one tuple that thousands of readers are owed, which no bound on calls sees. |
@@ -60,6 +60,7 @@ their former rate. I put that down to sifting on four processors where it had si
 ## What went wrong
 
 - With small thresholds I first gave a turn the budget of one tiny page, and a gateway four searches. The fault check then found counts and `top`s that waited over 5 s.
+- A gateway first counted calls, so only two counts of 64 shards ran at once, and one over HTTP waited 14 s in the fault check on a busy machine. A request now takes one place and one turn.
 - A search went to the back of the queue after each slice and each wait for the disk. It now goes on at once while the turn has budget.
 - 6,000 waits made two shards look busy, and their leaders were gathered on one node. Polls no longer count as load.
   `shardline_elections_total` includes such moves, so the fault check reads a new count of unplanned elections.

@@ -6,7 +6,7 @@
 //
 // Prepare checks a request and gives it an operation (operation.go), which runs in the client's slot.
 // Operations share what they can: reads (reads.go), commands that end claims (merge.go), reservations
-// (pool.go) and probes (probe.go). Clients take turns at costly calls (shares.go).
+// (pool.go) and probes (probe.go). Clients take turns at costly requests (shares.go).
 package gateway
 
 import (
@@ -54,7 +54,7 @@ type Gateway struct {
 	merger         merger
 	prechecks      precheckRate
 	holds          holds
-	shares         [callKinds]share
+	shares         [costlyKinds]share
 	directory      directory
 	surveys        map[uint64]*survey
 	resumingDrop   bool

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -16,12 +15,20 @@ import (
 type count struct{ readOnly }
 
 func (o *count) start() {
+	if isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; isOneBag {
+		o.askShards()
+	} else {
+		o.inTurn(search, o.askShards)
+	}
+}
+
+func (o *count) askShards() {
 	var total wire.Reply
 	pending := len(o.shards)
 	var shards *fanOut
 	var page func(shard uint32, cursor []byte)
 	page = func(shard uint32, cursor []byte) {
-		o.ask(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
+		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
 			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
 			total.Delayed += a.Delayed
 			switch {
@@ -44,19 +51,19 @@ func (o *count) start() {
 	})
 }
 
-func (o *count) ask(shard uint32, c *command.Count, handler link.Handler) {
-	if isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; isOneBag {
-		o.call(shard, c, handler)
-	} else {
-		o.callInTurn(search, shard, c, handler)
-	}
-}
-
 // scan goes through the candidate shards in order. A client's cursor is a shard, then
 // that shard's own cursor.
 type scan struct{ readOnly }
 
 func (o *scan) start() {
+	kind := search
+	if o.Max == 0 || int(o.Max) >= command.LargeBatch {
+		kind = largePage
+	}
+	o.inTurn(kind, o.findPage)
+}
+
+func (o *scan) findPage() {
 	if len(o.Cursor) == 0 {
 		o.scanFrom(0, nil)
 		return
@@ -75,11 +82,7 @@ func (o *scan) start() {
 func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)
 	page := &command.Scan{Query: o.query(), Cursor: cursor, Max: o.batch(cmp.Or(o.Max, limits.BatchTuples)), Split: o.Split}
-	kind := search
-	if int(page.Max) >= command.LargeBatch {
-		kind = largePage
-	}
-	o.callInTurn(kind, o.shards[index], page, func(a *command.Answer) {
+	o.call(o.shards[index], page, func(a *command.Answer) {
 		switch {
 		case len(a.Cursor) > 0:
 		case at.Until == 0:

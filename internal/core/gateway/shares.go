@@ -4,71 +4,68 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/core/link"
-	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// Some calls cost the cluster far more than they cost their client. A gateway has only so many of each kind
-// under way, and its clients take turns at making the next. So their answers cannot fill the connections
-// that small requests use, and a client with thousands waiting delays another by one call.
+// Some requests cost the cluster far more than they cost their client. A gateway has only so many of each kind
+// under way, and its clients take turns at starting the next. So their answers cannot fill the connections
+// that small requests use, and a client with thousands waiting delays another by one. A request waits
+// for one turn, however many shards and pages it then needs.
 
-// callKind is a kind of costly call.
-type callKind int
+// costlyKind is a kind of costly request.
+type costlyKind int
 
 const (
 	// A largePage may be answered with a megabyte, and a search may examine many tuples for a small answer.
-	largePage callKind = iota
+	largePage costlyKind = iota
 	search
 	// A cancellation is logged.
 	cancellation
-	callKinds
+	costlyKinds
 )
 
-var callsAtOnce = [callKinds]int{largePage: 6, search: 128, cancellation: threshold.Of(256, 16)}
+var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, cancellation: threshold.Of(256, 16)}
 
-// slowCall is the age at which a call gives up its place, since a search may take any time.
-const slowCall = 250 * time.Millisecond
+// slowRequest is the age at which a request gives up its place, since a search may take any time.
+const slowRequest = 250 * time.Millisecond
 
-// share is the calls of one kind.
+// share is the requests of one kind.
 type share struct {
-	underWay []startedCall
-	// turns has the clients whose calls wait, in the order in which they go next.
+	underWay []startedRequest
+	// turns has the clients whose requests wait, in the order in which they go next.
 	turns []*Client
 }
 
-type startedCall struct {
-	call *link.Call
-	at   time.Duration
-}
-
-type waitingCall struct {
+type startedRequest struct {
 	request *Request
-	shard   uint32
-	command command.Command
-	handler link.Handler
+	at      time.Duration
 }
 
-// callInTurn is call, for a costly kind. The call is made at the end of a turn.
-func (r *Request) callInTurn(kind callKind, shard uint32, c command.Command, handler link.Handler) {
+type waitingRequest struct {
+	request *Request
+	start   func()
+}
+
+// inTurn has start make the request's calls, at the end of a turn of the loop that has room for them.
+func (r *Request) inTurn(kind costlyKind, start func()) {
 	s, queue := &r.gateway.shares[kind], &r.client.waiting[kind]
 	if len(*queue) == 0 {
 		s.turns = append(s.turns, r.client)
 	}
-	*queue = append(*queue, waitingCall{r, shard, c, handler})
+	*queue = append(*queue, waitingRequest{r, start})
 }
 
-// flushShares makes the calls that there is room for.
+// flushShares starts the requests that there is room for.
 func (g *Gateway) flushShares() {
-	for kind := range callKinds {
+	for kind := range costlyKinds {
 		s := &g.shares[kind]
-		s.underWay = slices.DeleteFunc(s.underWay, func(c startedCall) bool { return !c.call.Waiting() || g.env.Now()-c.at >= slowCall })
-		for len(s.turns) > 0 && len(s.underWay) < callsAtOnce[kind] {
+		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slowRequest })
+		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] {
 			client := s.turns[0]
 			s.turns[0], s.turns = nil, s.turns[1:]
 			queue := &client.waiting[kind]
 			next := (*queue)[0]
-			(*queue)[0], *queue = waitingCall{}, (*queue)[1:]
+			(*queue)[0], *queue = waitingRequest{}, (*queue)[1:]
 			if len(*queue) > 0 {
 				s.turns = append(s.turns, client)
 			} else {
@@ -79,16 +76,16 @@ func (g *Gateway) flushShares() {
 	}
 }
 
-func (s *share) start(w waitingCall) {
+func (s *share) start(w waitingRequest) {
 	r := w.request
 	if r.ended && !r.Op.Writes() {
 		return
 	}
-	r.call(w.shard, w.command, w.handler)
+	w.start()
 	switch {
 	case r.ended: // the answer may still tell of claims that its client has won
 		r.withdrawCalls()
-	case !r.gateway.links.IsStuck(w.shard): // a shard that is down must not hold up the others
-		s.underWay = append(s.underWay, startedCall{r.calls[len(r.calls)-1], r.gateway.env.Now()})
+	case !r.waitsFor(r.gateway.links.IsStuck): // a shard that is down must not hold up the others
+		s.underWay = append(s.underWay, startedRequest{r, r.gateway.env.Now()})
 	}
 }

@@ -16,7 +16,7 @@ func floodWithScans(r *rig) (underWay []*leaderCall) {
 	for slot := range uint32(100) {
 		greedy.send(wire.Request{Op: wire.OpScan, Slot: slot, Pattern: encode("greedy", tuple.Int)})
 	}
-	for range callsAtOnce[largePage] {
+	for range mostUnderWay[largePage] {
 		_, call := expectCall[*command.Scan](r)
 		underWay = append(underWay, call)
 	}
@@ -50,11 +50,11 @@ func TestOtherKindsDoNotWaitForLargePages(t *testing.T) {
 	expectCall[*command.Close](r)
 }
 
-func TestSlowCallsGiveUpTheirPlaces(t *testing.T) {
+func TestSlowRequestsGiveUpTheirPlaces(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	floodWithScans(r)
-	r.pass(slowCall * 3 / 2)
-	require.Len(t, r.calls, callsAtOnce[largePage])
+	r.pass(slowRequest * 3 / 2)
+	require.Len(t, r.calls, mostUnderWay[largePage])
 }
 
 func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
@@ -65,4 +65,14 @@ func TestAWaitingCancelIsLoggedAfterItsClientHasGone(t *testing.T) {
 	w.cancel()
 	w.client.Close()
 	expectCall[*command.Close](r)
+}
+
+func TestACountOfManyShardsTakesOnePlace(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w := r.connect(1)
+	for slot := range uint32(mostUnderWay[search] + 1) {
+		w.send(wire.Request{Op: wire.OpCount, Slot: slot, Pattern: encode(tuple.Int, "parameter")})
+	}
+	r.endTurn()
+	require.Len(t, r.calls, mostUnderWay[search]*int(r.placement.Shards))
 }

@@ -19,7 +19,9 @@ func (o *blocking) send(c command.Command) {
 // cancel is logged, even if the command was never sent from here: a copy may be on its way from another gateway.
 func (o *blocking) cancel() {
 	o.withdrawCalls()
-	o.callInTurn(cancellation, o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+	o.inTurn(cancellation, func() {
+		o.call(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+	})
 }
 
 func (o *blocking) answered(a *command.Answer) { o.conclude(o.shards[0], &a.Outcome) }

@@ -22,7 +22,9 @@ func (o *top) check(*preparer) error {
 	return nil
 }
 
-func (o *top) start() {
+func (o *top) start() { o.inTurn(search, o.askShards) }
+
+func (o *top) askShards() {
 	asked := &command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
 	best := tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind)
 	pending := len(o.shards)
@@ -42,7 +44,7 @@ func (o *top) start() {
 	}
 	shards = o.gateway.fanOut(len(o.shards), func(i int) {
 		if !o.ended {
-			o.callInTurn(search, o.shards[i], asked, answered)
+			o.call(o.shards[i], asked, answered)
 		}
 	})
 }
