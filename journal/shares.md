@@ -61,6 +61,7 @@ their former rate. I put that down to sifting on four processors where it had si
 
 - With small thresholds I first gave a turn the budget of one tiny page, and a gateway four searches. The fault check then found counts and `top`s that waited over 5 s.
 - A gateway first counted calls, so only two counts of 64 shards ran at once, and one over HTTP waited 14 s in the fault check on a busy machine. A request now takes one place and one turn.
+- A fixed budget a turn starved bulk work on an overloaded machine, where turns are long. While steps are left over, it now grows with the time that a turn takes.
 - A search went to the back of the queue after each slice and each wait for the disk. It now goes on at once while the turn has budget.
 - 6,000 waits made two shards look busy, and their leaders were gathered on one node. Polls no longer count as load.
   `shardline_elections_total` includes such moves, so the fault check reads a new count of unplanned elections.

@@ -41,8 +41,11 @@ var (
 )
 
 type budget struct {
-	// small and bulk are the work of this turn.
+	// small and bulk are the work of this turn. Extra budget makes bulk start below zero.
 	small, bulk int
+	// turnAt is when the last turn began, and wasBehind says that it left steps over.
+	turnAt    time.Duration
+	wasBehind bool
 	// The steps that copy many tuples wait apart from the others. The two queues take turns.
 	searches, copies []step
 	copiesAreNext    bool
@@ -64,8 +67,20 @@ type step struct {
 	run    func()
 }
 
+// Bulk work must not starve while other work makes the turns long. So as long as steps are left over,
+// it gets a turnBudget for each usualTurn that a turn takes, up to mostTurnBudgets.
+const usualTurn, mostTurnBudgets = 4 * time.Millisecond, 16
+
 // EndTurn gives the next turn its budget.
-func (h *Host) EndTurn() { h.budget.small, h.budget.bulk = 0, 0 }
+func (h *Host) EndTurn() {
+	b, now := &h.budget, h.env.Now()
+	b.small, b.bulk = 0, 0
+	if b.wasBehind {
+		extra := min(int((now-b.turnAt)/usualTurn), mostTurnBudgets) - 1
+		b.bulk = -max(extra, 0) * turnBudget
+	}
+	b.turnAt, b.wasBehind = now, b.hasSteps(now)
+}
 
 // beginSearch returns the budget for a search that is part of small work. endSearch must be given what is left of it.
 func (l *leader) beginSearch() int {

@@ -87,3 +87,24 @@ func TestHeavyTakesSpillTheirRecordsBetweenTicks(t *testing.T) {
 	r.host.Tick() // It measures the records. What it spills has yet to be applied.
 	require.Less(t, r.host.RecordBytes(), 6*size)
 }
+
+func TestLongTurnsGiveBulkWorkMoreBudget(t *testing.T) {
+	pagesAfterFiveTurns := func(turnTime time.Duration) int {
+		r := newRig(t, 1)
+		row := encode("row", strings.Repeat("x", 1000))
+		r.store(1000, row)
+		var pages []*command.Answer
+		for range 100 {
+			pages = append(pages, r.send(&command.Scan{Query: queryOf(row), Max: 1000}))
+		}
+		for answered(pages) == 0 {
+			r.turn()
+		}
+		for range 5 {
+			r.now += turnTime
+			r.turn()
+		}
+		return answered(pages)
+	}
+	require.Greater(t, pagesAfterFiveTurns(40*time.Millisecond), 3*pagesAfterFiveTurns(time.Millisecond))
+}
