@@ -66,6 +66,9 @@ their former rate. I put that down to sifting on four processors where it had si
 - 6,000 waits made two shards look busy, and their leaders were gathered on one node. Polls no longer count as load.
   `shardline_elections_total` includes such moves, so the fault check reads a new count of unplanned elections.
 
+The fault check with 64 shards still breaks `live` at a load average over 200. With the turn's budget and the gateway's limits on pages and searches lifted, side by side, it did too:
+a count took 0.36 s on average, against 0.39 s with them. That run also had 12 elections during `greedy-clients`.
+
 ## Memory
 
 With `--memory 128MiB`, 15% over is 147 MiB. Peak resident size in MiB, in single runs:
