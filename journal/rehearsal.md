@@ -1,6 +1,99 @@
 # The rehearsal at full size
 
-[bench/rehearsal](../bench/rehearsal) was run twice; [the second run](#the-second-run) has the current figures. The first was on commit 9c36db4, on virtual machines joined by tunnels: five 4-core
+[bench/rehearsal](../bench/rehearsal) was run three times. The third run has the current figures, and is the only one on 700 machines.
+[The first](#the-first-run) and [the second](#the-second-run) had 240 machines, fewer kinds of fault, and workers that did not work ahead.
+
+## The third run
+
+One run on 6ea723c, on virtual machines joined by tunnels: five 4-core servers with 16 GiB, 700 one-core machines with 8 or 9 Python workers each,
+and a 4-core machine that loaded, collected and checked. All 6,000 workers ran `space.work`. TLS and tokens were on, every server setting was the default, and the
+bag was not keyed, so all jobs lay on one shard. The commands were those of the rehearsal's README, and loading the 90 million jobs took 115 s.
+
+The tunnels use the machines' own cores, a round trip takes at least 2 ms, and processors can differ twofold between machines. A tunnel that has been idle for
+half a minute delays its next packet, so each worker machine opened and closed a bare TCP connection to each server every 10 s.
+The dashboard was its three requests every 2 s, with no browser.
+
+| Target | Measured | |
+|---|---|---|
+| 200,000 tuple operations a second for ten minutes | 228,594, which is 4,665 jobs/s at 49 each. The slowest ten seconds had 207,000. | met |
+| Nothing lost or counted twice | Of 100,020,000 jobs, 2,804,802 were done, each with its 22 right results once, 42 were parked, and 97,215,156 were in the bag, once and unchanged. | met |
+| Nothing wrongly parked | All 42 were bad jobs. 231 healthy jobs lost a try, each to a broken or killed worker. | met |
+| Under 0.2% of live workers' time lost, faults included | **0.51%:** 0.11 to start, 0.20 between jobs, and 0.20 in the jobs' own calls for the counter and the notes | missed |
+| No working process waits over 0.6 s | **1.51 s** between jobs, **2.04 s** for the counter, and 1.38 s from the start to the first job | missed |
+
+No live worker lost a claim, crashed or hung. The counter ended at 14,009 after as many turns, all 59,688 notes were found once, no probe answered wrongly, and the best
+score was right. 516 jobs ran again, all after their worker was killed. `check` took 137 s.
+
+### What each event cost
+
+Time lost is a share of the workers' time in that span. The last column counts waits of both kinds.
+
+| Seconds | What happened | Lost between jobs, % | Lost in own calls, % | Longest wait of each kind, s | Waits over 0.6 s |
+|---|---|--:|--:|---|--:|
+| 0 to 10 | All workers started at once. Reaching the first job cost a further 6.5%. | 1.60 | 0.55 | 0.71, 2.04 | 76 |
+| 10 to 56 | No fault | 0.15 | 0.20 | 0.38, 0.45 | 0 |
+| 56 to 110 | At 57 the leader of the four busiest shards went silent and lost power and its `--memory-dir`. It started again at 77, and `status` was clean by 81. | 0.13 | 0.23 | 0.58, 1.15 | 56 |
+| 120 to 140 | Ten million more jobs were loaded into the bag, in 16.7 s. | 0.21 | 0.24 | 0.23, 0.25 | 0 |
+| 140 to 166 | No fault | 0.070 | 0.13 | 0.06, 0.11 | 0 |
+| 166 to 240 | From 168 to 228, all that the bag's new leader sent was delayed by 100 ms. It found itself slow within a second, and took work again at 239. | 0.27 | 0.19 | 1.51, 1.21 | 304 |
+| 250 to 293 | No fault but the broken machines | 0.074 | 0.13 | 0.06, 0.09 | 0 |
+| 293 to 354 | At 297 the bag's third leader was destroyed. | 0.21 | 0.22 | 0.79, 0.80 | 52 |
+| 354 to 410 | Its replicas were rebuilt on the survivors. An empty server started at its address at 378, and `status` was clean by 407. | 0.44 | 0.36 | 0.99, 1.49 | 211 |
+| 420 to 430 | 20,000 urgent jobs were loaded. | 0.77 | 0.11 | 0.10, 0.16 | 0 |
+| 430 to 500 | No fault but the broken machines | 0.082 | 0.14 | 0.12, 0.14 | 0 |
+| 500 to 515 | 600 workers got SIGKILL. | 0.078 | 0.14 | 0.08, 0.13 | 0 |
+| 515 to 600 | No fault but the broken machines | 0.082 | 0.14 | 0.10, 0.13 | 0 |
+
+Ten more waits for the counter passed 0.6 s at seconds 242 and 243, just after the slow server came back.
+
+- **The urgent batch** began 0.15 s after its `load` did, and all of it had begun 5.5 s later. It was 78% of the starts in that time, since each worker first ran the job that it held.
+- **The ten broken machines** failed every job from second 200 on. Their 90 workers failed 242,309 jobs, nearly all at no cost. 80 gave up, after 283 to 379 s and about 2,700 jobs each,
+  and the other ten were killed first. That is safe but slow: a worker's allowance grows by ten for each job that it has finished. 17 of the 59 bad jobs that ran were not yet parked and
+  had tries left, probably because a broken worker sent them to the back of the bag.
+- **The dashboard** was refreshed 301 times and never failed, in a median of 0.11 s and at most 1.13 s. Its server was never the one with the fault.
+
+### The servers
+
+| | |
+|---|---|
+| CPU from outside, tunnels included | 92, 82, 78, 75 and 73% of four cores at second 48, and 92, 83, 82, 78 and 75% at 575. The bag's leader was the busiest, and had 96% at 283 and 88% at 378. The median worker machine had 14% of its core. |
+| CPU from inside | The `shardline` process had means of 0.56 to 1.00 cores, and at most 1.46 over five seconds. The whole machines had 1.9 to 2.4. |
+| Memory from outside, page cache included | At most 19% of 16 GiB in those four readings |
+| Resident memory, from inside | At most 883 MiB |
+| Data folder | At most 2,379 MiB |
+
+### The misses
+
+**Time lost.** Working ahead does its part: the median wait between jobs is 0.33 ms, encoding included, and once the run has settled those waits cost 0.07 to 0.08%.
+Two thirds of that comes from the 3.7% of jobs that wait over 2 ms, with a median of 19 ms. The rest of the 0.51% has three sources.
+
+- The jobs' own calls cannot be made ahead, and cost 0.14% with no fault. Their medians were 13 ms for an `out`, 16 and 11 to take and put back the counter, and 26 and 32 for an open take
+  and an open probe. The servers were 73 to 96% busy, of which the product took about a quarter, so the tunnels are a likely part of that. This was not shown.
+- The start costs each worker a median of 0.58 s, mostly to connect while 6,000 others do. That is 0.11% of ten minutes, and would be nothing in a week.
+- The events, and the first minute, add about 0.12 points between jobs and 0.06 in own calls.
+
+So the target is missed even if only the waits between jobs are counted, though by little: 0.203%.
+
+**The longest wait.** 295 of 2.8 million waits between jobs passed 0.6 s, and none of them in the power cut. 414 of the jobs' own calls did, 298 of them for the counter, and so did 2,326 first connections.
+
+| Cause | Evidence |
+|---|---|
+| The slow leader | 222 waits between jobs began in the two seconds in which it was found slow and handed over its shards and clients. |
+| A silent server | 23 waits between jobs began as the third leader was destroyed. The Python client leaves a silent node after 0.2 s if replies have been prompt, and otherwise after up to 0.62 s. A new connection that tries that node first waits 0.5 s, which fits the own calls that were late throughout both outages. |
+| The counter is a queue | It has 24 turns a second and each holds it for at least 11 ms, so any stall leaves a line of takers behind it. |
+| The rebuild | The counter's takers waited from 363 to 370, while the bag was being copied. 42 waits between jobs began at 383, five seconds after the empty server joined. Neither cause was traced. |
+
+### What practice found
+
+`practice.sh` passed with 60 and with 400 workers. So did a run of 150 s with 400 workers on ten machines and all the faults, on 411483e, whose clients always gave a silent node 0.62 s. It had the same two misses, with waits of up to 1.09 s
+after the start. Its 40 workers on each core needed over 2 s to reach their first jobs.
+
+Two runs of the earlier rehearsal had just shown that `space.work` sometimes never returned with thousands of workers. The launcher now kills a worker that hangs, and `check` reports it as crashed.
+The likely cause, a child forked while another thread held a lock, was fixed (2a9d7c1) before the full run, in which none of the 5,320 workers that ran to the end hung.
+
+## The first run
+
+It was on commit 9c36db4, on virtual machines joined by tunnels: five 4-core
 servers with 16 GiB, 240 one-core machines with 25 Python workers each, and an 8-core machine that loaded, collected and
 checked. TLS and tokens were on, every server setting was the default, and the bag was not keyed, so all jobs lay on one shard.
 The tunnels use the machines' own cores, and processors can differ twofold between machines.
@@ -17,7 +110,7 @@ python bench/rehearsal check --jobs 90000000 --machines 240 --results results.bi
 python bench/rehearsal report --fault 61:92 --fault 151:200 --fault 246:345 --fault 500:515
 ```
 
-## Targets
+### Targets
 
 | Target | Measured | |
 |---|---|---|
@@ -33,7 +126,7 @@ All 6,000 workers connected within 0.91 s. No live worker lost a claim or saw an
 turns, all 57,100 notes were found once, no probe answered wrongly, and the best score was right. The jobs of killed workers went to
 the back of the bag, so none ran again within the ten minutes.
 
-## Latency, in ms
+### Latency, in ms
 
 | Seconds | What happened | Claim p50 / p99 / longest | Finish p50 / p99 / longest |
 |---|---|---|---|
@@ -52,7 +145,7 @@ power cut's stall as calm, and gave a finish p99 of 26.1. The spans were correct
 
 A minute after the server was destroyed, its replicas were rebuilt on the survivors. The bag's 1.5 GB took under 15 s.
 
-## The servers
+### The servers
 
 | | |
 |---|---|
@@ -62,7 +155,7 @@ A minute after the server was destroyed, its replicas were rebuilt on the surviv
 | Resident memory, from inside | At most 982 MiB, on the leader that sent the bag; 503 MiB or less on the others |
 | Data folder | At most 1,750 MiB |
 
-## The misses
+### The misses
 
 **The stall** came with both faults in which a server fell silent. 1,187 and 1,415 workers, about the fifth that one server
 carries, each waited once for about 1.3 s. That matches the Python client's timers in `_stream.py`: 0.25 s to the first ping, 0.75 s of
@@ -78,7 +171,7 @@ cause the tail is likely but was not shown. The practice run had 16.1 ms.
 
 None of the three was fixed before [the second run](#the-second-run).
 
-## The fault check beside it
+### The fault check beside it
 
 Five more 4-core servers and a 4-core checker, with TLS:
 
@@ -98,7 +191,7 @@ partitions. Its longest stall was 18.8 s, again during an 18 s split of two agai
 reverted (4a3b82e) because it could lose committed data, which this run did not expose: it changed no members. So the first run is the one
 that tested the code as it then stayed.
 
-## What practice found
+### What practice found
 
 All in the rehearsal itself. A local run failed because it was checked less than a lease after the kill, with the dead workers' jobs still
 claimed; its README now says to leave that time. A repeated result and a job taken from the bag, both planted, were each reported. On a
