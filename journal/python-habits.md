@@ -47,7 +47,7 @@ One run each, from Python, against three nodes and 64 shards on one shared 32-co
 | `set`, median of 200 | 0.002 | 0.002 | 0.001 |
 
 A generator is slow because each row is checked and encoded as JSON in Python. The move of 455,000 scattered matches ran at 72,000 a second, far below the millions of a whole bag.
-I guessed that each batch searched the bag anew. It does not: a batch of scattered matches holds at most 911, and the 505 batches go one after another. Several in flight, as the command's `cancel` has, were not tried.
+I guessed that each batch searched the bag anew. It does not: a batch of scattered matches holds at most 911, and the 505 batches go one after another. [Moving scattered matches](scattered-moves.md) has the profile and what was tried.
 
 A second run with 20 million, once the program's output had become a nameless file, gave 17.1 s for `load`, 6.7 s for `table`, 9.0 s for `move` and 2.4 s for `cancel`.
 

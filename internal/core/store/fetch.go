@@ -15,6 +15,8 @@ const (
 	parallelFetches = 16
 	// readsPerFetch shares the cost of going off the loop among several reads.
 	readsPerFetch = 32
+	// neighbourBlocks is how many full blocks the spans of one reading may be spread over.
+	neighbourBlocks = 4
 )
 
 // fetches are those that run, and those that wait for their turn.
@@ -89,12 +91,45 @@ func (b *bag) readBlocks(from, limit uint64, more func(*block) bool) reading {
 	}
 }
 
+// neighbours are spans near each other in one hole of a bag, which ends at limit. They begin in order.
+type neighbours struct {
+	bag   *bag
+	limit uint64
+	spans []stretch
+}
+
+// admits reports whether a span may join these, which may be nil.
+func (n *neighbours) admits(b *bag, from, limit uint64) bool {
+	return n != nil && n.bag == b && n.limit == limit && from >= n.spans[len(n.spans)-1].from &&
+		from-n.spans[0].from < uint64(neighbourBlocks*b.shard().engine.tuning.blockTuples)
+}
+
+// reading reads each block of the spans once, however many of them it holds. Spans may join until it runs.
+func (n *neighbours) reading() reading {
+	src, saves := n.bag.source(), n.bag.saves
+	return func(v *view) (_ func(), err error) {
+		var found []*block
+		var reached uint64
+		for _, span := range n.spans {
+			if from := max(span.from, reached); from < min(span.end, n.limit) && err == nil {
+				err = src.read(v, from, n.limit, func(blk *block) bool {
+					found, reached = append(found, blk), blk.end
+					return blk.end < span.end
+				})
+			}
+		}
+		return func() { n.bag.adopt(found, saves) }, err
+	}
+}
+
 // Needs collects what some changes to a shard are going to read from its disk.
 type Needs struct {
 	shard    *Shard
 	readings []reading
 	// keys are those whose values are among the readings.
 	keys map[string]bool
+	// latest are the spans of the last reading of blocks.
+	latest *neighbours
 }
 
 // Needs returns an empty collection.
@@ -135,12 +170,18 @@ func (n *Needs) Tuples(k BagKey, from, end uint64) {
 	for ; i < len(b.blocks) && b.blocks[i].lo <= from && from < end; i++ {
 		from = b.blocks[i].end
 	}
-	if limit := b.holeEnd(i); from < min(end, limit) {
-		n.readings = append(n.readings, b.readBlocks(from, limit, func(blk *block) bool { return blk.end < end }))
+	limit := b.holeEnd(i)
+	if from >= min(end, limit) {
+		return
 	}
+	if !n.latest.admits(b, from, limit) {
+		n.latest = &neighbours{bag: b, limit: limit}
+		n.readings = append(n.readings, n.latest.reading())
+	}
+	n.latest.spans = append(n.latest.spans, stretch{from, end})
 }
 
-// Fetch reports whether any of it is on disk. If so, it calls done once that is in memory.
+// Fetch reports whether any of it is on disk. If so, it calls done once that is in memory. Nothing may be added afterwards.
 func (n *Needs) Fetch(done func()) bool {
 	pending := 0
 	for readings := range slices.Chunk(n.readings, readsPerFetch) {

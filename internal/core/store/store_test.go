@@ -74,6 +74,28 @@ func TestAColdBagIsFetchedOnceForManyChanges(t *testing.T) {
 	require.Len(t, needs.readings, 1)
 }
 
+func TestScatteredTuplesShareTheirFetches(t *testing.T) {
+	const tuples, gap = 100_000, 37
+	r := memoryRig(t, 256<<20)
+	r.fillResults(tuples/resultsPerJob, resultsPerJob)
+	r.checkpoint()
+	r.reopen()
+	r.shard.Bag(resultKey)
+	needs := r.shard.Needs()
+	for seq := uint64(1); seq < tuples; seq += gap {
+		needs.Tuples(resultKey, seq, seq+1)
+	}
+	require.Less(t, len(needs.readings), tuples/gap/10)
+	require.True(t, needs.Fetch(func() {}))
+	r.settle()
+	before := r.engine.coldReads
+	for seq := uint64(1); seq < tuples; seq += gap {
+		_, count := r.shard.Remove(resultKey, seq, seq+1, nil)
+		require.Equal(t, 1, count)
+	}
+	require.Equal(t, before, r.engine.coldReads)
+}
+
 func TestDrainReadsAhead(t *testing.T) {
 	r := memoryRig(t, 256<<20)
 	r.fillResults(20_000, resultsPerJob)
