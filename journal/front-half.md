@@ -112,3 +112,29 @@ runs of 5 s. Both spent 30 µs on an operation, but the release kept one more co
 |---|--:|
 | No gap between rounds of reading for clients that do no work of their own | 281,000 to 307,000 |
 | That, and 12 threads a node in place of six | 272,000 to 284,000 |
+
+**The leader's loop is the limit.** In CPU profiles of 3 s of the leader's node, the loop was 95% busy at be0446f and 85% in the release. The table has microseconds per operation, from
+two such runs of each on a quiet machine. The indented rows come from the second runs alone, and rest on 20 to 55 samples each, so they are rough.
+
+| On the leader's loop | The release | be0446f |
+|---|--:|--:|
+| Serving a call that has arrived (`Serve`) | 1.37; 1.45 | 1.80; 1.56 |
+| &emsp;Decoding it | 0.22 | 0.45 |
+| &emsp;Putting it in an entry (`propose`) | 0.27 | 0.23 |
+| Applying (`apply`) | 1.13; 1.08 | 1.56; 1.80 |
+| &emsp;Finding the request's record, with any prefetch | 0.35 | 0.37 |
+| &emsp;Storing or removing the tuple (`run`) | 0.39 | 0.67 |
+| &emsp;Answering (`applied`) | 0.24 | 0.49 |
+
+The added time is spread over decoding, running and answering. No function for priorities, delays or ranges stands out. A call and its typed command are now two objects, so more
+cache misses may explain it, but that was not tested.
+
+The release prefetched every command's record, and now only a settle's is prefetched. I took that for the cause, and had the leader prefetch for lone requests too. In five alternated runs, that
+made no difference beyond the noise, so it was not kept. The table agrees: the release's prefetch cost about what it saved.
+
+| Median and range | be0446f | With the prefetch |
+|---|--:|--:|
+| Operations a second, flat out for 5 s | 292,000 (284,000 to 309,000) | 303,000 (276,000 to 305,000) |
+| p99 take in ms, with `--read --rate 200000` for 4 s | 29.8 (25.9 to 47.1) | 30.7 (25.9 to 33.5) |
+
+Lone requests therefore remain about a tenth slower than in the release. Reusing calls and their commands, or decoding them off the loop, has not been tried.
