@@ -33,10 +33,16 @@ so the protocol is as it was, and it costs nothing while the loop keeps up. And 
 A whole process that stalls for over 0.2 s out of a calm cannot be told from a frozen one, and now loses its leaderships. That can happen once in ten minutes:
 an observer whose verdict proves early goes back to missed heartbeats. Round trips that waited out an outage are ignored, or one failure would slow down the finding of the next.
 
-## Clients
+## Clients: built, and taken out again
 
-A client's two waits, before and after its ping, now grow from 50 and 130 ms to their old lengths as the peak of its replies grows to 200 ms. My first version reached
+**The libraries still wait 0.6 to 0.7 s, so the row is missed for a silent node's own clients.** Everyone else waits for the first step only. The "after" figures on this page that involve clients are with this design in place.
+
+A client's two waits, before and after its ping, grew from 50 and 130 ms to their old lengths as the peak of its replies grew to 200 ms. My first version reached
 the old lengths at 100 ms. The longest wait is that of the least lucky of 2,000 clients, so one slow reply anywhere undid the gain.
+
+It was taken out because it can turn a short stall into an overload. Beside four busy loops, the old clients rode out stalls of 0.4 s and none moved. The new ones, at the same time on other cores,
+moved 31,700 times, which brought 8 peers down, 381 elections and stalls of 20 s. Each client learns of a slowdown only from its own next reply, so at the onset all are still impatient.
+The cores differed in their other load, so that is no proof, but no load may cause an election. A next design must make a needless move cheap, as a standing second connection would, or let the cluster tell clients that a node is down.
 
 Asking another node before leaving was rejected on paper: it needs a handshake too, and handshakes are most of what a needless move costs.
 
@@ -51,7 +57,7 @@ Any worker's longest wait, in ms, in each trial. The first three rows are `bench
 | Cut off from its peers only | 942, 844, 778, 934 | 750, 565, 420, 467 |
 | All packets lost; network namespaces, TLS, 6,000 workers with jobs of 1.4 s | 881 | 610, 461, 401; with the first clients 403, 651, 946 |
 
-Earlier trials of the first two rows gave 365 to 799. **The 0.4 s is met in some trials here and missed in most.** Slow replies and round trips on this machine lengthen the waits by design, and what remains is mostly reconnecting.
+Earlier trials of the first two rows gave 365 to 799. Even so, the 0.4 s was met in some trials and missed in most. Slow replies and round trips on this machine lengthen the waits by design, and what remains is mostly reconnecting.
 
 In the simulation, an open taker on a live node gets a match within 0.4 s although the match's leader is cut off with a taker of its own. A silent node's offer on another
 leader's shard still keeps a match for 0.5 s, within the 0.6 s allowed. Neither was timed on real processes.
@@ -66,12 +72,12 @@ Three nodes shared three cores with busy loops that ran for 35 s of each minute,
 | 6 | With the new rule and clients | 170 s | 80 | 0 | 45,300 |
 | 6 | Also with the reprieve | 170 s | 13 | 0 | 47,000 |
 | 3 | With the reprieve | 150 s | 0 | 0 | 0 |
-| 3 | The same, as other work on those cores came and went | 12 min | 23 | 0 | 26,800 |
+| 3 | The same, as other work on those cores came and went | 18 min | 54 | 0 | 113,000 |
 
 The first three ran side by side on different cores, beside other work, so only large differences count. They showed that the old rule held elections by itself in an overloaded
 cluster, among nodes that were all still sending. Hence the reprieve: while the round trips to all other peers are slow too, one that still sends gets up to 2 s more. A node that alone is slow gets none.
 
-**The price** is that twice as many clients moved in vain when such an overload set in. Jobs done were 522, 426 and 491 thousand. Elections are not ruled out there either.
+With the impatient clients, twice as many moved in vain when such an overload set in. Jobs done were 522, 426 and 491 thousand. Elections are not ruled out there either.
 
 ## Still missed
 

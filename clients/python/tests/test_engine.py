@@ -209,17 +209,6 @@ def test_a_silent_node_is_left_in_time_to_ask_another_within_a_second(script):
     assert script.sent(pings=True)
 
 
-@pytest.mark.parametrize(("last_reply", "left_after"), [(0.005, 0.22), (0.12, 0.45)])
-def test_the_patience_with_a_silent_node_follows_its_replies(script, last_reply, left_after):
-    for took in [0.005] * 20 + [last_reply]:
-        script.take()
-        request = script.sent_one()
-        script.run_for(took)
-        script.reply(request, tuples=JOB, count=1)
-    script.take()
-    assert script.until_left() == pytest.approx(left_after, abs=0.02)
-
-
 def test_a_node_that_slows_down_is_kept(script):
     script.take()
     for delay in 0.35, 1, 2.5, 6:

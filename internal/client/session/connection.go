@@ -23,7 +23,7 @@ const (
 var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // connection is one socket to one node. The session's lock guards all but the
-// socket, the reader, heardAt and answeredAt.
+// socket, the reader and heardAt.
 type connection struct {
 	addr   string
 	socket net.Conn
@@ -35,17 +35,15 @@ type connection struct {
 	writing bool
 	// adoptedAt is when the session began to use the connection.
 	adoptedAt time.Duration
-	// heardAt is when the node last sent anything. answeredAt is when it first did after askedAt, or zero.
-	heardAt, answeredAt atomic.Int64
+	// heardAt is when the node last sent anything.
+	heardAt atomic.Int64
 	watchdog
 }
 
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.socket.Read(p)
 	if n > 0 {
-		at := int64(now())
-		c.answeredAt.CompareAndSwap(0, at)
-		c.heardAt.Store(at)
+		c.heardAt.Store(int64(now()))
 	}
 	return n, err
 }

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A request may go unanswered for leastPingAfter to pingAfter before the node is pinged; see promptness.
+	// pingAfter is how long a request may go unanswered before the node is pinged.
 	// Each answered ping doubles the wait, up to blockedPingEvery.
-	leastPingAfter, pingAfter = 50 * time.Millisecond, 250 * time.Millisecond
-	blockedPingEvery          = 3500 * time.Millisecond
+	pingAfter        = 250 * time.Millisecond
+	blockedPingEvery = 3500 * time.Millisecond
 	// postponeStep is the least by which a request puts the timer off.
 	postponeStep = 20 * time.Millisecond
 	// Pings that are seconds apart are sent on a beat of the calendar clock. Waking is most
@@ -20,10 +20,8 @@ const (
 	pingBeat = 100 * time.Millisecond
 	// idlePingEvery applies when the session has no request and no claim.
 	idlePingEvery = 30 * time.Second
-	// A pinged node may stay silent for leastPongWait to pongWait, before slack.
-	leastPongWait, pongWait = 130 * time.Millisecond, 400 * time.Millisecond
-	// slowReply is the peak from which both waits are at their longest. Each reply takes a peakFading'th off the peak.
-	slowReply, peakFading = 200 * time.Millisecond, 4
+	// pongWait is how long a pinged node may stay silent, before slack.
+	pongWait = 400 * time.Millisecond
 	// slowLinkPerByte allows for requests that are queued ahead of the ping: 4 MB/s.
 	slowLinkPerByte = 250 * time.Nanosecond
 	// lastChance is the least that the reader gets to collect a pong that has arrived.
@@ -58,28 +56,7 @@ type watchdog struct {
 	pongDue         bool
 	pingEvery       time.Duration
 	lastChances     int
-	promptness
 }
-
-// promptness is how quickly a node has lately answered. The quicker, the sooner its silence means
-// something. A request that blocks counts as a slow reply, so clients that mostly wait ping no more for it.
-type promptness struct {
-	// lead is by how much the peak of the recent replies' times is under slowReply.
-	lead time.Duration
-}
-
-func (p *promptness) observe(took time.Duration) {
-	peak := slowReply - p.lead
-	p.lead = max(slowReply-max(peak-peak/peakFading, took), 0)
-}
-
-// between is longest for a slow or unknown node, and falls towards least for a prompt one.
-func (p *promptness) between(least, longest time.Duration) time.Duration {
-	return longest - (longest-least)*p.lead/slowReply
-}
-
-func (p *promptness) pingAfter() time.Duration { return p.between(leastPingAfter, pingAfter) }
-func (p *promptness) pongWait() time.Duration  { return p.between(leastPongWait, pongWait) }
 
 func (c *connection) wakeAt(due, at time.Duration) {
 	c.due = due
@@ -91,17 +68,14 @@ func (c *connection) expectReply(at time.Duration) {
 	heardAt := time.Duration(c.heardAt.Load())
 	isFirst := c.askedAt <= heardAt
 	if isFirst {
-		if answeredAt := time.Duration(c.answeredAt.Swap(0)); c.askedAt != 0 && answeredAt >= c.askedAt {
-			c.observe(answeredAt - c.askedAt)
-		}
 		c.askedAt = at
 		c.unansweredBytes = len(*c.queued)
 	}
-	c.pingEvery = c.pingAfter()
+	c.pingEvery = pingAfter
 	// With nothing else unanswered, an earlier firing would find nothing to do.
-	isNeedless := isFirst && c.pingedAt <= heardAt && c.due < at+c.pingEvery-postponeStep
-	if isNeedless || c.due > at+c.pingEvery {
-		c.wakeAt(at+c.pingEvery, at)
+	isNeedless := isFirst && c.pingedAt <= heardAt && c.due < at+pingAfter-postponeStep
+	if isNeedless || c.due > at+pingAfter {
+		c.wakeAt(at+pingAfter, at)
 	}
 }
 
@@ -131,7 +105,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.pingedAt, conn.lastChances, conn.pongDue = at, 0, true
 		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
 	}
-	deadline := conn.pingedAt + conn.pongWait() + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
 	if s.idle() && len(s.claims) == 0 {
 		deadline += maxSlack // nothing is at stake
 	}
@@ -153,7 +127,7 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 func (s *Session) nextPing(conn *connection, heardAt time.Duration) time.Duration {
 	switch {
 	case conn.askedAt > heardAt:
-		return conn.askedAt + conn.pingAfter()
+		return conn.askedAt + pingAfter
 	case !s.idle() && conn.pingEvery < blockedPingEvery:
 		return heardAt + conn.pingEvery
 	case !s.idle():

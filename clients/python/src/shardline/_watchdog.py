@@ -9,12 +9,6 @@ from ._clock import Clock
 # A node is pinged when a request has gone unanswered for this long. Each answered
 # ping doubles the wait, so blocked workers cost little.
 _FIRST_PING_AFTER = 0.2
-# A node whose recent replies all came at once is pinged and left sooner. The waits grow with
-# the slowest of those replies, up to their full length at _SLOW_REPLY.
-_PROMPT_PING_AFTER = 0.05
-_PROMPT_PATIENCE = 0.13
-_SLOW_REPLY = 0.2
-_PEAK_KEPT_PER_REPLY = 0.75
 _BUSY_PING_EVERY = 3.5
 _IDLE_PING_EVERY = 30.0
 _LEAST_PATIENCE = 0.4
@@ -71,8 +65,6 @@ class Watchdog:
     def __init__(self, clock: Clock, patience: Patience) -> None:
         self._clock, self._patience = clock, patience
         self._ping_every = _FIRST_PING_AFTER
-        # One reply alone says too little to shorten any wait.
-        self._peak_reply = _SLOW_REPLY / _PEAK_KEPT_PER_REPLY
         self._quiet_since = clock.now
         self._unanswered_bytes = 0
         self._pinging = False
@@ -84,19 +76,9 @@ class Watchdog:
         if not self._unanswered_bytes:
             self._quiet_since = self._clock.now
         self._unanswered_bytes += size
-        self._ping_every = _FIRST_PING_AFTER - self._promptness * (
-            _FIRST_PING_AFTER - _PROMPT_PING_AFTER
-        )
-
-    @property
-    def _promptness(self) -> float:
-        """From 0 for a slow or unknown node to 1. A request that blocks counts as a slow reply."""
-        return max(1 - self._peak_reply / _SLOW_REPLY, 0)
+        self._ping_every = _FIRST_PING_AFTER
 
     def heard(self) -> None:
-        if self._unanswered_bytes:
-            took = min(self._clock.now - self._quiet_since, _SLOW_REPLY)
-            self._peak_reply = max(took, _PEAK_KEPT_PER_REPLY * self._peak_reply)
         self._quiet_since = self._clock.now
         self._unanswered_bytes = 0
         if self._pinging:
@@ -126,8 +108,7 @@ class Watchdog:
             # The link is taken to be slower after each silence, so that a resend ends at last.
             slowness = patience / _LEAST_PATIENCE if waiting else 1
             sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
-            spared = self._promptness * (_LEAST_PATIENCE - _PROMPT_PATIENCE)
-            pong_by = self._pinged_at + patience - spared + min(sending, _LONGEST_SEND)
+            pong_by = self._pinged_at + patience + min(sending, _LONGEST_SEND)
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.
