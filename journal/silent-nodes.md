@@ -42,7 +42,7 @@ the old lengths at 100 ms. The longest wait is that of the least lucky of 2,000 
 
 It was taken out because it can turn a short stall into an overload. Beside four busy loops, the old clients rode out stalls of 0.4 s and none moved. The new ones, at the same time on other cores,
 moved 31,700 times, which brought 8 peers down, 381 elections and stalls of 20 s. Each client learns of a slowdown only from its own next reply, so at the onset all are still impatient.
-The cores differed in their other load, so that is no proof, but no load may cause an election. A next design must make a needless move cheap, as a standing second connection would, or let the cluster tell clients that a node is down.
+With the cores swapped it was the same: no move against 31,100, and no peer down against 10. The rule for nodes fired in none of these runs. A next design must make a needless move cheap, as a standing second connection would, or let the cluster tell clients that a node is down.
 
 Asking another node before leaving was rejected on paper: it needs a handshake too, and handshakes are most of what a needless move costs.
 
