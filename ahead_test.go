@@ -41,7 +41,7 @@ func (s *space) counts(p sl.Pattern) sl.Counts {
 
 func (s *space) awaitCounts(p sl.Pattern, want sl.Counts) {
 	s.t.Helper()
-	require.EventuallyWithT(s.t, func(t *assert.CollectT) { assert.Equal(t, want, s.counts(p)) }, patience, 10*time.Millisecond)
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) { assert.Equal(t, want, s.counts(p)) }, maxWait, 10*time.Millisecond)
 }
 
 // plenty is enough jobs for a loop to be granted many ahead.
@@ -285,7 +285,7 @@ func TestAJobThatKillsItsWorkerIsParkedAlone(t *testing.T) {
 			return effectsOf(job), nil
 		}, sl.WithLease(time.Second), sl.WithTries(1), sl.WithAhead(50), sl.UntilDone())
 		stop()
-		require.Eventually(t, func() bool { return s.counts(intJobs).Claimed == 0 }, patience, 10*time.Millisecond)
+		require.Eventually(t, func() bool { return s.counts(intJobs).Claimed == 0 }, maxWait, 10*time.Millisecond)
 	}
 	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone()))
 	s.requireCounts(results, sl.Counts{Waiting: jobs - 1})
@@ -429,7 +429,7 @@ func TestPendingResultsAreBounded(t *testing.T) {
 		sinceCut.Add(1)
 		return large, nil
 	}, sl.WithLease(time.Second))
-	require.Eventually(t, func() bool { return sinceCut.Load() > 0 && s.counts(intJobs).Claimed == 0 }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return sinceCut.Load() > 0 && s.counts(intJobs).Claimed == 0 }, maxWait, 10*time.Millisecond)
 	require.LessOrEqual(t, sinceCut.Load(), int64(18))
 	_ = remote.Close()
 }

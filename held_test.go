@@ -133,7 +133,7 @@ func TestWorkersThatHaveLeftAreStillNamed(t *testing.T) {
 	worker.claim(jobs, sl.WithLease(time.Hour))
 	line.cut()
 	viewer := s.at(1)
-	require.Eventually(t, func() bool { return viewer.held(sl.Pattern{"job", 1})[0].Gone }, patience, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return viewer.held(sl.Pattern{"job", 1})[0].Gone }, maxWait, 10*time.Millisecond)
 	for _, job := range viewer.held(jobs) {
 		requireOurs(t, job)
 		require.NotEqual(t, job.Detached, job.Gone)
@@ -195,7 +195,7 @@ func TestBagsShowWorkersLengthsAndOverdueJobs(t *testing.T) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		bag = s.jobBag()
 		require.EqualValues(c, 50, bag.Overdue)
-	}, patience, 200*time.Millisecond)
+	}, maxWait, 200*time.Millisecond)
 	require.Len(t, bag.Oldest, admin.ListedOverdue)
 	require.EqualValues(t, os.Getpid(), bag.Oldest[0].Process)
 	require.Greater(t, bag.Oldest[0].AgeMillis, 4*bag.P95Millis)

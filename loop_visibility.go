@@ -20,8 +20,8 @@ import (
 // unstarted jobs that it could find. A call is a handler's if it has the handler's context,
 // and may be if it uses the loop's connection.
 
-// strangerPatience is how long a call that may be a handler's waits before it checks whether it can be.
-const strangerPatience = 2 * time.Second
+// strangerTimeout is how long a call that may be a handler's waits before it checks whether it can be.
+const strangerTimeout = 2 * time.Second
 
 // pipelineSet is the pipelines of one connection.
 type pipelineSet struct {
@@ -78,7 +78,7 @@ func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
 // runs, since the call may be a collector's, and a finish that waits for a full disk needs its takes.
 func (p *pipeline) awaitVisibleToStranger(ctx context.Context, request *wire.Request, encoded []byte) error {
 	for {
-		brief, cancel := context.WithTimeout(ctx, strangerPatience)
+		brief, cancel := context.WithTimeout(ctx, strangerTimeout)
 		err := p.awaitVisible(brief, request, encoded)
 		cancel()
 		switch {

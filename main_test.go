@@ -17,8 +17,8 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-// patience only keeps a broken test from hanging.
-const patience = time.Minute
+// maxWait only keeps a broken test from hanging.
+const maxWait = time.Minute
 
 // shared is the cluster of the tests that harm no node. Each has its own space.
 var shared struct {
@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 func sharedAddrs(t testing.TB) []string {
 	binary := clustertest.Binary(t)
 	shared.once.Do(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), maxWait)
 		defer cancel()
 		if shared.dir, shared.err = os.MkdirTemp("", "shardline-test-"); shared.err == nil {
 			options := localcluster.Options{Binary: binary, Dir: shared.dir, MemoryDir: shared.dir + "/memory", Shards: 8}
@@ -67,7 +67,7 @@ func newSpace(t *testing.T, keys map[string]int) *space {
 }
 
 func newSpaceAt(t testing.TB, addrs []string, keys map[string]int) *space {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	t.Cleanup(cancel)
 	s := (&space{t: t, ctx: ctx, addrs: addrs, name: fmt.Sprint("test-", shared.spaces.Add(1))}).another()
 	_, err := s.CreateSpace(ctx, s.name, keys)

@@ -69,7 +69,7 @@ func (s *space) awaitWaiters(count uint64) {
 	require.Eventually(s.t, func() bool {
 		bags, _ := s.Bags(s.ctx)
 		return slices.ContainsFunc(bags.Blocked, func(b admin.Blocked) bool { return b.Space == info.ID && b.Waiters == count })
-	}, patience, 10*time.Millisecond)
+	}, maxWait, 10*time.Millisecond)
 }
 
 func TestALoneWorkerParksARunOfBadJobsThatComesFirst(t *testing.T) {

@@ -101,7 +101,7 @@ func (o options) run(ctx context.Context) error {
 func (o options) measure(ctx context.Context, r *rig.Rig, name string) error {
 	config := bench.Config{
 		Connect: []shardline.ConnectOption{shardline.WithoutEnvironment()}, Log: io.Discard,
-		Workers: o.workers, Rate: o.rate, Duration: faultAt + faultFor + afterReturn, Patience: time.Minute,
+		Workers: o.workers, Rate: o.rate, Duration: faultAt + faultFor + afterReturn, MaxWait: time.Minute,
 		Fault: bench.Fault{Kind: name, At: faultAt, For: faultFor, Inflict: func(addr string) (mend func()) {
 			faults[name](r, r.At(addr))
 			return r.Mend

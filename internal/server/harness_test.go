@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	patience = time.Minute
-	poll     = 10 * time.Millisecond
+	maxWait = time.Minute
+	poll    = 10 * time.Millisecond
 )
 
 // fixture is a running cluster, and the ways to reach it.
@@ -45,7 +45,7 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	clustertest.Binary(t) // the first build may take longer than a test is given
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	t.Cleanup(cancel)
 	return &fixture{t: t, ctx: ctx}
 }
@@ -227,7 +227,7 @@ func (f *fixture) dial(node int, config *tls.Config) *rawConn {
 	conn, err := net.Dial("tcp", f.Addrs()[node])
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = conn.Close() })
-	require.NoError(f.t, conn.SetDeadline(time.Now().Add(patience)))
+	require.NoError(f.t, conn.SetDeadline(time.Now().Add(maxWait)))
 	stream := conn
 	if config != nil {
 		stream = tls.Client(conn, config)

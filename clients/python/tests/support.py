@@ -5,9 +5,9 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[3]
 
 
-def eventually(condition, patience=30):
+def eventually(condition, max_wait=30):
     """Poll for something that no operation can wait for."""
-    deadline = time.monotonic() + patience
+    deadline = time.monotonic() + max_wait
     while not condition():
         assert time.monotonic() < deadline, "the condition never held"
         time.sleep(0.01)

@@ -218,7 +218,7 @@ def test_a_node_that_slows_down_is_kept(script):
         script.pong()
 
 
-def test_patience_grows_with_each_silent_node_and_is_then_forgotten(script):
+def test_timeout_grows_with_each_silent_node_and_is_then_forgotten(script):
     script.take()
     waits = []
     for _ in range(3):

@@ -61,7 +61,7 @@ def test_the_screen_equals_a_single_process_run_despite_kills(trio):
         return process
 
     def await_scores(count):
-        eventually(lambda: space.count(*screen["SCORE"]).waiting >= count, patience=90)
+        eventually(lambda: space.count(*screen["SCORE"]).waiting >= count, max_wait=90)
 
     with ExitStack() as stack, trio.connect() as space:
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}

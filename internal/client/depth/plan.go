@@ -115,7 +115,7 @@ func (g *Gauge) wanted(s *State, depth int, now time.Duration) int {
 	switch {
 	case !s.MayAsk || s.Asked > 0 || now < g.pausedUntil:
 		return 0
-	case !s.SlotWaits && (running < g.Delay() || running > g.Patience()):
+	case !s.SlotWaits && (running < g.Delay() || running > g.OverdueAfter()):
 		return 0
 	}
 	return min(max(depth-s.Stock, 0), limits.BatchClaims)

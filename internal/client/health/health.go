@@ -21,7 +21,7 @@ const (
 	unprovenAllowance, provenAllowance, allowancePerRun = 7, 100, 10
 
 	// A worker that has finished nothing does not know how long a job takes, so it waits longer for others.
-	unprovenPatience, provenPatience = time.Minute, 5 * time.Second
+	unprovenTimeout, provenTimeout = time.Minute, 5 * time.Second
 
 	pausePerSlot = 25 * time.Millisecond
 	repeatPause  = time.Second
@@ -157,13 +157,13 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 		s.progressAt = c.At
 	}
 	s.unfinished = unfinished
-	patience := provenPatience
+	maxWait := provenTimeout
 	if r.provenRuns == 0 {
-		patience = unprovenPatience
+		maxWait = unprovenTimeout
 	}
 	// Waiting workers are served in order, so another gets the job once each of this one's slots has had it.
 	alone := c.Claimed <= c.Own && (!c.OthersWait || times > r.slots)
-	return alone || c.At.Sub(s.progressAt) >= max(patience, 2*r.longestRun)
+	return alone || c.At.Sub(s.progressAt) >= max(maxWait, 2*r.longestRun)
 }
 
 func (r *Record) allowance() int64 {

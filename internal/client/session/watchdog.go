@@ -144,7 +144,7 @@ func onBeat(at time.Duration) time.Duration {
 	return at - (time.Duration(epoch.UnixNano())+at)%pingBeat
 }
 
-// slack is extra patience after signs that nodes are slow rather than dead: a slow
+// slack is extra time after signs that nodes are slow rather than dead: a slow
 // pong, or a node left for its silence. Without it, the clients of an overloaded
 // cluster would add to the load by hopping between its nodes.
 type slack struct{ extra, until time.Duration }

@@ -17,8 +17,8 @@ import (
 // reads on to the holders (backup_holder.go). It keeps nothing between commands, so the
 // client may move to another node. A lost message fails its command.
 
-// stepPatience is how long a reply may take.
-var stepPatience = map[backupStep]time.Duration{
+// stepTimeout is how long a reply may take.
+var stepTimeout = map[backupStep]time.Duration{
 	stepPrepare: 5 * time.Second, stepFreeze: 300 * time.Millisecond, stepCapture: 20 * time.Second, stepRead: 10 * time.Second,
 }
 
@@ -75,7 +75,7 @@ func (c *Cluster) notify(nodes []NodeID, backup uint64, step backupStep) {
 // order calls done once, later, with a reply that is never nil.
 func (c *Cluster) order(to NodeID, m backupOrder, done func(*backupReply, error)) {
 	m.ID = c.env.Random() | 1
-	c.backups.orders = append(c.backups.orders, &openOrder{m.ID, to, c.awake + stepPatience[m.Step], done})
+	c.backups.orders = append(c.backups.orders, &openOrder{m.ID, to, c.awake + stepTimeout[m.Step], done})
 	c.post(to, kindBackupOrder, &m)
 }
 

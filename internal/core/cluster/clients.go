@@ -31,7 +31,7 @@ func (m crowd) decoded() topology.Crowd {
 	return topology.Crowd{Machine: topology.Machine(m.Machine), Clients: m.Clients}
 }
 
-func (o *office) hearClients(a *attendee, m *report) {
+func (o *catalogLeadership) hearClients(a *reportingMember, m *report) {
 	a.crowds = nil
 	for _, reported := range m.Crowds {
 		a.crowds = append(a.crowds, reported.decoded())
@@ -42,11 +42,13 @@ func (o *office) hearClients(a *attendee, m *report) {
 }
 
 // awaitCensus puts off the next plan until the reports show where the clients have gone.
-func (o *office) awaitCensus() { o.planner.nextForClients = o.c.awake + censusLag + o.c.reportGap() }
+func (o *catalogLeadership) awaitCensus() {
+	o.planner.nextForClients = o.c.awake + censusLag + o.c.reportGap()
+}
 
 // gateways returns nothing unless a plan for the clients is due. A node that holds no replicas
 // is left out, since its clients chose it and gain nothing near it.
-func (o *office) gateways(health map[uint64]placement.Health) (gateways []placement.Gateway) {
+func (o *catalogLeadership) gateways(health map[uint64]placement.Health) (gateways []placement.Gateway) {
 	c := o.c
 	if c.awake < o.planner.nextForClients {
 		return nil
@@ -62,7 +64,7 @@ func (o *office) gateways(health map[uint64]placement.Health) (gateways []placem
 	return gateways
 }
 
-func (o *office) orderRelocations(plan map[string][]topology.Relocation) {
+func (o *catalogLeadership) orderRelocations(plan map[string][]topology.Relocation) {
 	for _, from := range slices.Sorted(maps.Keys(plan)) {
 		member, m := o.c.state.MemberAt(from), &news{}
 		if member == nil {

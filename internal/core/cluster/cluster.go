@@ -5,7 +5,7 @@
 // Three kinds of traffic keep that knowledge current, and none grows with the square
 // of the cluster. Nodes that share a group exchange heartbeats (peers.go), which
 // drive elections. Every node reports to the leader of the catalog and gets its news
-// (news.go). That leader plans moves (office.go), and each group's own leader
+// (news.go). That leader plans moves (catalog_leader.go), and each group's own leader
 // carries them out (replicas.go). No request passes through the catalog, so tuples
 // keep flowing while it is down.
 package cluster
@@ -55,8 +55,8 @@ type Cluster struct {
 	state  *catalog.State
 	view   atomic.Pointer[topology.View]
 	seeker *seeker
-	// keeper is the local replica of the catalog, if there is one.
-	keeper *keeper
+	// catalogReplica is the local replica of the catalog, if there is one.
+	catalogReplica *catalogReplica
 
 	peers    peers
 	copy     catalogCopy
@@ -241,9 +241,9 @@ func (c *Cluster) Tick() {
 	c.tickAsks()
 	c.tickSurvey()
 	c.tickBackups()
-	if office := c.office(); office != nil {
-		office.tick()
-		office.tickVersion()
+	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
+		catalogLeadership.tick()
+		catalogLeadership.tickVersion()
 	}
 }
 
@@ -261,8 +261,8 @@ func (c *Cluster) Flush() (more bool) {
 	if c.copy.unapplied {
 		c.applyCatalog()
 	}
-	if office := c.office(); office != nil {
-		office.flush()
+	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
+		catalogLeadership.flush()
 	}
 	more = c.host.Flush()
 	c.announceLeaders()
@@ -318,10 +318,10 @@ func (c *Cluster) Stats() Stats {
 	if c.state != nil {
 		stats.Members, stats.CatalogVersion = len(c.state.Members), c.state.Version
 	}
-	if c.keeper != nil {
+	if c.catalogReplica != nil {
 		stats.Replicas--
 	}
-	if c.office() != nil {
+	if c.catalogLeadership() != nil {
 		stats.Leaders--
 	}
 	return stats

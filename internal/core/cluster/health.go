@@ -158,7 +158,7 @@ func (c *Cluster) verdictStands(p *peer) bool {
 
 // verdictOn returns nil unless a peer is slow beside the median of the others.
 func (c *Cluster) verdictOn(p *peer) *slowness {
-	figure, margin := p.health.path.figure(), slowMargin*c.View().Patience()
+	figure, margin := p.health.path.figure(), slowMargin*c.View().TimeoutScale()
 	if figure < margin {
 		return nil
 	}
@@ -218,7 +218,7 @@ func (c *Cluster) tickHealth() {
 // blameTime is how long blame must last. The nodes of a large cluster often share machines, where bursts are usual
 // and moving leaders adds to them. There it must outlast the figures' memory of any one burst.
 func (c *Cluster) blameTime() time.Duration {
-	if c.View().Patience() > 1 {
+	if c.View().TimeoutScale() > 1 {
 		return 2 * timedTrips * c.heartbeatGap()
 	}
 	return sickAfter

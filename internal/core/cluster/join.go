@@ -274,8 +274,8 @@ func (c *Cluster) greet(fromAddr string, m *hello) {
 		c.postAt(fromAddr, kindReferral, &referral{Refusal: refusal})
 	} else if c.state.Member(m.Member.ID) != nil {
 		c.postAt(fromAddr, kindNews, c.newsSince(0))
-	} else if office := c.office(); office != nil {
-		office.admit(fromAddr, m)
+	} else if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
+		catalogLeadership.admit(fromAddr, m)
 	} else {
 		c.postAt(fromAddr, kindReferral, &referral{Leader: c.addrOf(c.catalogLeader())})
 	}

@@ -228,8 +228,8 @@ func (c *Cluster) pullFromAnyone() {
 }
 
 func (c *Cluster) onReport(from NodeID, m *report) {
-	if office := c.office(); office != nil && c.state.Member(uint64(from)) != nil {
-		office.hear(from, m)
+	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil && c.state.Member(uint64(from)) != nil {
+		catalogLeadership.hear(from, m)
 		return
 	}
 	c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})

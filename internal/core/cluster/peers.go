@@ -198,7 +198,7 @@ func (c *Cluster) rewatch() {
 }
 
 func (c *Cluster) heartbeatGap() time.Duration {
-	least := heartbeatGap * c.View().Patience()
+	least := heartbeatGap * c.View().TimeoutScale()
 	if len(c.state.Members) > smallCluster && c.Quiet() {
 		least = max(least, quietHeartbeatGap)
 	}

@@ -20,7 +20,7 @@ const (
 	levelFactor, levelTime = 1.5, 2500 * time.Millisecond
 )
 
-// planner runs package placement for the office, off the loop.
+// planner runs package placement for the catalog's leader, off the loop.
 type planner struct {
 	running              bool
 	next, nextForClients time.Duration
@@ -39,7 +39,7 @@ func (g *groupReport) noteLoad(load float64, now time.Duration) {
 	g.isLevel = now-g.levelSince >= levelTime
 }
 
-func (o *office) tick() {
+func (o *catalogLeadership) tick() {
 	c, p := o.c, &o.planner
 	// Until all have had time to report, silence means nothing.
 	if p.running || c.awake < p.next || len(o.members) < len(c.state.Members) && c.awake-o.since < c.reportGap() {
@@ -61,16 +61,16 @@ func (o *office) tick() {
 		relocations = placement.MoveClients(gateways)
 	}, func() {
 		p.running = false
-		if c.office() != o {
+		if c.catalogLeadership() != o {
 			return
 		}
 		if len(changes) == 0 {
 			p.idleVersion, p.idleHealth = state.Version, health
 		}
 		// A plan counts moves that the catalog shows, so it must not pile on one that it does not show yet.
-		if !slices.ContainsFunc(slices.Concat(o.queued, o.proposed), func(p petition) bool { return p.change.Kind == catalog.Retarget }) {
+		if !slices.ContainsFunc(slices.Concat(o.queued, o.proposed), func(p pendingChange) bool { return p.change.Kind == catalog.Retarget }) {
 			for _, change := range changes {
-				o.enqueue(petition{change: change})
+				o.enqueue(pendingChange{change: change})
 			}
 		}
 		o.requestHandovers(handovers)
@@ -78,16 +78,16 @@ func (o *office) tick() {
 	})
 }
 
-func (o *office) health() map[uint64]placement.Health {
+func (o *catalogLeadership) health() map[uint64]placement.Health {
 	c := o.c
-	maps.DeleteFunc(o.members, func(id NodeID, _ *attendee) bool { return c.state.Member(uint64(id)) == nil })
+	maps.DeleteFunc(o.members, func(id NodeID, _ *reportingMember) bool { return c.state.Member(uint64(id)) == nil })
 	health := make(map[uint64]placement.Health, len(c.state.Members))
 	for _, member := range c.state.Members {
 		id := NodeID(member.ID)
 		a := o.members[id]
 		if a == nil {
 			// Its silence counts from now.
-			a = &attendee{heard: c.awake - missedReports*c.reportGap()}
+			a = &reportingMember{heard: c.awake - missedReports*c.reportGap()}
 			o.members[id] = a
 		}
 		up := o.isUp(id)
@@ -100,7 +100,7 @@ func (o *office) health() map[uint64]placement.Health {
 }
 
 // shards shows a leadership that is being handed over as if it had arrived.
-func (o *office) shards() []placement.Shard {
+func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
 		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel}
@@ -111,7 +111,7 @@ func (o *office) shards() []placement.Shard {
 	return shards
 }
 
-func (o *office) requestHandovers(handovers []placement.Handover) {
+func (o *catalogLeadership) requestHandovers(handovers []placement.Handover) {
 	requests := map[uint64][]leadership{}
 	for _, h := range handovers {
 		group := &o.groups[h.Group]

@@ -77,8 +77,8 @@ func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) cons
 	c := o.c
 	r := &replica{c: c, group: group}
 	if group == c.state.OwnGroup() {
-		c.keeper = openKeeper(c, s, g)
-		r.Machine = c.keeper
+		c.catalogReplica = openCatalogReplica(c, s, g)
+		r.Machine = c.catalogReplica
 	} else {
 		r.Machine = c.app.OpenShard(group, s, g)
 	}

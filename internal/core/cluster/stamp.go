@@ -104,6 +104,6 @@ func (c *Cluster) keepsPlace(p *peer, addr string, s stamp) bool {
 
 // wouldMiss reports whether this node hears from p regularly while p runs, so that silence means something.
 func (c *Cluster) wouldMiss(p *peer) bool {
-	office := c.office()
-	return p.watched || office != nil && !office.isUp(p.id)
+	catalogLeadership := c.catalogLeadership()
+	return p.watched || catalogLeadership != nil && !catalogLeadership.isUp(p.id)
 }

@@ -14,8 +14,8 @@ import (
 
 const (
 	// A leader that can stay waits this long for a successor's indexes, and one that must go waits only for an answer.
-	plannedPatience, resigningPatience = 5 * time.Minute, 60 * time.Millisecond
-	// askGap is the least time between questions. After a pause of askMemory, patience starts anew.
+	plannedTimeout, resigningTimeout = 5 * time.Minute, 60 * time.Millisecond
+	// askGap is the least time between questions. After a pause of askMemory, the wait starts anew.
 	askGap, askMemory = 100 * time.Millisecond, time.Minute
 )
 
@@ -47,9 +47,9 @@ func (r *replica) awaitsIndexes(successors []uint64) bool {
 		}
 	}
 	if c.replicas.resigning {
-		return c.awake-s.began < resigningPatience
+		return c.awake-s.began < resigningTimeout
 	}
-	return c.awake-s.began < plannedPatience
+	return c.awake-s.began < plannedTimeout
 }
 
 func (c *Cluster) onSuccession(from NodeID, m *succession) {

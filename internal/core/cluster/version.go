@@ -31,8 +31,8 @@ func (c *Cluster) version() uint32 {
 // versionRefusal says why the sender of a hello is too old to join. It is empty if it is not.
 func (c *Cluster) versionRefusal(m *hello) string {
 	needed := c.version()
-	if office := c.office(); office != nil {
-		needed = max(needed, office.raising)
+	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
+		needed = max(needed, catalogLeadership.raising)
 	}
 	if supported := wire.OrVersion1(m.Supports); supported < needed {
 		return fmt.Sprintf("it has cluster version %d, and this program follows only version %d; use a newer one", needed, supported)
@@ -50,7 +50,7 @@ func (s *seeker) foundingVersion() uint32 {
 }
 
 // tickVersion takes the steps of a raise.
-func (o *office) tickVersion() {
+func (o *catalogLeadership) tickVersion() {
 	c := o.c
 	if max(c.version(), o.raising) >= c.supports() {
 		return
@@ -66,11 +66,11 @@ func (o *office) tickVersion() {
 	}
 	o.agreed = supported
 	// A node that is about to join has not been asked.
-	joins := func(p petition) bool { return p.change.Kind == catalog.Join }
+	joins := func(p pendingChange) bool { return p.change.Kind == catalog.Join }
 	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, joins) || slices.ContainsFunc(o.proposed, joins) {
 		return
 	}
-	if queued := o.enqueue(petition{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
+	if queued := o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
 		o.raising = marked
 		c.log.Info("raising the cluster version", "version", marked)
 	}

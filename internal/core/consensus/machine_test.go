@@ -184,7 +184,7 @@ func (w *world) write(group uint32, commands, size int) {
 }
 
 // replace moves a group one step towards having its voters on exactly the given
-// nodes, as a cluster's keeper would, and reports whether it is there.
+// nodes, as a cluster's catalog replica would, and reports whether it is there.
 func (w *world) replace(group uint32, want ...*node) bool {
 	leader := w.leader(group)
 	if leader == nil {

@@ -13,8 +13,8 @@ import (
 // were, if enoughLengths of those are known. leastOverdueMillis is longer than an election, and than a job can stay unstarted.
 const overdueFactor, enoughLengths, leastOverdueMillis = 4, 5, 3000
 
-// surveyPatience is how long a list of bags waits for other gateways.
-const surveyPatience = 300 * time.Millisecond
+// surveyTimeout is how long a list of bags waits for other gateways.
+const surveyTimeout = 300 * time.Millisecond
 
 // activities adds up what the shards report of the work on each bag.
 type activities map[queryKey]*command.Activity
@@ -73,7 +73,7 @@ func (g *Gateway) completeBags(total *admin.Bags, work activities, done func()) 
 			uncertain, q.Patterns = append(uncertain, row), append(q.Patterns, *row)
 		}
 	}
-	g.survey(q, surveyPatience, func(found *findings) {
+	g.survey(q, surveyTimeout, func(found *findings) {
 		for i, row := range uncertain {
 			row.Waiters, row.AtLeast = max(row.Waiters, found.Waiters[i]), !found.isWhole
 			if found.isWhole && !row.OnlyReads { // the shards count a wait as a read, and the gateways do not

@@ -15,8 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// inspectPatience is how long a list of bags waits for a shard.
-const inspectPatience = time.Second
+// inspectTimeout is how long a list of bags waits for a shard.
+const inspectTimeout = time.Second
 
 // catalogCommand is an admin command that the catalog runs.
 type catalogCommand struct{ Request }
@@ -78,7 +78,7 @@ func (o *bagList) start() {
 			}
 		})
 	}
-	o.after(inspectPatience, answer)
+	o.after(inspectTimeout, answer)
 }
 
 // ListLedBags adds up the bags of the shards that this node leads, which takes no message to another. It calls done once.
@@ -107,7 +107,7 @@ func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 	if len(calls) == 0 {
 		answer()
 	}
-	g.after(inspectPatience, answer)
+	g.after(inspectTimeout, answer)
 }
 
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {

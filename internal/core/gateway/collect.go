@@ -49,7 +49,7 @@ type collection struct {
 func (t *openTake) collects() bool { return t.Max > 1 && (t.Op == wire.OpIn || t.Op == wire.OpInp) }
 
 func (p *reservationPool) keepsComing(last time.Duration) bool {
-	return p.gateway.env.Now()-last < flowGap*p.gateway.cluster.View().Patience()
+	return p.gateway.env.Now()-last < flowGap*p.gateway.cluster.View().TimeoutScale()
 }
 
 func (p *reservationPool) noteMatch() {

@@ -20,7 +20,7 @@ func (g *Gateway) OnCutOff(notify func()) { g.cutOff.notify = notify }
 
 func (g *Gateway) watchForCutOff() {
 	w := &g.cutOff
-	stuck := func() bool { return g.links.LongestSilence() >= cutOffAfter*g.cluster.View().Patience() }
+	stuck := func() bool { return g.links.LongestSilence() >= cutOffAfter*g.cluster.View().TimeoutScale() }
 	if w.notify == nil || w.asking || g.env.Now() < w.nextAt || !stuck() {
 		return
 	}

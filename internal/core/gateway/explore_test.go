@@ -70,7 +70,7 @@ func TestATakeFromAnEmptyBagSoonWaitsOnEveryShard(t *testing.T) {
 func TestSilentShardsKeepATakeFromNoOther(t *testing.T) {
 	r := newWideRig(t)
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: anyJob})
-	r.pass(time.Duration(manyShards/fanWidth+3) * askPatience)
+	r.pass(time.Duration(manyShards/fanWidth+3) * askTimeout)
 	require.Len(t, r.takeCalls(), manyShards)
 }
 

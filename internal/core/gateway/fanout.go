@@ -10,8 +10,8 @@ import (
 // the messages would overflow the network's queues and delay the heartbeats.
 var fanWidth = threshold.Of(64, 4)
 
-// fanPatience is how often a fan-out widens unbidden, so that shards that are down hold up no other.
-const fanPatience = 100 * time.Millisecond
+// fanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
+const fanTimeout = 100 * time.Millisecond
 
 // fanGrowth is how much each answer widens a fan-out that began with one shard.
 const fanGrowth = 3
@@ -41,7 +41,7 @@ func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
 func (g *Gateway) fanOutFrom(first, count int, ask func(index int)) *fanOut {
 	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, spare: fanWidth - 1}
 	f.askNext()
-	g.after(fanPatience, f.widen)
+	g.after(fanTimeout, f.widen)
 	return f
 }
 
@@ -50,7 +50,7 @@ func (f *fanOut) widen() {
 		f.askNext()
 	}
 	if f.left > 0 {
-		f.gateway.after(fanPatience, f.widen)
+		f.gateway.after(fanTimeout, f.widen)
 	}
 }
 

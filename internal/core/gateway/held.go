@@ -12,8 +12,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// namingPatience is how long a page of claims waits for other gateways to say who holds them.
-const namingPatience = time.Second
+// namingTimeout is how long a page of claims waits for other gateways to say who holds them.
+const namingTimeout = time.Second
 
 // A page asks one shard after another. It ends after longestHeldPage, even if it is empty, so that a caller
 // whose time-out is shorter than the way through all the shards still gets on.
@@ -83,7 +83,7 @@ func (o *heldList) askShard() {
 }
 
 func (o *heldList) nameWorkers() {
-	o.gateway.survey(question{Clients: clientsOf(o.jobs)}, namingPatience, func(found *findings) {
+	o.gateway.survey(question{Clients: clientsOf(o.jobs)}, namingTimeout, func(found *findings) {
 		for _, job := range o.jobs {
 			o.page.Held = append(o.page.Held, found.describe(job.Holding, job.Client))
 		}

@@ -14,8 +14,8 @@ import (
 
 const (
 	offerWidening = 4
-	// The patience with an offer is patienceFactor times what clients usually take, within these bounds.
-	leastOfferPatience, mostOfferPatience, patienceFactor = 100 * time.Millisecond, 2 * time.Second, 4
+	// The time-out of an offer is offerTimeoutFactor times what clients usually take, within these bounds.
+	leastOfferTimeout, mostOfferTimeout, offerTimeoutFactor = 100 * time.Millisecond, 2 * time.Second, 4
 )
 
 // acceptTime is how long clients take to accept an offer. It rises slowly and falls fast, so that a
@@ -23,12 +23,12 @@ const (
 type acceptTime time.Duration
 
 func (a *acceptTime) observe(took time.Duration) {
-	change := acceptTime(min(took, mostOfferPatience)) - *a
+	change := acceptTime(min(took, mostOfferTimeout)) - *a
 	*a += min(change/8, change/2)
 }
 
-func (a acceptTime) patience() time.Duration {
-	return min(max(patienceFactor*time.Duration(a), leastOfferPatience), mostOfferPatience)
+func (a acceptTime) maxWait() time.Duration {
+	return min(max(offerTimeoutFactor*time.Duration(a), leastOfferTimeout), mostOfferTimeout)
 }
 
 // offerToTakers offers a reservation to the oldest takers of a pattern, or gives it up if there is none.
@@ -47,7 +47,7 @@ func (g *Gateway) offerToTakers(key queryKey, count int, shard uint32, token uin
 		return
 	}
 	offeredAt := g.env.Now()
-	g.after(g.acceptTime.patience(), func() {
+	g.after(g.acceptTime.maxWait(), func() {
 		answered := func(t *openTake) bool { return t.ended || t.state != offered || t.offeredAt != offeredAt }
 		if !slices.ContainsFunc(takers, answered) {
 			g.offerToTakers(key, offerWidening*count, shard, token)

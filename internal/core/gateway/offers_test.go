@@ -28,7 +28,7 @@ func TestAnUnansweredOfferGoesToEverMoreTakersUntilOneAccepts(t *testing.T) {
 	reserveOne(r, 5)
 	for _, want := range []int{1, 5, 21} {
 		require.Equal(t, want, offeredWorkers(r, workers))
-		r.pass(leastOfferPatience)
+		r.pass(leastOfferTimeout)
 	}
 	require.Equal(t, 85, offeredWorkers(r, workers))
 	live := workers[84]
@@ -37,7 +37,7 @@ func TestAnUnansweredOfferGoesToEverMoreTakersUntilOneAccepts(t *testing.T) {
 	live.repeat(func(request *wire.Request) { request.Attempt = offer })
 	take, _ := expectCall[*command.Take](r)
 	require.EqualValues(t, 5, take.Token)
-	r.pass(2 * leastOfferPatience)
+	r.pass(2 * leastOfferTimeout)
 	require.Equal(t, 85, offeredWorkers(r, workers))
 }
 
@@ -45,7 +45,7 @@ func TestAReservationThatOnlySilentTakersWantIsGivenUp(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: encode("job", tuple.Any)})
 	reserveOne(r, 5)
-	r.pass(leastOfferPatience)
+	r.pass(leastOfferTimeout)
 	decline, _ := expectCall[*command.Decline](r)
 	require.EqualValues(t, 5, decline.Token)
 }

@@ -166,7 +166,7 @@ func (t *openTake) foundNone() {
 func (t *openTake) commit(attempt wire.Attempt) {
 	t.state, t.attempt = undecided, attempt.Number
 	take := t.takeCommand()
-	take.Patience, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
+	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
 		take.Client = 0
 	}

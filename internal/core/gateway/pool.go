@@ -19,9 +19,9 @@ import (
 // one ask waiting however many takers there are, which is why one out wakes one.
 
 const (
-	// An ask that is unanswered after askPatience no longer stands for a taker, so that
+	// An ask that is unanswered after askTimeout no longer stands for a taker, so that
 	// a shard that is down holds nobody up.
-	askPatience = 100 * time.Millisecond
+	askTimeout = 100 * time.Millisecond
 	// A pool keeps what it knows of the shards between one taker and the next. The more shards
 	// it would have to ask again, the longer it waits.
 	poolLinger, poolLingerPerShard = time.Second, 20 * time.Millisecond
@@ -263,7 +263,7 @@ func (p *reservationPool) tick() {
 	p.ticking = false
 	now := p.gateway.env.Now()
 	for place := p.asks.Front(); place != nil && p.fresh > 0; place = place.Next() {
-		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askPatience {
+		if a := place.Value.(*ask); a.fresh && now-a.sentAt >= askTimeout {
 			p.age(a)
 			a.source.window = 1
 			p.unexplored.misses++

@@ -54,7 +54,7 @@ func TestABlockingReadWhoseMatchHasGoneWaits(t *testing.T) {
 	call.answer(status(command.None))
 
 	read, call := expectCall[*command.Read](r)
-	require.Equal(t, command.Wait, read.Patience)
+	require.Equal(t, command.Wait, read.IfNone)
 	w.expectNoReply()
 	w.cancel()
 	require.Equal(t, "timeout", w.expectReply().Code)
@@ -96,7 +96,7 @@ func TestAClaimIsHeldWhileItsReadIsSlowAndThenComesWithoutIt(t *testing.T) {
 	require.Len(t, r.gateway.holds.on(r.shardOf(anyJob)), 1, "the claim is not held")
 	w.expectNoReply()
 
-	r.pass(readPatience)
+	r.pass(readTimeout)
 	reply := w.expectReply()
 	require.Len(t, reply.Claims, 1)
 	require.Equal(t, wire.AppendNotRead(nil), reply.Reads)
@@ -110,7 +110,7 @@ func TestReadsNeverCostAClaim(t *testing.T) {
 		"too large": func(_ *rig, _ *worker, c *leaderCall) {
 			c.answer(found(encode("param", 7, strings.Repeat("x", limits.ReadBytes+limits.ClaimReadBytes)), 1))
 		},
-		"slow while the lease runs": func(r *rig, _ *worker, _ *leaderCall) { r.pass(detachedPatience) },
+		"slow while the lease runs": func(r *rig, _ *worker, _ *leaderCall) { r.pass(detachedTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, wire.Version2)

@@ -58,7 +58,7 @@ func TestAFinishGoesOnWholeIfThePrecheckIsSlow(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	r.connect(1).send(settleScores(r, keepBest(1)))
 	expectCall[*command.Read](r)
-	r.pass(readPatience)
+	r.pass(readTimeout)
 	settle, _ := expectCall[*command.Settle](r)
 	require.Equal(t, []wire.Update{keepBest(1)}, sentUpdates(t, settle))
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// catalogPatience is how long a name waits for the catalog before the shards are asked too.
-const catalogPatience = 300 * time.Millisecond
+// catalogTimeout is how long a name waits for the catalog before the shards are asked too.
+const catalogTimeout = 300 * time.Millisecond
 
 // unlikelyPattern is for a read whose match does not matter.
 var unlikelyPattern, _ = tuple.Append(nil, "\x00") // a valid string
@@ -19,7 +19,7 @@ var unlikelyPattern, _ = tuple.Append(nil, "\x00") // a valid string
 type spaceLookup struct{ readOnly }
 
 func (o *spaceLookup) start() {
-	o.after(catalogPatience, func() { o.confirmCachedSpace(0) })
+	o.after(catalogTimeout, func() { o.confirmCachedSpace(0) })
 	o.afterSync(func() {
 		if space, ok := o.gateway.cluster.View().SpaceByName(o.Name); ok {
 			o.reply(&wire.Reply{Space: space.ID})
@@ -38,7 +38,7 @@ func (o *spaceLookup) confirmCachedSpace(asked uint32) {
 	if !ok || asked == view.Shards {
 		return
 	}
-	probe := &command.Read{Query: command.Query{Space: space.ID, Pattern: unlikelyPattern}, Patience: command.Probe}
+	probe := &command.Read{Query: command.Query{Space: space.ID, Pattern: unlikelyPattern}, IfNone: command.Probe}
 	for end := min(4*asked+4, view.Shards); asked < end; asked++ {
 		o.call((uint32(o.gateway.cluster.Self())%view.Shards+asked)%view.Shards, probe, func(a *command.Answer) {
 			if status := a.Outcome.Status; status == command.Done || status == command.None {
@@ -46,7 +46,7 @@ func (o *spaceLookup) confirmCachedSpace(asked uint32) {
 			}
 		})
 	}
-	o.after(catalogPatience, func() { o.confirmCachedSpace(asked) })
+	o.after(catalogTimeout, func() { o.confirmCachedSpace(asked) })
 }
 
 // unknownSpace is a request for a space that the view did not have. It is prepared again, and
@@ -81,7 +81,7 @@ func (r *Request) afterSync(next func()) {
 		case r.ended:
 		case err != nil:
 			r.suggestMove()
-			r.after(catalogPatience, func() { r.afterSync(next) })
+			r.after(catalogTimeout, func() { r.afterSync(next) })
 		default:
 			next()
 		}
@@ -92,7 +92,7 @@ func (r *Request) afterSync(next func()) {
 // that is out of this node's reach. The caller reports the catalog's answer.
 func (r *Request) moveIfUnanswered() (answered func()) {
 	waiting := true
-	r.after(unreachableAfter*r.gateway.cluster.View().Patience(), func() {
+	r.after(unreachableAfter*r.gateway.cluster.View().TimeoutScale(), func() {
 		if waiting {
 			r.suggestMove()
 		}

@@ -94,8 +94,8 @@ type survey struct {
 	done   func(*findings)
 }
 
-// survey asks every gateway. It calls done once, when nothing more is to be learnt or after patience.
-func (g *Gateway) survey(q question, patience time.Duration, done func(*findings)) {
+// survey asks every gateway. It calls done once, when nothing more is to be learnt or after maxWait.
+func (g *Gateway) survey(q question, maxWait time.Duration, done func(*findings)) {
 	slices.Sort(q.Clients)
 	q.Clients = slices.Compact(q.Clients)
 	s := &survey{question: q, found: g.look(&q), done: done}
@@ -116,7 +116,7 @@ func (g *Gateway) survey(q question, patience time.Duration, done func(*findings
 	for _, node := range s.silent {
 		g.links.SendMemo(node, memo)
 	}
-	g.after(patience, func() { g.endSurvey(id) })
+	g.after(maxWait, func() { g.endSurvey(id) })
 }
 
 // isSettled reports whether the answers that are still to come could add nothing.

@@ -34,7 +34,7 @@ func (o *directedTake) start() { o.send(o.takeCommand()) }
 func (r *Request) takeCommand() *command.Take {
 	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}
 	if r.probes() {
-		take.Patience = command.Probe
+		take.IfNone = command.Probe
 	}
 	switch r.Op {
 	case wire.OpClaim:

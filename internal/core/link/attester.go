@@ -19,8 +19,8 @@ import (
 // after the call began, has repeated that attestation. Otherwise the call is sent again without it.
 // models/attester.pml checks this.
 
-// attesterPatience is how long an attester may be silent before another takes its place.
-const attesterPatience = 2 * env.TickInterval
+// attesterTimeout is how long an attester may be silent before another takes its place.
+const attesterTimeout = 2 * env.TickInterval
 
 // attestedVoters is the size of group in which one follower and the leader are a majority.
 const attestedVoters = 3
@@ -91,7 +91,7 @@ func (l *Links) chooseAttester(s *stream, except topology.NodeID) *attester {
 // tickAttester replaces an attester that is silent, has lost its replica, or has become the leader.
 func (l *Links) tickAttester(s *stream) {
 	w := s.attester
-	if w == nil || w.node != s.leader.node && (w.asked == w.heard || l.env.Now()-w.silentSince < attesterPatience) {
+	if w == nil || w.node != s.leader.node && (w.asked == w.heard || l.env.Now()-w.silentSince < attesterTimeout) {
 		return
 	}
 	s.attester = l.chooseAttester(s, w.node)

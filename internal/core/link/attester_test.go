@@ -65,7 +65,7 @@ func TestACheckIsSentAgainUnlessItsAttesterAgrees(t *testing.T) {
 			check := n.outsider.send(&command.BagVersions{})
 			n.run()
 			n.b.sendVersions()
-			n.pass(attesterPatience)
+			n.pass(attesterTimeout)
 			n.b.sendVersions() // a late copy
 			n.run()
 			require.Empty(t, check.answers, "it ended without a majority")

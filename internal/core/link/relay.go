@@ -58,7 +58,7 @@ func (l *Links) tickRoute(s *stream) {
 		s.echoAt = now + echoEvery
 		l.send(route{party: s.leader.party}, echo, nil)
 	}
-	if after := rerouteAfter * l.patience(); l.routeSilence(s) >= after {
+	if after := rerouteAfter * l.timeoutScale(); l.routeSilence(s) >= after {
 		s.echoAt = now + after
 		for _, via := range l.relaysFor(s) {
 			l.send(route{s.leader.party, via}, echo, nil)

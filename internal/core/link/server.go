@@ -96,7 +96,7 @@ func (srv *Server) Close() {
 func (srv *Server) DropSilent() {
 	var silent []*session
 	for _, s := range srv.sessions {
-		if len(s.waiters) > 0 && srv.links.env.Now()-s.heardAt > sessionTimeout*srv.links.patience() {
+		if len(s.waiters) > 0 && srv.links.env.Now()-s.heardAt > sessionTimeout*srv.links.timeoutScale() {
 			silent = append(silent, s)
 		}
 	}

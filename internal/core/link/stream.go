@@ -70,9 +70,9 @@ type stream struct {
 	isBusy, isDirty, isStuck bool
 }
 
-func (l *Links) patience() time.Duration { return l.router.View().Patience() }
+func (l *Links) timeoutScale() time.Duration { return l.router.View().TimeoutScale() }
 
-func (l *Links) firstPing() time.Duration { return firstPing * l.patience() }
+func (l *Links) firstPing() time.Duration { return firstPing * l.timeoutScale() }
 
 // Silence is how long a shard has left this node without a reply.
 func (l *Links) Silence(shard uint32) time.Duration {
@@ -230,7 +230,7 @@ func (l *Links) Tick() {
 	for _, s := range l.busy {
 		silence := l.Silence(s.shard)
 		l.setStuck(s, silence >= stuckAfter)
-		if silence >= suspectAfter*l.patience() {
+		if silence >= suspectAfter*l.timeoutScale() {
 			l.router.Refresh(s.shard)
 		}
 		l.tickAttester(s)
@@ -242,7 +242,7 @@ func (l *Links) Tick() {
 			l.greet(s)
 		case l.env.Now() >= s.pingAt:
 			if !s.waiting {
-				s.pingEvery = min(2*s.pingEvery, lastPing*l.patience())
+				s.pingEvery = min(2*s.pingEvery, lastPing*l.timeoutScale())
 			} else {
 				s.pingEvery = l.firstPing()
 			}

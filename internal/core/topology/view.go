@@ -97,10 +97,10 @@ func (v *View) Settings() []admin.Setting {
 // IsLarge reports whether only some members are gateways. v may be nil.
 func (v *View) IsLarge() bool { return v != nil && len(v.state.Members) > LargeCluster }
 
-// Patience multiplies the silences after which a node acts. In a cluster of hundreds, a
+// TimeoutScale multiplies the silences after which a node acts. In a cluster of hundreds, a
 // burst of open requests can delay every message, and all nodes acting on that at once
 // would add to it.
-func (v *View) Patience() time.Duration {
+func (v *View) TimeoutScale() time.Duration {
 	if v.IsLarge() {
 		return 4
 	}

@@ -97,7 +97,7 @@ type Bags struct {
 	// Reservations and Outbox are what is in progress now.
 	Reservations uint64 `json:"reservations"`
 	Outbox       uint64 `json:"outbox"`
-	// Inserts and WakeUps count, since each leader took office, the tuples stored
+	// Inserts and WakeUps count, since each leader began its term, the tuples stored
 	// and the blocked takers woken.
 	Inserts uint64 `json:"inserts"`
 	WakeUps uint64 `json:"wake_ups"`
@@ -120,7 +120,7 @@ type Bag struct {
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`
-	// Failed counts failed tries since each leader took office. Error is that of one in the last minute.
+	// Failed counts failed tries since each leader began its term. Error is that of one in the last minute.
 	Failed uint64 `json:"failed,omitempty"`
 	Error  string `json:"error,omitempty"`
 	Work

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const patience = time.Minute
+const maxWait = time.Minute
 
 // page is the dashboard in a real browser. The test fails if it throws an exception or
 // tries something that its content policy forbids, such as a request to another host.
@@ -40,7 +40,7 @@ func needChromium(t *testing.T) string {
 
 func openPage(t *testing.T, chromium, url string, extra ...chromedp.ExecAllocatorOption) *page {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.WindowSize(1280, 1600), chromedp.StartTimeout(patience),
+		chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.WindowSize(1280, 1600), chromedp.StartTimeout(maxWait),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // as root it does not start with one
 	)
@@ -68,7 +68,7 @@ func openPage(t *testing.T, chromium, url string, extra ...chromedp.ExecAllocato
 
 func (p *page) do(steps ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.ctx, patience)
+	ctx, cancel := context.WithTimeout(p.ctx, maxWait)
 	defer cancel()
 	require.NoError(p.t, chromedp.Do(ctx, steps...))
 }
@@ -89,7 +89,7 @@ func (p *page) shows(selector, expression string) {
 		text, err := chromedp.Run(p.ctx, read)
 		require.NoError(c, err)
 		require.Regexp(c, expression, text)
-	}, patience, 50*time.Millisecond)
+	}, maxWait, 50*time.Millisecond)
 }
 
 func (p *page) showsText(selector, text string) {

@@ -48,7 +48,7 @@ func TestACampaignShowsItsProgress(t *testing.T) {
 	for i := range 100 {
 		require.NoError(t, client.Out(ctx, tuple{"job", i}))
 	}
-	claims, err := client.ClaimMany(ctx, anyJob, 45, shardline.WithTries(1), shardline.WithLease(patience))
+	claims, err := client.ClaimMany(ctx, anyJob, 45, shardline.WithTries(1), shardline.WithLease(maxWait))
 	require.NoError(t, err)
 	require.Len(t, claims, 45)
 	tally := shardline.Add(pattern{"tally", shardline.Int}, 1, 1).OrCreate(tuple{"tally", 0})

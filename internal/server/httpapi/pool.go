@@ -14,8 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
-// dialPatience is how long a node that has not joined its cluster yet keeps a request waiting.
-const dialPatience = 5 * time.Second
+// dialTimeout is how long a node that has not joined its cluster yet keeps a request waiting.
+const dialTimeout = 5 * time.Second
 
 // pool shares sessions among the requests that carry one token. Each token has
 // limits.HTTPSessionsPerToken of them, used in turn.
@@ -60,7 +60,7 @@ func (p *pool) borrow(token string) (*pooled, error) {
 		return nil, err
 	}
 	if isNew {
-		ctx, cancel := context.WithTimeout(p.life, dialPatience)
+		ctx, cancel := context.WithTimeout(p.life, dialTimeout)
 		entry.session, entry.err = session.Dial(ctx, session.Config{
 			Addrs: []string{"this node"}, FixedAddrs: true, InProcess: true, Token: token,
 			Dial: func(ctx context.Context, _ string) (net.Conn, error) { return p.dial(ctx) },

@@ -17,7 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/server/socket"
 )
 
-const patience = 20 * time.Second
+const maxWait = 20 * time.Second
 
 type delivery struct {
 	from string
@@ -84,7 +84,7 @@ func newListeningNode(t *testing.T) *testNode {
 // runUntil takes turns, with no ticks.
 func (n *testNode) runUntil(done func() bool) {
 	n.t.Helper()
-	for deadline := time.After(patience); ; {
+	for deadline := time.After(maxWait); ; {
 		n.Release(true)
 		if done() {
 			return

@@ -18,15 +18,15 @@ const (
 	unansweredTurn, handshakeTurn = 100 * time.Millisecond, 500 * time.Millisecond
 
 	manyConnections = 128
-	crowdPatience   = 6
+	crowdTimeout    = 6
 	// maxPacedRetryTicks bounds a wait that doubles with each failure.
 	maxPacedRetryTicks = 2 * ticksPerSecond
 )
 
-// patience multiplies the time-outs.
-func (m *Mesh) patience() int {
+// timeoutScale multiplies the time-outs.
+func (m *Mesh) timeoutScale() int {
 	if len(m.links)+len(m.inbound) > manyConnections {
-		return crowdPatience
+		return crowdTimeout
 	}
 	return 1
 }
@@ -44,7 +44,7 @@ func (m *Mesh) redial(l *link) {
 	}
 	l.dialling = true
 	if !l.paced {
-		go m.connect(l, m.patience(), func() {})
+		go m.connect(l, m.timeoutScale(), func() {})
 		return
 	}
 	m.queued = append(m.queued, l)
@@ -55,7 +55,7 @@ func (m *Mesh) giveTurns() {
 	for m.turns < pacedDials && len(m.queued) > 0 {
 		l := m.queued[0]
 		m.queued, m.turns = m.queued[1:], m.turns+1
-		go m.connect(l, m.patience(), sync.OnceFunc(func() {
+		go m.connect(l, m.timeoutScale(), sync.OnceFunc(func() {
 			m.host.Post(func() {
 				m.turns--
 				m.giveTurns()

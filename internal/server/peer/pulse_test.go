@@ -17,7 +17,7 @@ func TestALoopThatMissesItsTickKeepsSendingPulses(t *testing.T) {
 	conn, err := net.Dial("tcp", n.addr)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, conn.Close()) }()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(maxWait)))
 	require.NoError(t, writeGreeting(conn, wire.PeerPreamble, greeting{Addr: "dialler", Lane: env.Fast}))
 	_, err = readGreeting(conn)
 	require.NoError(t, err)

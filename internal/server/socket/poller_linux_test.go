@@ -14,7 +14,7 @@ func TestAPacedPollerMissesNothing(t *testing.T) {
 		_, err := p.far.Write([]byte{1})
 		require.NoError(t, err)
 		// The next byte comes during the pause, or just after the Poller has given up waiting.
-		require.Eventually(t, func() bool { return len(p.seen.bytes()) == sent }, patience, time.Duration(sent)*100*time.Microsecond)
+		require.Eventually(t, func() bool { return len(p.seen.bytes()) == sent }, maxWait, time.Duration(sent)*100*time.Microsecond)
 	}
 }
 
@@ -31,12 +31,12 @@ func TestAMutedPollerReadsWhenAskedAndCatchesUpAfterwards(t *testing.T) {
 	require.Eventually(t, func() bool {
 		p.poller.Poll()
 		return string(p.seen.bytes()) == "asked"
-	}, patience, time.Millisecond)
+	}, maxWait, time.Millisecond)
 
 	write(", left")
 	require.Never(t, func() bool { return string(p.seen.bytes()) != "asked" }, 20*time.Millisecond, time.Millisecond)
 	p.poller.Unmute()
-	require.Eventually(t, func() bool { return string(p.seen.bytes()) == "asked, left" }, patience, time.Millisecond)
+	require.Eventually(t, func() bool { return string(p.seen.bytes()) == "asked, left" }, maxWait, time.Millisecond)
 }
 
 func TestInputThatComesWhileMutedIsReadThoughEarlierInputHadWokenThePoller(t *testing.T) {
@@ -47,7 +47,7 @@ func TestInputThatComesWhileMutedIsReadThoughEarlierInputHadWokenThePoller(t *te
 		require.NoError(t, err)
 		between()
 		sent += "x"
-		require.Eventually(t, func() bool { return string(p.seen.bytes()) == sent }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return string(p.seen.bytes()) == sent }, maxWait, time.Millisecond)
 	}
 	for range 20 {
 		writeAndAwait(func() {})

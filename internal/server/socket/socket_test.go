@@ -18,7 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/server/auth"
 )
 
-const patience = 20 * time.Second
+const maxWait = 20 * time.Second
 
 // recorder is a Handler that keeps its input.
 type recorder struct {
@@ -45,7 +45,7 @@ func (r *recorder) awaitClosed(t *testing.T) {
 	t.Helper()
 	select {
 	case <-r.closed:
-	case <-time.After(patience):
+	case <-time.After(maxWait):
 		t.Fatal("the connection stayed open")
 	}
 }
@@ -66,7 +66,7 @@ func connect(t *testing.T, polled, secure bool) *pair {
 	defer func() { require.NoError(t, listener.Close()) }()
 	far, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	require.NoError(t, far.SetDeadline(time.Now().Add(patience)))
+	require.NoError(t, far.SetDeadline(time.Now().Add(maxWait)))
 	near, err := listener.Accept()
 	require.NoError(t, err)
 	p := &pair{conn: New(near), far: far, seen: &recorder{closed: make(chan struct{})}, budget: &Budget{Limit: 1 << 30}}
@@ -163,7 +163,7 @@ func TestOutputKeepsItsOrderThroughABacklogAndEndsAfterIt(t *testing.T) {
 		got, err := io.ReadAll(p.far)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got))
-		require.Eventually(t, func() bool { return p.conn.Unsent() == 0 && p.budget.Used() == 0 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return p.conn.Unsent() == 0 && p.budget.Used() == 0 }, maxWait, time.Millisecond)
 	})
 }
 
@@ -186,7 +186,7 @@ func TestAReaderThatStallsIsClosedAndItsMemoryFreed(t *testing.T) {
 		p.stage(make([]byte, 24<<20))
 		p.writer.Release(false)
 		p.seen.awaitClosed(t)
-		require.Eventually(t, func() bool { return p.budget.Used() == 0 }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return p.budget.Used() == 0 }, maxWait, time.Millisecond)
 	})
 }
 
@@ -236,6 +236,6 @@ func TestDataIsGivenBackOnlyOnceItIsNoLongerNeeded(t *testing.T) {
 		got, err := io.ReadAll(p.far)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(want, got))
-		require.Eventually(t, func() bool { return givenBack.Load() == int64(len(want)) }, patience, time.Millisecond)
+		require.Eventually(t, func() bool { return givenBack.Load() == int64(len(want)) }, maxWait, time.Millisecond)
 	})
 }

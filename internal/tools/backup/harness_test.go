@@ -15,18 +15,18 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-// patience only keeps a broken test from hanging.
-const patience = 2 * time.Minute
+// maxWait only keeps a broken test from hanging.
+const maxWait = 2 * time.Minute
 
 func bounded(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	t.Cleanup(cancel)
 	return ctx
 }
 
 func until(t *testing.T, what string, holds func() bool) {
 	t.Helper()
-	for deadline, ticks := time.Now().Add(patience), time.Tick(5*time.Millisecond); !holds(); <-ticks {
+	for deadline, ticks := time.Now().Add(maxWait), time.Tick(5*time.Millisecond); !holds(); <-ticks {
 		require.True(t, time.Now().Before(deadline), "waiting until %s", what)
 	}
 }
@@ -42,7 +42,7 @@ func newTaker(t *testing.T, addrs ...string) *backup.Taker {
 	s, err := session.Dial(bounded(t), session.Config{Addrs: addrs})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
-	return &backup.Taker{Cluster: s, Patience: patience, Progress: func(int) {}, StartingOver: func(error) {}}
+	return &backup.Taker{Cluster: s, MaxWait: maxWait, Progress: func(int) {}, StartingOver: func(error) {}}
 }
 
 func take(t *testing.T, taker *backup.Taker) (dir string) {

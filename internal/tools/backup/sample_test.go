@@ -118,7 +118,7 @@ func (s sample) libraryOut(t *testing.T, keyed *shardline.Client) {
 	conn, err := net.Dial("tcp", keyed.Addr())
 	require.NoError(t, err)
 	defer func() { _ = conn.Close() }()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(maxWait)))
 	space := s.find(t, keyed)
 	out := &wire.Request{Op: wire.OpOut, Seq: 1, Stamp: 1, Space: space.ID, Tuples: encodedUnnamed}
 	_, err = conn.Write(wire.AppendFrame(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: space.ID}), out))

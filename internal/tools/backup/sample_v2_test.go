@@ -86,7 +86,7 @@ func (s *sampleV2) raw(t *testing.T, client *shardline.Client) bulk.Space {
 	t.Cleanup(func() { _ = conn.Close() })
 	id, err := conn.SpaceID(bounded(t), s.Space)
 	require.NoError(t, err)
-	return bulk.Space{Session: conn, ID: id, Patience: patience}
+	return bulk.Space{Session: conn, ID: id, MaxWait: maxWait}
 }
 
 func encode(t *testing.T, fields ...any) []byte {
@@ -313,7 +313,7 @@ func (s *sampleV2) checkDelays(t *testing.T, client *shardline.Client) {
 
 	// A fixture outlives even the longest delay.
 	want := shardline.Counts{Claimed: 1, Delayed: 1}
-	if time.Until(s.Due) < patience/2 {
+	if time.Until(s.Due) < maxWait/2 {
 		_, err = client.Rd(ctx, late)
 		require.NoError(t, err)
 		want = shardline.Counts{Waiting: 1}

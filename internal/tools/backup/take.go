@@ -31,9 +31,9 @@ const (
 	copyTries = 3
 	// retryPause is long beside the pause that a failed start may cost clients.
 	retryPause = 500 * time.Millisecond
-	// holderPatience is how long a node that holds shards may stay out of reach.
-	holderPatience = 5 * time.Second
-	endPatience    = time.Second
+	// holderTimeout is how long a node that holds shards may stay out of reach.
+	holderTimeout = 5 * time.Second
+	endTimeout    = time.Second
 )
 
 // Caller is a connection to a cluster. *session.Session is one.
@@ -44,8 +44,8 @@ type Caller interface {
 // Taker takes backups of one cluster.
 type Taker struct {
 	Cluster Caller
-	// Patience bounds the wait for each answer, and for an instant at which all shards have a leader.
-	Patience time.Duration
+	// MaxWait bounds the wait for each answer, and for an instant at which all shards have a leader.
+	MaxWait time.Duration
 	// Progress is told of each piece's size, from several goroutines.
 	Progress func(bytes int)
 	// StartingOver is told why what was copied so far is of no use.
@@ -107,7 +107,7 @@ func passing(err error) bool {
 }
 
 func (t *Taker) begin(ctx context.Context, begun *admin.Backup) error {
-	reply, err := t.insist(ctx, admin.BeginBackup, admin.BackupReader{Supports: wire.LatestVersion}, t.Patience, passing)
+	reply, err := t.insist(ctx, admin.BeginBackup, admin.BackupReader{Supports: wire.LatestVersion}, t.MaxWait, passing)
 	if passing(err) {
 		return errcode.New(errcode.Unavailable, "could not catch all shards at one instant: %v", err)
 	} else if err != nil {
@@ -116,10 +116,10 @@ func (t *Taker) begin(ctx context.Context, begun *admin.Backup) error {
 	return json.Unmarshal(reply, begun)
 }
 
-// insist repeats a command while it fails in a way that retry accepts, for about patience.
-func (t *Taker) insist(ctx context.Context, command string, request any, patience time.Duration, retry func(error) bool) ([]byte, error) {
-	for giveUp := time.Now().Add(patience); ; {
-		reply, err := t.call(ctx, command, request, t.Patience)
+// insist repeats a command while it fails in a way that retry accepts, for about maxWait.
+func (t *Taker) insist(ctx context.Context, command string, request any, maxWait time.Duration, retry func(error) bool) ([]byte, error) {
+	for giveUp := time.Now().Add(maxWait); ; {
+		reply, err := t.call(ctx, command, request, t.MaxWait)
 		if err == nil || !retry(err) || time.Now().After(giveUp) {
 			return reply, err
 		}
@@ -129,8 +129,8 @@ func (t *Taker) insist(ctx context.Context, command string, request any, patienc
 	}
 }
 
-func (t *Taker) call(ctx context.Context, command string, request any, patience time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (t *Taker) call(ctx context.Context, command string, request any, maxWait time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	body, _ := json.Marshal(request) // numbers
 	reply, err := t.Cluster.Call(ctx, &wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
@@ -162,9 +162,9 @@ func (t *Taker) keep(ctx context.Context, pin admin.BackupPin) {
 	for {
 		select {
 		case <-time.After(limits.BackupIdle / 6):
-			_, _ = t.call(ctx, admin.KeepBackup, pin, t.Patience)
+			_, _ = t.call(ctx, admin.KeepBackup, pin, t.MaxWait)
 		case <-ctx.Done():
-			_, _ = t.call(context.WithoutCancel(ctx), admin.EndBackup, pin, endPatience)
+			_, _ = t.call(context.WithoutCancel(ctx), admin.EndBackup, pin, endTimeout)
 			return
 		}
 	}
@@ -178,7 +178,7 @@ func (t *Taker) copyShard(ctx context.Context, dir string, next admin.BackupChun
 	defer func() { _ = w.file.Close() }() // finish reports it
 	unreachable := func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.Unavailable}) }
 	for last := false; !last; next.Number++ {
-		chunk, err := t.insist(ctx, admin.ReadBackup, next, holderPatience, unreachable)
+		chunk, err := t.insist(ctx, admin.ReadBackup, next, holderTimeout, unreachable)
 		if err != nil {
 			return ShardFile{}, fmt.Errorf("reading shard %d: %w", next.Shard, err)
 		}
@@ -190,6 +190,6 @@ func (t *Taker) copyShard(ctx context.Context, dir string, next admin.BackupChun
 		}
 		t.Progress(len(chunk))
 	}
-	_, _ = t.call(ctx, admin.ReadBackup, next, endPatience) // this frees the shard sooner than the end would
+	_, _ = t.call(ctx, admin.ReadBackup, next, endTimeout) // this frees the shard sooner than the end would
 	return w.finish()
 }

@@ -17,7 +17,7 @@ import (
 func smallRun(addrs []string) Config {
 	return Config{
 		Addrs: addrs, Connect: []shardline.ConnectOption{shardline.WithoutEnvironment()},
-		Workers: 12, Duration: 400 * time.Millisecond, Patience: time.Minute, Log: io.Discard,
+		Workers: 12, Duration: 400 * time.Millisecond, MaxWait: time.Minute, Log: io.Discard,
 	}
 }
 

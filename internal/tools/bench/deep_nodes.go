@@ -21,9 +21,9 @@ import (
 
 const pollInterval = 100 * time.Millisecond
 
-// poll asks until the answer is true, or the run's patience ends.
+// poll asks until the answer is true, or the run's MaxWait has passed.
 func (r *deepRun) poll(ctx context.Context, ready func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.MaxWait)
 	defer cancel()
 	for !ready() {
 		if !pace.Sleep(ctx, pollInterval) {
@@ -101,7 +101,7 @@ func (r *deepRun) restart(ctx context.Context) error {
 	for node := range r.Addrs {
 		r.cluster.Kill(node)
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.MaxWait)
 	defer cancel()
 	start := time.Now()
 	nodes := int64(len(r.Addrs))

@@ -81,7 +81,7 @@ func (b *bench) repeat(ctx context.Context, p *phase, all clients, step func(con
 
 // drive runs loop once for each client, and times the phase until the last has ended.
 func (b *bench) drive(ctx context.Context, p *phase, all clients, loop func(context.Context, *worker) error) error {
-	ctx, cancel := context.WithTimeout(ctx, p.duration+b.Patience)
+	ctx, cancel := context.WithTimeout(ctx, p.duration+b.MaxWait)
 	defer cancel()
 	before := b.measureUsage(ctx)
 	p.start = time.Now()

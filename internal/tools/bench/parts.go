@@ -49,7 +49,7 @@ func (r *campaignRun) barrier(ctx context.Context, name string) error {
 	if _, _, err := r.control.Update(ctx, arrive); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Duration+r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.Duration+r.MaxWait)
 	defer cancel()
 	if _, err := r.control.Rd(ctx, shardline.Pattern{tag, name, r.Parts}); err != nil {
 		return fmt.Errorf("waiting until all parts are %s: %w", name, err)
@@ -74,7 +74,7 @@ func (r *campaignRun) handIn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Duration+2*r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.Duration+2*r.MaxWait)
 	defer cancel()
 	verdict, err := r.control.In(ctx, shardline.Pattern{verdictPattern[0], r.audit.Seed, shardline.Bytes})
 	if err != nil {
@@ -96,7 +96,7 @@ func (r *campaignRun) handIn(ctx context.Context) error {
 
 // gather adds the other parts' shares to this one's.
 func (r *campaignRun) gather(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.MaxWait)
 	defer cancel()
 	workers := r.Workers
 	for part := 1; part < r.Parts; part++ {

@@ -100,7 +100,7 @@ func (b *bench) startWaiters(ctx context.Context, count, connections int,
 		return nil, nil, err
 	}
 	w := &waiters{clients: all}
-	ctx, w.cancel = context.WithTimeout(ctx, b.Duration+b.Patience)
+	ctx, w.cancel = context.WithTimeout(ctx, b.Duration+b.MaxWait)
 	w.group, ctx = errgroup.WithContext(ctx)
 	for i := range count {
 		w.group.Go(func() error { return wait(ctx, all[i%connections], i) })

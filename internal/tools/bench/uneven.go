@@ -66,7 +66,7 @@ func (u Uneven) run(ctx context.Context, b *bench) error {
 	if err := errors.Join(err, screen.LoadParams(ctx, b.control)); err != nil {
 		return err
 	}
-	running, cancel := context.WithTimeout(ctx, b.Duration+b.Patience+unevenTries*u.Lease)
+	running, cancel := context.WithTimeout(ctx, b.Duration+b.MaxWait+unevenTries*u.Lease)
 	defer cancel()
 	r.watchers, running = errgroup.WithContext(running)
 	over, end := context.WithCancel(running)

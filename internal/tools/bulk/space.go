@@ -24,8 +24,8 @@ const overloadPause = 100 * time.Millisecond
 type Space struct {
 	Session *session.Session
 	ID      uint64
-	// Patience bounds each request, where the whole job has no bound.
-	Patience time.Duration
+	// MaxWait bounds each request, where the whole job has no bound.
+	MaxWait time.Duration
 }
 
 // Call runs a request on the space, and waits out overload.
@@ -35,7 +35,7 @@ func (s Space) Call(ctx context.Context, request wire.Request) (wire.Reply, erro
 
 // Start begins a Call. Requests leave in the order in which they were started.
 func (s Space) Start(ctx context.Context, request wire.Request) session.Awaited {
-	ctx, cancel := context.WithTimeout(ctx, s.Patience)
+	ctx, cancel := context.WithTimeout(ctx, s.MaxWait)
 	request.Space = s.ID
 	first := s.Session.Start(ctx, request)
 	return session.InBackground(func() (wire.Reply, error) {

@@ -55,7 +55,7 @@ func (f *clientFlags) takeBackup(cmd *cobra.Command, dir string) (manifest *back
 		progress, finish := byteProgress(cmd, "backing up", -1)
 		defer finish()
 		taker := backup.Taker{
-			Cluster: space.Session, Patience: cmp.Or(f.timeout, defaultTimeout), Progress: progress,
+			Cluster: space.Session, MaxWait: cmp.Or(f.timeout, defaultTimeout), Progress: progress,
 			StartingOver: func(cause error) { cmd.PrintErrln("starting over:", cause) },
 		}
 		manifest, err = taker.Take(ctx, dir)

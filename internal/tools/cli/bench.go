@@ -29,7 +29,7 @@ type benchFlags struct {
 }
 
 const (
-	benchPatience = 2 * time.Minute
+	benchMaxWait = 2 * time.Minute
 	// benchGCPercent trades the load generator's memory for its CPU time.
 	benchGCPercent = 400
 	// A collection of the load generator's garbage delays all its workers at once, which would
@@ -134,7 +134,7 @@ func addWorkloadCommands(parent *cobra.Command, f *benchFlags) {
 
 func (f *benchFlags) complete(cmd *cobra.Command) (bench.Config, error) {
 	config, client := f.config, f.client
-	config.Log, config.Patience = cmd.ErrOrStderr(), cmp.Or(client.timeout, benchPatience)
+	config.Log, config.MaxWait = cmd.ErrOrStderr(), cmp.Or(client.timeout, benchMaxWait)
 	if cmd.Flags().Changed("space") {
 		config.Space = client.space
 	}

@@ -63,8 +63,8 @@ func (f *clientFlags) withCaller(cmd *cobra.Command, limit deadline, do func(con
 	})
 }
 
-// defaultPatience bounds each request of a command that makes many.
-const defaultPatience = 2 * time.Minute
+// defaultMaxWait bounds each request of a command that makes many.
+const defaultMaxWait = 2 * time.Minute
 
 // withSpace connects for a command that moves batches. There, --timeout bounds each request.
 func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
@@ -86,7 +86,7 @@ func (f *clientFlags) withSession(cmd *cobra.Command, do func(context.Context, b
 	}
 	dialing, cancel := f.waiting(cmd.Context())
 	defer cancel()
-	space := bulk.Space{Patience: cmp.Or(f.timeout, defaultPatience)}
+	space := bulk.Space{MaxWait: cmp.Or(f.timeout, defaultMaxWait)}
 	if space.Session, err = session.Dial(dialing, config); err != nil {
 		return err
 	}

@@ -21,8 +21,8 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-// patience bounds a command that should end, so that a hang fails its own test.
-const patience = 2 * time.Minute
+// maxWait bounds a command that should end, so that a hang fails its own test.
+const maxWait = 2 * time.Minute
 
 // shell runs the real program in a folder and a space of its own.
 type shell struct {
@@ -63,7 +63,7 @@ type process struct {
 }
 
 func (s *shell) command(program string, args ...string) *process {
-	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	ctx, cancel := context.WithTimeout(s.Context(), maxWait)
 	s.Cleanup(cancel)
 	p := &process{Cmd: exec.CommandContext(ctx, program, args...), shell: s}
 	p.Dir, p.Stdout, p.Stderr, p.WaitDelay = s.dir, &p.stdout, &p.stderr, time.Second
@@ -126,7 +126,7 @@ func (s *shell) fails(code int, cause string, args ...string) {
 // until repeats check until it holds.
 func (s *shell) until(check func() bool) {
 	s.Helper()
-	for deadline, ticks := time.Now().Add(patience), time.Tick(5*time.Millisecond); !check(); <-ticks {
+	for deadline, ticks := time.Now().Add(maxWait), time.Tick(5*time.Millisecond); !check(); <-ticks {
 		require.True(s, time.Now().Before(deadline), "the condition never held")
 	}
 }

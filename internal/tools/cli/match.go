@@ -84,8 +84,8 @@ const acknowledgedBytes = 64
 
 // acknowledge frees the cluster's copy of tuples that have been printed. If it fails, that costs only disk.
 func acknowledge(ctx context.Context, call caller, take wire.Request) {
-	const patience = time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const maxWait = time.Second
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	take.Op = wire.OpAcknowledge
 	_, _ = call(ctx, take)

@@ -25,8 +25,8 @@ const (
 	jobs            = 20_000
 	workerProcesses = 8
 	killedProcesses = 2
-	// patience is far more than the demo needs.
-	patience        = 2 * time.Minute
+	// maxWait is far more than the demo needs.
+	maxWait         = 2 * time.Minute
 	refreshInterval = 50 * time.Millisecond
 )
 
@@ -45,7 +45,7 @@ type demo struct {
 // Run runs the demo with nodes and workers that are processes of binary. It tells the
 // story on out, with a progress bar if out is a terminal.
 func Run(ctx context.Context, binary string, out io.Writer, terminal bool) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	d := &demo{out: out, start: time.Now()}
 	d.bar = progressbar.NewOptions(jobs, progressbar.OptionSetWriter(out), progressbar.OptionSetVisibility(terminal),

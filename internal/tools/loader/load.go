@@ -199,7 +199,7 @@ const racePause = 20 * time.Millisecond
 // plan decides what each file has left to write, and records that. It starts over if
 // a concurrent load has set the name's shape or taken the next numbers in the meantime.
 func (l *load) plan(ctx context.Context) error {
-	run, deadline := rand.Text(), time.Now().Add(l.space.Patience)
+	run, deadline := rand.Text(), time.Now().Add(l.space.MaxWait)
 	for {
 		fresh, err := l.decide(run)
 		if err != nil {

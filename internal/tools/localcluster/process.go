@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	stopPatience = 10 * time.Second
+	stopTimeout  = 10 * time.Second
 	logTailLines = 5
 )
 
@@ -69,7 +69,7 @@ func (p *process) stop() {
 	_ = p.stdin.Close()
 	select {
 	case <-p.exited:
-	case <-time.After(stopPatience):
+	case <-time.After(stopTimeout):
 		p.kill()
 	}
 }

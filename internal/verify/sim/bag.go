@@ -111,14 +111,14 @@ func (s *simulation) somePattern(narrow bool) []byte {
 	return encode(kind, number, world.Pick(s.World, tuple.String, tuple.String, tuple.String, tuple.Any))
 }
 
-func (s *simulation) somePatience() time.Duration {
+func (s *simulation) someTimeout() time.Duration {
 	return s.Between(0, world.Pick(s.World, 2*time.Millisecond, 100*time.Millisecond, 2*time.Second))
 }
 
 // block starts a request that may wait for a match, sometimes with no time-out.
 func (s *simulation) block(c *client, request wire.Request) *call {
 	if s.Chance(0.7) && !s.paused || request.Op == wire.OpInp || request.Op == wire.OpRdp {
-		return c.start(request, s.somePatience())
+		return c.start(request, s.someTimeout())
 	}
 	call, pattern := c.start(request, forever), tuple.MustParsePattern(request.Pattern)
 	call.rightlyBlocked = func() bool {

@@ -70,11 +70,11 @@ func (s *simulation) work(t *world.Task, c *client) {
 	for !c.dead && !s.jobs.over {
 		if !s.paused && s.Chance(0.02) {
 			s.counts["workers killed"]++
-			s.After(s.somePatience(), c.die)
+			s.After(s.someTimeout(), c.die)
 		}
 		claim.Max = world.Pick[uint32](s.World, 0, 0, 2, 4)
 		before := s.known()
-		call := c.start(claim, world.Pick(s.World, s.somePatience(), 3*time.Second))
+		call := c.start(claim, world.Pick(s.World, s.someTimeout(), 3*time.Second))
 		call.rightlyBlocked = func() bool { return true } // the campaign's end shows whether claims wake
 		for held := s.claimed(&claim, before, call.wait(t)); len(held) > 0; {
 			t.Sleep(0, s.pace)
@@ -179,7 +179,7 @@ func (s *simulation) endRun(r *run, code string, before *knowledge) {
 // awaitCampaign checks that a wait does not end before the results are in.
 func (s *simulation) awaitCampaign(t *world.Task, c *client) {
 	loaded := s.jobs.loaded
-	wait := c.start(wire.Request{Op: wire.OpWait, Space: s.space, Pattern: encode("job", tuple.Int)}, s.somePatience())
+	wait := c.start(wire.Request{Op: wire.OpWait, Space: s.space, Pattern: encode("job", tuple.Int)}, s.someTimeout())
 	if wait.wait(t).Code != "" || s.jobs.parks || loaded == 0 {
 		return
 	}

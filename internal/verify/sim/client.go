@@ -90,8 +90,8 @@ func (c *client) where() string {
 
 func (c *call) open() bool { return c.reply == nil }
 
-// start sends a request, and cancels it if it is still open after patience.
-func (c *client) start(request wire.Request, patience time.Duration) *call {
+// start sends a request, and cancels it if it is still open after maxWait.
+func (c *client) start(request wire.Request, maxWait time.Duration) *call {
 	slot := slices.IndexFunc(c.calls, func(old *call) bool { return !old.open() })
 	if slot < 0 {
 		slot, c.calls = len(c.calls), append(c.calls, &call{})
@@ -104,8 +104,8 @@ func (c *client) start(request wire.Request, patience time.Duration) *call {
 	} else {
 		c.send(next)
 	}
-	if patience < forever {
-		c.s.After(patience, next.cancel)
+	if maxWait < forever {
+		c.s.After(maxWait, next.cancel)
 	}
 	return next
 }

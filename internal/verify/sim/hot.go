@@ -71,7 +71,7 @@ func (s *simulation) watchHotTuples(_ *world.Task, c *client) {
 func (s *simulation) add(t *world.Task, c *client) {
 	update := wire.Update{Kind: wire.Add, Pattern: encode("counter", tuple.Int), Field: 1, Operand: encode(1)}
 	floor := s.hot.highest
-	reply := c.start(wire.Request{Op: wire.OpUpdate, Space: s.space, Updates: []wire.Update{update}}, s.somePatience()).wait(t)
+	reply := c.start(wire.Request{Op: wire.OpUpdate, Space: s.space, Updates: []wire.Update{update}}, s.someTimeout()).wait(t)
 	if reply.Code == string(errcode.Timeout) || reply.Code == string(errcode.DiskFull) {
 		return
 	}
@@ -86,7 +86,7 @@ func (s *simulation) add(t *world.Task, c *client) {
 
 func (s *simulation) passBaton(t *world.Task, c *client) {
 	pattern := encode("baton", world.Pick(s.World, tuple.Int, tuple.Any))
-	reply := c.start(wire.Request{Op: wire.OpIn, Space: s.space, Pattern: pattern}, s.somePatience()).wait(t)
+	reply := c.start(wire.Request{Op: wire.OpIn, Space: s.space, Pattern: pattern}, s.someTimeout()).wait(t)
 	if reply.Code == string(errcode.Timeout) {
 		return
 	}

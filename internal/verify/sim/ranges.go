@@ -35,7 +35,7 @@ func (s *simulation) top(t *world.Task, c *client) {
 	request := wire.Request{Op: wire.OpTop, Space: s.space, Pattern: s.somePattern(true), Field: 1, Lowest: s.Chance(0.5)}
 	request.Max = world.Pick[uint32](s.World, 1, 2, 5)
 	r := ranking{request: request, began: s.Now()}
-	reply := c.start(request, s.somePatience()).wait(t)
+	reply := c.start(request, s.someTimeout()).wait(t)
 	if reply.Code == string(errcode.Timeout) {
 		return
 	}

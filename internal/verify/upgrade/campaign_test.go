@@ -88,14 +88,14 @@ func (c *campaign) awaitProgress(stage string) {
 			return counts.Waiting
 		}
 		before := results()
-		require.Eventually(c.t, func() bool { return results() >= before+some }, patience, poll, "the %s worker, %s", worker, stage)
+		require.Eventually(c.t, func() bool { return results() >= before+some }, maxWait, poll, "the %s worker, %s", worker, stage)
 	}
 }
 
 // finish lets the workers empty the bag, and checks that every job counted once.
 func (c *campaign) finish() {
 	t, jobs := c.t, c.stopFeeding()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	defer cancel()
 	require.NoError(t, c.client.Wait(ctx, anyJob))
 	times := make([]int, jobs)

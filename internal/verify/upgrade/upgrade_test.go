@@ -19,7 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
 )
 
-const patience, poll = time.Minute, 20 * time.Millisecond
+const maxWait, poll = time.Minute, 20 * time.Millisecond
 
 // fleet is a cluster whose nodes can each be given another program.
 type fleet struct {
@@ -38,7 +38,7 @@ func startFleet(t *testing.T, program string) *fleet {
 
 // replace takes the steps of docs/operating.md for one node.
 func (f *fleet) replace(node int, program string) error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), maxWait)
 	defer cancel()
 	require.NoError(f.t, f.Signal(node, syscall.SIGTERM), "node %d has stopped by itself", node)
 	<-f.Exited(node)
@@ -52,7 +52,7 @@ func (f *fleet) replace(node int, program string) error {
 
 // run returns what a command printed, and whether it succeeded.
 func (f *fleet) run(program string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), maxWait)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, args...)
 	command.Env = append(os.Environ(), "SHARDLINE_ADDR="+f.Addrs()[0])
@@ -76,7 +76,7 @@ func dial(t *testing.T, addr string) *session.Session {
 // claimShared claims the one ("canary") through a node, and returns its note and the claim's holder.
 // Closing the holder ends only its connection, as a worker's death does.
 func claimShared(t *testing.T, addr string) (note wire.Note, holder *session.Session) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), maxWait)
 	defer cancel()
 	pattern, err := tuple.Append(nil, "canary")
 	require.NoError(t, err)
@@ -123,7 +123,7 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 	require.NoError(t, f.replace(2, present))
 	require.EqualValues(t, wire.Version1, holder.ClusterVersion())
 	require.NoError(t, f.replace(1, present))
-	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.Version2 }, patience, poll, "a connected client learns of the raise")
+	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.Version2 }, maxWait, poll, "a connected client learns of the raise")
 	c.awaitProgress("at version 2")
 	status, err := f.run(present, "status")
 	require.NoError(t, err)

@@ -13,7 +13,7 @@ from ._call import Steps
 from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed
 
-# This outlasts the patience of the pool's processes, after which they would park bad jobs.
+# This outlasts the wait of the pool's processes, after which they would park bad jobs.
 STALL_SECONDS = 75.0
 _REMEMBERED_JOBS = 1_000_000
 

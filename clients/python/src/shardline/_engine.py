@@ -21,7 +21,7 @@ from ._clock import Clock
 from ._fields import needs_ranges
 from ._holdings import Holdings, Then
 from ._stream import Stream
-from ._watchdog import Patience
+from ._watchdog import PongTimeout
 from ._wire import Message
 
 # How long a close, or an interrupted caller, waits for things to be handed back.
@@ -54,7 +54,7 @@ class Engine:
         self._close_by = math.inf
         self.trouble = "no node has answered yet"
         self._can_move = False
-        self._patience = Patience(clock)
+        self._pong_timeout = PongTimeout(clock)
         self._stamp_at_zero = 0.0
         self._last_stamp = 0
         self._calls: dict[Call[Any], None] = {}  # all that have not ended, oldest first
@@ -136,7 +136,7 @@ class Engine:
     # What the connection reports.
 
     def connected(self, welcome: Message, can_move: bool) -> None:
-        self.stream = Stream(self.clock, self._patience)
+        self.stream = Stream(self.clock, self._pong_timeout)
         self._can_move = can_move
         self.connections += 1
         self._note_cluster(welcome)

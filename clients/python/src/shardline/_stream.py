@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from . import _wire
 from ._clock import Clock
-from ._watchdog import Due, Patience, Watchdog
+from ._watchdog import Due, PongTimeout, Watchdog
 
 # Requests count from 1, so a pong is never taken for a reply.
 _PING = _wire.frame({"op": _wire.PING, "slot": 0, "seq": 0})
@@ -13,13 +13,13 @@ _PING = _wire.frame({"op": _wire.PING, "slot": 0, "seq": 0})
 class Stream:
     """Frames in and out. Its owner moves `outgoing` to a socket and feeds it what arrives."""
 
-    def __init__(self, clock: Clock, patience: Patience) -> None:
+    def __init__(self, clock: Clock, max_wait: PongTimeout) -> None:
         self.outgoing = bytearray()
         self.opened_at = clock.now
         # Why the owner should now close the socket and connect again.
         self.broken: str | None = None
         self._incoming = bytearray()
-        self._watchdog = Watchdog(clock, patience)
+        self._watchdog = Watchdog(clock, max_wait)
 
     def send(self, request: _wire.Message) -> None:
         frame = _wire.frame(request)

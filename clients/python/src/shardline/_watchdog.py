@@ -11,10 +11,10 @@ from ._clock import Clock
 _FIRST_PING_AFTER = 0.2
 _BUSY_PING_EVERY = 3.5
 _IDLE_PING_EVERY = 30.0
-_LEAST_PATIENCE = 0.4
-_MOST_PATIENCE = 12.0
-# This outlasts the gap between pings, so that each slow pong renews the patience.
-_PATIENCE_LASTS = 2 * _BUSY_PING_EVERY
+_LEAST_TIMEOUT = 0.4
+_MOST_TIMEOUT = 12.0
+# This outlasts the gap between pings, so that each slow pong renews the time-out.
+_TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
 # A node gives up on a frame that takes longer.
 _LONGEST_SEND = 30.0
 _LAST_CHANCE = 0.02
@@ -29,7 +29,7 @@ class Due(enum.Enum):
     LEAVING = enum.auto()
 
 
-class Patience:
+class PongTimeout:
     """How long a pinged node may stay silent. It outlives a connection.
 
     It grows on signs that nodes are slow rather than dead, or the clients of an
@@ -42,17 +42,17 @@ class Patience:
 
     @property
     def seconds(self) -> float:
-        return self._seconds if self._clock.now < self._until else _LEAST_PATIENCE
+        return self._seconds if self._clock.now < self._until else _LEAST_TIMEOUT
 
     def note_pong(self, took: float) -> None:
-        self._set(max(3 * took, self.seconds / 2, _LEAST_PATIENCE))
+        self._set(max(3 * took, self.seconds / 2, _LEAST_TIMEOUT))
 
     def note_silence(self) -> None:
         self._set(2 * self.seconds)
 
     def _set(self, seconds: float) -> None:
-        self._seconds = min(seconds, _MOST_PATIENCE)
-        self._until = self._clock.now + _PATIENCE_LASTS + self._seconds
+        self._seconds = min(seconds, _MOST_TIMEOUT)
+        self._until = self._clock.now + _TIMEOUT_LASTS + self._seconds
 
 
 class Watchdog:
@@ -62,8 +62,8 @@ class Watchdog:
     ping was written, and it is left only at a check after its time ran out.
     """
 
-    def __init__(self, clock: Clock, patience: Patience) -> None:
-        self._clock, self._patience = clock, patience
+    def __init__(self, clock: Clock, max_wait: PongTimeout) -> None:
+        self._clock, self._pong_timeout = clock, max_wait
         self._ping_every = _FIRST_PING_AFTER
         self._quiet_since = clock.now
         self._unanswered_bytes = 0
@@ -83,7 +83,7 @@ class Watchdog:
         self._unanswered_bytes = 0
         if self._pinging:
             if self._pinged_at is not None:
-                self._patience.note_pong(self._clock.now - self._pinged_at)
+                self._pong_timeout.note_pong(self._clock.now - self._pinged_at)
             self._pinging, self._pinged_at, self._leave_at = False, None, None
 
     def drained(self, bytes_left: int) -> None:
@@ -104,18 +104,18 @@ class Watchdog:
         if self._pinged_at is None:
             self._pinged_at = now
         if self._leave_at is None:
-            patience = self._patience.seconds if waiting or holding else _MOST_PATIENCE
+            max_wait = self._pong_timeout.seconds if waiting or holding else _MOST_TIMEOUT
             # The link is taken to be slower after each silence, so that a resend ends at last.
-            slowness = patience / _LEAST_PATIENCE if waiting else 1
+            slowness = max_wait / _LEAST_TIMEOUT if waiting else 1
             sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
-            pong_by = self._pinged_at + patience + min(sending, _LONGEST_SEND)
+            pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.
             self._leave_at = now + _LAST_CHANCE + 2 * self._clock.late
         if now < self._leave_at:
             return Due.NOTHING, self._leave_at
-        self._patience.note_silence()
+        self._pong_timeout.note_silence()
         return Due.LEAVING, now
 
     def _next_ping(self, waiting: bool, holding: bool) -> float:

@@ -108,10 +108,10 @@ def local(*, nodes: int = 1, shards: int = 8) -> Iterator[Space]:
 
 def _await_ready(dev: subprocess.Popen[str]) -> list[str]:
     assert dev.stdout is not None
-    patience = threading.Timer(_START_SECONDS, dev.terminate)
-    patience.start()
+    max_wait = threading.Timer(_START_SECONDS, dev.terminate)
+    max_wait.start()
     try:
         ready = next((line for line in dev.stdout if line.startswith("ready")), "")
     finally:
-        patience.cancel()
+        max_wait.cancel()
     return list(dict.fromkeys(re.findall(r"127\.0\.0\.1:\d+", ready)))

@@ -62,7 +62,7 @@ type Receipt struct {
 type Answer struct {
 	Outcome Outcome `msg:"o"`
 	// Stock is about how many more matches are free here. It comes with a Take whose
-	// Patience is Once, and with a Settle that has WantStock.
+	// IfNone is Once, and with a Settle that has WantStock.
 	Stock uint64 `msg:"s,omitempty"`
 	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
 	SameTuples bool     `msg:"r,omitempty"`

@@ -57,13 +57,13 @@ type Query struct {
 
 func (q *Query) query() *Query { return q }
 
-// Patience is what a Take or Read does when there is no match.
-type Patience uint8
+// IfNone is what a Take or Read does when there is no match.
+type IfNone uint8
 
-// The kinds of patience.
+// The values of IfNone.
 const (
 	// Wait blocks.
-	Wait Patience = iota
+	Wait IfNone = iota
 	// Probe answers None, once no match is left even among the reserved tuples.
 	Probe
 	// Once answers Missed if no match is free.

@@ -1993,6 +1993,34 @@ func (z *Home) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z IfNone) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *IfNone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = IfNone(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z IfNone) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Index) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2889,34 +2917,6 @@ func (z *Parcel) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Patience) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint8(o, uint8(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Patience) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint8
-		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = Patience(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Patience) Msgsize() (s int) {
-	s = msgp.Uint8Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Pick) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -3225,7 +3225,7 @@ func (z *Read) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBytes(o, z.Query.Pattern)
-	o = msgp.AppendUint8(o, uint8(z.Patience))
+	o = msgp.AppendUint8(o, uint8(z.IfNone))
 	o = msgp.AppendBool(o, z.WantVersion)
 	return
 }
@@ -3271,10 +3271,10 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint8
 		zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Patience")
+			err = msgp.WrapError(err, "IfNone")
 			return
 		}
-		z.Patience = Patience(zb0003)
+		z.IfNone = IfNone(zb0003)
 	}
 	z.WantVersion, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
@@ -4347,7 +4347,7 @@ func (z *Take) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Pattern)
 	o = msgp.AppendUint32(o, z.Max)
-	o = msgp.AppendUint8(o, uint8(z.Patience))
+	o = msgp.AppendUint8(o, uint8(z.IfNone))
 	if z.Lease == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4407,10 +4407,10 @@ func (z *Take) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint8
 		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Patience")
+			err = msgp.WrapError(err, "IfNone")
 			return
 		}
-		z.Patience = Patience(zb0002)
+		z.IfNone = IfNone(zb0002)
 	}
 	if msgp.IsNil(bts) {
 		bts, err = msgp.ReadNilBytes(bts)
@@ -4838,7 +4838,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 	zb0001Len := uint32(33)
 	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
-	if z.Patience == 0 {
+	if z.IfNone == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
@@ -4980,7 +4980,7 @@ func (z *v1) MarshalMsg(b []byte) (o []byte, err error) {
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
 			// string "w"
 			o = append(o, 0xa1, 0x77)
-			o = msgp.AppendUint8(o, uint8(z.Patience))
+			o = msgp.AppendUint8(o, uint8(z.IfNone))
 		}
 		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "e"
@@ -5218,10 +5218,10 @@ func (z *v1) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0003 uint8
 				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Patience")
+					err = msgp.WrapError(err, "IfNone")
 					return
 				}
-				z.Patience = Patience(zb0003)
+				z.IfNone = IfNone(zb0003)
 			}
 		case "e":
 			{

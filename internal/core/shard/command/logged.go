@@ -17,12 +17,12 @@ type Out struct {
 // back in the waiting area.
 type Take struct {
 	Request
-	Area     wire.Area
-	Pattern  []byte `msg:",zerocopy"`
-	Max      uint32
-	Patience Patience
-	Lease    *wire.Lease
-	Requeue  bool
+	Area    wire.Area
+	Pattern []byte `msg:",zerocopy"`
+	Max     uint32
+	IfNone  IfNone
+	Lease   *wire.Lease
+	Requeue bool
 	// Token is that of a reservation to take first, or 0.
 	Token uint64
 	// Move, unless it is nil, says where the tuples go.

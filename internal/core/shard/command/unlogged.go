@@ -7,7 +7,7 @@ package command
 // Read returns a match.
 type Read struct {
 	Query
-	Patience Patience
+	IfNone IfNone
 	// WantVersion, with Probe, asks for the version that the pattern's bag had when it was read.
 	WantVersion bool
 }

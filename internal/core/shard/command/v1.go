@@ -22,11 +22,11 @@ var (
 
 // v1 is any command of version 1, with the leader's decision.
 type v1 struct {
-	Kind     Kind      `msg:"k"`
-	Area     wire.Area `msg:"a,omitempty"`
-	Patience Patience  `msg:"w,omitempty"`
-	Ending   Status    `msg:"e,omitempty"`
-	Space    uint64    `msg:"s,omitempty"`
+	Kind   Kind      `msg:"k"`
+	Area   wire.Area `msg:"a,omitempty"`
+	IfNone IfNone    `msg:"w,omitempty"`
+	Ending Status    `msg:"e,omitempty"`
+	Space  uint64    `msg:"s,omitempty"`
 
 	// The request's library ID, and its name with a digest of its arguments.
 	Client  uint64 `msg:"c,omitempty"`
@@ -114,7 +114,7 @@ func (v *v1) command() Command {
 	case KindOut:
 		return &Out{request, v.Area, v.Parcels[0]}
 	case KindTake:
-		return &Take{request, v.Area, v.Pattern, v.Max, v.Patience, v.Lease, v.Requeue, v.Token, nil}
+		return &Take{request, v.Area, v.Pattern, v.Max, v.IfNone, v.Lease, v.Requeue, v.Token, nil}
 	case KindUpdate:
 		return &Update{request, v.Parcels[0].Updates[0]}
 	case v1Finish, v1Release, v1Fail:
@@ -124,7 +124,7 @@ func (v *v1) command() Command {
 			c.Local = append(c.Local, Message{v.Parcels[i].Shard, v.Space, wire.Append(nil, &v.Parcels[i])})
 		}
 		if len(v.Pattern) > 0 {
-			c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, v.Pattern, *v.Lease, v.Patience == Once
+			c.Requests[0].Max, c.Pattern, c.Lease, c.WantStock = 1, v.Pattern, *v.Lease, v.IfNone == Once
 		}
 		return c
 	case KindRenew:
@@ -157,7 +157,7 @@ func (v *v1) command() Command {
 	case KindVersion:
 		return &Version{uint32(v.Position)}
 	case KindRead:
-		return &Read{query, v.Patience, false}
+		return &Read{query, v.IfNone, false}
 	case KindWatch:
 		return &Watch{query, v.InProgress, false}
 	case KindRecheck:
@@ -195,7 +195,7 @@ func appendV1(dst []byte, command Command, d *Decision) []byte {
 	case *Out:
 		v.Area, v.Parcels = c.Area, []Parcel{c.Parcel}
 	case *Take:
-		v.Area, v.Pattern, v.Max, v.Patience, v.Lease, v.Requeue, v.Token = c.Area, c.Pattern, c.Max, c.Patience, c.Lease, c.Requeue, c.Token
+		v.Area, v.Pattern, v.Max, v.IfNone, v.Lease, v.Requeue, v.Token = c.Area, c.Pattern, c.Max, c.IfNone, c.Lease, c.Requeue, c.Token
 	case *Update:
 		v.Parcels = []Parcel{{Updates: []wire.Update{c.Update}}}
 	case *Settle:
@@ -223,7 +223,7 @@ func appendV1(dst []byte, command Command, d *Decision) []byte {
 	case *Version:
 		v.Position = uint64(c.Number)
 	case *Read:
-		v.Patience = c.Patience
+		v.IfNone = c.IfNone
 	case *Watch:
 		v.InProgress = c.InProgress
 		if c.Marked {
@@ -261,7 +261,7 @@ func (v *v1) setSettle(c *Settle) {
 		v.Pattern, v.Lease = c.Pattern, &c.Lease
 	}
 	if c.WantStock {
-		v.Patience = Once
+		v.IfNone = Once
 	}
 }
 

@@ -28,7 +28,7 @@ func TestSmallWorkPassesBulkWork(t *testing.T) {
 	for name, bulk := range map[string]func(*rig) command.Command{
 		"scans": func(*rig) command.Command { return &command.Scan{Query: queryOf(row), Max: tuples} },
 		"takes": func(r *rig) command.Command {
-			return r.request(&command.Take{Patience: command.Probe, Pattern: row, Max: tuples / 2})
+			return r.request(&command.Take{IfNone: command.Probe, Pattern: row, Max: tuples / 2})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -81,7 +81,7 @@ func TestHeavyTakesSpillTheirRecordsBetweenTicks(t *testing.T) {
 	for range takes {
 		r.store(1, heavy)
 		r.now += 2 * time.Millisecond
-		take := r.request(&command.Take{Patience: command.Probe, Pattern: heavy})
+		take := r.request(&command.Take{IfNone: command.Probe, Pattern: heavy})
 		require.EqualValues(t, 1, r.do(take).Outcome.Count)
 	}
 	r.host.Tick() // It measures the records. What it spills has yet to be applied.

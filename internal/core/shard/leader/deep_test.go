@@ -39,7 +39,7 @@ func (r *rig) count(pattern []byte) (total uint64) {
 }
 
 func (r *rig) probe(key int64) []item {
-	return itemsOf(r.do(&command.Read{Query: queryOf(query{"a", key}.pattern()), Patience: command.Probe}))
+	return itemsOf(r.do(&command.Read{Query: queryOf(query{"a", key}.pattern()), IfNone: command.Probe}))
 }
 
 func TestPagesWaitForTheirPaceBeforeTheyAreMade(t *testing.T) {
@@ -57,7 +57,7 @@ func TestPagesWaitForTheirPaceBeforeTheyAreMade(t *testing.T) {
 	require.Greater(t, len(waiting), 900, "only a few are within the rate")
 	// A page that was made before this take would still hold the tuples, and each may hold a megabyte.
 	for range 3000 / 100 {
-		r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", -1}.pattern(), Max: 100}))
+		r.do(r.request(&command.Take{IfNone: command.Probe, Pattern: query{"a", -1}.pattern(), Max: 100}))
 	}
 	r.pass(time.Second, 20*time.Millisecond)
 	for _, page := range waiting {
@@ -78,7 +78,7 @@ func TestTheLoopDoesNotWaitForTheDisk(t *testing.T) {
 	r.checkpoint()
 
 	take := func(key int64) []item {
-		return itemsOf(r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
+		return itemsOf(r.do(r.request(&command.Take{IfNone: command.Probe, Pattern: query{"a", key}.pattern()})))
 	}
 	for _, step := range []struct {
 		name string

@@ -28,7 +28,7 @@ func TestASignOfLifeToARestartedLeaderCountsWithTheNext(t *testing.T) {
 			r := newRig(t, 1)
 			r.startCampaign(1, 0)
 			terms := &wire.Lease{Millis: uint64(lease.Milliseconds()), Detached: c.detached}
-			claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Patience: command.Probe, Lease: terms})).Outcome.Secret
+			claim := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Probe, Lease: terms})).Outcome.Secret
 			r.pass(c.lasts*9/10, step)
 			earlier := r.log
 			r.checkpoint()

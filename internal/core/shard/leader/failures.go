@@ -15,7 +15,7 @@ const (
 	recentFailure = time.Minute
 )
 
-// failures is a bag's failed tries since the leader took office. It is only for display.
+// failures is a bag's failed tries since the leader began its term. It is only for display.
 type failures struct {
 	count  uint64
 	reason string

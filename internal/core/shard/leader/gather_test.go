@@ -26,7 +26,7 @@ func (r *rig) outEach(count int, value any) (batch []byte) {
 }
 
 func (r *rig) takeMany(most uint32) command.Outcome {
-	return r.do(r.request(&command.Take{Pattern: idFirst, Patience: command.Probe, Max: most})).Outcome
+	return r.do(r.request(&command.Take{Pattern: idFirst, IfNone: command.Probe, Max: most})).Outcome
 }
 
 func TestABatchSpansBagsOfTheSameTypesFromVersion2On(t *testing.T) {

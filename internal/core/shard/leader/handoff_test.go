@@ -28,7 +28,7 @@ func TestAnOfferGoesOutWhileItsTupleCommits(t *testing.T) {
 				r.settle()
 			}
 			take := r.request(takeJob()).(*command.Take)
-			take.Patience, take.Attempt, take.Token = command.Once, 1, first.Token
+			take.IfNone, take.Attempt, take.Token = command.Once, 1, first.Token
 			require.Equal(t, []item{jobNumber(1)}, itemsOf(r.do(take)))
 			require.Equal(t, command.Dry, second.Outcome.Status, "one out wakes one taker")
 		})

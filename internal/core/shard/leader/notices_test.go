@@ -20,12 +20,12 @@ func TestOnlyReadsThatCouldSeeANoticedClaimWaitForIt(t *testing.T) {
 	r := newRig(t, 1)
 	finish := r.sendNoticedFinish(r.startCampaign(2, 1)[0])
 	others := []command.Command{
-		&command.Read{Query: queryOf(encode("param", tuple.Int)), Patience: command.Probe},
+		&command.Read{Query: queryOf(encode("param", tuple.Int)), IfNone: command.Probe},
 		&command.BagVersions{Space: space, Patterns: [][]byte{encode("param", tuple.Int)}},
 	}
 	jobs := []command.Command{
-		&command.Read{Query: queryOf(anyJob.pattern()), Patience: command.Probe},
-		&command.Read{Query: queryOf(encode(tuple.Any, tuple.Int, tuple.Int)), Patience: command.Probe},
+		&command.Read{Query: queryOf(anyJob.pattern()), IfNone: command.Probe},
+		&command.Read{Query: queryOf(encode(tuple.Any, tuple.Int, tuple.Int)), IfNone: command.Probe},
 		&command.BagVersions{Space: space, Patterns: [][]byte{encode("param", tuple.Int), anyJob.pattern()}},
 		&command.Count{Query: queryOf(anyJob.pattern())},
 	}

@@ -21,7 +21,7 @@ func keepMax(key, score int64) command.Command {
 // scores takes all the matches of a key, and returns their last fields, oldest first.
 func (r *rig) scores(key int64) (scores []int64) {
 	for {
-		taken := itemsOf(r.do(r.request(&command.Take{Patience: command.Probe, Pattern: query{"a", key}.pattern()})))
+		taken := itemsOf(r.do(r.request(&command.Take{IfNone: command.Probe, Pattern: query{"a", key}.pattern()})))
 		if len(taken) == 0 {
 			return scores
 		}
@@ -81,7 +81,7 @@ func TestAReadThatDoesNotBlockGetsTheOldestMatchWhileNewerOnesArrive(t *testing.
 	t.Parallel()
 	r := newDeepRig(t)
 	const key = deepTuples - 1
-	read := r.send(&command.Read{Query: queryOf(query{"a", key}.pattern()), Patience: command.Probe})
+	read := r.send(&command.Read{Query: queryOf(query{"a", key}.pattern()), IfNone: command.Probe})
 	for r.host.Stats.Reads == 0 {
 		r.turn()
 	}

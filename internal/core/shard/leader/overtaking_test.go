@@ -14,11 +14,11 @@ func TestAnInpWhoseOnlyMatchIsGoingToABlockedTakerGetsTheNext(t *testing.T) {
 	offered := r.do(&command.Reserve{Query: queryOf(pattern)})
 	var blocked []*command.Answer
 	for range 2 {
-		blocked = append(blocked, r.do(r.request(&command.Take{Pattern: pattern, Patience: command.Wait})))
+		blocked = append(blocked, r.do(r.request(&command.Take{Pattern: pattern, IfNone: command.Wait})))
 	}
 	r.do(r.request(outOf(item{"a", 1, 1})))
 	require.NotZero(t, offered.Token, "the first tuple is set aside for the oldest taker")
-	probe := r.do(r.request(&command.Take{Pattern: pattern, Patience: command.Probe}))
+	probe := r.do(r.request(&command.Take{Pattern: pattern, IfNone: command.Probe}))
 	require.Equal(t, command.Undecided, probe.Outcome.Status, "that taker may yet decline it")
 
 	r.do(r.request(outOf(item{"a", 1, 2})))

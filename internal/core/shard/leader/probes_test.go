@@ -88,7 +88,7 @@ func TestTakersThatAreAllTooSlowStillGetTheTuple(t *testing.T) {
 	r.pass(600*time.Millisecond, 20*time.Millisecond)
 	require.Equal(t, command.Done, second.Outcome.Status, "the first offer has run out")
 	commit := func(offer *command.Answer) *command.Answer {
-		return r.do(r.request(&command.Take{Request: command.Request{Attempt: 1}, Patience: command.Once, Pattern: pattern, Token: offer.Token}))
+		return r.do(r.request(&command.Take{Request: command.Request{Attempt: 1}, IfNone: command.Once, Pattern: pattern, Token: offer.Token}))
 	}
 	require.Len(t, itemsOf(commit(first)), 1)
 	require.Equal(t, command.Missed, commit(second).Outcome.Status)

@@ -72,7 +72,7 @@ func (p *property) repeat(take *command.Take) (total int) {
 
 // steer lets time pass, cancels delayed tuples, or moves tuples.
 func (p *property) steer(q query) {
-	m, take := p.model, &command.Take{Patience: command.Probe, Pattern: q.pattern(), Max: 3}
+	m, take := p.model, &command.Take{IfNone: command.Probe, Pattern: q.pattern(), Max: 3}
 	switch p.random.IntN(3) {
 	case 0:
 		p.pass(2*modelDelay, env.TickInterval)
@@ -133,7 +133,7 @@ func (p *property) step() {
 	if p.schedulesOneIn(25) {
 		p.steer(q)
 	}
-	take := &command.Take{Patience: command.Probe, Pattern: q.pattern()}
+	take := &command.Take{IfNone: command.Probe, Pattern: q.pattern()}
 	switch p.random.IntN(16) {
 	case 0, 1, 2:
 		items := p.items()
@@ -249,7 +249,7 @@ func (p *property) endClaims() {
 
 func (p *property) compareReads(q query) {
 	waiting := matching(p.model.waiting, q)
-	read := p.do(&command.Read{Query: queryOf(q.pattern()), Patience: command.Probe})
+	read := p.do(&command.Read{Query: queryOf(q.pattern()), IfNone: command.Probe})
 	if len(waiting) == 0 {
 		require.Equal(p.t, command.None, read.Outcome.Status)
 	} else {

@@ -26,7 +26,7 @@ func (c *call) reads() bool { return c.Kind == command.KindRead || c.Kind == com
 
 // readQueue is where a read waits.
 func (c *call) readQueue() *list.List {
-	if c.Patience == command.Probe {
+	if c.IfNone == command.Probe {
 		return &c.group.peekers
 	}
 	return &c.group.readers

@@ -152,7 +152,7 @@ func TestTopAndRangesInADeepBag(t *testing.T) {
 		require.Equal(t, want, (&property{rig: r}).scan(command.Scan{Query: queryOf(low), Max: 9, Split: true}))
 		require.Zero(t, r.loopReads.Load())
 		for len(want) > 0 {
-			taken := itemsOf(r.do(r.request(&command.Take{Pattern: low, Patience: command.Probe, Max: 1000})))
+			taken := itemsOf(r.do(r.request(&command.Take{Pattern: low, IfNone: command.Probe, Max: 1000})))
 			require.NotEmpty(t, taken)
 			require.Equal(t, want[:len(taken)], taken)
 			want = want[len(taken):]

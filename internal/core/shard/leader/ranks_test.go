@@ -141,7 +141,7 @@ func TestABagsVersionChangesWithItsTuplesAndNeverRepeats(t *testing.T) {
 
 		r.checkpoint()
 		r.restart()
-		require.Equal(t, versions[:1], r.do(&command.Read{Query: queryOf(pattern), Patience: command.Probe, WantVersion: true}).Versions)
+		require.Equal(t, versions[:1], r.do(&command.Read{Query: queryOf(pattern), IfNone: command.Probe, WantVersion: true}).Versions)
 	}
 	before := r.do(ask).Versions
 	r.do(r.request(outOf(item{"b", 1, 1})))

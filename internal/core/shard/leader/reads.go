@@ -129,7 +129,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 		case c.Kind == command.KindSettle:
 			c.unpark()
 			l.propose(c)
-		case c.Patience == command.Once:
+		case c.IfNone == command.Once:
 			l.closeWith(c, command.Missed)
 		default:
 			return false
@@ -189,7 +189,7 @@ func (l *leader) noMatch(c *call) {
 		c.unpark()
 		c.Decision = l.pickNone(c.group)
 		l.propose(c)
-	case c.Patience == command.Probe:
+	case c.IfNone == command.Probe:
 		c.unpark()
 		c.answerRead(command.Outcome{Status: command.None})
 	case c.inProgress && l.machine.InProgress(c.Space, c.group.pattern):

@@ -108,7 +108,7 @@ func TestAnOfferGivesWayToAHigherPriority(t *testing.T) {
 	r.startCampaign(1, 0)
 	offer := r.do(&command.Reserve{Query: queryOf(anyJob.pattern())})
 	r.do(r.request(outOf(jobNumber(1).with(5))))
-	commit := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Patience: command.Once, Token: offer.Token}))
+	commit := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), IfNone: command.Once, Token: offer.Token}))
 	require.Equal(t, []item{jobNumber(1).with(5)}, itemsOf(commit))
 	require.Equal(t, jobs(0), itemsOf(r.claim(5)))
 }
@@ -190,7 +190,7 @@ func TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived(t *testing.T) {
 	r.startCampaign(50, 0)
 	r.far.down = true
 	to := &command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "job", Field: 1}}}
-	move := r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, Patience: command.Probe, Move: to})
+	move := r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, IfNone: command.Probe, Move: to})
 	first, retry := r.do(move), r.do(move)
 	cancel := r.do(&command.Close{Request: *command.RequestOf(move), Ending: command.Cancelled})
 	for _, answer := range []*command.Answer{first, retry, cancel} {
@@ -214,7 +214,7 @@ func TestAFullDiskRefusesAMoveThatCouldNotArrive(t *testing.T) {
 	r.startCampaign(50, 0)
 	r.diskFull = true
 	move := func(to command.Move) command.Outcome {
-		return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, Patience: command.Probe, Move: &to})).Outcome
+		return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, IfNone: command.Probe, Move: &to})).Outcome
 	}
 	require.EqualValues(t, errcode.DiskFull, move(command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "job", Field: 1}}}).Code)
 	require.EqualValues(t, 50, move(command.Move{Space: space, Priority: new(uint8(5))}).Count)

@@ -139,7 +139,7 @@ func (r *rig) startCampaign(stored, claimed int) (claims []uint64) {
 }
 
 func (r *rig) claim(most uint32) *command.Answer {
-	return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: most, Patience: command.Probe, Lease: &wire.Lease{Tries: 1000}}))
+	return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: most, IfNone: command.Probe, Lease: &wire.Lease{Tries: 1000}}))
 }
 
 func (r *rig) keysOf(tag string) (keys []int64) {

@@ -61,17 +61,17 @@ func TestAReservedTupleIsPresentAndIsOfferedAgain(t *testing.T) {
 	stale := r.do(reserve)
 	require.Equal(t, command.Done, stale.Outcome.Status)
 
-	read := r.do(&command.Read{Query: queryOf(anyJob.pattern()), Patience: command.Probe})
+	read := r.do(&command.Read{Query: queryOf(anyJob.pattern()), IfNone: command.Probe})
 	require.Equal(t, []item{jobNumber(1)}, itemsOf(read))
 	probe := takeJob()
-	probe.Patience = command.Probe
+	probe.IfNone = command.Probe
 	prober := r.do(r.request(probe))
 	require.Equal(t, command.Undecided, prober.Outcome.Status, "reserved is not absent")
 
 	r.pass(time.Second, env.TickInterval)
 	require.Equal(t, []item{jobNumber(1)}, itemsOf(prober))
 	commit := takeJob()
-	commit.Patience, commit.Attempt, commit.Token = command.Once, 1, stale.Token
+	commit.IfNone, commit.Attempt, commit.Token = command.Once, 1, stale.Token
 	attempt := r.request(commit)
 	require.Equal(t, command.Missed, r.do(attempt).Outcome.Status)
 

@@ -36,7 +36,7 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 		return haul
 	}
 	m.hauls.current = nil
-	if c.Patience == command.Once {
+	if c.IfNone == command.Once {
 		return command.Outcome{Status: command.Missed}
 	}
 	return command.Outcome{}

@@ -8,15 +8,15 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN, token);
 export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
 // Resolves to {value} or {error, status}. It never rejects.
-export async function get(path, patienceSeconds) {
+export async function get(path, timeoutSeconds) {
   const headers = hasToken() ? { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
   try {
-    const response = await fetch(path, { headers, signal: AbortSignal.timeout(patienceSeconds * 1000) });
+    const response = await fetch(path, { headers, signal: AbortSignal.timeout(timeoutSeconds * 1000) });
     if (response.status === 431) return { error: "the request is too long" };
     const body = await response.json();
     return response.ok ? { value: body } : { error: body.error.message, status: response.status };
   } catch (error) {
     // A live node is late too when it has to wait for the others.
-    return { error: error.name === "TimeoutError" ? `no answer came in ${patienceSeconds} s` : "this node does not answer" };
+    return { error: error.name === "TimeoutError" ? `no answer came in ${timeoutSeconds} s` : "this node does not answer" };
   }
 }

@@ -10,7 +10,7 @@ import { clearPreview, previewSpace } from "./preview.js";
 
 const REFRESH_SECONDS = 2;
 const HIDDEN_REFRESH_SECONDS = 30;
-const PATIENCE_SECONDS = 5;
+const TIMEOUT_SECONDS = 5;
 const NOTICES_OF_A_KIND = 3;
 const NO_TUPLES = { bags: [], blocked: [], loads: [], whole: false };
 
@@ -24,7 +24,7 @@ let timer; // set only between refreshes
 async function refresh() {
   clearTimeout(timer);
   timer = undefined;
-  const [status, bags, spaces] = await Promise.all([get("v1/status", PATIENCE_SECONDS), getBags(), get("v1/spaces", PATIENCE_SECONDS)]);
+  const [status, bags, spaces] = await Promise.all([get("v1/status", TIMEOUT_SECONDS), getBags(), get("v1/spaces", TIMEOUT_SECONDS)]);
   const refused = [status, bags, spaces].find((reply) => reply.status === 401);
   if (refused) return askForToken(hasToken() && refused.error);
   timer = setTimeout(refresh, 1000 * (document.hidden ? HIDDEN_REFRESH_SECONDS : REFRESH_SECONDS));
@@ -55,7 +55,7 @@ const withDelayedApart = ({ delayed = 0, ...bag }) => ({ ...bag, delayed, claime
 
 // The time is when the request left, as shards that do not answer delay the reply.
 async function getBags() {
-  return { time: performance.now() / 1000, ...(await get("v1/bags?exact=true", PATIENCE_SECONDS)) };
+  return { time: performance.now() / 1000, ...(await get("v1/bags?exact=true", TIMEOUT_SECONDS)) };
 }
 
 function otherNodes() {

@@ -5,7 +5,7 @@ import { byId, errorText, html, notice, quiet, show } from "./dom.js";
 import { count, counted, errorSummary, plainError } from "./format.js";
 
 // Longer than the node's own limit, whose error says more.
-const PATIENCE_SECONDS = 15;
+const TIMEOUT_SECONDS = 15;
 
 let latest = 0;
 let triedSpace;
@@ -27,7 +27,7 @@ async function tryPattern() {
   const turn = ++latest;
   show(byId("matches"), quiet("Looking…"));
   const query = new URLSearchParams({ space: triedSpace, pattern: byId("pattern").value });
-  const { value, error } = await get(`dashboard/preview?${query}`, PATIENCE_SECONDS);
+  const { value, error } = await get(`dashboard/preview?${query}`, TIMEOUT_SECONDS);
   if (turn !== latest) return;
   show(byId("matches"), value ? matches(value) : notice("bad", error));
   byId("try").scrollIntoView({ block: "nearest" });

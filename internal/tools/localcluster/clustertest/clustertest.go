@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	startPatience = time.Minute
-	logTailBytes  = 8 << 10
+	startTimeout = time.Minute
+	logTailBytes = 8 << 10
 )
 
 // build keeps one binary per checkout in the user's cache. `go build` leaves it
@@ -80,7 +80,7 @@ func Start(t testing.TB, o localcluster.Options) *localcluster.Cluster {
 	if o.MemoryDir == "" {
 		o.MemoryDir = filepath.Join(o.Dir, "memory")
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	cluster, err := localcluster.Start(ctx, o)
 	require.NoError(t, err)

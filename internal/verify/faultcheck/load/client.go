@@ -53,14 +53,14 @@ func shed(err error) bool {
 
 func unknown(err error) bool { return errors.Is(err, shardline.ErrOutcomeUnknown) }
 
-// try makes and records a request, giving up after patience unless that is 0. If the
+// try makes and records a request, giving up after maxWait unless that is 0. If the
 // run is abandoned, it ends the goroutine, so that no caller draws a conclusion.
-func (c *client) try(patience time.Duration, op string, argument any, do request) (span, error) {
+func (c *client) try(maxWait time.Duration, op string, argument any, do request) (span, error) {
 	r := c.run
 	ctx := r.ctx
-	if patience > 0 {
+	if maxWait > 0 {
 		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, patience)
+		ctx, cancel = context.WithTimeout(ctx, maxWait)
 		defer cancel()
 	}
 	s := span{call: r.Now()}
@@ -76,9 +76,9 @@ func (c *client) try(patience time.Duration, op string, argument any, do request
 	case shed(err), (op == "out many" || op == "move") && partlyStored(err):
 		r.Add("requests refused as overloaded or disk full", 1)
 		pause(r.ctx, 100*time.Millisecond)
-	case patience > 0 && changedNothing(err):
+	case maxWait > 0 && changedNothing(err):
 		r.Add("requests given up", 1)
-	case patience > 0 && unknown(err):
+	case maxWait > 0 && unknown(err):
 		r.Add("requests with unknown outcome", 1)
 	default:
 		r.Violate(verdict.NoFailure, "client %d: %s %v during %v: %v", c.number, op, argument, s, err)

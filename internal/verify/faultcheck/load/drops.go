@@ -90,11 +90,11 @@ func (d *drops) round() {
 // emptyTwice gives a space a new ID and a tuple, and then empties it through a gateway that may
 // be cut off, and so may remember an old ID.
 func (d *drops) emptyTwice(c *client) {
-	const patience = 3 * time.Second
+	const maxWait = 3 * time.Second
 	c.insist("empty space", c.space, func(ctx context.Context) (any, error) { return nil, c.EmptySpace(ctx, c.space) })
 	c.insist("out", c.space, unlessGone(func(ctx context.Context) (any, error) { return nil, c.Out(ctx, shardline.Tuple{0}) }))
 	other := d.anyGateway([]*client{c})
-	s, err := other.try(patience, "empty space", c.space, func(ctx context.Context) (any, error) { return nil, other.EmptySpace(ctx, c.space) })
+	s, err := other.try(maxWait, "empty space", c.space, func(ctx context.Context) (any, error) { return nil, other.EmptySpace(ctx, c.space) })
 	if err == nil && d.count(c) > 0 {
 		d.Violate(verdict.Linearizable, "client %d emptied %s during %v, and its tuple is still there", other.number, c.space, s)
 	}

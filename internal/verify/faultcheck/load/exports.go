@@ -66,17 +66,17 @@ func (e exported) export() error {
 
 // drainTo starts or resumes a drain, and reports whether it ended.
 func (e exported) drainTo(path string) bool {
-	c, patience := e.clients[0], briefly()
+	c, maxWait := e.clients[0], briefly()
 	if oneIn(3) {
-		patience = 0
+		maxWait = 0
 	}
-	_, err := c.try(patience, "export --drain", e.pattern, c.inSteps("export --drain", e.pattern, func(ctx context.Context, step func()) (any, error) {
+	_, err := c.try(maxWait, "export --drain", e.pattern, c.inSteps("export --drain", e.pattern, func(ctx context.Context, step func()) (any, error) {
 		export := exporter.Export{Layout: tabular.Layout{Format: tabular.CSV}, Progress: func(uint64, uint8) { step() }}
 		space, pattern, err := c.encode(ctx, e.pattern)
 		if err != nil {
 			return nil, err
 		}
-		export.Space, export.Pattern = bulk.Space{Session: e.run.session, ID: space, Patience: time.Hour}, tuple.MustParsePattern(pattern)
+		export.Space, export.Pattern = bulk.Space{Session: e.run.session, ID: space, MaxWait: time.Hour}, tuple.MustParsePattern(pattern)
 		for {
 			// A process that the check is starting shares the last try's lock on the file until its exec.
 			if count, err := export.Drain(ctx, path, "checked"); !errors.Is(err, syscall.EWOULDBLOCK) {

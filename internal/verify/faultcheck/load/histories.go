@@ -186,11 +186,11 @@ func (h *history) send(c *client, op model.Op, f *found, waits bool, do func(con
 	var answer *model.Op
 	whole, undecided := span{call: h.run.Now()}, false
 	for caller := c; tries > 0; tries, caller = tries-1, pick(h.clients) {
-		patience := time.Minute
+		maxWait := time.Minute
 		if waits || oneIn(4) {
-			patience = briefly()
+			maxWait = briefly()
 		}
-		s, err := caller.try(patience, name, []any{h.number, op}, func(ctx context.Context) (any, error) { return do(ctx, caller, id) })
+		s, err := caller.try(maxWait, name, []any{h.number, op}, func(ctx context.Context) (any, error) { return do(ctx, caller, id) })
 		got := h.answered(op, nil)
 		if err == nil {
 			got = h.answered(op, f.Tuple)

@@ -66,8 +66,8 @@ func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpRep
 	if oneIn(16) {
 		node = rand.IntN(len(d.addrs))
 	}
-	for patience := firstTry; ; patience, node = laterTry, (node+1)%len(d.addrs) {
-		reply, err := d.post(ctx, node, patience, op, body)
+	for maxWait := firstTry; ; maxWait, node = laterTry, (node+1)%len(d.addrs) {
+		reply, err := d.post(ctx, node, maxWait, op, body)
 		if !changedNothing(err) && !unknown(err) {
 			return reply, err
 		}
@@ -80,16 +80,16 @@ func (d httpDoor) call(ctx context.Context, op, id string, body object) (httpRep
 }
 
 // post makes one try. Half of those that meet ctx's deadline hang up right then.
-func (d httpDoor) post(ctx context.Context, node int, patience time.Duration, op string, body object) (reply httpReply, err error) {
+func (d httpDoor) post(ctx context.Context, node int, maxWait time.Duration, op string, body object) (reply httpReply, err error) {
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline))
+		maxWait = min(maxWait, time.Until(deadline))
 		if oneIn(2) {
 			ctx = d.run.ctx
 		}
 	}
-	ctx, hangUp := context.WithTimeout(ctx, patience+hangUpAfter)
+	ctx, hangUp := context.WithTimeout(ctx, maxWait+hangUpAfter)
 	defer hangUp()
-	body["timeout_ms"] = max(1, patience.Milliseconds())
+	body["timeout_ms"] = max(1, maxWait.Milliseconds())
 	text, err := json.Marshal(body)
 	if err != nil {
 		return reply, err

@@ -195,7 +195,7 @@ func (c *client) cancel(p shardline.Pattern, most int) (removed int) {
 		if err != nil {
 			return nil, err
 		}
-		n, err := bulk.Space{Session: c.run.session, ID: space, Patience: time.Hour}.RemoveAll(ctx, wire.Waiting, pattern)
+		n, err := bulk.Space{Session: c.run.session, ID: space, MaxWait: time.Hour}.RemoveAll(ctx, wire.Waiting, pattern)
 		removed += int(n)
 		return n, err
 	})

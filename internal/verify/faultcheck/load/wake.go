@@ -91,17 +91,17 @@ func (r round) wakeAll() {
 // that reports a time-out must remove nothing, then or later; any other at most one.
 func (r round) raceCancel() {
 	const tuples = 2
-	patience := briefly()
+	maxWait := briefly()
 	var writers sync.WaitGroup
 	for n := range int64(tuples) {
 		writers.Go(func() {
-			pause(r.ctx, patience-rand.N(min(patience, 20*time.Millisecond)))
+			pause(r.ctx, maxWait-rand.N(min(maxWait, 20*time.Millisecond)))
 			pick(r.plain).out(r.tuple(n))
 		})
 	}
 	c := pick(r.plain)
 	var f found
-	s, err := c.try(patience, "in", r.pattern(), func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, r.pattern())) })
+	s, err := c.try(maxWait, "in", r.pattern(), func(ctx context.Context) (any, error) { return f.waited(c.In(ctx, r.pattern())) })
 	writers.Wait()
 	pause(r.loading, rand.N(3*time.Second)/time.Duration(1+rand.IntN(10))) // for late copies of the take
 	got := map[int64]bool{}

@@ -39,7 +39,7 @@ var gatewayBugs = []Bug{
 		Name: "read-joins-an-earlier-one",
 		edits: []edit{
 			{"internal/core/gateway/reads.go", "if f == nil {", "if f == nil || f.waiting == 0 {"},
-			{"internal/core/gateway/reads.go", "f.lookup.unsent[f.command.Patience] = nil", ""},
+			{"internal/core/gateway/reads.go", "f.lookup.unsent[f.command.IfNone] = nil", ""},
 		},
 		faults: "delay,slow-links", breaks: falseNone,
 	},

@@ -13,8 +13,8 @@ import (
 	"github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 )
 
-// backupPatience is the default of `shardline backup --timeout`.
-const backupPatience = 30 * time.Second
+// backupTimeout is the default of `shardline backup --timeout`.
+const backupTimeout = 30 * time.Second
 
 // backups stop and start every shard, again and again, while leaders fail over. They may
 // fail then, but must cost clients nothing. Once the cluster is whole, one must succeed.
@@ -43,7 +43,7 @@ func (r *Rig) backUp(ctx context.Context) error {
 	}
 	defer func() { _ = connection.Close() }()
 	ignore := func(int) {}
-	taker := backup.Taker{Cluster: connection, Patience: backupPatience, Progress: ignore, StartingOver: func(error) { r.Add("backups that started over", 1) }}
+	taker := backup.Taker{Cluster: connection, MaxWait: backupTimeout, Progress: ignore, StartingOver: func(error) { r.Add("backups that started over", 1) }}
 	if _, err := taker.Take(ctx, dir); err != nil {
 		if left, _ := os.ReadDir(dir); len(left) > 0 {
 			r.Violate(verdict.WholeBackup, "a backup failed (%v) and left %d files", err, len(left))

@@ -162,13 +162,13 @@ func (n *Node) Kill() { n.end(syscall.SIGKILL) }
 func (n *Node) Stop() { n.end(syscall.SIGTERM) }
 
 func (n *Node) end(signal syscall.Signal) {
-	const patience = 30 * time.Second
+	const maxWait = 30 * time.Second
 	n.mayExit.Store(true)
 	n.Signal(signal)
 	select {
 	case <-n.exited:
-	case <-time.After(patience):
-		n.rig.Violate(verdict.Live, "%v has not ended %v after the signal %v", n, patience, signal)
+	case <-time.After(maxWait):
+		n.rig.Violate(verdict.Live, "%v has not ended %v after the signal %v", n, maxWait, signal)
 		n.Signal(syscall.SIGKILL)
 		<-n.exited
 	}

@@ -14,7 +14,7 @@ import (
 
 // A worker's own node leads a shard that never runs low, and one job lies elsewhere.
 func TestALoneJobOnAFarShardIsNotPassedOverForEver(t *testing.T) {
-	const warmUp, patience = 100, 256 * (shards + 1)
+	const warmUp, maxWait = 100, 256 * (shards + 1)
 	c := start(t, 3)
 	keys := map[string]int{"job": 1}
 	space, err := c.client.CreateSpace(c.inTime(), "keyed", keys)
@@ -34,11 +34,11 @@ func TestALoneJobOnAFarShardIsNotPassedOverForEver(t *testing.T) {
 			}
 		}
 	}
-	stock, lone := slices.Repeat([]shardline.Tuple{jobOn(near.ID)}, 2*patience), jobOn(far.ID)
+	stock, lone := slices.Repeat([]shardline.Tuple{jobOn(near.ID)}, 2*maxWait), jobOn(far.ID)
 	worker := c.connect(c.At(near.Leader)).Space("keyed")
 	require.NoError(t, worker.OutMany(c.inTime(), stock))
 
-	for claims := range warmUp + patience {
+	for claims := range warmUp + maxWait {
 		if claims == warmUp {
 			require.NoError(t, worker.Out(c.inTime(), lone))
 		}

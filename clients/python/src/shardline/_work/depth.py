@@ -16,7 +16,7 @@ _MOST_BYTES = 8 << 20
 _LONGEST_GAP = 10.0
 # How many gaps a job may stay unstarted, and how many may pass before the loop counts as stuck.
 _HOLD_GAPS, _STUCK_GAPS = 4, 8
-_LEAST_PATIENCE, _MOST_PATIENCE = 0.1, 0.8
+_LEAST_HOLD, _MOST_HOLD = 0.1, 0.8
 # A long job's successor is claimed this long before the shortest recent job would end.
 _LEAD_SECONDS = 0.5
 # The shortest of fewer jobs than this says little about the next, and counts only in part.
@@ -67,9 +67,9 @@ class Depth:
         return min(_LONGEST_HORIZON, _BASE_HORIZON + (0 if lowest == math.inf else 2 * lowest))
 
     @property
-    def patience(self) -> float:
+    def hold_limit(self) -> float:
         """How long a job may stay unstarted."""
-        return min(_MOST_PATIENCE, self._lasting(_HOLD_GAPS * self._reserve))
+        return min(_MOST_HOLD, self._lasting(_HOLD_GAPS * self._reserve))
 
     @property
     def has_long_jobs(self) -> bool:
@@ -92,4 +92,4 @@ class Depth:
         return min(self._lengths, default=0) * min(1, len(self._lengths) / _TRUSTED_JOBS)
 
     def _lasting(self, gaps: int) -> float:
-        return max(gaps * self.gap, _LEAST_PATIENCE + self.horizon)
+        return max(gaps * self.gap, _LEAST_HOLD + self.horizon)

@@ -312,8 +312,8 @@ class Supervisor:
                 ready.append(job)
             else:
                 self._preparing += 1
-                patience = self._depth.patience if is_ahead else None
-                self._tasks.spawn(self._prepare(job, read_at, patience))
+                hold_limit = self._depth.hold_limit if is_ahead else None
+                self._tasks.spawn(self._prepare(job, read_at, hold_limit))
         self._offer(ready, read_at + self._starts_within)
 
     async def _prepare(self, job: Held, read_at: float, timeout: float | None) -> None:
@@ -381,7 +381,7 @@ class Supervisor:
             job.extent, job.queued_at, job.size = extent, now, len(encoded[index])
             self._active[first + index] = job
         self._finisher.hand_back(jobs[queued:])
-        self._tasks.events.call_later(self._depth.patience, self._check_start, first + queued - 1)
+        self._tasks.events.call_later(self._depth.hold_limit, self._check_start, first + queued - 1)
 
     def _check_start(self, serial: int) -> None:
         if serial in self._active and not self._queue.has_started(serial):

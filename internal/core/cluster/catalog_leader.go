@@ -21,22 +21,22 @@ const (
 	ticketLife                             = 5 * time.Second
 )
 
-// office is the catalog leader's duties: it orders changes, confirms reads, tells
+// catalogLeadership is the catalog leader's duties: it orders changes, confirms reads, tells
 // every member the news, and plans. It lives for one term, in memory only.
-type office struct {
-	c      *Cluster
-	keeper *keeper
-	term   uint64
-	since  time.Duration
+type catalogLeadership struct {
+	c              *Cluster
+	catalogReplica *catalogReplica
+	term           uint64
+	since          time.Duration
 
 	// queued wait for proposed, the one entry in flight.
-	queued, proposed []petition
+	queued, proposed []pendingChange
 	joining          map[uint64]bool
 	reads            []read
 	ticket           uint64
 	unconfirmed      bool // some read has no ticket yet
 
-	members map[NodeID]*attendee
+	members map[NodeID]*reportingMember
 	groups  []groupReport
 	// serial counts the leaderships learned.
 	serial uint64
@@ -50,8 +50,8 @@ type office struct {
 	agreed, raising uint32
 }
 
-// petition is a change and, if someone waits for its result, the ask that brought it.
-type petition struct {
+// pendingChange is a change and, if someone waits for its result, the ask that brought it.
+type pendingChange struct {
 	change catalog.Change
 	from   NodeID
 	ask    *ask
@@ -63,8 +63,8 @@ type read struct {
 	ticket uint64
 }
 
-// attendee is a member that has reported in this term.
-type attendee struct {
+// reportingMember is a member that has reported in this term.
+type reportingMember struct {
 	boot               uint64
 	heard, steadySince time.Duration
 	// backSince is its first report as a replaced member since its successor was last heard.
@@ -93,14 +93,14 @@ type groupReport struct {
 	isLevel    bool
 }
 
-func newOffice(k *keeper, term uint64) *office {
-	return &office{
-		c: k.c, keeper: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
-		members: map[NodeID]*attendee{}, groups: make([]groupReport, len(k.c.state.Groups)),
+func newCatalogLeadership(k *catalogReplica, term uint64) *catalogLeadership {
+	return &catalogLeadership{
+		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
+		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)),
 	}
 }
 
-func (o *office) enqueue(p petition) bool {
+func (o *catalogLeadership) enqueue(p pendingChange) bool {
 	if len(o.queued) >= maxQueued {
 		return false
 	}
@@ -111,7 +111,7 @@ func (o *office) enqueue(p petition) bool {
 // admit lets a node join once it has shown, by returning a ticket, that it gets the
 // mail for its address. So neither a late hello nor a wrong --advertise can replace a
 // living member.
-func (o *office) admit(fromAddr string, m *hello) {
+func (o *catalogLeadership) admit(fromAddr string, m *hello) {
 	c, issued := o.c, time.Duration(m.Ticket)
 	valid := issued > o.since && issued <= c.awake+1 && c.awake-issued < ticketLife && m.Member.Addr == fromAddr
 	old := c.state.MemberAt(fromAddr)
@@ -126,7 +126,7 @@ func (o *office) admit(fromAddr string, m *hello) {
 	case !valid:
 		c.postAt(fromAddr, kindReferral, &referral{Leader: c.me.Addr, Ticket: uint64(c.awake + 1)})
 	case !o.joining[m.Member.ID]:
-		o.joining[m.Member.ID] = o.enqueue(petition{change: catalog.Change{Kind: catalog.Join, Member: &m.Member}})
+		o.joining[m.Member.ID] = o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Join, Member: &m.Member}})
 	}
 }
 
@@ -134,27 +134,29 @@ func (o *office) admit(fromAddr string, m *hello) {
 func (m *ask) asker(from NodeID) NodeID { return cmp.Or(NodeID(m.Origin), from) }
 
 func (c *Cluster) onAsk(from NodeID, m *ask) {
-	o := c.office()
+	o := c.catalogLeadership()
 	switch {
 	case o == nil && NodeID(m.Origin) == from && c.catalogLeader() != 0:
 		c.post(c.catalogLeader(), kindAsk, m)
 	case o == nil:
 		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
 	case m.Change != nil:
-		same := func(p petition) bool { return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from) }
+		same := func(p pendingChange) bool {
+			return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from)
+		}
 		if !slices.ContainsFunc(o.queued, same) && !slices.ContainsFunc(o.proposed, same) {
-			o.enqueue(petition{*m.Change, from, m})
+			o.enqueue(pendingChange{*m.Change, from, m})
 		}
 	case len(o.reads) < maxQueued:
 		o.reads, o.unconfirmed = append(o.reads, read{from, m, o.ticket + 1}), true
 	}
 }
 
-func (o *office) hear(from NodeID, m *report) {
+func (o *catalogLeadership) hear(from NodeID, m *report) {
 	c := o.c
 	a := o.members[from]
 	if a == nil {
-		a = &attendee{}
+		a = &reportingMember{}
 		o.members[from] = a
 	}
 	if a.boot != m.Boot || m.Unsteady || !o.isUp(from) {
@@ -168,11 +170,11 @@ func (o *office) hear(from NodeID, m *report) {
 	for _, settle := range m.Settles {
 		// A deposed leader's members may match the catalog's only because it has missed their changes.
 		if group := &c.state.Groups[settle.Group]; group.Moving() && group.Epoch == settle.Epoch && o.groups[settle.Group].leader == from {
-			o.enqueue(petition{change: settle})
+			o.enqueue(pendingChange{change: settle})
 		}
 	}
 	if listed, addr := c.state.Member(uint64(from)), c.addrOf(from); listed.Addr != addr || listed.Zone != m.Zone {
-		o.enqueue(petition{change: catalog.Change{Kind: catalog.Relocate, Member: &catalog.Member{ID: listed.ID, Addr: addr, Zone: m.Zone}}})
+		o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Relocate, Member: &catalog.Member{ID: listed.ID, Addr: addr, Zone: m.Zone}}})
 	}
 	o.hearClients(a, m)
 	o.considerReinstating(from, a)
@@ -181,7 +183,7 @@ func (o *office) hear(from NodeID, m *report) {
 
 // considerReinstating handles a folder that is back at its address before an empty one had
 // taken over from it. The successor can then never finish, and this one has the data.
-func (o *office) considerReinstating(id NodeID, a *attendee) {
+func (o *catalogLeadership) considerReinstating(id NodeID, a *reportingMember) {
 	c, member := o.c, o.c.state.Member(uint64(id))
 	successor := c.state.MemberAt(member.Addr)
 	if member.State != catalog.Replaced || successor == nil || NodeID(successor.ID) == c.me.ID {
@@ -192,16 +194,16 @@ func (o *office) considerReinstating(id NodeID, a *attendee) {
 	if a.backSince <= c.peer(NodeID(successor.ID)).heard {
 		a.backSince = c.awake
 	} else if c.awake-a.backSince >= reinstateAfter {
-		o.enqueue(petition{change: catalog.Change{Kind: catalog.Reinstate, Member: &catalog.Member{ID: member.ID}}})
+		o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Reinstate, Member: &catalog.Member{ID: member.ID}}})
 	}
 }
 
-func (o *office) isUp(id NodeID) bool {
+func (o *catalogLeadership) isUp(id NodeID) bool {
 	a := o.members[id]
 	return a != nil && o.c.awake-a.heard < missedReports*o.c.reportGap() && !o.c.isDown(id)
 }
 
-func (o *office) noteLeader(node NodeID, led ledGroup) {
+func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
 	group := &o.groups[led.Group]
 	if led.Term < group.term {
 		return
@@ -220,7 +222,7 @@ func (o *office) noteLeader(node NodeID, led ledGroup) {
 }
 
 // tell sends a member what it has not been told.
-func (o *office) tell(id NodeID, a *attendee) {
+func (o *catalogLeadership) tell(id NodeID, a *reportingMember) {
 	m := o.c.newsSince(a.version)
 	m.Mark = o.agreed
 	m.Cursor = (cursor{o.term, o.serial})
@@ -236,12 +238,12 @@ func (o *office) tell(id NodeID, a *attendee) {
 	o.c.post(id, kindNews, m)
 }
 
-func (o *office) flush() {
+func (o *catalogLeadership) flush() {
 	c := o.c
 	if o.unconfirmed {
 		o.ticket++
 		o.unconfirmed = false
-		o.keeper.group.Confirm(o.ticket)
+		o.catalogReplica.group.Confirm(o.ticket)
 	}
 	if len(o.queued) > 0 && len(o.proposed) == 0 && c.awake+time.Millisecond >= o.nextProposal {
 		o.propose()
@@ -259,9 +261,9 @@ func (o *office) flush() {
 }
 
 // propose offers the next entry. No other is in flight, so the entry is applied to the node's own copy.
-func (o *office) propose() {
+func (o *catalogLeadership) propose() {
 	state := o.c.state
-	o.queued = slices.DeleteFunc(o.queued, func(p petition) bool { return state.Outdates(&p.change) })
+	o.queued = slices.DeleteFunc(o.queued, func(p pendingChange) bool { return state.Outdates(&p.change) })
 	if len(o.queued) == 0 {
 		return
 	}
@@ -271,14 +273,14 @@ func (o *office) propose() {
 		changes = append(changes, p.change)
 	}
 	changes = append(changes, state.LineageChanges(&changes[0])...)
-	if o.keeper.propose(changes) {
+	if o.catalogReplica.propose(changes) {
 		o.proposed, o.queued = o.queued[:count:count], o.queued[count:]
 		o.nextProposal = o.c.awake + o.c.scaled(0, proposalGapPerMember)
 	}
 }
 
 // nextBatch counts the queued changes that may share an entry.
-func (o *office) nextBatch() (count int) {
+func (o *catalogLeadership) nextBatch() (count int) {
 	for size := 0; count < len(o.queued) && size < entryBytes && !o.queued[count].change.EndsSpace(); count++ {
 		size += o.queued[count].change.Msgsize()
 	}
@@ -286,7 +288,7 @@ func (o *office) nextBatch() (count int) {
 }
 
 // applied answers for the entry in flight. A leader applies no other.
-func (o *office) applied(results []catalog.Result) {
+func (o *catalogLeadership) applied(results []catalog.Result) {
 	c := o.c
 	for i, p := range o.proposed {
 		if p.change.Kind == catalog.Join {
@@ -306,7 +308,7 @@ func (o *office) applied(results []catalog.Result) {
 	o.proposed = nil
 }
 
-func (o *office) confirmed(ticket uint64) {
+func (o *catalogLeadership) confirmed(ticket uint64) {
 	for len(o.reads) > 0 && o.reads[0].ticket <= ticket {
 		r := o.reads[0]
 		o.reads = o.reads[1:]

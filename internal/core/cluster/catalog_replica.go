@@ -11,19 +11,19 @@ import (
 
 const catalogRecord = "catalog"
 
-// keeper is the state machine of the catalog's group.
-type keeper struct {
+// catalogReplica is the state machine of the catalog's group.
+type catalogReplica struct {
 	c     *Cluster
 	shard *store.Shard
 	group consensus.Group
 	// state is nil until the first entry, and may lag behind the node's copy.
-	state   *catalog.State
-	unsaved bool
-	office  *office
+	state             *catalog.State
+	unsaved           bool
+	catalogLeadership *catalogLeadership
 }
 
-func openKeeper(c *Cluster, shard *store.Shard, group consensus.Group) *keeper {
-	k := &keeper{c: c, shard: shard, group: group}
+func openCatalogReplica(c *Cluster, shard *store.Shard, group consensus.Group) *catalogReplica {
+	k := &catalogReplica{c: c, shard: shard, group: group}
 	if encoded, ok := shard.Get(0, catalogRecord); ok {
 		state, err := decodeState(encoded)
 		if err != nil {
@@ -36,15 +36,15 @@ func openKeeper(c *Cluster, shard *store.Shard, group consensus.Group) *keeper {
 	return k
 }
 
-// office returns the leader's duties, if this node leads the catalog.
-func (c *Cluster) office() *office {
-	if c.keeper == nil {
+// catalogLeadership returns the leader's duties, if this node leads the catalog.
+func (c *Cluster) catalogLeadership() *catalogLeadership {
+	if c.catalogReplica == nil {
 		return nil
 	}
-	return c.keeper.office
+	return c.catalogReplica.catalogLeadership
 }
 
-func (k *keeper) Apply(_ uint64, data []byte) {
+func (k *catalogReplica) Apply(_ uint64, data []byte) {
 	var entry catalog.Entry
 	if _, err := entry.UnmarshalMsg(data); err != nil {
 		k.c.condemn(fmt.Errorf("reading the catalog's log: %w", err))
@@ -59,14 +59,14 @@ func (k *keeper) Apply(_ uint64, data []byte) {
 	k.state, results = k.state.Apply(entry.Changes)
 	k.unsaved = true
 	k.c.advance(k.state, [][]byte{data})
-	if k.office != nil {
-		k.office.applied(results)
+	if k.catalogLeadership != nil {
+		k.catalogLeadership.applied(results)
 	}
 }
 
 // propose offers one entry. Until there has been one, the node's copy can only be
 // the first version, and the entry carries it.
-func (k *keeper) propose(changes []catalog.Change) bool {
+func (k *catalogReplica) propose(changes []catalog.Change) bool {
 	entry := catalog.Entry{Changes: changes}
 	if k.state == nil {
 		entry.Genesis = k.c.state
@@ -74,19 +74,19 @@ func (k *keeper) propose(changes []catalog.Change) bool {
 	return k.group.Propose(wire.Append(nil, &entry))
 }
 
-func (k *keeper) Save() {
+func (k *catalogReplica) Save() {
 	if k.unsaved {
 		k.unsaved = false
 		k.shard.Put(0, catalogRecord, wire.Append(nil, k.state))
 	}
 }
 
-func (k *keeper) Lead(term uint64)        { k.office = newOffice(k, term) }
-func (k *keeper) Follow()                 { k.office = nil }
-func (k *keeper) Confirmed(ticket uint64) { k.office.confirmed(ticket) }
+func (k *catalogReplica) Lead(term uint64)        { k.catalogLeadership = newCatalogLeadership(k, term) }
+func (k *catalogReplica) Follow()                 { k.catalogLeadership = nil }
+func (k *catalogReplica) Confirmed(ticket uint64) { k.catalogLeadership.confirmed(ticket) }
 
-func (k *keeper) Close() {
-	if k.c.keeper == k {
-		k.c.keeper = nil
+func (k *catalogReplica) Close() {
+	if k.c.catalogReplica == k {
+		k.c.catalogReplica = nil
 	}
 }
