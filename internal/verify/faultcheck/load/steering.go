@@ -139,19 +139,24 @@ func (d httpDoor) top(ctx context.Context, p shardline.Pattern, r shardline.Rank
 
 func (d httpDoor) move(ctx context.Context, p shardline.Pattern, to destination) (moved int, _ error) {
 	for {
-		body := object{"pattern": fields(p)}
-		if to.space != "" {
-			body["to_space"] = to.space
-		}
-		if to.priority != samePriority {
-			body["priority"] = to.priority
-		}
-		reply, err := d.call(ctx, "move", "", body)
-		moved += reply.Moved
-		if reply.Moved == 0 {
+		n, err := d.moveBatch(ctx, p, to)
+		moved += n
+		if n == 0 {
 			return moved, err
 		}
 	}
+}
+
+func (d httpDoor) moveBatch(ctx context.Context, p shardline.Pattern, to destination) (int, error) {
+	body := object{"pattern": fields(p)}
+	if to.space != "" {
+		body["to_space"] = to.space
+	}
+	if to.priority != samePriority {
+		body["priority"] = to.priority
+	}
+	reply, err := d.call(ctx, "move", "", body)
+	return reply.Moved, err
 }
 
 func (d httpDoor) wait(ctx context.Context, p shardline.Pattern, after []shardline.Pattern) error {
@@ -178,8 +183,18 @@ func (c *client) outScheduled(tuples []shardline.Tuple, s schedule) {
 // owed only after timePerTuple for each.
 const timePerTuple = 250 * time.Millisecond
 
-// move runs a move of at most this many tuples to its end.
+// move runs a move of at most this many tuples to its end. An HTTP caller sees each batch, so each is owed at once.
 func (c *client) move(p shardline.Pattern, to destination, most int) (moved int) {
+	if d, ok := c.door.(httpDoor); ok {
+		for n := -1; n != 0; {
+			c.insist("move", []any{p, to}, func(ctx context.Context) (_ any, err error) {
+				n, err = d.moveBatch(ctx, p, to)
+				moved += n
+				return n, err
+			})
+		}
+		return moved
+	}
 	c.insistAfter(time.Duration(most)*timePerTuple, "move", []any{p, to}, func(ctx context.Context) (any, error) {
 		n, err := c.door.move(ctx, p, to)
 		moved += n
