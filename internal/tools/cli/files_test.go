@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -309,11 +310,15 @@ func intsBesideFloats(s *shell) {
 
 // A take that a signal killed outright would have no exit code, and no chance to print what it had won.
 func signalsToATake(s *shell) {
-	for _, signal := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGTERM} {
-		pattern := fmt.Sprintf(`("signal%d", ?int)`, signal)
+	// Under nohup, children would inherit an ignored SIGHUP. A signal that is caught here has its default action in them.
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	defer signal.Stop(hangUps)
+	for _, ending := range []syscall.Signal{syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGTERM} {
+		pattern := fmt.Sprintf(`("signal%d", ?int)`, ending)
 		p := s.start("in", pattern)
-		s.untilPrints(fmt.Sprint("signal", int(signal)), "status")
-		p.signal(signal).signal(signal).exits(3)
+		s.untilPrints(fmt.Sprint("signal", int(ending)), "status")
+		p.signal(ending).signal(ending).exits(3)
 	}
 }
 
