@@ -1,6 +1,6 @@
 # The final check
 
-[The check of 0.2](#the-check-of-02) is at the end. The rest of this page is about release 0.1.
+[The check of 0.2](#the-check-of-02) and [its last repeat](#the-last-check-of-02) are at the end. The rest of this page is about release 0.1.
 
 That was checked three times, each independently of its writing, on one shared 32-core machine. **Its last commit, f3ea6b2, passed
 every run there,** and so did de0fbb2 before it. They include four of ten minutes on disk, which no check before had passed. [Real machines](real-machines.md) found one more stall in de0fbb2.
@@ -262,3 +262,87 @@ The promises were listed again from the requirements and [the guarantees](../doc
 | All of them at 6,000 workers and 200,000 operations a second | These runs made about 10,000 requests a second or fewer |
 
 The gaps that [its manual](../docs/fault-check.md#what-the-fault-check-does-not-cover) lists remain.
+
+## The last check of 0.2
+
+The product's code of 60a56a2 was checked by someone who wrote none of it, on 26 cores of a shared machine. **No run gave a wrong answer.
+Five replicas on 64 shards broke the 5 s bound in four of the five runs that lasted over 75 s, and that is not mended.** The fifth had twice the memory.
+
+```sh
+faultcheck --faults greedy-clients,failovers,kill --seed 2860489692 --duration 35s                       # greedy
+faultcheck --python PYTHON --duration 10m                                                                # default, seed 1731192804
+faultcheck --python PYTHON --replicas 5 --small-thresholds --deep 5000 --duration 8m --seed 19649732     # five
+```
+
+| Run | Beside it | Faults | Requests | Longest stall | Result |
+|---|---|--:|--:|--:|---|
+| Greedy | Two compilations | 8 | 233,393 | 3.7 s | passed |
+| Default | The next run, then a whole `make test`, the simulation and scripted cases | 102, of 45 kinds | 2,327,982 | 3.9 s | passed |
+| Five | The default run and that `make test`; load average 100 | 14 | 314,042 | 6.2 s | **failed** `live` after 86 s: an open `wait`, a `top` |
+| Five, to see whether that load was the cause | A build on three cores; a third of the machine idle | 17 | 519,278 | 11.4 s | **failed** `live` after 125 s: an open `count`, a `top` |
+| Five, built without the gateways' shares and the turn's budget | Planted bugs on six cores | 16 | 480,724 | 7.3 s | **failed** `live` after 108 s: an open `wait`, a `top` |
+| Five, with the usual thresholds | Those, and the run on 16 shards | 17 | 469,736 | 9.0 s | **failed** `live` after 118 s: open counts over HTTP |
+| The same for 75 s, to take profiles | The run on 16 shards | 12 | 331,968 | 2.7 s | passed |
+| Five for 4 minutes, with `--shards 16 --jobs 2000 --ops 1000` | The two runs above, then the next | 52, of 46 kinds | 1,435,258 | 3.8 s | passed |
+| Five for 4 minutes, with `--memory=256MiB` | The run on 16 shards, then planted bugs on 12 cores | 44, of 44 kinds | 1,166,076 | 4.7 s | passed |
+
+The last five runs were made to find the cause. None of them stands in for the failed run.
+
+| Other runs | Result |
+|---|---|
+| The simulation: 600 seeds from 9300001, 300 with small thresholds from 9310001, and `-upgrades 100` | All passed |
+| 42 scripted cases of earlier lost data, silent errors and stops | All passed |
+| 32 HTTP writers of 4 MB on nodes of 128 MiB | A peak of 147 MiB, and no election |
+| `cancel` of an open pattern over 3 million IDs | 96,000 a second |
+| `bench/greedy`, on a calm machine with the nodes on 12 cores | No election. The p99 was at most 20 ms beside every load but `drains`, which had **72 ms** against the target of 25 |
+| Planted bugs | All 146 compiled and were caught at the first try. Five of them showed as `live` on a busy machine, which a stall alone could also cause |
+
+### Five replicas on 128 MiB
+
+The check gives its nodes `--memory=128MiB`, of which Go gets 80. With five replicas on five nodes, each node holds all 64 shards. In every failed run, the median `out` went from 0.02 to 0.04 s
+at first to 0.05 to 0.12 s after a minute. The late requests were those that need many turns or round trips in a row.
+
+Over 5 s of the profiled run, one node's heap was at Go's limit. **It collected 52 times a second, the collector took 48% of its processor time, and its turns took 15 ms.** Two other nodes collected about 20 times a second, with turns of 0.5 ms.
+With 256 MiB, the same seed passed. That is one profile and one pass with a thin margin, so the cause is likely and not proved. What fills the heap is not known, because the heap's profile samples only every 8 MiB.
+Release 0.1 was not run in this shape, and the earlier check of 0.2 had five replicas on 16 shards.
+
+The check's HTTP callers start a count again after 2 s, so a count that needs a little more than that never ends for them. Open counts through the library took about 2 s in that run.
+
+Three guesses were wrong: other load on the machine, the new [shares and budget](shares.md), and the small pages of small thresholds. Each was taken away in one run above, which still failed.
+
+### What was added
+
+The promises were listed again from the requirements and the docs. Every test that [the table](../docs/promises.md) names exists. These had no test on real processes, and now have scenarios with a power cut.
+Each scenario failed when the product was broken by hand in the way named.
+
+| Promise | Broken by hand |
+|---|---|
+| Delays and the ages of claims go on while the cluster is down | A new leader ignores the calendar; every age is 0 |
+| Failed and taken-back jobs go first, and released ones last, with their tries | Returned jobs are not listed |
+| A move keeps a job's tries, and leaves claimed, delayed and parked jobs | A move drops notes |
+
+The fault check itself still lacks these, besides [the gaps in its manual](../docs/fault-check.md#what-the-fault-check-does-not-cover):
+
+| Promise | What there is |
+|---|---|
+| A vanished machine's connections end in about 10 s | Socket options |
+| Returned jobs go to the back past the limits on signatures, runs and bags | Nothing that asserts the order |
+| Urgent jobs reach a keyed space's workers in about 0.2 s; back-off; three free interruptions | The simulation and scripted tests |
+| Priority order for open and keyed takes on one shard | The leader's model and the simulation |
+| Python's `set` and `held` | Its own tests, with no faults |
+| Small requests pass bulk work; memory stays within `--memory` | `bench/greedy` and scripted tests of the queues. No planted bug shows that `no-election-by-load` can fail |
+
+### Changes to tests
+
+| Change | As strict as before? |
+|---|---|
+| The simulated operator removes a destroyed copy that had become a member (c5922eb) | Yes. No assertion changed, and a node with a sound disk still may not give up its identity. |
+| `TestPagesWaitForTheirPaceBeforeTheyAreMade` (731c42c) | Stricter. The old test allowed 64 pages to be held, and this one none. It fails when the pace is taken out. |
+| One more entry in the set-up of the succession tests (424028f) | Yes. No assertion changed, and its planted bug is caught. |
+| The dashboard's count of waiters (6e0c270), and `delayed: 0` in a fixture (80ea09b) | Stricter, and the same. The first now demands 15 exactly, and "15 or more" after a kill. |
+| No conclusion from an abandoned run, and a planted bug under a lighter load (c937fc9) | Yes. A run that is abandoned fails anyway. |
+| A move or `cancel` gets 250 ms for each tuple | **Loose:** a move of 600 tuples could stall for 150 s unseen. Each batch of a move over HTTP is now owed within 5 s, in all the runs above. The library's moves and `cancel` keep the loose bound. |
+| `ladders` only logs a lone take that is out of order | **Looser** than exact order, but the guarantees allow it for matches that are set aside. No run above logged one. |
+
+`TestFiles/signals_to_a_take` failed when the tests ran under `nohup`. Its child inherited the ignored SIGHUP, which a take rightly goes on ignoring. The old test fails under `nohup`,
+and the new one passes there with the same assertions.
