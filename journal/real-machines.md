@@ -444,3 +444,78 @@ Forty nodes a machine, with 1,024 shards and `--memory 384MiB`. They were ready 
 Both targets are missed: 50 ms at the peak, and 150,000 jobs/s with no wait over 3 s. At the peak on df50e34, a machine sent 11,000 packets a second, or 65 a job in all, and the bare round trip's p99 was already 21.
 Under `Work` most machines were 60 to 94% busy. A gateway took only 0.2 cores of that, and the tunnels over one. Each gateway's workers seemed to be spread over as many shards, so that nearly every job had its own round of consensus.
 c5922eb gathers them on one shard. It did about 100,000 jobs/s for its first 15 s, and then swung between 5,000 and 100,000. That was not profiled.
+
+## The last commit of 0.2
+
+Someone who wrote none of the product ran these on 60a56a2, with three 4-core servers and TLS.
+
+### A silent or choked server
+
+Six 4-core load machines ran `bench campaign --workers 1000 --job-length 1.4s`, for 38 or 45 s, without the compiler's profile. The fault lasted 22 s, and hit the leader of the busiest shard,
+which I took for the jobs'. Open takes are `bench storm --mode open --workers 300 --rate 200` from a seventh machine. Its figures cover 16 or 18 s, with the fault's onset in them.
+ff90cf4 still had the quicker clients that were [taken out again](silent-nodes.md#clients-built-and-taken-out-again). I measured it before I knew that.
+
+| Fault | Commit | Longest wait between jobs | The same, on machines whose waits ended with the election | Open takes: p99 / longest |
+|---|---|--:|---|---|
+| Gone silent | 60a56a2 | **791** | 314 to 348 | 532 / **803** |
+| Gone silent | 60a56a2 | **893** | 323 to 329 | 1,163 / **1,712** |
+| Gone silent | ff90cf4 | 430 | 376 to 388 | Not run |
+| Gone silent | ff90cf4 | 438 | 352 to 369 | 541 / 922 |
+| Gone silent | ff90cf4 | 457 | 413 to 442 | 549 / 1,036 |
+| 20 Mbit/s | ff90cf4 | **3,129** | | Not run |
+
+So **the 0.4 s is missed,** as is the 0.6 s for open takes. The election is now quick enough, and the silent server's own clients are not. No node lost contact with another before a fault.
+At 20 Mbit/s the server was judged slow after 1.4 s, and the p99 of each second from the fault was 2,909, 2,218, 1,228, 219 and 26, so both of that row's targets are missed.
+That row and a third silent trial were not run on 60a56a2, for lack of time. Once, on ff90cf4, a healthy server was judged slow for 12 s while 1.2 million jobs were being loaded.
+
+### 200,000 separate requests a second
+
+Four 8-core load machines each ran `bench single --read --workers 1500 --rate 50000 --duration 20s`, against a fresh cluster each time. Both builds have the compiler's profile, and each ran its own benchmark.
+The rows are in the order of running, and the ranges are over the load machines.
+
+| Build | Requests a second | `out` p99, from when it was due | `in` p99 | `rd` p99 |
+|---|--:|---|---|---|
+| 60a56a2 | 191,399 | 412 to 3,654 | 61 to 82 | 42 to 58 |
+| The release | 199,508 | 140 to 223 | 58 to 61 | 40 to 44 |
+| The release | 198,426 | 63 to 446 | 58 to 63 | 41 to 46 |
+| 60a56a2 | 187,069 | 541 to 2,900 | 66 to 83 | 44 to 68 |
+| 60a56a2 | 183,297 | 393 to 4,653 | 65 to 95 | 55 to 76 |
+| The release, stopped when three machines had reported | A pace of 191,000 | 664 to 1,671 | 73 to 75 | 54 to 56 |
+
+Neither keeps 25 ms. **60a56a2 never held the rate, and the release did twice,** so a regression of about 5% is likely. It was not profiled.
+
+### The fault check
+
+An 8-core machine ran the check, with Python workers, against 64 shards. The servers had the compiler's profile. A power loss dropped unsynced writes and wiped `--memory-dir`.
+
+```sh
+faultcheck --addr a:7400,b:7400,c:7400 --credentials admin.json --python PYTHON \
+    --jobs 3000 --ops 2000 --clients 32 --deep 100000 --duration D --max-stall 30s
+```
+
+| Run | Minutes | Faults | Requests | Jobs | Histories | Longest stall | Outcome |
+|---|--:|--:|--:|--:|--:|--:|---|
+| 1 | 8 of 30 | 17 | 3,724,066 | 1,355,269 | 4,286 | 45.9 s | **FAIL** of `live`, caused by my script |
+| 2, on a fresh cluster | 26.5 | 58 | 13,584,620 | 4,968,435 | 15,620 | 16.9 s | **PASS** |
+
+**No run lasted the full 30 minutes,** because the first used up the time. None reported a wrong answer.
+
+**Why run 1 failed.** My script killed server b, emptied its folder and started it again within 55 ms. The dying process still had the port, so the new one exited with "address already in use", and I did not notice.
+Cutting off c then left no majority, and requests stalled for 21.4 s. A pause of all stalled them for 10.2 s. Then a lost its power, and waited for b to vouch for it:
+[one dead node and one reboot stop a shard of three](../docs/guarantees.md#when-a-take-waits-although-there-is-a-match). Its only earlier stalls were 9.1 s in a power loss on all, and 5.7 s in a SIGKILL of all.
+For run 2 the script waited for the port. The limits and the load were the same, and its first ten minutes had the faults that were planned for run 1, in the same order.
+
+**In run 2, none of the 50 faults that left a majority stalled a request for 5 s.** They were five power losses, five SIGKILLs and eight pauses of one server, nine partitions both ways (one for 60 s) and six one way,
+seven spells of delay, loss or a 20 Mbit/s link, four of slow disks, three restarts in turn, and three emptied folders, which were rebuilt in 3 to 5 s. Faults came one at a time, about every 27 s.
+Each of the other eight had one stall. The log names a stall once a second, so the last column is an upper bound.
+
+| Second | Fault | Lasted | Last logged stall | Ended after the heal or restart, within |
+|--:|---|--:|--:|--:|
+| 122 | Power loss on all | 6 s | 9.1 s | 4.1 s |
+| 266 | SIGKILL of all | 4 s | 5.9 s | 3.0 s |
+| 420 | Pause of all | 10 s | 10.2 s | 1.2 s |
+| 506 | Each server cut off from both others | 15 s | 16.5 s | 2.6 s |
+| 748 | Power loss on all | 8 s | 10.2 s | 3.1 s |
+| 965 | SIGKILL of all | 5 s | 7.0 s | 3.0 s |
+| 1,249 | Power loss on all | 3 s | 5.0 s | 2.7 s |
+| 1,503 | SIGKILL of all | 4 s | 5.7 s | 2.8 s |
