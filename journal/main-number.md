@@ -57,7 +57,8 @@ Three other sittings on the same kind of machine, with three alternated runs eac
 | An earlier sitting: c5922eb, `reads`, 28 ms, 20 s | 151,074 at 25.5; 151,487 at 24.1; 156,010 at 22.1 |
 | The release in that sitting | 59,623 at 23.4; 59,654 at 21.0; 58,900 at 26.6 |
 
-c5922eb was not alternated with 60a56a2, so a loss between them is not ruled out.
+To see whether the work between them had cost anything, c5922eb and 60a56a2 were then alternated at 28 ms, in runs of 20 s. They did not differ. The former did
+121,416 at 62.5, 137,895 at 33.0, 145,476 at 33.0 and 147,868 at 28.9, and the latter 122,178 at 48.4, 139,667 at 29.2, 144,550 at 25.6 and 143,934 at 26.1.
 
 | Operations/s in 5 s | ded6481 | The release |
 |---|---|---|

@@ -79,6 +79,18 @@ cluster, among nodes that were all still sending. Hence the reprieve: while the 
 
 With the impatient clients, twice as many moved in vain when such an overload set in. Jobs done were 522, 426 and 491 thousand. Elections are not ruled out there either.
 
+### Long runs at the peak
+
+Three nodes on four cores served 6,000 workers with jobs of 1.4 s. Neither run lasted the full hour.
+
+| Build | Beside it on those cores | Time | Outcome |
+|---|---|--:|---|
+| 26d869b, before the new rule | Builds and tests; the cores were 56 to 87% busy | 47 min | No node lost contact with another, or was judged slow. |
+| That cluster and one of 60a56a2 | Each other, and four busy loops | 6 min | Both collapsed, with about 4,000 and 900 elections, and clients that reached no node for up to 22 s. |
+| 60a56a2 | Two busy loops; the cores were about 95% busy in one sample | HOUR3 |
+
+The second row was a mistake in the set-up, which left each cluster less than the two cores that it needs. It shows that a cluster which is short of processors does not just slow down.
+
 ## Still missed
 
 - **A link of 20 Mbit/s.** In the namespaces, the node was judged slow after 1.3 s, and the longest wait was 2.8 s. I did not trace it. Probably its clients' pongs come late but do come, which makes them
