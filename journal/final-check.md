@@ -346,3 +346,9 @@ The fault check itself still lacks these, besides [the gaps in its manual](../do
 
 `TestFiles/signals_to_a_take` failed when the tests ran under `nohup`. Its child inherited the ignored SIGHUP, which a take rightly goes on ignoring. The old test fails under `nohup`,
 and the new one passes there with the same assertions.
+
+## One fix after the checks
+
+CI then failed once in `TestWork/no_survivors`: a job's grandchildren outlived a killed `shardline work`, while the session's leader had died. That fits a worker that is killed
+after its program has started and before it has told its guard. The guard now hears of each start beforehand, and finds such a session by a label in its environment.
+The failing test is unchanged. The fix touches only `tools/worker`, and the long fault checks were not repeated after it. On macOS the gap remains.

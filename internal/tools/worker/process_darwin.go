@@ -8,6 +8,9 @@ import (
 
 func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
 
+// environmentOf finds nothing here, so a program outlives a worker that is killed just as it starts it.
+func environmentOf(int) []string { return nil }
+
 func processIDs() (pids []int) {
 	processes, _ := unix.SysctlKinfoProcSlice("kern.proc.all") // without it, only a program's own group is stopped
 	for i := range processes {

@@ -3,12 +3,18 @@ package worker
 import (
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
 // processAttributes also ends the program if the worker is killed before it has told its guard.
 func processAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+func environmentOf(pid int) []string {
+	entries, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/environ") // the process may be gone, or another user's
+	return strings.Split(string(entries), "\x00")
 }
 
 func processIDs() (pids []int) {

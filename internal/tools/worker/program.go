@@ -73,7 +73,7 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 		}
 		return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM)
 	}
-	err = cmd.Start()
+	err = w.guard.start(cmd)
 	_ = stderr.pipe.Close() // the program has its own copy
 	switch {
 	case errors.Is(err, syscall.E2BIG):
@@ -83,14 +83,13 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	case err != nil:
 		return nil, shardline.Abort(err)
 	}
-	w.guard.tell(cmd.Process.Pid)
 	err = cmd.Wait()
 	stopped := ctx.Err() != nil
 	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // the group is usually empty by now
 	if err != nil {                                     // the next try must not meet this one's processes
 		killSessions(map[int]bool{cmd.Process.Pid: true})
 	}
-	w.guard.tell(-cmd.Process.Pid)
+	w.guard.tell(-cmd.Process.Pid, "")
 	switch {
 	case err != nil && stopped, stdout.overflowed:
 		err = context.Cause(ctx)

@@ -2,11 +2,14 @@ package worker
 
 import (
 	"bufio"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
 	"os/exec"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +23,9 @@ import (
 // No system call signals a session, so its members must be looked for among all processes.
 // That is too slow to do after every job, and a killed worker cannot do it at all. So a
 // guard process hears of each session, and clears those that have ended a few times a second.
+//
+// A session's ID is known only once its program runs, and the worker may be killed just then. So the
+// guard first hears of a label, which the program and its children carry in their environment.
 
 // sweepEvery is how long a process may outlive its job.
 const sweepEvery = 200 * time.Millisecond
@@ -62,9 +68,25 @@ func startGuard(command []string) (*guard, error) {
 	return &guard{process, news}, nil
 }
 
+// start runs a program, and has the guard watch its session.
+func (g *guard) start(program *exec.Cmd) error {
+	label := "SHARDLINE_RUN=" + rand.Text()
+	program.Env = append(program.Env, label)
+	g.tell(aboutToStart, label)
+	if err := program.Start(); err != nil {
+		g.tell(notStarted, label)
+		return err
+	}
+	g.tell(program.Process.Pid, label)
+	return nil
+}
+
+// These stand in place of a leader in the guard's news. No program has the process ID 1.
+const aboutToStart, notStarted = 0, -1
+
 // tell says that the session of a leader has begun or, with the leader negated, ended.
-func (g *guard) tell(leader int) {
-	_, _ = g.news.Write(append(strconv.AppendInt(nil, int64(leader), 10), '\n')) // the worker can do without a guard
+func (g *guard) tell(leader int, label string) {
+	_, _ = fmt.Fprintln(g.news, leader, label) // the worker can do without a guard
 }
 
 // stop waits for the guard's last sweep.
@@ -77,6 +99,7 @@ func (g *guard) stop() {
 func Guard(news io.Reader) {
 	var mu sync.Mutex
 	running, ended := map[int]bool{}, map[int]bool{}
+	starting := map[string]bool{}
 	sweep := func() {
 		mu.Lock()
 		defer mu.Unlock()
@@ -86,7 +109,12 @@ func Guard(news io.Reader) {
 		clear(ended)
 	}
 	for lines := bufio.NewScanner(news); lines.Scan(); {
-		leader, _ := strconv.Atoi(lines.Text()) // the worker wrote it
+		number, label, _ := strings.Cut(lines.Text(), " ")
+		leader, _ := strconv.Atoi(number) // the worker wrote it
+		delete(starting, label)
+		if leader == aboutToStart {
+			starting[label] = true
+		}
 		mu.Lock()
 		if leader > 0 {
 			running[leader] = true
@@ -99,6 +127,21 @@ func Guard(news io.Reader) {
 		}
 		mu.Unlock()
 	}
+	if len(starting) > 0 {
+		maps.Copy(running, sessionsLabelled(starting))
+	}
 	killSessions(running)
 	sweep()
+}
+
+// sessionsLabelled returns the leaders of the sessions in which some process carries one of the labels.
+func sessionsLabelled(labels map[string]bool) map[int]bool {
+	leaders := map[int]bool{}
+	for _, pid := range processIDs() {
+		labelled := slices.ContainsFunc(environmentOf(pid), func(entry string) bool { return labels[entry] })
+		if leader, err := unix.Getsid(pid); labelled && err == nil {
+			leaders[leader] = true
+		}
+	}
+	return leaders
 }
