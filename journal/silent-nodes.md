@@ -87,7 +87,7 @@ Three nodes on four cores served 6,000 workers with jobs of 1.4 s. Neither run l
 |---|---|--:|---|
 | 26d869b, before the new rule | Builds and tests; the cores were 56 to 87% busy | 47 min | No node lost contact with another, or was judged slow. |
 | That cluster and one of 60a56a2 | Each other, and four busy loops | 6 min | Both collapsed, with about 4,000 and 900 elections, and clients that reached no node for up to 22 s. |
-| 60a56a2 | Two busy loops; the cores were about 95% busy in one sample | HOUR3 |
+| 60a56a2 | Two busy loops; the cores were about 95% busy in one sample | 42 min | No unplanned election after the founding ones, and four planned moves. The p99 of a take was 12 ms, and the longest 164 ms. |
 
 The second row was a mistake in the set-up, which left each cluster less than the two cores that it needs. It shows that a cluster which is short of processors does not just slow down.
 
