@@ -497,8 +497,9 @@ faultcheck --addr a:7400,b:7400,c:7400 --credentials admin.json --python PYTHON 
 |---|--:|--:|--:|--:|--:|--:|---|
 | 1 | 8 of 30 | 17 | 3,724,066 | 1,355,269 | 4,286 | 45.9 s | **FAIL** of `live`, caused by my script |
 | 2, on a fresh cluster | 26.5 | 58 | 13,584,620 | 4,968,435 | 15,620 | 16.9 s | **PASS** |
+| 3, at once on the same cluster | 5 | 10 | 2,685,794 | 995,242 | 3,116 | 8.6 s | **PASS** |
 
-**No run lasted the full 30 minutes,** because the first used up the time. None reported a wrong answer.
+Runs 2 and 3 make 31.5 minutes, but **no single run lasted 30,** because the first used up the time. None reported a wrong answer.
 
 **Why run 1 failed.** My script killed server b, emptied its folder and started it again within 55 ms. The dying process still had the port, so the new one exited with "address already in use", and I did not notice.
 Cutting off c then left no majority, and requests stalled for 21.4 s. A pause of all stalled them for 10.2 s. Then a lost its power, and waited for b to vouch for it:
@@ -519,3 +520,6 @@ Each of the other eight had one stall. The log names a stall once a second, so t
 | 965 | SIGKILL of all | 5 s | 7.0 s | 3.0 s |
 | 1,249 | Power loss on all | 3 s | 5.0 s | 2.7 s |
 | 1,503 | SIGKILL of all | 4 s | 5.7 s | 2.8 s |
+
+Run 3 had one stall, in a power loss on all for 6 s, which ended within 2.8 s of the restart. Its other nine faults were of the kinds above, with an emptied folder among them.
+All of this section took 29 core-hours.
