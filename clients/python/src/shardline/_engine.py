@@ -301,14 +301,8 @@ class Engine:
         elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
             message = "ending several claims at once needs every node to run a later release"
             self._end(call, errors.VersionMismatch(message))
-        elif code == "invalid" and self.cluster_version == 1 and request["op"] == _wire.HELD:
-            self._end(call, errors.VersionMismatch("listing claims needs cluster version 2"))
-        elif code == "invalid" and self.cluster_version == 1 and needs_ranges(request):
-            self._end(call, errors.VersionMismatch("ranges and top need cluster version 2"))
-        elif code == "invalid" and self.cluster_version == 1 and _has_set(request):
-            self._end(call, errors.VersionMismatch("a set needs cluster version 2"))
-        elif code == "invalid" and self._lacks_schedules_for(request):
-            self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+        elif code == "invalid" and self.cluster_version == 1 and (why := _why_too_new(request)):
+            self._end(call, errors.VersionMismatch(why))
         elif reply.get("taken_back"):
             lost = errors.ClaimLost(reply["message"])
             lost.taken_back = True
@@ -317,10 +311,6 @@ class Engine:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
-
-    def _lacks_schedules_for(self, request: Message) -> bool:
-        is_old = self.cluster_version < _wire.SETTLE_VERSION
-        return is_old and (request["op"] == _wire.MOVE or _schedule.is_in(request))
 
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True
@@ -408,8 +398,17 @@ class Engine:
         self._start(wait)
 
 
-def _has_set(request: Message) -> bool:
-    return any(update["kind"] == _wire.SET for update in request.get("updates", ()))
+def _why_too_new(request: Message) -> str | None:
+    """Name the feature for which a cluster of version 1 calls this request invalid, if any."""
+    if request["op"] == _wire.HELD:
+        return "listing claims needs cluster version 2"
+    if needs_ranges(request):
+        return "ranges and top need cluster version 2"
+    if any(update["kind"] == _wire.SET for update in request.get("updates", ())):
+        return "a set needs cluster version 2"
+    if request["op"] == _wire.MOVE or _schedule.is_in(request):
+        return _NO_SCHEDULES
+    return None
 
 
 def _can_put_back(request: Message) -> bool:
