@@ -12,10 +12,12 @@ import (
 const (
 	// Version1 is what release 0.1 follows.
 	Version1 = 1
-	// Version2 adds shared claims.
+	// Version2 is what release 0.2 follows.
 	Version2 = 2
+	// Version3 is what release 0.3 follows. docs/formats.md lists what it adds.
+	Version3 = 3
 	// LatestVersion is the highest cluster version that this build can follow.
-	LatestVersion = Version2
+	LatestVersion = Version3
 )
 
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.

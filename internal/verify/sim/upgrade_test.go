@@ -22,30 +22,32 @@ type upgrade struct {
 	s *simulation
 	// programs are the versions that the servers support.
 	programs map[*server]uint32
-	done     bool
+	// from is the version that the old program supports.
+	from uint32
+	done bool
 }
 
-func newUpgrade(s *simulation) *upgrade {
-	u := &upgrade{s: s, programs: map[*server]uint32{}}
+func newUpgrade(s *simulation, from uint32) *upgrade {
+	u := &upgrade{s: s, from: from, programs: map[*server]uint32{}}
 	s.supports = u.program
 	return u
 }
 
 func (u *upgrade) program(v *server) uint32 {
 	if u.programs[v] == 0 {
-		u.programs[v] = wire.Version1
+		u.programs[v] = u.from
 		v.Ended = func(err error) {
 			if !strings.Contains(err.Error(), "use a newer one") {
 				v.ended(err)
 				return
 			}
 			u.s.counts["old programs refused"]++
-			u.programs[v] = wire.Version2
+			u.programs[v] = wire.LatestVersion
 			u.s.After(0, v.start)
 		}
 	}
 	if u.done {
-		u.programs[v] = wire.Version2
+		u.programs[v] = wire.LatestVersion
 	}
 	return u.programs[v]
 }
@@ -60,8 +62,8 @@ func (u *upgrade) install(v *server, version uint32) {
 func (u *upgrade) finish() {
 	u.done = true
 	for _, v := range u.s.servers {
-		if u.programs[v] == wire.Version1 {
-			u.install(v, wire.Version2)
+		if u.programs[v] == u.from {
+			u.install(v, wire.LatestVersion)
 		}
 	}
 }
@@ -70,14 +72,14 @@ func (u *upgrade) finish() {
 func (u *upgrade) waver(t *world.Task) {
 	for _, v := range u.s.shuffledServers() {
 		t.Sleep(0, 200*time.Millisecond)
-		u.install(v, wire.Version2)
+		u.install(v, wire.LatestVersion)
 	}
 	for range 4 {
 		t.Sleep(0, 2*time.Second)
 		v := world.Pick(u.s.World, u.s.servers...)
-		u.install(v, wire.Version1)
+		u.install(v, u.from)
 		t.Sleep(0, 500*time.Millisecond)
-		u.install(v, wire.Version2)
+		u.install(v, wire.LatestVersion)
 	}
 	u.finish()
 }
@@ -94,9 +96,9 @@ func versionAt(v *server) uint32 {
 // disk is not marked, and a node that is leaving may have been forgotten.
 func (u *upgrade) watch(t *world.Task) {
 	for ; !u.done; t.Sleep(0, 5*time.Millisecond) {
-		raised := slices.ContainsFunc(u.s.servers, func(v *server) bool { return versionAt(v) == wire.Version2 })
+		raised := slices.ContainsFunc(u.s.servers, func(v *server) bool { return versionAt(v) == wire.LatestVersion })
 		for _, v := range u.s.servers {
-			if raised && u.programs[v] == wire.Version1 && versionAt(v) != 0 && !v.harmed && !v.leaving {
+			if raised && u.programs[v] == u.from && versionAt(v) != 0 && !v.harmed && !v.leaving {
 				u.s.Failf("the version was raised while %s runs the old program", v.Addr())
 			}
 		}
@@ -104,18 +106,19 @@ func (u *upgrade) watch(t *world.Task) {
 }
 
 func (u *upgrade) await(t *world.Task) {
-	behind := func(v *server) bool { return versionAt(v) != wire.Version2 }
+	behind := func(v *server) bool { return versionAt(v) != wire.LatestVersion }
 	raised := t.Await(progressTime, func() bool { return !slices.ContainsFunc(u.s.members(), behind) })
 	u.s.require(raised, "the version was not raised", u.s.openCalls)
 }
 
 // The upgrade happens during the first round of faults of an ordinary run, with all its checks.
+// Even seeds start at version 1, and odd ones at version 2.
 func TestAnUpgradeUnderFaults(t *testing.T) {
 	for seed := range *upgrades {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			report, err := perform(seed, nil, func(s *simulation, task *world.Task) {
-				u := newUpgrade(s)
+				u := newUpgrade(s, wire.Version1+uint32(seed%2))
 				s.Spawn(u.watch)
 				s.Spawn(func(task *world.Task) {
 					for s.space == 0 || s.nemesis.active == 0 && !s.paused {
@@ -131,7 +134,7 @@ func TestAnUpgradeUnderFaults(t *testing.T) {
 				})
 				s.play(task)
 				for _, v := range s.members() { // a run ends by letting go of its nodes
-					u.install(v, wire.Version2)
+					u.install(v, wire.LatestVersion)
 				}
 				u.await(task)
 			})
@@ -231,7 +234,7 @@ func TestSharedClaimsBeginWithVersion2(t *testing.T) {
 	t.Parallel()
 	shared := wire.Lease{Shared: true}
 	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
-		u := newUpgrade(s)
+		u := newUpgrade(s, wire.Version1)
 		j := newJobTrial(s, task)
 		worker, claim := j.claim(shared, wire.Note{})
 		worker.must(task, wire.Request{Op: wire.OpRenew, Claim: claim, Alone: true})
@@ -243,7 +246,7 @@ func TestSharedClaimsBeginWithVersion2(t *testing.T) {
 		u.finish()
 		early := s.newClient()
 		ping := wire.Request{Op: wire.OpCount, Pattern: encode("job", tuple.Int)}
-		told := task.Await(progressTime, func() bool { return early.must(task, ping).ClusterVersion == wire.Version2 })
+		told := task.Await(progressTime, func() bool { return early.must(task, ping).ClusterVersion == wire.LatestVersion })
 		s.require(told, "a connected client was not told of the raise", s.openCalls)
 		u.await(task)
 		worker, _ = j.claim(shared, wire.Note{Failures: 2})

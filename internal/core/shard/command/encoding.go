@@ -10,38 +10,56 @@ import (
 
 // In version 2 a command is its kind and an array of its fields. A log entry holds those
 // bytes as the caller sent them, and then the leader's Decision or a nil. A command of version 1
-// is a map, so the first byte tells the two apart.
+// is a map, so the first byte tells the two apart. From version 3 on, a call has versionTag and
+// the version before its kind. Those two bytes are not logged.
 
 //msgp:ignore Decoder
+
+// versionTag is no Kind.
+const versionTag = 0
+
+// untag splits a call into the cluster version that it proves and its command.
+func untag(call []byte) (version uint32, encoded []byte) {
+	switch {
+	case len(call) == 0 || isV1(call):
+		return wire.Version1, call
+	case len(call) > 2 && call[0] == versionTag:
+		return uint32(call[1]), call[2:]
+	}
+	return wire.Version2, call
+}
 
 func isV1(encoded []byte) bool { return encoded[0] > 0x7f }
 
 // Append encodes a call in a cluster version, or in a later one if c needs that.
 func Append(dst []byte, c Command, version uint32) []byte {
-	if version < wire.Version2 && Needs(c) < wire.Version2 {
+	switch {
+	case version >= wire.Version3:
+		dst = append(dst, versionTag, byte(version))
+	case version < wire.Version2 && Needs(c) < wire.Version2:
 		return appendV1(dst, c, &Decision{})
 	}
-	return wire.Append(append(dst, byte(c.Kind())), c)
+	return appendArray(dst, c)
 }
+
+func appendArray(dst []byte, c Command) []byte { return wire.Append(append(dst, byte(c.Kind())), c) }
 
 // VersionOf returns the cluster version that an encoded call proves.
 func VersionOf(call []byte) uint32 {
-	if len(call) == 0 || isV1(call) {
-		return wire.Version1
-	}
-	return wire.Version2
+	version, _ := untag(call)
+	return version
 }
 
 // AppendLogged encodes c for a log that has reached this version. call is the bytes that
 // c.Command was decoded from, or nil.
 func AppendLogged(dst []byte, c *Logged, call []byte, version uint32) []byte {
-	switch {
+	switch sentIn, encoded := untag(call); {
 	case version < wire.Version2:
 		return appendV1(dst, c.Command, &c.Decision)
-	case VersionOf(call) == wire.Version2:
-		dst = append(dst, call...)
+	case sentIn >= wire.Version2:
+		dst = append(dst, encoded...)
 	default:
-		dst = Append(dst, c.Command, version)
+		dst = appendArray(dst, c.Command)
 	}
 	if c.isEmpty() {
 		return msgp.AppendNil(dst)
@@ -51,6 +69,7 @@ func AppendLogged(dst []byte, c *Logged, call []byte, version uint32) []byte {
 
 // Decode returns the call that encoded starts with, and what follows it.
 func Decode(encoded []byte) (c Command, rest []byte, err error) {
+	_, encoded = untag(encoded)
 	switch {
 	case len(encoded) == 0:
 		return nil, nil, msgp.ErrShortBytes

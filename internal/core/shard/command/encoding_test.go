@@ -27,10 +27,10 @@ func oneOfEachInVersion1() []Command {
 	}
 }
 
-func TestEveryCommandMeansTheSameInBothVersions(t *testing.T) {
+func TestEveryCommandMeansTheSameInEveryVersion(t *testing.T) {
 	decision := Decision{Pick: &Pick{[]byte{1}, []Span{{2, 3}}, 4, 5, 6, 0, nil}, DiskFull: true, SearchHints: []SearchHint{{7, []byte{8}, 9, 10, 0}}}
 	for _, c := range oneOfEachInVersion1() {
-		for _, version := range []uint32{wire.Version1, wire.Version2} {
+		for _, version := range []uint32{wire.Version1, wire.Version2, wire.Version3} {
 			call := Append(nil, c, version)
 			require.Equal(t, version, VersionOf(call))
 			decoded, rest, err := Decode(append(call, 42))

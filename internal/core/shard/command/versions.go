@@ -9,7 +9,7 @@ import (
 // This file alone decides which cluster version a command needs.
 //
 // A gateway fits every command to the version that it knows, and encodes it in that version. So
-// a call of version 2 proves to its leader that the cluster has been raised, and the leader logs
+// a call proves to its leader that the cluster has that version, and the leader logs
 // Version ahead of it, even if its own copy of the catalog is behind.
 
 // Needs returns the lowest version of a shard's log that may hold a command. Version is the one
