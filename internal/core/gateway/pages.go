@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -55,6 +54,21 @@ func (o *count) askShards() {
 // that shard's own cursor.
 type scan struct{ readOnly }
 
+func (o *scan) check(*preparer) error {
+	switch {
+	case len(o.Cursor) == 0:
+		return nil
+	case len(o.Cursor) < 4 || o.cursorIndex() < 0:
+		return command.ErrCursor
+	case len(o.Cursor) == 4:
+		return nil
+	}
+	if at, ok := command.ReadCursor(o.Cursor[4:]); !ok || at.Area.Whole() != o.Area || !o.pattern.Admits(at.Signature) {
+		return command.ErrCursor
+	}
+	return nil
+}
+
 func (o *scan) start() {
 	kind := search
 	if o.Max == 0 || int(o.Max) >= command.LargeBatch {
@@ -66,18 +80,13 @@ func (o *scan) start() {
 func (o *scan) findPage() {
 	if len(o.Cursor) == 0 {
 		o.scanFrom(0, nil)
-		return
+	} else {
+		o.scanFrom(o.cursorIndex(), o.Cursor[4:])
 	}
-	if len(o.Cursor) >= 4 {
-		index, cursor := slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor)), o.Cursor[4:]
-		at, ok := command.ReadCursor(cursor)
-		if index >= 0 && (len(cursor) == 0 || ok && at.Area.Whole() == o.Area && o.pattern.Admits(at.Signature)) {
-			o.scanFrom(index, cursor)
-			return
-		}
-	}
-	o.fail(errcode.New(errcode.Invalid, "the cursor does not come from a scan of this pattern"))
 }
+
+// cursorIndex is the place of the cursor's shard among the candidates, or -1.
+func (o *scan) cursorIndex() int { return slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor)) }
 
 func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)

@@ -43,15 +43,15 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if err := r.CheckVersion(view.ClusterVersion); err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
-	p := preparers.Get().(*preparer)
-	defer preparers.Put(p)
-	if p.view != view {
-		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
-	}
 	if r.Area == wire.Delayed && view.ClusterVersion < wire.Version2 {
 		return bind(&refusal{cause: errNoSchedules}, r)
 	}
+	p := preparers.Get().(*preparer)
+	if p.view != view {
+		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
+	}
 	prepared, err := p.prepare(r, tuple.Placement{Space: space.ID, Shards: view.Shards, Keys: space.Keys})
+	preparers.Put(p) // This is not deferred, since a panic may leave p half changed.
 	if err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
@@ -60,6 +60,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	}
 	return prepared
 }
+
+// Refuse stands in for Prepare, for a request that is only to be answered with an error.
+func Refuse(r *wire.Request, cause error) *Request { return bind(&refusal{cause: cause}, r) }
 
 func bind(o operation, from *wire.Request) *Request {
 	r := o.request()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -12,6 +13,10 @@ func (r *Request) conclude(shard uint32, outcome *command.Outcome) {
 }
 
 func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.Reply) *wire.Reply {
+	if !r.fits(outcome) {
+		reply.Code, reply.Message = string(errcode.IDMismatch), numberReused
+		return reply
+	}
 	switch outcome.Status {
 	case command.Done:
 		reply.Tuples, reply.Count, reply.Notes, reply.Changed = outcome.Tuples, outcome.Count, outcome.Notes, outcome.Changed
@@ -25,9 +30,27 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 	case command.Cancelled:
 		reply.Code, reply.Message = string(errcode.Timeout), timedOut
 	default:
-		reply.Code, reply.Message = string(errcode.IDMismatch), "this request's slot and number were already used for another"
+		reply.Code, reply.Message = string(errcode.IDMismatch), numberReused
 	}
 	return reply
+}
+
+const numberReused = "this request's slot and number were already used for another"
+
+// fits reports whether an outcome has the shape of an answer to r. A shard repeats what it has
+// recorded under a slot and number, whichever request comes with them.
+func (r *Request) fits(outcome *command.Outcome) bool {
+	switch {
+	case outcome.Status != command.Done:
+		return true
+	case !r.claims():
+		return outcome.Secret == 0
+	case outcome.Count == 0:
+		return r.Op != wire.OpClaim
+	}
+	// The jobs of one outcome have matched one pattern, so the first speaks for all.
+	fields, _ := tuple.Header(outcome.Tuples)
+	return outcome.Secret != 0 && (r.route == nil || fields == len(r.pattern.Fields))
 }
 
 // claims reports whether the request is of a kind that can claim jobs.
@@ -54,7 +77,7 @@ func (r *Request) hold(shard uint32, outcome *command.Outcome) []wire.ClaimID {
 // holdIfAbandoned takes the outcome of a call that was withdrawn. The claims that it has won all the
 // same belong to the client, and must run out if that is gone.
 func (r *Request) holdIfAbandoned(shard uint32, outcome *command.Outcome) {
-	if !r.client.isOpen() {
+	if !r.client.isOpen() && r.fits(outcome) {
 		r.hold(shard, outcome)
 	}
 }

@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -19,6 +20,9 @@ type Cursor struct {
 	From, Until uint64
 }
 
+// ErrCursor refuses a cursor that no shard has given out.
+var ErrCursor = errcode.New(errcode.Invalid, "the cursor does not come from a scan of this pattern")
+
 // Encode returns the cursor's bytes.
 func (c Cursor) Encode() []byte {
 	b := binary.BigEndian.AppendUint64([]byte{byte(c.Area)}, c.From)
@@ -28,7 +32,10 @@ func (c Cursor) Encode() []byte {
 // ReadCursor undoes Encode. ok is false if the bytes cannot be a cursor.
 func ReadCursor(b []byte) (c Cursor, ok bool) {
 	const signatureAt = 17
-	if len(b) <= signatureAt || b[signatureAt] > limits.Fields || len(b) <= signatureAt+1+int(b[signatureAt]) {
+	if len(b) <= signatureAt || !tuple.Signature(b[signatureAt:]).IsValid() {
+		return Cursor{}, false
+	}
+	if area := wire.Area(b[0]); area.Priority() > limits.Priority || area != area.At(area.Priority()) {
 		return Cursor{}, false
 	}
 	return Cursor{wire.Area(b[0]), b[signatureAt:], binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true

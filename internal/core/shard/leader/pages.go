@@ -184,6 +184,11 @@ func (p *pager) count() (count uint64) {
 }
 
 func (l *leader) scan(c *call, scan *command.Scan) {
+	// Gateways of earlier releases pass a client's cursor on without a full check.
+	if _, ok := command.ReadCursor(scan.Cursor); !ok && len(scan.Cursor) > 0 {
+		c.answer(command.Refuse(command.ErrCursor))
+		return
+	}
 	p := l.newPager(c, scan.Cursor)
 	page := command.Outcome{Status: command.Done}
 	queue := l.queueSearch
