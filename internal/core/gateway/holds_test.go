@@ -16,7 +16,7 @@ func TestACrowdedGatewayStillReportsShortLeasesAndDeadWorkersPromptly(t *testing
 		w := r.connect(secret)
 		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Lease: &wire.Lease{Millis: leaseMillis}})
 		_, call := expectCall[*command.Take](r)
-		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Secret: secret, Count: count}})
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Secret: secret, Count: count, Tuples: encode("job", 1)}})
 		w.expectReply()
 		return w
 	}

@@ -151,7 +151,7 @@ func TestABatchReadsEachPatternOnce(t *testing.T) {
 	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob, Max: 3, Reads: paramOfJob})
 	_, call := expectCall[*command.Take](r)
 	call.answer(command.Answer{Outcome: command.Outcome{
-		Status: command.Done, Count: 3, Tuples: slices.Concat(encode("job", 8), encode("job", 7), encode("job", 7)),
+		Status: command.Done, Count: 3, Secret: 5, Tuples: slices.Concat(encode("job", 8), encode("job", 7), encode("job", 7)),
 	}})
 	_, call = expectCall[*command.Read](r)
 	call.answer(status(command.None))
