@@ -8,28 +8,36 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// releaseCommit is release 0.1.
-const releaseCommit = "b6b8831"
+// release is a commit that users run, and the cluster version that it follows.
+type release struct {
+	name, commit string
+	version      uint32
+}
+
+var releases = []release{{"0.1", "b6b8831", wire.Version1}, {"0.2", "b09b0e1", wire.Version2}}
 
 const checkout = "../../.."
 
-// releaseSource returns a folder with the release's source: the one that SHARDLINE_RELEASE
-// names, or else a copy from git's history. That stays in the user's cache, so that Go reuses its builds.
-func releaseSource(t *testing.T) string {
-	if dir := os.Getenv("SHARDLINE_RELEASE"); dir != "" {
-		return dir
+// source returns a folder with the release's source: the one of its name in the folder
+// SHARDLINE_RELEASES, or else a copy from git's history. That stays in the user's cache,
+// so that Go reuses its builds.
+func (r release) source(t *testing.T) string {
+	if dir := os.Getenv("SHARDLINE_RELEASES"); dir != "" {
+		return filepath.Join(dir, r.name)
 	}
 	cache, err := os.UserCacheDir()
 	require.NoError(t, err)
-	dir := filepath.Join(cache, "shardline-test", "release-"+releaseCommit)
+	dir := filepath.Join(cache, "shardline-test", "release-"+r.commit)
 	if _, err := os.Stat(dir); err == nil {
 		return dir
 	}
-	archive, err := exec.Command("git", "-C", checkout, "archive", releaseCommit).Output()
+	archive, err := exec.Command("git", "-C", checkout, "archive", r.commit).Output()
 	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("the release is not in git's history; set SHARDLINE_RELEASE to a folder with its source")
+		t.Skipf("the release is not in git's history; put its source in $SHARDLINE_RELEASES/%s", r.name)
 	}
 	require.NoError(t, err, "git archive")
 	require.NoError(t, os.MkdirAll(filepath.Dir(dir), 0o700))

@@ -90,8 +90,23 @@ func claimShared(t *testing.T, addr string) (note wire.Note, holder *session.Ses
 	return note, holder
 }
 
-func TestARollingUpgradeFromTheRelease(t *testing.T) {
-	source := releaseSource(t)
+func TestARollingUpgradeFromEachRelease(t *testing.T) {
+	for _, from := range releases {
+		t.Run(from.name, func(t *testing.T) { upgradeFrom(t, from) })
+	}
+}
+
+// afterDeaths is the note of a job whose workers died with shared claims, some granted by the
+// release's version and the others by the latest. Version 1 counts each death as a failure.
+func (r release) afterDeaths(before, after uint32) wire.Note {
+	if r.version == wire.Version1 {
+		return wire.Note{Failures: before, Losses: after}
+	}
+	return wire.Note{Losses: before + after}
+}
+
+func upgradeFrom(t *testing.T, from release) {
+	source := from.source(t)
 	released, present := build(t, source, "./cmd/shardline"), clustertest.Binary(t)
 	f := startFleet(t, released)
 	c := startCampaign(t, f.Addrs(), map[string]string{"released": source, "present": absolute(t, checkout)})
@@ -102,6 +117,46 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 	require.NoError(t, f.replace(1, present))
 	c.awaitProgress("with two nodes upgraded")
 
+	if from.version == wire.Version1 {
+		f.requireRefusalsOfVersion1(present)
+	}
+
+	// A new gateway keeps what later versions add from the released replica.
+	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
+	_, holder := claimShared(t, f.Addrs()[0])
+	require.NoError(t, holder.Close())
+	note, holder := claimShared(t, f.Addrs()[0])
+	require.Equal(t, from.afterDeaths(1, 0), note)
+
+	require.NoError(t, f.replace(1, released))
+	c.awaitProgress("after one node went back")
+	require.NoError(t, f.replace(2, present))
+	require.Equal(t, from.version, holder.ClusterVersion())
+	require.NoError(t, f.replace(1, present))
+	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.LatestVersion }, maxWait, poll, "a connected client learns of the raise")
+	c.awaitProgress("at the latest version")
+	status, err := f.run(present, "status")
+	require.NoError(t, err)
+	require.Contains(t, status, "The cluster version is 3.")
+
+	// A claim keeps the terms that it was granted with.
+	require.NoError(t, holder.Close())
+	note, holder = claimShared(t, f.Addrs()[0])
+	require.Equal(t, from.afterDeaths(2, 0), note)
+	require.NoError(t, holder.Close())
+
+	require.ErrorContains(t, f.replace(2, released), "identity has format 3, and this build reads format")
+	f.requireRefusal("it has cluster version 3", released,
+		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
+	c.awaitProgress("after the release was refused")
+	c.finish()
+
+	note, _ = claimShared(t, f.Addrs()[0])
+	require.Equal(t, from.afterDeaths(2, 1), note)
+	f.checkBackups(from, released, present)
+}
+
+func (f *fleet) requireRefusalsOfVersion1(present string) {
 	for _, addr := range f.Addrs()[1:3] { // an upgraded node, and a released one
 		f.requireRefusal("need cluster version 2", present, "inp", `(?, ?int>5)`, "--addr", addr)
 		f.requireRefusal("need cluster version 2", present, "top", `(?, ?int)`, "--addr", addr)
@@ -110,53 +165,19 @@ func TestARollingUpgradeFromTheRelease(t *testing.T) {
 		f.requireRefusal("cluster version 2", present, "update", `("cutoff", ?int)`, "--set", `("cutoff", 1)`, "--addr", addr)
 		f.requireRefusal("cluster version 2", present, "move", `("urgent", ?int)`, "--priority", "1", "--addr", addr)
 	}
-
-	// A new gateway keeps what version 2 adds from the released replica.
-	require.NoError(t, c.client.Out(t.Context(), shardline.Tuple{"canary"}))
-	_, holder := claimShared(t, f.Addrs()[0])
-	require.NoError(t, holder.Close())
-	note, holder := claimShared(t, f.Addrs()[0])
-	require.Equal(t, wire.Note{Failures: 1}, note)
-
-	require.NoError(t, f.replace(1, released))
-	c.awaitProgress("after one node went back")
-	require.NoError(t, f.replace(2, present))
-	require.EqualValues(t, wire.Version1, holder.ClusterVersion())
-	require.NoError(t, f.replace(1, present))
-	require.Eventually(t, func() bool { return holder.ClusterVersion() == wire.Version2 }, maxWait, poll, "a connected client learns of the raise")
-	c.awaitProgress("at version 2")
-	status, err := f.run(present, "status")
-	require.NoError(t, err)
-	require.Contains(t, status, "The cluster version is 2.")
-
-	// A claim keeps the terms that it was granted with.
-	require.NoError(t, holder.Close())
-	note, holder = claimShared(t, f.Addrs()[0])
-	require.Equal(t, wire.Note{Failures: 2}, note)
-	require.NoError(t, holder.Close())
-
-	require.ErrorContains(t, f.replace(2, released), "identity has format 2, and this build reads format 1")
-	f.requireRefusal("it has cluster version 2", released,
-		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
-	c.awaitProgress("after the release was refused")
-	c.finish()
-
-	note, _ = claimShared(t, f.Addrs()[0])
-	require.Equal(t, wire.Note{Failures: 2, Losses: 1}, note)
-	f.checkBackups(released, present)
 }
 
 // checkBackups runs while the canary is claimed, so a restore counts another loss.
-func (f *fleet) checkBackups(released, present string) {
+func (f *fleet) checkBackups(from release, released, present string) {
 	t, backup := f.t, f.t.TempDir()
 	f.requireRefusal("take the backup with a newer program", released, "backup", backup)
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 2", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 3", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
-	require.EqualValues(t, wire.Version2, holder.ClusterVersion())
-	require.Equal(t, wire.Note{Failures: 2, Losses: 2}, note)
+	require.EqualValues(t, wire.LatestVersion, holder.ClusterVersion())
+	require.Equal(t, from.afterDeaths(2, 2), note)
 }
