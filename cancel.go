@@ -21,7 +21,7 @@ func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error)
 	}
 	for len(areas) > 0 && err == nil {
 		var reply wire.Reply
-		reply, err = c.match(ctx, &wire.Request{Op: wire.OpInp, Area: areas[0], Max: limits.BatchTuples}, p, nil)
+		reply, err = c.match(ctx, &wire.Request{Op: wire.OpInp, Area: areas[0], Max: limits.BatchTuples, Discard: true}, p, nil)
 		if reply.Count == 0 {
 			areas = areas[1:]
 		}

@@ -27,8 +27,10 @@ type call struct {
 	busy, sent bool
 	// orphan is set when nobody waits for the reply.
 	orphan bool
-	// putsBack is set on the out of tuples that a take won after its caller had left.
+	// putsBack is set on an out that stands in for an undo.
 	putsBack bool
+	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
+	delivers, undelivered bool
 	// cause is why the call was given up, if it was.
 	cause error
 }
@@ -104,18 +106,26 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 }
 
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
-	select {
-	case <-c.done:
-	case <-ctx.Done():
-		if !s.awaitOutcome(c, ctx.Err()) {
-			return wire.Reply{}, outcomeUnknown(ctx.Err())
-		}
+	if err := s.awaitEnd(ctx, c); err != nil {
+		return wire.Reply{}, err
 	}
 	reply, err := c.reply, c.err
 	s.mu.Lock()
 	s.recycle(c)
 	s.mu.Unlock()
 	return reply, err
+}
+
+// awaitEnd returns an error if c is no longer the caller's.
+func (s *Session) awaitEnd(ctx context.Context, c *call) error {
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+		if !s.awaitOutcome(c, ctx.Err()) {
+			return outcomeUnknown(ctx.Err())
+		}
+	}
+	return nil
 }
 
 // checkSize refuses a request that no node would read, since it would be resent forever.
@@ -158,6 +168,7 @@ func (s *Session) start(request *wire.Request, orphan bool) *call {
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
 	c.busy, c.sent, c.orphan, c.putsBack, c.cause = true, false, orphan, false, nil
+	c.delivers, c.undelivered = false, false
 	s.outstanding++
 	s.send(c)
 	return c
@@ -212,7 +223,9 @@ func (s *Session) signalIfSettled() {
 
 func (s *Session) recycle(c *call) {
 	c.request, c.reply, c.err = wire.Request{}, wire.Reply{}, nil
-	s.free = append(s.free, c)
+	if s.slots[c.slot] == c { // unless its undo has taken over
+		s.free = append(s.free, c)
+	}
 }
 
 // giveUp stops waiting for c's match. It ends c if there is no outcome to learn.
@@ -222,7 +235,7 @@ func (s *Session) giveUp(c *call, cause error) {
 	}
 	op := c.request.Op
 	switch {
-	case !c.sent && c.orphan:
+	case !c.sent && (c.orphan || c.putsBack):
 		return // an undo, which must still go out
 	case !c.sent:
 		s.end(c, notConnected(cause, s.unreachable))
@@ -266,12 +279,15 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 	case <-time.After(settleWait):
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	defer s.unlockAndFlushLater()
+	if c.busy && s.canUndo(c) {
+		s.abandonTake(c, cause)
+	}
 	if !c.busy {
 		<-c.done
 		return true
 	}
-	var own wire.Request
+	own := wire.Request{Discard: c.request.Discard}
 	_, _ = own.UnmarshalMsg(wire.Append(nil, &c.request)) // a deep copy of what was just encoded
 	c.request, c.orphan = own, true
 	return false

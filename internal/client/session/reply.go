@@ -13,7 +13,7 @@ import (
 // replyBytes bounds a reply. Notes and a large cluster's status can outgrow a request.
 const replyBytes = 16 * limits.FrameBytes
 
-// putBackPause is the time between tries to put tuples back while a disk is full.
+// putBackPause is the time between tries to put tuples back while there is no room for that.
 const putBackPause = 500 * time.Millisecond
 
 // readReplies serves conn until it fails.
@@ -98,9 +98,15 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	case c.putsBack && code == errcode.DiskFull:
 		s.sendAnew(c)
 		return
-	case c.orphan:
-		s.undo(c, reply, detached)
+	case request.Op == wire.OpUndo:
+		s.concludeUndo(c, reply)
 		return
+	case c.orphan:
+		s.handBack(c, reply, detached)
+		return
+	case c.delivers && len(reply.Tuples) > 0 && returnsTuples(request):
+		c.undelivered = true
+		s.outstanding++
 	case !detached:
 		for _, claim := range reply.Claims {
 			s.claims[claim] = heldClaim{space: request.Space}
@@ -117,20 +123,17 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 }
 
-// undo ends a call whose caller has left, and hands back what it won. A named take
+// handBack ends a call whose caller has left, and hands back what it won. A named take
 // keeps its tuple, and a named detached claim its job, for the retry to collect.
-func (s *Session) undo(c *call, reply *wire.Reply, detached bool) {
+func (s *Session) handBack(c *call, reply *wire.Reply, detached bool) {
 	request := c.request
 	s.outstanding++ // so that Close does not see an idle session between the two steps
+	if len(reply.Tuples) > 0 && returnsTuples(&request) {
+		s.putBack(c, reply, 0)
+	}
 	s.end(c, nil)
 	s.outstanding--
 	named := request.Name != ""
-	// Parked and delayed tuples are taken only to be discarded, and could only be written back as waiting ones.
-	discards := request.Area == wire.Parked || request.Area == wire.Delayed
-	if (request.Op == wire.OpIn || request.Op == wire.OpInp) && !named && len(reply.Tuples) > 0 && !discards {
-		out := wire.Request{Op: wire.OpOut, Space: request.Space, Area: request.Area, Tuples: reply.WriteBack()}
-		s.start(&out, true).putsBack = true
-	}
 	for _, claim := range reply.Claims {
 		if _, held := s.claims[claim]; !held && (!named || !detached) {
 			s.releaseLater(request.Space, claim)

@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"maps"
 	mathrand "math/rand/v2"
 	"net"
@@ -52,7 +53,7 @@ type Session struct {
 	version uint32
 	slots   []*call
 	free    []*call
-	// outstanding counts the slots that await a final reply.
+	// outstanding counts the slots that await a final reply, or the end of a Delivery.
 	outstanding int
 	claims      map[wire.ClaimID]heldClaim
 	spaces      map[string]uint64
@@ -68,6 +69,8 @@ type Session struct {
 	unreachable error
 	// err is set once the session accepts no more requests.
 	err error
+	// isShutDown is set once it sends nothing more.
+	isShutDown bool
 	// settled is made by Close, and closed when the last slot is free.
 	settled chan struct{}
 }
@@ -121,7 +124,7 @@ func (s *Session) run(life context.Context, conn *connection) {
 		pause = nextBackoff(pause)
 		var err error
 		if conn, err = s.connect(life); err != nil {
-			s.shutDown(err)
+			_ = s.shutDown(err) // each caller has been told
 			return
 		}
 	}
@@ -204,7 +207,8 @@ func (s *Session) Addr() string {
 }
 
 // Close cancels outstanding requests, waits briefly for their outcomes, releases the
-// claims that were not handed on, and hangs up. It reports "outcome unknown" if a write was still undecided.
+// claims that were not handed on, and hangs up. It reports "outcome unknown" if a write was still
+// undecided, with an [UndoPending] for each take among those.
 func (s *Session) Close() error {
 	s.mu.Lock()
 	if s.err != nil {
@@ -218,15 +222,12 @@ func (s *Session) Close() error {
 		}
 	}
 	// The releases come second, so that none overtakes its claim's finish.
-	if s.unlockAndAwaitIdle() {
+	if s.unlockAndAwaitIdle() || s.undoUndecidedTakes() {
 		s.releaseHeld()
 		_ = s.shutDown(ErrClosed) // a lease covers a release that is undecided
 		return nil
 	}
-	if undecided := s.shutDown(ErrClosed); undecided > 0 {
-		return errcode.New(errcode.OutcomeUnknown, "closed with %d requests that may or may not have taken effect", undecided)
-	}
-	return nil
+	return s.shutDown(ErrClosed)
 }
 
 // unlockAndAwaitIdle reports whether every request has ended within settleWait.
@@ -243,20 +244,28 @@ func (s *Session) unlockAndAwaitIdle() bool {
 	}
 }
 
-// shutDown ends the session for good, and counts the writes that it leaves undecided.
-func (s *Session) shutDown(cause error) (undecided int) {
+// shutDown ends the session for good, and returns an error if it leaves writes undecided.
+func (s *Session) shutDown(cause error) error {
 	s.stop()
 	s.mu.Lock()
 	if s.err == nil {
 		s.err = cause
 	}
+	s.isShutDown = true
+	s.abandonTakes()
+	var undecided int
+	var undos []error
 	for _, c := range s.slots {
 		if c.busy {
 			s.giveUp(c, s.err)
 		}
 		if c.busy {
 			undecided++
-			s.end(c, outcomeUnknown(s.err))
+			err := s.undecided(c, s.err)
+			if c.request.Op == wire.OpUndo {
+				undos = append(undos, err)
+			}
+			s.end(c, err)
 		}
 	}
 	conn := s.conn
@@ -264,7 +273,11 @@ func (s *Session) shutDown(cause error) (undecided int) {
 	if conn != nil {
 		s.drop(conn, cause)
 	}
-	return undecided
+	if undecided == 0 {
+		return nil
+	}
+	unknown := errcode.New(errcode.OutcomeUnknown, "closed with %d requests that may or may not have taken effect", undecided)
+	return errors.Join(unknown, errors.Join(undos...))
 }
 
 // idle reports whether no request is outstanding.

@@ -51,6 +51,8 @@ func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 func (c *Client) acknowledgeHaul(next *Request) {
 	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
 		delete(c.hauls, next.Slot)
-		c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
+		if next.Op != wire.OpUndo { // which needs that answer
+			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
+		}
 	}
 }

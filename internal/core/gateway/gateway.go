@@ -57,6 +57,7 @@ type Gateway struct {
 	shares         [costlyKinds]share
 	directory      directory
 	surveys        map[uint64]*survey
+	undos          adoptedUndos
 	resumingDrop   bool
 	acceptTime     acceptTime
 	cutOff         cutOffWatch
@@ -92,7 +93,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		env: e, links: links, cluster: c, maxStuckBytes: memory / 4,
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
-		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{},
+		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 	}
 	g.reads, links.OnMemo = newReads(g, memory/64), g.receiveMemo
 	return g

@@ -40,6 +40,8 @@ func newOperation(op wire.Op, directed bool) operation {
 		return new(update)
 	case wire.OpAcknowledge:
 		return new(acknowledge)
+	case wire.OpUndo:
+		return new(undo)
 	case wire.OpCount:
 		return new(count)
 	case wire.OpScan:

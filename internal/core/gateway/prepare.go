@@ -51,6 +51,9 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		p.view, p.routes, p.lastKeepBest = view, routes{}, checkedUpdate{}
 	}
 	prepared, err := p.prepare(r, tuple.Placement{Space: space.ID, Shards: view.Shards, Keys: space.Keys})
+	if err == nil {
+		prepared, err = p.withRecovery(prepared)
+	}
 	preparers.Put(p) // This is not deferred, since a panic may leave p half changed.
 	if err != nil {
 		return bind(&refusal{cause: err}, r)

@@ -97,7 +97,7 @@ func (r *Reply) Err() error {
 // Writes reports whether op can change a space.
 func (op Op) Writes() bool {
 	switch op {
-	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge, OpSettle, OpMove:
+	case OpOut, OpIn, OpInp, OpUpdate, OpClaim, OpFinish, OpRelease, OpFail, OpRenew, OpRequeue, OpAcknowledge, OpSettle, OpMove, OpUndo:
 		return true
 	default:
 		return false

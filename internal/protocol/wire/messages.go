@@ -76,6 +76,7 @@ const (
 	OpTop                       // Pattern, Field, Lowest, Max → Tuples (the best first), Count
 	OpMove                      // Pattern, Max, ToSpace, ToPriority → Count waiting matches moved; 0 is "none"
 	OpHeld                      // Pattern, Max, Cursor → Tuples (claimed matches), Count, Held, Space, Cursor (empty at the end)
+	OpUndo                      // the next Seq in an unnamed take's slot, with its Stamp, Pattern and Attempt; Kept → Count tuples stored again
 
 	// LastOp is the highest.
 	LastOp = iota
@@ -165,6 +166,10 @@ type Request struct {
 	// is the request's result if that won the race, and the code "timeout" if the
 	// request is now sure to change nothing. Once it is set, offers are ignored.
 	Cancel bool `msg:"cancel,omitempty"`
+	// Kept is how many of the take's first tuples an OpUndo leaves with its caller.
+	Kept uint32 `msg:"kept,omitempty"`
+	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
+	Discard bool `msg:"-"`
 }
 
 // Ending is what a Group does with its claims.

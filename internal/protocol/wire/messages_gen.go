@@ -1861,8 +1861,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(31)
-	var zb0001Mask uint32 /* 31 bits */
+	zb0001Len := uint32(32)
+	var zb0001Mask uint32 /* 32 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1975,6 +1975,10 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x80000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2178,6 +2182,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+			// string "kept"
+			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
+			o = msgp.AppendUint32(o, z.Kept)
 		}
 	}
 	return
@@ -2508,6 +2517,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Cancel")
 				return
 			}
+		case "kept":
+			z.Kept, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kept")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2554,7 +2569,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
 	return
 }
 

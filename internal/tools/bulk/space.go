@@ -66,7 +66,7 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 	for range session.PagesInFlight {
 		takers.Go(func() error {
 			for {
-				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples})
+				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true})
 				if err != nil || reply.Count == 0 {
 					return err
 				}

@@ -25,6 +25,7 @@ const (
 	KindElapse      Kind = 30
 	KindSpill       Kind = 31
 	KindPromote     Kind = 32
+	KindUndo        Kind = 33
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -64,6 +65,7 @@ var makers = [128]func() Command{
 	KindElapse:      func() Command { return new(Elapse) },
 	KindSpill:       func() Command { return new(Spill) },
 	KindPromote:     func() Command { return new(Promote) },
+	KindUndo:        func() Command { return new(Undo) },
 	KindUrgency:     func() Command { return new(Urgency) },
 	KindRead:        func() Command { return new(Read) },
 	KindWatch:       func() Command { return new(Watch) },
@@ -102,6 +104,7 @@ func (*Settle) Kind() Kind      { return KindSettle }
 func (*Elapse) Kind() Kind      { return KindElapse }
 func (*Spill) Kind() Kind       { return KindSpill }
 func (*Promote) Kind() Kind     { return KindPromote }
+func (*Undo) Kind() Kind        { return KindUndo }
 func (*Urgency) Kind() Kind     { return KindUrgency }
 func (*Read) Kind() Kind        { return KindRead }
 func (*Watch) Kind() Kind       { return KindWatch }

@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 // These commands are logged. Each is encoded as an array of its fields, in this order.
 
-//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version Elapse Usage Spill
+//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version Elapse Usage Spill Undo
 
 // Out stores tuples.
 type Out struct {
@@ -47,6 +47,13 @@ type Renew struct {
 type Close struct {
 	Request
 	Ending Status
+}
+
+// Undo stores again what the previous request of its slot took, all but the first Kept tuples.
+// It has that take's Stamp. If the take is undecided, it never runs.
+type Undo struct {
+	Request
+	Kept uint32
 }
 
 // Advance is the compare-and-set on a named open take's home shard. If the attempt in force

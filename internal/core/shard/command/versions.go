@@ -17,6 +17,8 @@ import (
 func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
+	case *Undo:
+		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
 	case *Settle:

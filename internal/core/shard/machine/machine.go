@@ -162,6 +162,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		m.store.WantIndex(m.bag(c.Space, c.Area, c.Signature), c.Fields)
 	case *command.Acknowledge:
 		outcome = m.acknowledge(&c.Request)
+	case *command.Undo:
+		outcome = m.undo(c)
 	case *command.Advance:
 		outcome = m.advance(c)
 	default:

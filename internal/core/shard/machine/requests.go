@@ -25,7 +25,7 @@ func (id slotID) hash() uint64         { return scramble(scramble(id.client) + u
 
 // Decided returns the outcome that c has without being run, which is Undecided if
 // there is none. Any other outcome is final, even on a replica that lags, except that an
-// Acknowledge may replace a take's tuples.
+// Acknowledge may replace a take's tuples, and the slot's next request its record.
 func (m *Machine) Decided(c *command.Request) command.Outcome {
 	outcome, _ := m.decided(c)
 	return outcome
@@ -45,10 +45,7 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	if c.Client == 0 {
 		return command.Outcome{}, nil
 	}
-	record := m.slots.get(slotOf(c))
-	if record == nil {
-		record = m.spilledRecord(c)
-	}
+	record := m.slotRecordOf(c)
 	switch {
 	case record == nil && c.Name == "" && c.Stamp <= m.ledger.floor && m.ledger.floor > 0,
 		record != nil && c.Seq < record.Seq:
@@ -65,6 +62,14 @@ func (m *Machine) decided(c *command.Request) (command.Outcome, *slotRecord) {
 	}
 	m.joinHaul(record)
 	return record.Outcome, record
+}
+
+// slotRecordOf returns the latest record of c's slot that bears on c, or nil.
+func (m *Machine) slotRecordOf(c *command.Request) *slotRecord {
+	if record := m.slots.get(slotOf(c)); record != nil {
+		return record
+	}
+	return m.spilledRecord(c)
 }
 
 // runOnce runs a request unless it has an outcome, and records the new one.

@@ -1,0 +1,70 @@
+package machine
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// An Undo is its slot's next request after a take. One entry stores the tuples of the take's record
+// again and replaces that record. So an undo runs once, a late copy of the take removes nothing, and
+// there is no reason to refuse one: the shard holds no more afterwards than before.
+
+// undo answers with the number of tuples that it has stored.
+func (m *Machine) undo(c *command.Undo) command.Outcome {
+	outcome, record := m.decided(&c.Request)
+	switch {
+	case record == nil && outcome.Status == command.Refused && m.hasGoneOn(&c.Request):
+		return command.Outcome{Status: command.Done}
+	case outcome.Status != command.Undecided:
+		return outcome
+	}
+	outcome = command.Outcome{Status: command.Done}
+	if record != nil && record.Seq+1 == c.Seq {
+		if record.Space != c.Space {
+			return mismatch()
+		}
+		m.joinHaul(record)
+		if isClaim := record.Outcome.Secret != 0; !isClaim {
+			outcome.Count = m.restore(c.Space, &record.Outcome, c.Kept)
+		}
+	}
+	m.recordSlot(&c.Request, record, &outcome)
+	return outcome
+}
+
+// hasGoneOn reports whether c's slot has had a later request, which a client sends only once c is decided.
+func (m *Machine) hasGoneOn(c *command.Request) bool {
+	record := m.slotRecordOf(c)
+	return record != nil && record.Seq > c.Seq
+}
+
+// restore stores a take's tuples again, all but the first `kept`, with their priority and notes.
+func (m *Machine) restore(space uint64, taken *command.Outcome, kept uint32) (restored uint64) {
+	rest, notes, index := taken.Tuples, taken.Notes, uint32(0)
+	for ; index < kept && len(rest) > 0; index++ {
+		_, rest = tuple.Cut(rest)
+	}
+	for len(rest) > 0 {
+		bag, run, first := m.BagOf(space, wire.Waiting.At(taken.Priority), rest), command.Outcome{Tuples: rest}, index
+		for ; len(rest) > 0 && m.BagOf(space, wire.Waiting.At(taken.Priority), rest) == bag; index++ {
+			_, rest = tuple.Cut(rest)
+		}
+		run.Tuples, run.Count = run.Tuples[:len(run.Tuples)-len(rest)], uint64(index-first)
+		for ; len(notes) > 0 && notes[0].Index < index; notes = notes[1:] {
+			if note := notes[0]; note.Index >= first {
+				note.Index -= first
+				run.Notes = append(run.Notes, note)
+			}
+		}
+		m.insertHaul(bag, &run)
+		m.untallyRemoval(bag, run.Count)
+		restored += run.Count
+	}
+	return restored
+}
+
+func (m *Machine) untallyRemoval(bag store.BagKey, count uint64) {
+	subtract(m.ledger.removed, bag.At(0), min(count, m.ledger.removed[bag.At(0)]))
+}
