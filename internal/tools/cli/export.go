@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -23,11 +24,13 @@ import (
 
 type exportFlags struct {
 	tabular.Layout
-	output        string
-	top, by       int
-	priority      int
-	lowest, drain bool
-	strictTypes   bool
+	output           string
+	top, by          int
+	priority         int
+	lowest, drain    bool
+	strictTypes      bool
+	salvage          bool
+	forgetPriorities bool
 }
 
 func newExportCommand() *cobra.Command {
@@ -53,6 +56,8 @@ it again completes the file, with each tuple exactly once.`,
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
+	set.BoolVar(&f.forgetPriorities, "forget-priorities", false, "let --drain remove tuples that have a priority, which rows do not hold")
+	set.BoolVar(&f.salvage, "salvage", false, "with --drain, end an unfinished drain whose space or cluster is gone, and keep what it had received")
 	set.BoolVar(&f.strictTypes, "strict-types", false, "leave out tuples that have an int for a ?float, or a float for an ?int")
 	set.IntVar(&f.priority, "priority", 0, "write only the tuples of this priority (default: all)")
 	cmd.MarkFlagsMutuallyExclusive("top", "drain")
@@ -62,8 +67,13 @@ it again completes the file, with each tuple exactly once.`,
 		if err != nil {
 			return err
 		}
-		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) (err error) {
-			export.Space = space
+		if f.salvage {
+			count, err := export.Salvage(f.output)
+			return f.report(cmd, flags, count, err)
+		}
+		connected := false
+		err = flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) (err error) {
+			export.Space, connected = space, true
 			if err := f.findBags(ctx, cmd, &export); err != nil {
 				return err
 			}
@@ -83,18 +93,41 @@ it again completes the file, with each tuple exactly once.`,
 			}
 			count, err := f.run(ctx, cmd, export)
 			_ = bar.Close()
-			switch _, unfinished := errors.AsType[exporter.Unfinished](err); {
-			case unfinished:
-				return stoppedPartway(err, "the drain is unfinished and has lost nothing; run it again to complete "+f.output)
-			case err != nil || f.output == "":
-				return err
-			}
-			if f.Format == tabular.JSONLines && f.Names == nil && !flags.json {
-				cmd.PrintErrln("shardline: the rows are arrays; --names makes them objects, which pyarrow and Polars need")
-			}
-			return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
+			return f.report(cmd, flags, count, err)
 		})
+		if !connected && f.drain && exporter.HasUnfinishedDrain(f.output) {
+			return fmt.Errorf("%w\n%s has an unfinished drain; if its space or cluster is gone for good, add --salvage", err, f.output)
+		}
+		return err
 	})
+}
+
+// report says how an export ended.
+func (f *exportFlags) report(cmd *cobra.Command, flags *clientFlags, count uint64, err error) error {
+	_, flawed := errors.AsType[exporter.Flawed](err)
+	switch _, unfinished := errors.AsType[exporter.Unfinished](err); {
+	case unfinished:
+		return stoppedPartway(err, "the drain is unfinished and has lost nothing; run it again to complete "+f.output)
+	case flawed:
+		return exitError{exitFailed, err}
+	case err != nil || f.output == "":
+		return err
+	}
+	if f.Format == tabular.JSONLines && f.Names == nil && !flags.json {
+		cmd.PrintErrln("shardline: the rows are arrays; --names makes them objects, which pyarrow and Polars need")
+	}
+	return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
+}
+
+// isStandardOutput reports whether path is the file that the command prints to, as /dev/stdout is.
+func isStandardOutput(cmd *cobra.Command, path string) bool {
+	stream, isFile := cmd.OutOrStdout().(*os.File)
+	named, err := os.Stat(path)
+	if !isFile || err != nil {
+		return false
+	}
+	open, err := stream.Stat()
+	return err == nil && os.SameFile(open, named)
 }
 
 // priorityTally counts the exported tuples of each priority.
@@ -133,7 +166,11 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	if slices.Contains([]tabular.Format{"json", "ndjson"}, f.Format) {
 		f.Format = tabular.JSONLines
 	}
-	e = exporter.Export{Pattern: pattern, Layout: f.Layout}
+	e = exporter.Export{Pattern: pattern, Layout: f.Layout, ForgetPriorities: f.forgetPriorities}
+	e.Note = func(message string) { cmd.PrintErrln("shardline:", message) }
+	if isStandardOutput(cmd, f.output) {
+		f.output = ""
+	}
 	if cmd.Flags().Changed("priority") {
 		schedule, err := wire.NewSchedule(f.priority, 0)
 		if err != nil {
@@ -144,6 +181,8 @@ func (f *exportFlags) prepare(cmd *cobra.Command, flags *clientFlags, pattern *t
 	switch set := cmd.Flags(); {
 	case compression != "" && !f.Gzip:
 		return e, errors.New("export compresses only with gzip; end the name in .gz")
+	case (f.salvage || f.forgetPriorities) && !f.drain:
+		return e, errors.New("--salvage and --forget-priorities need --drain")
 	case f.drain && f.output == "":
 		return e, errors.New("--drain needs --output FILE, because tuples in a pipe are lost if its reader dies")
 	case f.Format == tabular.Parquet && f.output == "" && isTerminal(cmd.OutOrStdout()):
@@ -184,7 +223,7 @@ func (f *exportFlags) findBags(ctx context.Context, cmd *cobra.Command, export *
 		}
 	}
 	for _, stray := range strays {
-		cmd.PrintErrf("shardline: tuples such as %.200s are left out, because they have text for a number\n", notation.Text(stray))
+		cmd.PrintErrf("shardline: tuples such as %.200s are left out, because their types differ from the pattern's\n", notation.Text(stray))
 	}
 	return err
 }

@@ -271,12 +271,14 @@ func drainReplaysOldAnswers(s *shell) {
 	state["id"] = "another"
 	saved, err := json.Marshal(state)
 	require.NoError(s, err)
+	s.write("out.csv", "") // as it was when the state was saved
 	s.write("out.csv.drain", string(saved))
 	s.prints("wrote 0 tuples to out.csv", "export", jobs, "--drain", "-o", "out.csv")
 	// Takes that found nothing are repeated from here, as after a kill before the last save.
 	state["take"], state["acknowledged"] = 5, 5
 	saved, err = json.Marshal(state)
 	require.NoError(s, err)
+	s.write("out.csv", "") // as it was when the state was saved
 	s.write("out.csv.drain", string(saved))
 	s.ok("out", `("job", 1, "CCN")`)
 	s.prints("wrote 1 tuple to out.csv", "export", jobs, "--drain", "-o", "out.csv")

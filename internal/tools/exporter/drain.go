@@ -6,7 +6,7 @@ package exporter
 // can be asked for its tuples again. A small state file holds that ID, the number
 // of the first take that is not yet safely in the output, and the output's length
 // at that point. It is saved before the first take, and later only after the output
-// has been synced. A second run cuts the output back to that length and repeats
+// has been synced. A second run goes back to that length and repeats
 // the takes from that number.
 //
 // Once a take is behind the saved state it is acknowledged, and the cluster frees its
@@ -19,193 +19,215 @@ package exporter
 // A resumed drain therefore goes on to a new round for every bag, as a new drain does.
 
 import (
-	"bufio"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"slices"
-	"syscall"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/notation"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 const (
-	stateSuffix = ".drain"
-	// spoolSuffix names the file that collects tuples for Parquet, which cannot be continued.
-	spoolSuffix = ".drain-tuples"
-	saveEvery   = 200 * time.Millisecond
+	saveEvery = 200 * time.Millisecond
 	// parallelAcknowledgements lets one round of consensus carry several.
 	parallelAcknowledgements = 32
 )
-
-type drainState struct {
-	ID      string `json:"id"`
-	Cluster string `json:"cluster"`
-	Space   uint64 `json:"space"`
-	Pattern string `json:"pattern"`
-	Layout  string `json:"layout"`
-	// Bag is the encoded pattern of the present round, and Drained are those of all rounds so far.
-	Bag     []byte   `json:"bag"`
-	Drained [][]byte `json:"drained"`
-	Take    uint64   `json:"take"`
-	// Acknowledged is the number of the first take that may not be.
-	Acknowledged uint64 `json:"acknowledged"`
-	Bytes        int64  `json:"bytes"`
-	Tuples       uint64 `json:"tuples"`
-}
 
 // Unfinished is the error of a drain that must be run again to complete its file.
 type Unfinished struct{ error }
 
 func (u Unfinished) Unwrap() error { return u.error }
 
+// Flawed is the error of a drain that has ended, and whose file may lack rows.
+type Flawed struct{ error }
+
+var errPriorities = errors.New("some matches have a priority, which a row cannot hold; " +
+	"export each with --priority, or drain with --forget-priorities")
+
 type drain struct {
 	Export
 	path    string
-	file    *os.File // the output, or the spool
+	file    *drainFile
 	state   drainState
 	resumed bool
 }
 
+func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
+
 // Drain moves the waiting matches to the end of the file at path, and counts them.
 // Cluster tells the cluster from others.
 func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error) {
-	d := &drain{Export: e, path: path, state: drainState{
-		ID: rand.Text(), Cluster: cluster, Space: e.Space.ID, Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout),
-		Bag: e.Pattern.Encoded, Drained: [][]byte{slices.Clone(e.Pattern.Encoded)},
-	}}
-	parquet := e.Layout.Format == tabular.Parquet
-	err := d.open(parquet)
-	if d.file != nil {
-		defer func() { _ = d.file.Close() }() // synced by run
-	}
+	d, err := e.openDrain(path)
 	if err != nil {
 		return 0, err
 	}
-	if err = d.run(ctx, parquet); err == nil && parquet {
-		err = d.convert(tuple.Float)
-		if errors.Is(err, tabular.ErrInexact) {
-			err = d.convert(tuple.String) // the tuples have left the space, so they must be written somehow
-		}
+	defer d.close()
+	if d.state.Converted {
+		return d.conclude()
+	}
+	if d.resumed {
+		err = d.checkOrigin(ctx, cluster)
+	} else if err = d.checkPriorities(ctx); err == nil {
+		err = d.begin()
 	}
 	if err == nil {
-		err = os.Remove(path + stateSuffix)
+		d.state.Cluster, d.state.Space = cluster, e.Space.ID
+		if err = d.run(ctx); err == nil {
+			return d.conclude()
+		}
+	} else if !d.resumed || !errors.Is(err, errSpaceGone) {
+		return 0, err
+	}
+	if !errors.Is(err, errSpaceGone) {
+		return 0, Unfinished{err}
+	}
+	count, err := d.salvage()
+	if err == nil && !d.state.Idle {
+		err = Flawed{fmt.Errorf("the space was emptied or dropped before the drain ended; %s has the %d tuples that had arrived", d.path, count)}
+	}
+	return count, err
+}
+
+// Salvage completes the file of an unfinished drain from what that has written, with no cluster.
+func (e Export) Salvage(path string) (uint64, error) {
+	if !HasUnfinishedDrain(path) && !exists(path+spoolSuffix) {
+		return 0, fmt.Errorf("%s has no unfinished drain", path)
+	}
+	d, err := e.openDrain(path)
+	if err != nil {
+		return 0, err
+	}
+	defer d.close()
+	if !d.resumed {
+		if err := d.begin(); err != nil {
+			return 0, err
+		}
+	}
+	if !d.state.Idle {
+		d.Note("the batches that were on their way when the drain stopped are not in the file")
+	}
+	return d.salvage()
+}
+
+func (d *drain) salvage() (uint64, error) {
+	if !d.state.Converted {
+		if err := d.keepWholeRest(); err != nil {
+			return 0, Unfinished{err}
+		}
+	}
+	torn := d.file.setAside // at most the piece of a row
+	d.file.setAside = nil
+	for _, name := range torn {
+		d.Note("the file's end was no whole row, and is in " + name)
+	}
+	return d.conclude()
+}
+
+// conclude writes the Parquet file, if any, and removes the drain's own files.
+func (d *drain) conclude() (uint64, error) {
+	var err error
+	if !d.state.Converted {
+		err = d.save()
+	}
+	if err == nil && d.isParquet() {
+		err = d.replaceSpool()
+	}
+	if err == nil {
+		err = errors.Join(os.Remove(d.path+stateSuffix), syncFolder(d.path))
 	}
 	if err != nil {
 		return 0, Unfinished{err}
 	}
-	if err = syncFolder(path); err == nil && parquet {
-		err = os.Remove(d.file.Name())
+	if aside := d.file.setAside; aside != nil {
+		err = Flawed{fmt.Errorf("%s has all the drain's tuples, but something else had added to it while the drain was unfinished; "+
+			"that is now in %s, perhaps behind copies of the drain's rows", d.path, strings.Join(aside, " and "))}
 	}
 	return d.state.Tuples, err
 }
 
-// open locks the file, and starts a drain or returns to the last saved point of one.
-func (d *drain) open(parquet bool) (err error) {
-	path := d.path
-	if parquet {
-		_, noState := os.Stat(path + stateSuffix)
-		if _, err := os.Stat(path); err == nil && noState != nil {
-			return fmt.Errorf("%s exists, and a Parquet file cannot be added to; name another", path)
-		}
-		path += spoolSuffix
-	}
-	if d.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666); err != nil {
-		return err
-	}
-	if err := syscall.Flock(int(d.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("cannot lock %s; is another drain writing to it? %w", path, err)
-	}
-	info, err := d.file.Stat()
-	if err != nil {
-		return err
-	}
-	if !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a plain file, so a drain could lose tuples in it", path)
-	}
-	switch saved, err := os.ReadFile(d.path + stateSuffix); {
-	case err == nil:
-		return d.resume(saved, info.Size())
-	case !errors.Is(err, fs.ErrNotExist):
-		return err
-	case parquet:
-		if err := d.file.Truncate(0); err != nil {
+func (d *drain) replaceSpool() error {
+	if !d.state.Converted {
+		if err := d.convert(); err != nil {
 			return err
 		}
-	}
-	return d.save()
-}
-
-func (d *drain) resume(saved []byte, size int64) error {
-	wanted := d.state
-	d.resumed = true
-	if err := json.Unmarshal(saved, &d.state); err != nil {
-		return fmt.Errorf("%s is damaged: %w", d.path+stateSuffix, err)
-	}
-	switch s := d.state; {
-	case s.Cluster != wanted.Cluster || s.Space != wanted.Space:
-		return fmt.Errorf("%s holds an unfinished drain of another space or cluster, or of a space since emptied", d.path)
-	case s.Pattern != wanted.Pattern || s.Layout != wanted.Layout:
-		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, s.Pattern)
-	case size < s.Bytes:
-		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples",
-			d.file.Name(), d.path+stateSuffix)
-	}
-	if err := d.file.Truncate(d.state.Bytes); err != nil {
-		return err
-	}
-	// The last run may have died before its state was durable, and takes are about to be acknowledged.
-	return d.save()
-}
-
-func (d *drain) save() (err error) {
-	if err := d.file.Sync(); err != nil {
-		return err
-	}
-	if d.state.Bytes, err = d.file.Seek(0, io.SeekEnd); err != nil {
-		return err
-	}
-	return replaceFile(d.path+stateSuffix, func(w io.Writer) error { return json.NewEncoder(w).Encode(d.state) })
-}
-
-func (d *drain) run(ctx context.Context, parquet bool) error {
-	write := d.spool
-	if !parquet {
-		writer, err := d.Layout.NewWriter(d.file, d.Pattern, d.state.Bytes > 0)
-		if err != nil {
-			return err
-		}
-		write = writer.WriteBatch
-	}
-	if d.resumed {
-		if err := d.round(ctx, write); err != nil {
-			return err
-		}
-	}
-	for _, bag := range d.bags() {
-		d.state.Bag, d.state.Drained = bag, withBag(d.state.Drained, bag)
+		d.state.Converted = true
 		if err := d.save(); err != nil {
 			return err
 		}
-		if err := d.round(ctx, write); err != nil {
+	}
+	return errors.Join(os.Remove(d.file.file.Name()), syncFolder(d.path))
+}
+
+// close unlocks the file. It removes a spool that a refused drain has made and not used.
+func (d *drain) close() {
+	if d.isParquet() && !d.resumed && d.file.length+d.file.unconfirmed == 0 && exists(d.file.file.Name()) && !exists(d.path+stateSuffix) {
+		_ = os.Remove(d.file.file.Name()) // an empty one does no harm
+	}
+	_ = d.file.file.Close() // save has synced all that counts
+}
+
+// checkPriorities refuses, before anything is taken, a drain that would lose priorities.
+// It may miss those of a pattern that spans shards, and round then stops at them.
+func (d *drain) checkPriorities(ctx context.Context) error {
+	if d.ForgetPriorities {
+		return nil
+	}
+	for _, bag := range d.bags() {
+		for page, err := range session.Pages(ctx, wire.Request{Pattern: bag, Max: 1}, d.Space.Start) {
+			if err != nil {
+				return err
+			}
+			if page.Priority > 0 {
+				return errPriorities
+			}
+			if page.Count > 0 { // a shard lists its most urgent match first
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// run makes a round for each bag. Its first save precedes any take, and also any acknowledgement,
+// since the last run may have died before its state was durable.
+func (d *drain) run(ctx context.Context) error {
+	bags := d.bags()
+	if d.resumed {
+		bags = append([][]byte{d.state.Bag}, bags...)
+	}
+	var write func(batch []byte) error
+	for _, bag := range bags {
+		d.state.Bag, d.state.Idle = bag, false
+		err := d.save()
+		if err == nil && write == nil {
+			write, err = d.newWriter()
+		}
+		if err == nil {
+			err = d.round(ctx, write)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (d *drain) newWriter() (func(batch []byte) error, error) {
+	if d.isParquet() {
+		return d.spool, nil
+	}
+	writer, err := d.Layout.NewWriter(d.file, d.Pattern, d.state.Bytes > 0)
+	if err != nil {
+		return nil, err
+	}
+	return writer.WriteBatch, nil
 }
 
 // round takes from the state's bag until it is empty, and leaves every take saved and acknowledged.
@@ -223,6 +245,9 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		if err != nil {
 			return err
 		}
+		if reply.Priority > 0 && !d.ForgetPriorities {
+			return errPriorities
+		}
 		takes = takes[1:]
 		if reply.Count == 0 {
 			nones++
@@ -236,6 +261,12 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		}
 		d.state.Tuples += reply.Count
 		d.Progress(reply.Count, reply.Priority)
+		if len(takes) == 0 {
+			if err := d.file.cutRest(nil); err != nil {
+				return err
+			}
+			d.state.Idle = true
+		}
 		if len(takes) == 0 || time.Since(saved) > saveEvery {
 			if err := errors.Join(acknowledged(), d.save()); err != nil {
 				return err
@@ -269,35 +300,5 @@ func (d *drain) startAcknowledging(ctx context.Context) func() error {
 			d.state.Acknowledged = end
 		}
 		return err
-	}
-}
-
-func (d *drain) spool(batch []byte) error {
-	_, err := d.file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(batch))), batch...))
-	return err
-}
-
-// convert writes the spool's tuples as the output. A column of ints and floats gets the kind mixed.
-func (d *drain) convert(mixed tuple.Kind) error {
-	return replaceFile(d.path, func(w io.Writer) error { return d.copySpool(w, columns(d.state.Drained, mixed)) })
-}
-
-func (d *drain) copySpool(w io.Writer, pattern *tuple.Pattern) error {
-	writer, err := d.Layout.NewWriter(w, pattern, false)
-	if err != nil {
-		return err
-	}
-	spool := bufio.NewReader(io.NewSectionReader(d.file, 0, d.state.Bytes))
-	for {
-		batch, err := wire.ReadFrame(spool, limits.FrameBytes)
-		if errors.Is(err, io.EOF) {
-			return writer.Close()
-		}
-		if err == nil {
-			err = writer.WriteBatch(batch)
-		}
-		if err != nil {
-			return err
-		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -26,13 +25,17 @@ type Export struct {
 	Ranking *Ranking
 	// Priority, if set, leaves out the tuples of all other priorities. A drain cannot have one.
 	Priority *uint8
+	// ForgetPriorities lets a drain take tuples that have a priority.
+	ForgetPriorities bool
+	// Note is told what the user of a drain should know.
+	Note func(message string)
 	// Progress is told of each number of tuples received, and of their priority.
 	Progress func(tuples uint64, priority uint8)
 }
 
 // Write writes the waiting matches to w, removes none, and counts those written.
 func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error) {
-	writer, err := e.Layout.NewWriter(w, columns(e.bags(), tuple.Float), false)
+	writer, err := e.Layout.NewWriter(w, columns(e.bags()), false)
 	if err != nil {
 		return 0, err
 	}
@@ -65,7 +68,7 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 
 // WriteFile is Write to a file that appears only once it is whole.
 func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err error) {
-	if _, err := os.Stat(path + stateSuffix); err == nil {
+	if HasUnfinishedDrain(path) {
 		return 0, fmt.Errorf("%s holds an unfinished drain; finish it by running that command again", path)
 	}
 	err = replaceFile(path, func(w io.Writer) error {

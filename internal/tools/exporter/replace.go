@@ -5,16 +5,21 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // replaceFile durably gives path the content that write produces, or leaves it as it
-// was. A device or a named pipe is simply written to.
+// was. A device, a named pipe or one of the program's own streams is simply written to.
 func replaceFile(path string, write func(io.Writer) error) error {
+	if stream := openedAs(path); stream != nil {
+		return write(stream)
+	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
@@ -38,6 +43,40 @@ func replaceFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return syncFolder(path)
+}
+
+// descriptor writes to a stream that the program was started with.
+type descriptor int
+
+func (d descriptor) Write(p []byte) (written int, err error) {
+	for written < len(p) {
+		n, err := unix.Write(int(d), p[written:])
+		if err != nil {
+			return written, err
+		}
+		written += n
+	}
+	return written, nil
+}
+
+// openedAs returns the program's own stream if path is a name for one, as /dev/stderr and /dev/fd/3 are,
+// and that stream goes to a plain file. Replacing the file would lose all else that is written to it.
+func openedAs(path string) io.Writer {
+	var named, open unix.Stat_t
+	link, err := os.Lstat(path)
+	if err != nil || link.Mode().IsRegular() && filepath.Dir(path) != "/dev" && filepath.Dir(path) != "/dev/fd" ||
+		unix.Stat(path, &named) != nil || named.Mode&unix.S_IFMT != unix.S_IFREG {
+		return nil
+	}
+	streams, _ := os.ReadDir("/dev/fd") // without that folder, no path names a stream
+	for _, stream := range streams {
+		fd, _ := strconv.Atoi(stream.Name())
+		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+		if err == nil && flags&unix.O_ACCMODE != unix.O_RDONLY && unix.Fstat(fd, &open) == nil && open.Dev == named.Dev && open.Ino == named.Ino {
+			return descriptor(fd)
+		}
+	}
+	return nil
 }
 
 // syncFolder makes the presence or absence of path durable.

@@ -154,7 +154,7 @@ func (t *tally) infer(text []byte, line int, marked bool) {
 	if kind == tuple.Int && len(text) > 15 {
 		plain, _ := respell(text, '.')
 		n, _ := notation.ParsePlain(plain, tuple.Int)
-		t.inexact = t.inexact || !fitsFloat(int64(n.Bits))
+		t.inexact = t.inexact || !FitsFloat(int64(n.Bits))
 	}
 	if marked {
 		kind = classify(text, ',')

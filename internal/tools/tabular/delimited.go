@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
 // records splits lines into cells as RFC 4180 says. Unlike encoding/csv, it trims
@@ -67,10 +68,13 @@ func (r *records) splitQuoted(line []byte) (err error) {
 		}
 		r.text = append(r.text, plain...)
 		text := r.text[begin:]
+		c := cell{text: text, quoted: quoted}
 		if quoted && len(text) > 0 && text[0] == '\'' && needsApostrophe(text[1:]) {
-			text = text[1:]
+			if c.text = text[1:]; isNumberWithComma(c.text) {
+				c.kind = tuple.String
+			}
 		}
-		r.cells = append(r.cells, cell{text: text, quoted: quoted})
+		r.cells = append(r.cells, c)
 	}
 	return nil
 }

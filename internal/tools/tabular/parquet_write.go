@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"reflect"
 	"slices"
 
 	"github.com/parquet-go/parquet-go"
@@ -17,17 +16,24 @@ import (
 // rowGroupBytes of encoded tuples make one row group, which is held in memory.
 const rowGroupBytes = 32 << 20
 
-var goTypes = map[tuple.Kind]reflect.Type{
-	tuple.Int: reflect.TypeFor[int64](), tuple.Float: reflect.TypeFor[float64](), tuple.Bool: reflect.TypeFor[bool](),
-	tuple.String: reflect.TypeFor[string](), tuple.Bytes: reflect.TypeFor[[]byte](),
+var columnTypes = map[tuple.Kind]parquet.Node{
+	tuple.Int: parquet.Int(64), tuple.Float: parquet.Leaf(parquet.DoubleType), tuple.Bool: parquet.Leaf(parquet.BooleanType),
+	tuple.String: parquet.String(), tuple.Bytes: parquet.Leaf(parquet.ByteArrayType),
 }
 
-// parquetSchema goes by way of a struct, because parquet.Group sorts its columns by name.
+// orderedGroup keeps its columns in order, where parquet.Group sorts them by name.
+type orderedGroup struct {
+	parquet.Group
+	columns []parquet.Field
+}
+
+func (g orderedGroup) Fields() []parquet.Field { return g.columns }
+
 func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 	if l.Gzip {
 		return nil, errors.New("a Parquet file is compressed already; leave out .gz")
 	}
-	var columns []reflect.StructField
+	group := orderedGroup{Group: parquet.Group{}}
 	for i, f := range p.Fields {
 		if f.Kind == tuple.Any {
 			return nil, fmt.Errorf("a Parquet column has one type, so field %d of the pattern needs one, such as ?float", i)
@@ -35,15 +41,14 @@ func (l Layout) parquetSchema(p *tuple.Pattern) (*parquet.Schema, error) {
 		name := fmt.Sprint("field", i)
 		if l.Names != nil {
 			name = l.Names[i]
-			if name == "" || name == "-" || slices.Contains(l.Names[:i], name) {
+			if name == "" || slices.Contains(l.Names[:i], name) {
 				return nil, fmt.Errorf("field %d needs a name of its own, not %q", i, name)
 			}
 		}
-		columns = append(columns, reflect.StructField{
-			Name: fmt.Sprint("F", i), Type: goTypes[f.Kind], Tag: reflect.StructTag(fmt.Sprintf("parquet:%q", name)),
-		})
+		group.Group[name] = columnTypes[f.Kind]
+		group.columns = append(group.columns, parquet.Group{name: group.Group[name]}.Fields()...)
 	}
-	return parquet.NewSchema("tuple", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface())), nil
+	return parquet.NewSchema("tuple", group), nil
 }
 
 type parquetWriter struct {
@@ -91,22 +96,23 @@ func (w *parquetWriter) WriteBatch(batch []byte) (err error) {
 	return w.Flush()
 }
 
-// ErrInexact refuses to round an int that stands in a column of floats.
-var ErrInexact = errors.New("a Parquet column of floats would round it; export as CSV or JSON Lines")
+// errInexact refuses to round an int that stands in a column of floats.
+var errInexact = errors.New("a Parquet column of floats would round it; export as CSV or JSON Lines")
 
 // widen makes an int a float, or any number a string.
 func widen(f tuple.Field, kind tuple.Kind) (tuple.Field, error) {
 	switch n := int64(f.Bits); {
 	case kind == tuple.String:
 		return tuple.Field{Kind: kind, Data: notation.AppendPlain(nil, &f)}, nil
-	case !fitsFloat(n):
-		return f, fmt.Errorf("%d: %w", n, ErrInexact)
+	case !FitsFloat(n):
+		return f, fmt.Errorf("%d: %w", n, errInexact)
 	default:
 		return tuple.Field{Kind: kind, Bits: math.Float64bits(float64(n))}, nil
 	}
 }
 
-func fitsFloat(n int64) bool { return -1<<53 <= n && n <= 1<<53 }
+// FitsFloat reports whether a column of floats holds n exactly.
+func FitsFloat(n int64) bool { return -1<<53 <= n && n <= 1<<53 }
 
 func parquetValue(f *tuple.Field) parquet.Value {
 	switch f.Kind {

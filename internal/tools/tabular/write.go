@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -54,7 +53,7 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 	if l.Format == Parquet {
 		return l.newParquetWriter(w, p)
 	}
-	t := &textWriter{out: w, parts: make([]formatter, min(runtime.GOMAXPROCS(0), maxParts))}
+	t := &textWriter{out: w, parts: make([]formatter, maxParts)}
 	for i := range t.parts {
 		t.parts[i].Layout = l
 	}
@@ -62,7 +61,7 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 		return t, nil
 	}
 	first := &t.parts[0]
-	if l.Names != nil && l.Format != JSONLines {
+	if l.HasHeader() {
 		header := make([]tuple.Field, len(l.Names))
 		for i, name := range l.Names {
 			header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
@@ -77,6 +76,7 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 }
 
 // A batch is formatted, and compressed, on up to maxParts cores, in parts of leastPartBytes or more.
+// The parts are the same on every machine, so that a resumed drain knows its own bytes.
 const maxParts, leastPartBytes = 8, 64 << 10
 
 type textWriter struct {
@@ -190,11 +190,17 @@ func readsAsValue(text []byte) bool {
 		(isMissing(text) || classify(text, '.') != tuple.String)
 }
 
-// needsApostrophe reports whether a spreadsheet would run text as a formula. Apostrophes
-// that it already has do not count, so that load can take off the one that export put on.
+// needsApostrophe reports whether a spreadsheet would run text as a formula, or would have put it in quotes
+// as a number, such as 1,234. Apostrophes that it already has do not count, so that load can take off
+// the one that export put on.
 func needsApostrophe(text []byte) bool {
 	text = bytes.TrimLeft(text, "' \n")
-	return len(text) > 0 && strings.IndexByte("=+-@\t\r", text[0]) >= 0
+	return len(text) > 0 && strings.IndexByte("=+-@\t\r", text[0]) >= 0 || isNumberWithComma(text)
+}
+
+func isNumberWithComma(text []byte) bool {
+	text = bytes.TrimSpace(text)
+	return bytes.IndexByte(text, ',') >= 0 && (classify(text, '.') != tuple.String || classify(text, ',') != tuple.String)
 }
 
 func isNaN(f *tuple.Field) bool { return f.Kind == tuple.Float && math.IsNaN(f.Float()) }
@@ -202,7 +208,7 @@ func isNaN(f *tuple.Field) bool { return f.Kind == tuple.Float && math.IsNaN(f.F
 var needsQuotes = [256]bool{',': true, ';': true, '"': true, '\t': true, '\r': true, '\n': true}
 
 // appendText quotes text that could be split or taken for a number, and puts an
-// apostrophe before what a spreadsheet would run as a formula.
+// apostrophe before what needs one.
 func (t *formatter) appendText(dst, text []byte) []byte {
 	plain := len(text) > 0 && text[0] >= 'A' && len(bytes.TrimSpace(text)) == len(text) && !readsAsValue(text)
 	for _, c := range text {

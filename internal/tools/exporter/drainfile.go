@@ -1,0 +1,152 @@
+package exporter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// drainFile is the locked file that a drain adds to: its text output, or the spool of a Parquet file.
+//
+// A run that was interrupted leaves bytes behind its last saved length. The next run writes the same
+// bytes again, so those that match are passed over. Any others are not known to be the drain's, and
+// are moved to a file of their own before they are cut off.
+type drainFile struct {
+	file *os.File
+	// length is where the next write belongs, and unconfirmed counts the old bytes from there on.
+	length, unconfirmed int64
+	// setAside names the files that hold bytes which were cut off.
+	setAside []string
+}
+
+// fingerprintBytes before a saved length tell a drain's file from one that has replaced it.
+const fingerprintBytes = 4 << 10
+
+func openDrainFile(path string) (*drainFile, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a plain file, so a drain could lose tuples in it", path)
+	}
+	if err == nil {
+		if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			err = fmt.Errorf("cannot lock %s; is another drain writing to it? %w", path, err)
+		}
+	}
+	f := &drainFile{file: file}
+	if err == nil {
+		f.length, err = file.Seek(0, io.SeekEnd)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return f, nil
+}
+
+// confirmed reads the file up to its length.
+func (f *drainFile) confirmed() *io.SectionReader { return io.NewSectionReader(f.file, 0, f.length) }
+
+// rest reads the unconfirmed bytes.
+func (f *drainFile) rest() *io.SectionReader {
+	return io.NewSectionReader(f.file, f.length, f.unconfirmed)
+}
+
+// returnTo treats all that follows length as unconfirmed.
+func (f *drainFile) returnTo(length int64) { f.confirm(length - f.length) }
+
+func (f *drainFile) confirm(bytes int64) {
+	f.length, f.unconfirmed = f.length+bytes, f.unconfirmed-bytes
+}
+
+func (f *drainFile) fingerprint() (string, error) {
+	last := make([]byte, min(f.length, fingerprintBytes))
+	_, err := f.file.ReadAt(last, f.length-int64(len(last)))
+	return fmt.Sprintf("%016x", xxhash.Sum64(last)), err
+}
+
+// Write adds p, apart from the start of it that an earlier run has written.
+func (f *drainFile) Write(p []byte) (int, error) {
+	old := make([]byte, min(int64(len(p)), f.unconfirmed))
+	if _, err := f.file.ReadAt(old, f.length); err != nil {
+		return 0, err
+	}
+	if !bytes.HasPrefix(p, old) {
+		if err := f.cutRest(p); err != nil {
+			return 0, err
+		}
+		old = nil
+	}
+	f.confirm(int64(len(old)))
+	written, err := f.file.Write(p[len(old):])
+	f.length += int64(written)
+	return len(old) + written, err
+}
+
+// cutRest ends the file at its length. expected is what the drain would have written there. The rest
+// is set aside unless it is a part of that and then zeros, which is what a power cut leaves.
+func (f *drainFile) cutRest(expected []byte) error {
+	if f.unconfirmed == 0 {
+		return nil
+	}
+	rest, err := io.ReadAll(f.rest())
+	if err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(expected, bytes.TrimRight(rest, "\x00")) {
+		if err := f.copyAside(bytes.NewReader(rest)); err != nil {
+			return err
+		}
+	}
+	f.unconfirmed = 0
+	return f.file.Truncate(f.length)
+}
+
+func (f *drainFile) copyAside(content io.Reader) error {
+	name := f.file.Name()
+	aside, err := os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".set-aside-*")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(aside, content)
+	if err = errors.Join(err, aside.Sync(), aside.Close(), syncFolder(name)); err != nil {
+		return errors.Join(err, os.Remove(aside.Name()))
+	}
+	f.setAside = append(f.setAside, aside.Name())
+	return nil
+}
+
+// sync makes the file durable. It fails if the file no longer has its name or all that was written,
+// since the drain must then take no more.
+func (f *drainFile) sync() error {
+	if err := f.file.Sync(); err != nil {
+		return err
+	}
+	name := f.file.Name()
+	open, err := f.file.Stat()
+	if err != nil {
+		return err
+	}
+	switch named, err := os.Stat(name); {
+	case open.Sys().(*syscall.Stat_t).Nlink == 0:
+		if err := f.copyAside(io.NewSectionReader(f.file, 0, open.Size())); err != nil {
+			return fmt.Errorf("%s was deleted or replaced during the drain, and its rows could not be kept: %w", name, err)
+		}
+		return fmt.Errorf("%s was deleted or replaced during the drain; its rows are in %s, which must get that name again",
+			name, f.setAside[len(f.setAside)-1])
+	case err != nil || !os.SameFile(open, named):
+		return fmt.Errorf("%s was moved during the drain, and must be put back", name)
+	case open.Size() < f.length:
+		return fmt.Errorf("%s was cut short during the drain", name)
+	}
+	f.length = open.Size() - f.unconfirmed // others may have added to it
+	return nil
+}

@@ -1,0 +1,225 @@
+package exporter
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const stateSuffix = ".drain"
+
+type drainState struct {
+	ID      string `json:"id"`
+	Cluster string `json:"cluster"`
+	Space   uint64 `json:"space"`
+	Pattern string `json:"pattern"`
+	Layout  string `json:"layout"`
+	// Bag is the encoded pattern of the present round.
+	Bag  []byte `json:"bag"`
+	Take uint64 `json:"take"`
+	// Acknowledged is the number of the first take that may not be.
+	Acknowledged uint64 `json:"acknowledged"`
+	Bytes        int64  `json:"bytes"`
+	// Fingerprint is that of the file's first Bytes. Releases before 0.3 wrote none.
+	Fingerprint string `json:"fingerprint,omitempty"`
+	Tuples      uint64 `json:"tuples"`
+	// Idle is set between rounds, when the file has all that was taken.
+	Idle bool `json:"idle,omitempty"`
+	// Converted is set once the Parquet file is whole, and its spool may be deleted.
+	Converted bool `json:"converted,omitempty"`
+}
+
+// drainPath follows links, so that all names of a file lead to one state. A drain that has its state
+// beside a link keeps it there.
+func drainPath(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil && !exists(path+stateSuffix) {
+		return target
+	}
+	return path
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// HasUnfinishedDrain reports whether a drain to path has begun and not ended.
+func HasUnfinishedDrain(path string) bool { return exists(drainPath(path) + stateSuffix) }
+
+// openDrain locks the file at path, and returns to the last saved point of its drain, if it has one.
+// It writes nothing to the file.
+func (e Export) openDrain(path string) (d *drain, err error) {
+	d = &drain{Export: e, path: drainPath(path), state: drainState{
+		ID: rand.Text(), Pattern: notation.Text(e.Pattern.Encoded), Layout: fmt.Sprintf("%+v", e.Layout), Bag: e.Pattern.Encoded,
+	}}
+	switch {
+	case openedAs(path) != nil:
+		return nil, fmt.Errorf("%s is a stream of this program, so a drain could lose tuples in it; name a file", path)
+	case !d.isParquet():
+		d.file, err = openDrainFile(d.path)
+		d.path = drainPath(d.path) // a link may have had no target until now
+	case exists(d.path) && !exists(d.path+stateSuffix):
+		return nil, fmt.Errorf("%s exists, and a Parquet file cannot be added to; name another", path)
+	default:
+		d.file, err = openDrainFile(d.path + spoolSuffix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := d.loadState(); err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *drain) loadState() error {
+	name, statePath, wanted := d.file.file.Name(), d.path+stateSuffix, d.state
+	saved, err := os.ReadFile(statePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	d.state, d.resumed = drainState{}, true
+	if err := json.Unmarshal(saved, &d.state); err != nil {
+		return fmt.Errorf("%s is damaged: %w", statePath, err)
+	}
+	switch s := d.state; {
+	case s.Pattern != wanted.Pattern || s.Layout != wanted.Layout:
+		return fmt.Errorf("%s holds an unfinished drain of %s; finish it with the same pattern and options", d.path, s.Pattern)
+	case s.Converted:
+		return nil
+	case d.file.length < s.Bytes:
+		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples", name, statePath)
+	}
+	d.file.returnTo(d.state.Bytes)
+	fingerprint, err := d.file.fingerprint()
+	if err == nil && d.state.Fingerprint != "" && fingerprint != d.state.Fingerprint {
+		return fmt.Errorf("%s is not as its unfinished drain left it; put that file back, and run the drain again", name)
+	}
+	return err
+}
+
+// begin prepares the file of a new drain. A spool that has lost its state is the only copy of its tuples, so it is continued.
+func (d *drain) begin() error {
+	if d.file.length == 0 {
+		return nil
+	}
+	if d.isParquet() {
+		d.file.returnTo(0)
+		if err := d.keepWholeRest(); err != nil {
+			return err
+		}
+		d.Note(fmt.Sprintf("%s is from an earlier drain, and its tuples are included", d.file.file.Name()))
+		return nil
+	}
+	joint, err := d.Layout.Joint(d.file.confirmed())
+	if err != nil {
+		return fmt.Errorf("cannot add to %s, since %w; name another file", d.path, err)
+	}
+	_, err = d.file.Write(joint)
+	return err
+}
+
+// keepWholeRest accepts the whole tuples behind the saved length, for a drain that cannot ask for them again.
+func (d *drain) keepWholeRest() error {
+	if d.isParquet() {
+		survey, err := surveySpool(d.file.rest(), d.Pattern)
+		if errors.Is(err, errOtherTuples) {
+			return fmt.Errorf("%s is from an unfinished drain, and %w; run this with that drain's pattern", d.file.file.Name(), err)
+		}
+		if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+			return err
+		}
+		d.file.confirm(survey.bytes)
+		d.state.Tuples += survey.tuples
+	} else {
+		rest, err := io.ReadAll(d.file.rest())
+		if err != nil {
+			return err
+		}
+		length, rows := d.Layout.WholeRows(rest)
+		if d.file.length == 0 && rows > 0 && d.Layout.HasHeader() {
+			rows--
+		}
+		d.file.confirm(int64(length))
+		d.state.Tuples += rows
+	}
+	return d.file.cutRest(nil)
+}
+
+func (d *drain) save() (err error) {
+	if err := d.file.sync(); err != nil {
+		return err
+	}
+	if d.state.Fingerprint, err = d.file.fingerprint(); err != nil {
+		return err
+	}
+	d.state.Bytes = d.file.length
+	return replaceFile(d.path+stateSuffix, func(w io.Writer) error { return json.NewEncoder(w).Encode(d.state) })
+}
+
+// errSpaceGone is how a cluster answers for a space that has been emptied or dropped.
+var errSpaceGone = &errcode.Error{Code: errcode.NoSpace}
+
+// checkOrigin makes sure that a resumed drain can repeat its takes in its space of this cluster.
+// It returns errSpaceGone if nobody can any more.
+func (d *drain) checkOrigin(ctx context.Context, cluster string) error {
+	sameCluster, sameSpace := cluster == d.state.Cluster, d.Space.ID == d.state.Space
+	switch {
+	case sameCluster && sameSpace:
+		return nil
+	case sameCluster:
+		origin := d.Space
+		origin.ID = d.state.Space
+		if _, err := origin.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: d.state.Bag}); err != nil {
+			return err
+		}
+		return fmt.Errorf("%s holds an unfinished drain of another space; finish it there", d.path)
+	case sameSpace:
+		if known, err := d.knowsSavedTakes(ctx); known || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s holds an unfinished drain of another cluster, or this one comes from a backup that is older than the file's rows; "+
+		"finish it in the cluster that it began in, or, if that is gone, add --salvage", d.path)
+}
+
+// knowsSavedTakes reports whether the cluster, which may be a restored one, has made every take that is
+// in the file. The last few stand for all, since a take starts only once the one that many before it has ended.
+// With none saved, any of the first few shows that this is the drain's cluster.
+func (d *drain) knowsSavedTakes(ctx context.Context) (bool, error) {
+	saved, known := d.state.Take, uint64(0)
+	first := saved - min(saved, session.PagesInFlight)
+	end := cmp.Or(saved, session.PagesInFlight)
+	for take := first; take < end; take++ {
+		request := d.request(wire.OpInp, take)
+		request.Cancel = true // it takes nothing, and leaves the name open
+		_, err := d.Space.Call(ctx, request)
+		switch refusal, _ := errors.AsType[*errcode.Error](err); {
+		case err == nil:
+			known++
+		case refusal == nil || ctx.Err() != nil:
+			return false, err
+		case refusal.Code == errcode.OutcomeUnknown, refusal.Code == errcode.IDMismatch: // acknowledged, or of an earlier round
+			known++
+		case refusal.Code != errcode.Timeout:
+			return false, err
+		}
+	}
+	return known >= max(saved-first, 1), nil
+}

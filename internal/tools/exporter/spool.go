@@ -1,0 +1,120 @@
+package exporter
+
+// A Parquet file cannot be continued, so its drain collects batches of tuples in a spool, each behind
+// its length, and writes the file at the end.
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/tabular"
+)
+
+const spoolSuffix, batchLengthBytes = ".drain-tuples", 4
+
+func (d *drain) spool(batch []byte) error {
+	_, err := d.file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(batch))), batch...))
+	return err
+}
+
+// readSpool gives each whole batch to use, until that fails.
+func readSpool(spool io.Reader, use func(batch []byte) error) error {
+	for batches := bufio.NewReader(spool); ; {
+		batch, err := wire.ReadFrame(batches, limits.FrameBytes)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = use(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// spoolSurvey is what the whole batches at the start of a spool hold.
+type spoolSurvey struct {
+	bytes  int64
+	tuples uint64
+	// columns are the pattern's fields. One that has ints and floats is a float.
+	columns []tuple.Field
+	// inexact marks the columns with an int that a float would round.
+	inexact []bool
+}
+
+// errOtherTuples means that a spool belongs to a drain of another pattern.
+var errOtherTuples = errors.New("it holds other tuples")
+
+// surveySpool also returns what ended the survey, unless that was the spool's end.
+func surveySpool(spool io.Reader, pattern *tuple.Pattern) (spoolSurvey, error) {
+	s := spoolSurvey{columns: slices.Clone(pattern.Fields), inexact: make([]bool, len(pattern.Fields))}
+	var fields []tuple.Field
+	err := readSpool(spool, func(batch []byte) (err error) {
+		tuples := s.tuples
+		for rest := batch; len(rest) > 0; tuples++ {
+			first := rest
+			if fields, rest, err = tuple.Read(rest, fields); err != nil {
+				return err
+			}
+			if !s.add(fields) {
+				return fmt.Errorf("%w, such as %.200s", errOtherTuples, notation.Text(first[:len(first)-len(rest)]))
+			}
+		}
+		s.bytes, s.tuples = s.bytes+batchLengthBytes+int64(len(batch)), tuples
+		return nil
+	})
+	return s, err
+}
+
+// add reports whether the columns can hold a tuple.
+func (s *spoolSurvey) add(fields []tuple.Field) bool {
+	if len(fields) != len(s.columns) {
+		return false
+	}
+	for i := range fields {
+		switch f, column := &fields[i], &s.columns[i]; {
+		case !column.Wild || !isNumber(column.Kind) || !isNumber(f.Kind):
+			if !column.Accepts(f) {
+				return false
+			}
+		case f.Kind == tuple.Float && column.Kind == tuple.Int:
+			*column = tuple.Field{Kind: tuple.Float, Wild: true}
+		case f.Kind == tuple.Int && !tabular.FitsFloat(int64(f.Bits)):
+			s.inexact[i] = true
+		}
+	}
+	return true
+}
+
+// convert writes the spool's tuples as the output.
+func (d *drain) convert() error {
+	survey, err := surveySpool(d.file.confirmed(), d.Pattern)
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.file.file.Name(), err)
+	}
+	for i, inexact := range survey.inexact {
+		if inexact && survey.columns[i].Kind == tuple.Float { // the tuples have left the space, so they must be written somehow
+			survey.columns[i] = tuple.Field{Kind: tuple.String, Wild: true}
+			d.Note(fmt.Sprintf("field %d is written as text, because it has an int that a column of floats would round", i))
+		}
+	}
+	return replaceFile(d.path, func(w io.Writer) error {
+		writer, err := d.Layout.NewWriter(w, tuple.MustParsePattern(tuple.AppendFields(nil, survey.columns)), false)
+		if err != nil {
+			return err
+		}
+		if err := readSpool(d.file.confirmed(), writer.WriteBatch); err != nil {
+			return err
+		}
+		return writer.Close()
+	})
+}
