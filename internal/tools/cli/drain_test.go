@@ -197,7 +197,7 @@ func exportNamesOtherTypes(s *shell) {
 }
 
 func textWithCommasLoadsBack(s *shell) {
-	tuples := []string{`("t", "1,234", "1,5")`, `("t", "'12,500", "2")`}
+	tuples := []string{`("t", "1,234", "'1,5")`, `("t", "12,500", "x")`}
 	s.ok(append([]string{"out"}, tuples...)...)
 	for _, name := range []string{"t.csv", "t.tsv"} {
 		s.ok("export", `("t", ?string, ?string)`, "-o", name)
