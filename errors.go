@@ -46,7 +46,8 @@ var (
 	ErrUnavailable = sentinel(errcode.Unavailable)
 	// ErrOutcomeUnknown means that the call may or may not take effect. The client goes
 	// on settling it while it is open: a tuple won by an unnamed take is put back, and a
-	// claim is released. To repeat a write safely, name it with [WithID].
+	// claim is released. Such a take's error also has an ID, with which another process
+	// can repeat it and lose nothing. To repeat a write safely, name it with [WithID].
 	ErrOutcomeUnknown = sentinel(errcode.OutcomeUnknown)
 )
 

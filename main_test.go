@@ -1,6 +1,7 @@
 package shardline_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -153,6 +154,8 @@ type line struct {
 	conns []net.Conn
 	// deaf makes the line lose what the cluster sends.
 	deaf atomic.Bool
+	// losesTuples makes it deaf from the first reply that has tuples.
+	losesTuples atomic.Bool
 }
 
 // mortal returns a new connection to the same space, and its line.
@@ -182,9 +185,14 @@ type lossyConn struct {
 
 func (c lossyConn) Read(p []byte) (int, error) {
 	for {
-		if n, err := c.Conn.Read(p); err != nil {
+		n, err := c.Conn.Read(p)
+		if err != nil {
 			return 0, err
-		} else if !c.line.deaf.Load() {
+		}
+		if c.line.losesTuples.Load() && bytes.Contains(p[:n], []byte("tuples")) {
+			c.line.deaf.Store(true)
+		}
+		if !c.line.deaf.Load() {
 			return n, nil
 		}
 	}
@@ -203,5 +211,6 @@ func (l *line) mend() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.down = false
+	l.losesTuples.Store(false)
 	l.deaf.Store(false)
 }

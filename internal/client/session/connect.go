@@ -237,7 +237,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 		s.version, s.stamps = 0, stamps{}
 	}
 	at := now()
-	s.conn, s.cluster, s.unreachable = conn, welcome.Cluster, nil
+	s.conn, s.cluster, s.knownAs, s.unreachable = conn, welcome.Cluster, welcome.Client, nil
 	s.version = max(s.version, welcome.ClusterVersion)
 	s.stamps.hear(welcome.Stamp, at)
 	if !s.config.FixedAddrs {

@@ -27,7 +27,7 @@ type UndoPending struct {
 }
 
 func (e *UndoPending) Error() string {
-	return fmt.Sprintf("%v; whatever it took is being put back, and to make sure of that, repeat it with the ID %s", e.cause, e.ID)
+	return fmt.Sprintf("%v; to make sure that what it took is put back, repeat it with the ID %s", e.cause, e.ID)
 }
 
 func (e *UndoPending) Unwrap() error { return e.cause }
@@ -63,7 +63,7 @@ func (s *Session) startUndo(take *call, request *wire.Request) *call {
 }
 
 func (s *Session) undoPending(undo *wire.Request, cause error) error {
-	return &UndoPending{ID: undoid.Of(s.id, undo), cause: outcomeUnknown(cause)}
+	return &UndoPending{ID: undoid.Of(s.knownAs, undo), cause: outcomeUnknown(cause)}
 }
 
 // abandonTake ends an undecided take for its caller, and undoes it.

@@ -38,7 +38,7 @@ func requirePending(t *testing.T, s *Session, undo *wire.Request, err error) {
 	requireCode(t, errcode.OutcomeUnknown, err)
 	pending, ok := errors.AsType[*UndoPending](err)
 	require.True(t, ok, "%v", err)
-	require.Equal(t, undoid.Of(s.id, undo), pending.ID)
+	require.Equal(t, undoid.Of(s.knownAs, undo), pending.ID)
 }
 
 // deliver returns the Delivery of a take that is answered with reply, and the take as it was sent.

@@ -38,6 +38,8 @@ type Welcome struct {
 	Cluster uint64 `msg:"cluster,omitempty"`
 	// ClusterVersion says which requests the cluster follows. Absent, it is 1.
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
+	// Client is what shards know the client as, which depends on its token. Package undoid needs it.
+	Client uint64 `msg:"client,omitempty"`
 	// Stamp is the cluster's clock, in milliseconds. See Request.Stamp.
 	Stamp uint64 `msg:"stamp,omitempty"`
 	// Addrs are some other nodes that the client may use.

@@ -2815,8 +2815,8 @@ func (z UpdateKind) Msgsize() (s int) {
 func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(8)
-	var zb0001Mask uint8 /* 8 bits */
+	zb0001Len := uint32(9)
+	var zb0001Mask uint16 /* 9 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -2834,17 +2834,21 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Stamp == 0 {
+	if z.Client == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Addrs == nil {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x100
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -2875,11 +2879,16 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
 		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "client"
+			o = append(o, 0xa6, 0x63, 0x6c, 0x69, 0x65, 0x6e, 0x74)
+			o = msgp.AppendUint64(o, z.Client)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "stamp"
 			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -2887,7 +2896,7 @@ func (z *Welcome) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0001])
 			}
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -2944,6 +2953,12 @@ func (z *Welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ClusterVersion")
 				return
 			}
+		case "client":
+			z.Client, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Client")
+				return
+			}
 		case "stamp":
 			z.Stamp, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2989,7 +3004,7 @@ func (z *Welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Welcome) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message) + 8 + msgp.Uint64Size + 16 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
+	s = 1 + 8 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Code) + 8 + msgp.StringPrefixSize + len(z.Message) + 8 + msgp.Uint64Size + 16 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0001])
 	}

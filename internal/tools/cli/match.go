@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -12,10 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
 var errNoMatch = exitError{code: exitNoMatch}
@@ -40,55 +41,23 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 		if *most < 1 {
 			return errors.New("--max must be at least 1")
 		}
-		// With a name, a take that is cut off can be asked for its tuple later. An open one
-		// gets none by default, because it would then also depend on the name's shard.
-		named := *id != ""
-		if _, directed := pattern.Signature(); directed && !named {
-			*id = "take-" + rand.Text()
-		}
 		cmd.SetContext(holdEndingSignals(cmd.Context()))
-		return flags.withCaller(cmd, flags.deadlineOf(op), func(ctx context.Context, call caller) error {
-			take := wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id}
-			reply, err := call(ctx, take)
-			switch {
-			case errors.Is(err, shardline.ErrOutcomeUnknown) && *id != "":
-				return fmt.Errorf("%w; to get any tuple that it took, repeat it with --id %s", err, *id)
-			case err != nil:
+		ctx, cancel := flags.deadlineOf(op)(cmd.Context())
+		defer cancel()
+		return flags.withSession(cmd, func(_ context.Context, space bulk.Space) (err error) {
+			t := &take{cmd: cmd, flags: flags, session: space.Session}
+			t.request = wire.Request{Op: op, Pattern: pattern.Encoded, Max: uint32(min(*most, limits.BatchTuples)), Name: *id}
+			if t.request.Space, err = t.session.SpaceID(ctx, cmp.Or(flags.space, admin.DefaultSpace)); err != nil {
 				return err
-			case len(reply.Tuples) == 0:
-				return errNoMatch
 			}
-			err = flags.printTuples(cmd, reply.Tuples)
-			ctx, cancel := flags.bounded(context.WithoutCancel(ctx))
-			defer cancel()
-			if err == nil {
-				if !named && *id != "" && len(reply.Tuples) > acknowledgedBytes {
-					acknowledge(ctx, call, take)
-				}
-				return nil
+			// Before version 3, only a name lets a take that is cut off be asked for its tuple later. An
+			// open one gets none by default, because it would then also depend on the name's shard.
+			if _, directed := pattern.Signature(); directed && *id == "" && t.session.ClusterVersion() < wire.Version3 {
+				t.request.Name, t.hasOwnName = "take-"+rand.Text(), true
 			}
-			if !named {
-				if _, outErr := call(ctx, wire.Request{Op: wire.OpOut, Tuples: reply.WriteBack()}); outErr == nil {
-					return fmt.Errorf("%w; what was taken has been put back", err)
-				}
-			}
-			cmd.SetOut(cmd.ErrOrStderr())
-			_ = flags.printTuples(cmd, reply.Tuples) // there is nowhere else to turn
-			return exitError{exitFailed, fmt.Errorf("%w; what was taken is shown above", err)}
+			return t.run(ctx)
 		})
 	})
-}
-
-// acknowledgedBytes is about the size of the record that an acknowledged take leaves. Smaller tuples may as well stay.
-const acknowledgedBytes = 64
-
-// acknowledge frees the cluster's copy of tuples that have been printed. If it fails, that costs only disk.
-func acknowledge(ctx context.Context, call caller, take wire.Request) {
-	const maxWait = time.Second
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
-	take.Op = wire.OpAcknowledge
-	_, _ = call(ctx, take)
 }
 
 // signalGrace is how long after a signal further ones are ignored. A closing terminal and

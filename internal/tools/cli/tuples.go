@@ -130,7 +130,11 @@ func (f *clientFlags) appendTuple(dst, batch []byte) []byte {
 
 // printTuples prints a checked batch, one tuple on each line.
 func (f *clientFlags) printTuples(cmd *cobra.Command, batch []byte) error {
-	out := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
+	return f.writeTuples(cmd.OutOrStdout(), batch)
+}
+
+func (f *clientFlags) writeTuples(to io.Writer, batch []byte) error {
+	out := bufio.NewWriterSize(to, 64<<10)
 	for line := make([]byte, 0, min(2*len(batch), 2*limits.TupleBytes)); len(batch) > 0; _, batch = tuple.Cut(batch) {
 		line = append(f.appendTuple(line[:0], batch), '\n')
 		_, _ = out.Write(line) // Flush reports it

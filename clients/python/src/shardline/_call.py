@@ -7,7 +7,7 @@ from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
 
 from ._wire import Message
-from .errors import Invalid, ShardlineError
+from .errors import Closed, Invalid, ShardlineError
 
 T = TypeVar("T")
 
@@ -53,10 +53,26 @@ class Call(Generic[T]):
     on_settled: Callable[[], object] | None = None
     # The space ID came from the cache, so it may be older than this call.
     cached_space = False
+    # For a take that has won: one item, for which its caller and a close race.
+    prize: list[bool] | None = None
 
     def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
         self.request = request
         self.parse = parse
+
+    def win_prize(self) -> bool:
+        """Return whether the tuples are this thread's to deal with. At most one is told so."""
+        try:
+            return self.prize is None or self.prize.pop()  # atomic
+        except IndexError:
+            return False
+
+    def collect(self) -> T:
+        """Return the result of a call that has its reply."""
+        assert self.reply is not None
+        if not self.win_prize():
+            raise Closed("the client was closed")
+        return self.parse(self.reply)
 
     def settle(self) -> None:
         if self.on_settled is not None:

@@ -4,7 +4,7 @@ A request runs once because it keeps its slot and sequence number until its fina
 and is repeated unchanged on every new connection. A take removes one tuple because it
 has one attempt at a time, replaced only by the node's next offer. No tuple is lost
 because a request is never just forgotten: it is repeated with `cancel` until the node
-says which side won, and if the take won but its caller has left, the tuple is put back.
+says which side won, and a take whose caller has left is undone.
 """
 
 from __future__ import annotations
@@ -15,11 +15,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from . import _schedule, _wire, errors
+from . import _schedule, _undo, _wire, errors
 from ._call import Call, ignore
 from ._clock import Clock
 from ._fields import needs_ranges
-from ._holdings import Holdings, Then
+from ._holdings import PUT_BACK_AGAIN_AFTER, Holdings, Then
+from ._log import warn
 from ._stream import Stream
 from ._watchdog import PongTimeout
 from ._wire import Message
@@ -30,6 +31,8 @@ SETTLE_SECONDS = 5.0
 _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
+# Nothing wakes the engine when a caller lets go of a won take's slot.
+_LOOK_FOR_SLOTS_AFTER = 0.01
 _MAX_HINTS = 256
 _NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
@@ -46,6 +49,9 @@ class Engine:
         self.stream: Stream | None = None
         self.holdings = Holdings(clock, self._start_own)
         self.closing = False
+        self._is_stopped = False
+        # What nodes know this client as, which depends on its token.
+        self._known_as = client_id
         self.connections = 0
         # The highest that any node has told this client.
         self.cluster_version = 1
@@ -62,6 +68,7 @@ class Engine:
         self._unsent: OrderedDict[Call[Any], None] = OrderedDict()
         self._slots: dict[int, Call[Any]] = {}
         self._free_slots: list[int] = []
+        self._won = _undo.WonTakes()
         self._seq = 0
         self._space_ids: dict[str, int] = {}
         self._resolving: set[str] = set()
@@ -88,10 +95,12 @@ class Engine:
         call.on_settled = on_settled
         if call in self._calls:
             call.orphaned = True
-            if call.request["op"] not in _RUN_TO_THE_END:
+            if self._can_undo(call):
+                self._undo_undecided(call, "the caller has left")
+            elif call.request["op"] not in _RUN_TO_THE_END:
                 self._cancel(call)
         elif call.reply is not None and not call.discards:
-            self.holdings.put_back(call, call.reply)
+            self._put_back(call, call.reply)
         else:
             call.settle()
 
@@ -109,6 +118,11 @@ class Engine:
             elif op not in (_wire.OUT, _wire.SPACE) and not call.ended:
                 call.if_cancelled = errors.Closed("the client was closed")
                 self._cancel(call)
+                if self._can_undo(call):
+                    self._set_deadline(call, _CONFIRM_SECONDS)
+        for take in self._won.takes():
+            if take.reply is not None and take.win_prize():
+                self._put_back(take, take.reply)
         for claim in self.holdings.claims.keys() - ending - self.holdings.handed_on:
             self.holdings.release(claim, self.holdings.claims[claim])
 
@@ -123,10 +137,19 @@ class Engine:
         busy = any(call.request["op"] not in _wire.READS for call in self._calls)
         return not (busy or self.holdings.retrying) or self.clock.now >= self._close_by
 
+    def stop(self, ending: errors.ShardlineError) -> None:
+        """End every call for good."""
+        self.closing = self._is_stopped = True
+        self.disconnected(str(ending))
+        self.fail_all(ending)
+
     def fail_all(self, error: errors.ShardlineError) -> None:
-        """End every call, because no node will ever answer."""
+        """End every call, because no node will answer. Undos go on until the close, in case."""
         for call in list(self._calls):
-            if call.ended:
+            if self._can_undo(call):
+                self._undo_undecided(call, f"the request got no answer: {error}")
+        for call in list(self._calls):
+            if call.ended or (call.request["op"] == _wire.UNDO and not self.closing):
                 continue
             if call.sent and call.request["op"] not in _wire.READS:
                 self._end(call, errors.OutcomeUnknown(f"the request got no answer: {error}"))
@@ -139,6 +162,7 @@ class Engine:
         self.stream = Stream(self.clock, self._pong_timeout)
         self._can_move = can_move
         self.connections += 1
+        self._known_as = welcome.get("client", self.client_id)
         self._note_cluster(welcome)
         for call in self._slots.values():
             call.resent = True
@@ -182,6 +206,8 @@ class Engine:
         self._send_unsent()
         due = min(self._next_deadline, self._close_by)
         if self.stream is not None:
+            if self._unsent and self._won:
+                due = min(due, self.clock.now + _LOOK_FOR_SLOTS_AFTER)
             due = min(due, self.stream.check(bool(self._slots), bool(self.holdings.claims)))
         return self.clock.sleep_until(due)
 
@@ -237,7 +263,8 @@ class Engine:
                 self._end(call, errors.from_code(lookup.error.code, str(lookup.error)))
 
     def _send_unsent(self) -> None:
-        while self._unsent and self.stream is not None and len(self._slots) < _wire.MAX_SLOTS:
+        self._won.move_unused(self._free_slots)
+        while self._unsent and self.stream is not None and self._slots_in_use < _wire.MAX_SLOTS:
             call, _ = self._unsent.popitem(last=False)
             request = call.request
             if request["op"] == _wire.PING:  # a greeting: reaching this point is its answer
@@ -246,7 +273,7 @@ class Engine:
             if call.needs_version > self.cluster_version:
                 self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
                 continue
-            slot = self._free_slots.pop() if self._free_slots else len(self._slots)
+            slot = self._free_slots.pop() if self._free_slots else self._slots_in_use
             self._slots[slot] = call
             self._seq += 1
             request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
@@ -259,6 +286,10 @@ class Engine:
             call.sent = True
             self._send(call)
             request.pop("fresh", None)
+
+    @property
+    def _slots_in_use(self) -> int:
+        return len(self._slots) + len(self._won)
 
     def _send(self, call: Call[Any]) -> None:
         if self.stream is not None:
@@ -278,6 +309,9 @@ class Engine:
 
     def _answered(self, call: Call[Any], reply: Message) -> None:
         request, code = call.request, reply.get("code")
+        if request["op"] == _wire.UNDO and code == "overloaded":
+            self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
+            return
         self.holdings.note(request, reply)
         if "hint" in reply and "pattern" in request:
             if len(self._hints) >= _MAX_HINTS:
@@ -316,6 +350,10 @@ class Engine:
         call.ended = True
         del self._calls[call]
         self._unsent.pop(call, None)
+        if isinstance(outcome, dict) and "tuples" in outcome and _undo.returns_tuples(call):
+            call.sent, call.prize = False, [True]
+            del self._slots[call.request["slot"]]
+            self._won.add(call)
         self._free_slot(call)
         if call.companion is not None and not call.companion.ended:
             self._cancel(call.companion)
@@ -323,7 +361,7 @@ class Engine:
             self._tell(call, outcome)
         elif _can_put_back(call.request) and (call.orphaned or self.closing) and not call.discards:
             self._tell(call, errors.Closed("the client was closed"))
-            self.holdings.put_back(call, outcome)
+            self._put_back(call, outcome)
             return
         else:
             if (self.closing or call.orphaned) and call.request["op"] in _wire.CLAIM_ENDINGS:
@@ -348,6 +386,50 @@ class Engine:
             del self._slots[call.request["slot"]]
             self._free_slots.append(call.request["slot"])
 
+    # Takes whose tuples will not reach their callers.
+
+    def _can_undo(self, call: Call[Any]) -> bool:
+        """Whether call is an undecided take that an undo can end."""
+        is_possible = self.cluster_version >= _wire.UNDO_VERSION
+        return is_possible and call.sent and _undo.returns_tuples(call)
+
+    def _undo_undecided(self, take: Call[Any], why: str) -> None:
+        take.sent = False
+        undo = self._start_undo(take)
+        self._end(take, errors.OutcomeUnknown(f"{why}; {_undo.advice(self._known_as, undo)}"))
+
+    def _put_back(self, take: Call[Any], reply: Message) -> None:
+        if take.prize is None:
+            self.holdings.put_back(take, reply)
+        elif not self._won.remove(take):  # a close has done it
+            take.settle()
+        elif self.cluster_version >= _wire.UNDO_VERSION:
+            self._start_undo(take)
+        else:
+            self._free_slots.append(take.request["slot"])
+            self.holdings.put_back(take, reply)
+
+    def _start_undo(self, take: Call[Any]) -> Message:
+        """Give a take's slot to its undo, and return that request."""
+        undo = Call(_undo.undo_of(take.request), ignore)
+        undo.notify, undo.sent = partial(self._warn_unless_undone, undo), True
+        undo.on_settled, take.on_settled = take.on_settled, ignore
+        self._seq += 1  # so that the slot's next request has a higher one than the undo
+        self._calls[undo], self._slots[undo.request["slot"]] = None, undo
+        self._send(undo)
+        if self._is_stopped:
+            self._end(undo, errors.Closed("the client was closed"))
+        return undo.request
+
+    def _send_again(self, call: Call[Any]) -> None:
+        if not call.ended:
+            self._send(call)
+
+    def _warn_unless_undone(self, undo: Call[None]) -> None:
+        if undo.error is not None and not isinstance(undo.error, errors.NoSpace):
+            advice = _undo.advice(self._known_as, undo.request)
+            warn(f"a take was given up and may not be undone yet: {undo.error}; {advice}")
+
     # Time-outs and cancellation.
 
     def _set_deadline(self, call: Call[Any], delay: float) -> None:
@@ -361,9 +443,12 @@ class Engine:
         if not call.given_up:
             self._cancel(call)
             return
+        message = "timed out, and the request may or may not have taken effect"
+        if self._can_undo(call):
+            self._undo_undecided(call, message)
+            return
         # The request keeps its slot and is still repeated, so a late win is put back.
         call.orphaned = True
-        message = "timed out, and the request may or may not have taken effect"
         self._tell(call, errors.OutcomeUnknown(message))
 
     def _cancel(self, call: Call[Any]) -> None:

@@ -14,7 +14,7 @@ from ._log import warn
 from ._wire import ClaimID, Message
 
 SPARE_SECONDS = 0.1
-_PUT_BACK_AGAIN_AFTER = 0.5
+PUT_BACK_AGAIN_AFTER = 0.5
 
 Then = Callable[[Call[None]], object]
 
@@ -94,7 +94,10 @@ class Holdings:
         self._clock.after(SPARE_SECONDS, release_if_unused)
 
     def put_back(self, take: Call[Any], reply: Message) -> None:
-        """Undo an unnamed take. A named one's answer stays with its name, for a retry."""
+        """Release an unnamed claim, or write an unnamed take back if the cluster cannot undo it.
+
+        A named one's answer stays with its name, for a retry.
+        """
         request, claims = take.request, reply.get("claims", ())
         remaining = len(claims) or 1
 
@@ -125,7 +128,7 @@ class Holdings:
                 warn(f"a cancelled take won {tuples}, and putting that back failed: {out.error}")
             if isinstance(out.error, (errors.Overloaded, errors.DiskFull)):
                 self.retrying += 1
-                self._clock.after(_PUT_BACK_AGAIN_AFTER, again)
+                self._clock.after(PUT_BACK_AGAIN_AFTER, again)
             else:
                 then(out)
 

@@ -178,9 +178,7 @@ class Link:
         except Exception as error:
             warn("the connection's thread failed", error)
             ending = errors.Closed(f"the client failed: {error!r}")
-        engine.closing = True
-        engine.disconnected(str(ending))
-        engine.fail_all(ending)
+        engine.stop(ending)
         self.ended = True
         self._drain()
         self.disown()

@@ -38,13 +38,16 @@ HEADER_BYTES = 4
     TOP,
     MOVE,
     HELD,
-) = range(1, 24)
+    UNDO,
+) = range(1, 25)
 ADD, KEEP_MAX, KEEP_MIN, SWAP, SET = range(1, 6)
 WAITING, PARKED, LOADING, DELAYED = range(4)
 END_FINISH, END_RELEASE, END_RETURN, END_FAIL = range(1, 5)
 END_TAKE_BACK = 6
 # The cluster version that has SETTLE, TOP, MOVE, HELD, SET, ranges and schedules.
 SETTLE_VERSION = 2
+# The cluster version that has UNDO.
+UNDO_VERSION = 3
 
 TAKES = frozenset({IN, INP, CLAIM})
 CLAIM_ENDINGS = frozenset({FINISH, RELEASE, FAIL, SETTLE})
