@@ -45,6 +45,8 @@ type catalogLeadership struct {
 	pushedVersion          uint64
 	nextProposal, nextPush time.Duration
 	planner                planner
+	// nextCall is when the members that are down are called again.
+	nextCall time.Duration
 
 	// agreed is a cluster version that all members support, and raising one that is on its way through the log.
 	agreed, raising uint32

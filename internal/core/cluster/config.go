@@ -37,8 +37,14 @@ type Config struct {
 	Found    bool
 	Shards   int
 	Replicas int
+	// FoundAfter is how long a founder first listens for a cluster that misses a member at its address.
+	FoundAfter time.Duration
+	// OnlyJoin keeps an empty node out of every cluster but those of the nodes in Join.
+	OnlyJoin bool
 	// GatewayOnly nodes serve clients and hold no replicas.
 	GatewayOnly bool
+	// Forget names the fields whose zero values replace the saved ones.
+	Forget struct{ Zone, Join, GatewayOnly bool }
 	// MemoryBytes bounds the store's memory. Zero is the store's default.
 	MemoryBytes int64
 	// Cores, which may be nil, returns how many processors the node may use now.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"strconv"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +28,8 @@ const (
 	asidePrefix  = "set-aside-"
 	// copySuffix names the second copy of the identity and of the catalog.
 	copySuffix = ".copy"
+	// newSuffix names a file until it is complete.
+	newSuffix = ".new"
 )
 
 var errDamaged = errors.New("the file is damaged")
@@ -44,6 +45,11 @@ type identity struct {
 	Replicas int `json:"replicas,omitempty"`
 	// Repaired nodes once had data, so they never found a cluster.
 	Repaired bool `json:"repaired,omitempty"`
+	// Former is the ID that a repaired node had, until it has joined again. If that
+	// ID's data returns first, the node is that member once more.
+	Former NodeID `json:"former,omitempty"`
+	// Separated is set in a copy of a cluster that has become one of its own.
+	Separated bool `json:"separated,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
 	Condemned string `json:"condemned,omitempty"`
 	// Marked is the cluster version that a program must support to use the folder. It is
@@ -70,6 +76,9 @@ type folder struct {
 
 func lockFolder(disk vfs.FS, dir string) (*folder, error) {
 	f := &folder{fs: disk, dir: dir}
+	if err := f.refuseForeignFiles(); err != nil {
+		return nil, err
+	}
 	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
@@ -92,7 +101,7 @@ func (f *folder) write(path string, content []byte) error {
 // the rest, and the second is the format.
 func (f *folder) writeAs(format uint32, path string, content []byte) error {
 	body := append(fmt.Appendf(nil, "%d\n", format), content...)
-	file, err := f.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(path+newSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -100,7 +109,7 @@ func (f *folder) writeAs(format uint32, path string, content []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err = f.fs.Rename(path+".new", path); err != nil {
+	if err = f.fs.Rename(path+newSuffix, path); err != nil {
 		return err
 	}
 	return durable.SyncDir(f.fs, f.fs.PathDir(path))
@@ -184,8 +193,8 @@ func (f *folder) writeCatalog(encoded []byte) error {
 
 // hasData is true if in doubt.
 func (f *folder) hasData() bool {
-	found, err := f.exists(dataName)
-	return found || err != nil
+	names, err := f.contents(dataName)
+	return len(names) > 0 || err != nil
 }
 
 func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
@@ -208,7 +217,7 @@ func (f *folder) asidePath(tag uint64) string {
 func (f *folder) removeSetAside() error {
 	names, err := f.fs.List(f.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, asidePrefix) {
+		if asideName.MatchString(name) {
 			err = errors.Join(err, f.fs.RemoveAll(f.path(name)))
 		}
 	}

@@ -44,6 +44,8 @@ type seeker struct {
 	ticket   uint64
 	// referredBy is the last member that answered.
 	referredBy string
+	// missedBy is a member that takes this node's address for another member's.
+	missedBy string
 	// mayFound ends for good at any sign of a cluster.
 	mayFound bool
 	// answered holds when each address of Join last said that it is in no cluster.
@@ -89,6 +91,11 @@ func (s *seeker) tick() {
 	if s.referredBy != "" {
 		obstacle = fmt.Sprintf("%s answers, but its cluster's catalog has no leader that this node can reach; see `shardline status`", s.referredBy)
 	}
+	if s.missedBy != "" && s.referredBy == "" {
+		obstacle = fmt.Sprintf("%s is in a cluster that had a member at this address, which this node joins once every --join address has said "+
+			"that it is in no other; to found a new cluster instead, stop that one's nodes and start these again", s.missedBy)
+		s.followIfAlone()
+	}
 	if s.mayFound {
 		obstacle = s.obstacle()
 		if obstacle == "" {
@@ -101,13 +108,31 @@ func (s *seeker) tick() {
 	}
 }
 
+// followIfAlone turns to the cluster that misses this node, once no address of Join can lead to
+// another. A cluster that is being restored on the hosts of an old one thus keeps its nodes.
+func (s *seeker) followIfAlone() {
+	if s.silentSeed() == "" && !slices.Contains(s.seeds, s.missedBy) {
+		s.guide, s.guidedAt = s.missedBy, s.c.awake
+	}
+}
+
+// silentSeed returns an address that has not said lately that it is in no cluster, if there is one.
+func (s *seeker) silentSeed() string {
+	for _, addr := range s.seeds {
+		if at, ok := s.answered[addr]; !ok || s.c.awake-at > candidateLife {
+			return addr
+		}
+	}
+	return ""
+}
+
 func (s *seeker) sayHellos() {
 	guided := s.guide != "" && s.c.awake-s.guidedAt < guideLife
 	for i, addr := range s.seeds {
 		// Each address costs a connection, so only a founder goes through a long list at once.
 		turn := i < firstSeeds || i == int(s.c.awake/maxHelloGap)%len(s.seeds)
 		at, answered := s.answered[addr]
-		if (s.mayFound || turn && !guided) && addr != s.guide && (!answered || s.c.awake-at >= maxHelloGap) {
+		if (s.mayFound || s.missedBy != "" && s.referredBy == "" || turn && !guided) && addr != s.guide && (!answered || s.c.awake-at >= maxHelloGap) {
 			s.hello(addr, addr, false)
 		}
 	}
@@ -119,6 +144,7 @@ func (s *seeker) sayHellos() {
 func (s *seeker) hello(addr, dialed string, reply bool) {
 	s.c.postAt(addr, kindHello, &hello{
 		Member: s.c.me.member(), Founder: s.mayFound, Dialed: dialed, Reply: reply, Ticket: s.ticket, Supports: s.c.supports(),
+		MissedBy: s.missedBy,
 	})
 }
 
@@ -142,12 +168,17 @@ func (s *seeker) receive(fromAddr string, e envelope, body []byte) {
 			}
 		})
 	default:
-		// A cluster believes that it has a member here. With no other address to go
-		// by, this is that member after the loss of its folder.
-		if len(s.seeds) == 0 && e.cluster != 0 && e.to != 0 {
-			s.mayFound, s.guide = false, cmp.Or(s.guide, fromAddr)
-			s.seeds = append(s.seeds, fromAddr)
+		if e.cluster != 0 && e.to != 0 {
+			s.noteMissed(fromAddr)
 		}
+	}
+}
+
+// noteMissed takes note that a cluster believes that it has a member here. This may be that
+// member after the loss of its folder, and so may the other empty nodes that it knows.
+func (s *seeker) noteMissed(by string) {
+	if !s.c.config.OnlyJoin {
+		s.mayFound, s.missedBy = false, by
 	}
 }
 
@@ -156,13 +187,16 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 	if !m.Reply {
 		s.hello(fromAddr, m.Dialed, true)
 	}
+	if m.Reply && (s.mayFound || s.missedBy != "") {
+		s.answered[m.Dialed] = s.c.awake
+	}
+	if s.mayFound && m.MissedBy != "" {
+		s.noteMissed(m.MissedBy)
+	}
 	switch {
 	case cluster != 0:
 		s.mayFound = false
 	case s.mayFound:
-		if m.Reply {
-			s.answered[m.Dialed] = s.c.awake
-		}
 		if _, known := s.candidates[id]; id == s.c.me.ID || !known && len(s.candidates) >= limits.Nodes-1 {
 			return
 		} else if !known {
@@ -201,10 +235,8 @@ func (s *seeker) onReferral(fromAddr string, m *referral) {
 func (s *seeker) obstacle() string {
 	c := s.c
 	maps.DeleteFunc(s.candidates, func(_ NodeID, other candidate) bool { return c.awake-other.heard > candidateLife })
-	for _, addr := range s.seeds {
-		if at, ok := s.answered[addr]; !ok || c.awake-at > candidateLife {
-			return fmt.Sprintf("%s has not said whether it is in a cluster already", addr)
-		}
+	if addr := s.silentSeed(); addr != "" {
+		return fmt.Sprintf("%s has not said whether it is in a cluster already", addr)
 	}
 	storing := 0
 	if !c.me.GatewayOnly {
@@ -224,6 +256,9 @@ func (s *seeker) obstacle() string {
 	if c.awake-s.lastNew < min(foundingPause+foundingPausePerNode*time.Duration(len(s.candidates)), maxFoundingPause) {
 		return "nodes are still arriving"
 	}
+	if c.awake < c.config.FoundAfter {
+		return "a cluster that had a member at this address may yet call"
+	}
 	return ""
 }
 
@@ -242,7 +277,7 @@ func (s *seeker) found() {
 // enter saves a first catalog, and only then acts on it or shows it to anyone.
 func (s *seeker) enter(state *catalog.State, founded bool) {
 	c, me := s.c, s.c.me
-	me.Joined = true
+	me.Joined, me.Former = true, 0
 	me.remember(state)
 	s.saving = true
 	var err error
@@ -264,6 +299,21 @@ func (s *seeker) enter(state *catalog.State, founded bool) {
 			}
 		}
 	})
+}
+
+// callAbsent has the catalog's leader call the members that are down. Once their replicas are rebuilt
+// nobody else does, and empty nodes at their addresses would take that silence for leave to found a cluster.
+func (c *Cluster) callAbsent() {
+	o := c.catalogLeadership()
+	if o == nil || c.awake < o.nextCall || c.awake-o.since < c.reportGap() {
+		return
+	}
+	o.nextCall = c.awake + reportGap
+	for _, member := range c.state.Members {
+		if id := NodeID(member.ID); id != c.me.ID && !o.isUp(id) {
+			c.post(id, kindPull, &pull{c.state.Version})
+		}
+	}
 }
 
 func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }

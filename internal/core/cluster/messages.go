@@ -98,6 +98,8 @@ type hello struct {
 	Ticket uint64
 	// Supports is the highest cluster version that the sender can follow.
 	Supports uint32
+	// MissedBy is a member of a cluster that had another member at the sender's address.
+	MissedBy string
 }
 
 // referral answers a hello from a member.

@@ -544,9 +544,9 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 7
 	// string "Member"
-	o = append(o, 0x86, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
+	o = append(o, 0x87, 0xa6, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72)
 	o, err = z.Member.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Member")
@@ -567,6 +567,9 @@ func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Supports"
 	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendUint32(o, z.Supports)
+	// string "MissedBy"
+	o = append(o, 0xa8, 0x4d, 0x69, 0x73, 0x73, 0x65, 0x64, 0x42, 0x79)
+	o = msgp.AppendString(o, z.MissedBy)
 	return
 }
 
@@ -624,6 +627,12 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Supports")
 				return
 			}
+		case "MissedBy":
+			z.MissedBy, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "MissedBy")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,7 +647,7 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *hello) Msgsize() (s int) {
-	s = 1 + 7 + z.Member.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BoolSize + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size
+	s = 1 + 7 + z.Member.Msgsize() + 8 + msgp.BoolSize + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BoolSize + 7 + msgp.Uint64Size + 9 + msgp.Uint32Size + 9 + msgp.StringPrefixSize + len(z.MissedBy)
 	return
 }
 

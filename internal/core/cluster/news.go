@@ -62,6 +62,7 @@ type catalogCopy struct {
 
 // adopt makes state the latest version. It may be called from inside the Host.
 func (c *Cluster) adopt(state *catalog.State) {
+	state = c.underOwnID(state)
 	if state.Member(uint64(c.me.ID)) == nil {
 		if former := state.FormerMember(uint64(c.me.ID)); former == nil || former.State != catalog.Removed {
 			c.me.remember(state)
@@ -188,6 +189,7 @@ func (c *Cluster) tickNews() {
 		return
 	}
 	c.saveCopy()
+	c.callAbsent()
 	leader, gap := c.catalogLeader(), c.reportGap()
 	if c.copy.urgent || leader != c.copy.reportedTo {
 		gap /= 16

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"time"
@@ -106,7 +107,7 @@ func (c *Cluster) openReplicas() error {
 	c.host, err = consensus.Open(c.env, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
 		Repair: c.me.mayRepair(), Headers: headers, SaveHeaders: f.writeHeaders,
-		MemoryDir: config.MemoryDir, Headroom: headroom, Log: c.log,
+		MemoryDir: c.mirrorDir(), Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})
@@ -145,6 +146,17 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 		damage = errors.New(me.Condemned)
 	case me.Joined && stateErr != nil:
 		damage = stateErr
+	case state != nil && me.Former != 0 && state.Member(uint64(me.Former)) != nil && state.Member(uint64(me.ID)) == nil:
+		c.log.Info("the data that this node had lost is back")
+		me.ID, me.Former, me.Joined = me.Former, 0, true
+	}
+	if me.Joined {
+		if err := c.folder.refuseMissingDisk(); err != nil {
+			return nil, err
+		}
+		if _, err := c.folder.fs.Stat(c.folder.path(dataName, logName)); damage == nil && errors.Is(err, fs.ErrNotExist) {
+			damage = err // Opening the log would leave an empty folder, which passes for a missing disk.
+		}
 	}
 	if state != nil && (me.Joined || damage != nil) {
 		me.remember(state)
@@ -182,6 +194,12 @@ func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 	if err := me.refuseRepair(damage); err != nil {
 		return me, err
 	}
+	if err := c.folder.refuseToMoveForeignFiles(damage); err != nil {
+		return me, err
+	}
+	if me.Joined {
+		me.Former = me.ID
+	}
 	c.log.Warn("setting this node's data aside; it will rejoin as a new node and copy its replicas from the others", "cause", damage)
 	me.ID, me.fresh, me.Joined, me.Repaired, me.Condemned = c.newID(), true, false, true, damage.Error()
 	if err := c.folder.writeIdentity(me); err != nil {
@@ -215,16 +233,21 @@ func (me *identity) remember(state *catalog.State) {
 
 func (me *identity) takeFlags(config *Config) error {
 	me.Addr, me.Zone = cmp.Or(config.Addr, me.Addr), cmp.Or(config.Zone, me.Zone)
-	if len(config.Join) > 0 {
+	if len(config.Join) > 0 || config.Forget.Join {
 		me.Join = config.Join
+	}
+	if config.Forget.Zone {
+		me.Zone = ""
 	}
 	switch {
 	case me.Addr == "":
 		return errors.New("a new node needs an address")
 	case config.GatewayOnly && !me.GatewayOnly && me.Joined:
 		return errors.New("a node that holds replicas cannot become a gateway only; remove it, and start one from an empty folder")
+	case config.Forget.GatewayOnly && me.GatewayOnly && me.Joined:
+		return errors.New("a node that joined as a gateway only cannot come to hold replicas; remove it, and start one from an empty folder")
 	}
-	me.GatewayOnly = me.GatewayOnly || config.GatewayOnly
+	me.GatewayOnly = me.GatewayOnly && !config.Forget.GatewayOnly || config.GatewayOnly
 	return nil
 }
 

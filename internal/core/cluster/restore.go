@@ -47,7 +47,7 @@ func Restore(disk vfs.FS, dir string, seed Seed, random func() uint64) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, f.lock.Close()) }()
-	if !f.has(restoringName) && (f.has(identityName) || f.hasData()) {
+	if _, err := f.read(f.path(restoringName)); err != nil && (f.has(identityName) || f.has(identityName+copySuffix) || f.has(dataName)) {
 		return fmt.Errorf("%s already holds a node; restore into an empty folder", dir)
 	}
 	if err := f.write(f.path(restoringName), nil); err != nil {

@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/tools/backup"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 )
@@ -27,12 +28,16 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 	}
 	dataDir := cmd.Flags().String("data", "", "the node's data folder (required)")
 	replicas := cmd.Flags().Int("replicas", 0, "the copies of each shard (default: as many as it had)")
+	trustsFolder := cmd.Flags().Bool("trust-local-users", false, "accept a data folder that other users may write to")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		switch {
 		case *dataDir == "":
 			return errors.New("restore needs --data DIR; for a trial cluster, use `shardline dev --restore`")
 		case cmd.Flags().Changed("replicas") && *replicas < 1:
 			return errors.New("--replicas must be at least 1")
+		}
+		if err := requirePrivateData(*dataDir); err != nil && !*trustsFolder {
+			return err
 		}
 		b, err := restoreBackup(cmd, args[0], *dataDir, *replicas)
 		if err != nil {
@@ -53,6 +58,9 @@ func restoreBackup(cmd *cobra.Command, dir, dataDir string, replicas int) (*back
 	if err != nil {
 		return nil, err
 	}
+	if err := (savedFlags{dir: dataDir}).refuseForeign(); err != nil {
+		return nil, err
+	}
 	progress, finish := byteProgress(cmd, "restoring", b.Bytes())
 	defer finish()
 	return b, b.Restore(cmd.Context(), dataDir, replicas, progress)
@@ -66,8 +74,12 @@ func restoreDev(cmd *cobra.Command, dir string, options localcluster.Options) er
 	if err := options.Complete(); err != nil {
 		return err
 	}
+	if err := options.PrepareDir(); err != nil {
+		return err
+	}
 	for i := 1; i < options.Nodes; i++ {
-		if _, err := os.Stat(options.DataDir(i)); err == nil {
+		// A start after an interrupted restore leaves nodes that never joined, and those may stay.
+		if cluster.HasJoined(vfs.Default, options.DataDir(i)) {
 			return fmt.Errorf("%s already holds a cluster; leave out --restore to start it, or give another --data", options.Dir)
 		}
 	}

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math"
+	"os"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -15,11 +18,15 @@ import (
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/server"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
 // ServeHook may change the configuration of `serve`. The fault check's own program
 // sets it, to give a node a disk and a clock that misbehave.
 var ServeHook = func(*server.Config) {}
+
+// foundAfter covers the longest that a cluster takes to call an address again: half a second, and two of redialling.
+const foundAfter = 3 * time.Second
 
 type serveOptions struct {
 	config        server.Config
@@ -87,16 +94,42 @@ func (o *serveOptions) keptFlags() *pflag.FlagSet {
 }
 
 func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
-	saved := savedFlags{dir: o.config.Node.Dir, set: kept}
+	node := &o.config.Node
+	saved := savedFlags{dir: node.Dir, set: kept}
+	// These go by the command line alone, since another user may have written the saved flags.
+	trustsFolders := o.config.TrustLocalUsers
+	checkFolders := func() error {
+		if trustsFolders {
+			return nil
+		}
+		return cmp.Or(requirePrivateData(node.Dir), requirePrivateMemory(node.MemoryDir))
+	}
+	node.Forget.Zone, node.Forget.Join = kept.Changed("zone") && node.Zone == "", kept.Changed("join") && len(node.Join) == 0
+	node.Forget.GatewayOnly = kept.Changed("gateway-only") && !node.GatewayOnly
+	if err := cmp.Or(checkFolders(), saved.refuseForeign()); err != nil {
+		return err
+	}
 	damage := saved.restore()
 	if damage != nil && !kept.Changed("listen") {
 		return fmt.Errorf("%w; give all the node's flags again, starting with --listen", damage)
+	}
+	if err := checkFolders(); err != nil { // The saved flags may name --memory-dir.
+		return err
 	}
 	log := o.logger(cmd.ErrOrStderr())
 	if damage != nil {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
-	o.config.Node.Log, o.config.Opened, o.config.Version = log, saved.save, version()
+	node.Log, o.config.Version = log, version()
+	o.config.Opened = func() error {
+		if err := checkFolders(); err != nil { // Another user may have made a missing folder meanwhile.
+			return err
+		}
+		return saved.save()
+	}
+	if node.OnlyJoin = os.Getenv(localcluster.MemberEnv) != ""; !node.OnlyJoin {
+		node.FoundAfter = foundAfter
+	}
 	ServeHook(&o.config)
 
 	ctx, stop := context.WithCancelCause(cmd.Context())

@@ -14,8 +14,11 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/pflag"
 
+	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
+
+const flagsName, sumsName = "flags.json", "flags.sum"
 
 // savedFlags keeps the flags that a node was given in its data folder.
 type savedFlags struct {
@@ -23,11 +26,11 @@ type savedFlags struct {
 	set *pflag.FlagSet
 }
 
-func (s savedFlags) path() string { return filepath.Join(s.dir, "flags.json") }
+func (s savedFlags) path() string { return filepath.Join(s.dir, flagsName) }
 
 // sumsPath lists the checksums that the flags may have, one to a line. A folder of release
 // 0.1 has no such file.
-func (s savedFlags) sumsPath() string { return filepath.Join(s.dir, "flags.sum") }
+func (s savedFlags) sumsPath() string { return filepath.Join(s.dir, sumsName) }
 
 func checksum(text []byte) string { return fmt.Sprintf("%016x\n", xxhash.Sum64(text)) }
 
@@ -36,10 +39,29 @@ func (s savedFlags) verify(text []byte) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case cluster.OpensInFirstRelease(vfs.Default, s.dir): // That release changes the flags and leaves the checksum.
+		return nil
 	case err == nil && !strings.Contains(string(sums), checksum(text)):
 		return fmt.Errorf("it does not have the checksum in %s", s.sumsPath())
 	}
 	return err
+}
+
+// refuseForeign fails if save would replace a file that no node is known to have written.
+func (s savedFlags) refuseForeign() error {
+	if held, err := cluster.HoldsNode(vfs.Default, s.dir); held || err != nil {
+		return err
+	}
+	text, _ := os.ReadFile(s.path())
+	if sums, _ := os.ReadFile(s.sumsPath()); strings.Contains(string(sums), checksum(text)) {
+		return nil
+	}
+	for _, path := range []string{s.path(), s.sumsPath()} {
+		if _, err := os.Lstat(path); err == nil {
+			return cluster.ForeignFile(path)
+		}
+	}
+	return nil
 }
 
 // restore sets the saved flags that the command line left out.

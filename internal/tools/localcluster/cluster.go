@@ -60,6 +60,11 @@ type Cluster struct {
 	nodes []*process
 }
 
+// MemberEnv is set for the nodes of a local cluster. Their --join lists all other members, so they
+// need not listen for a cluster that had these ports before, and must not join one. It is no flag,
+// because the program may be an older release.
+const MemberEnv = "SHARDLINE_LOCAL_CLUSTER"
+
 const pollInterval = 20 * time.Millisecond
 
 // Start returns once every node knows a leader for every shard. ctx bounds only
@@ -68,7 +73,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := o.Complete(); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+	if err := o.PrepareDir(); err != nil {
 		return nil, err
 	}
 	addrs, err := chooseAddrs(o)
@@ -76,6 +81,9 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	if err := requireUnused(addrs); err != nil {
+		return nil, err
+	}
+	if err := o.separateCopy(); err != nil {
 		return nil, err
 	}
 	if o.Disposable && sockowner.Supported() != nil {

@@ -33,12 +33,18 @@ func chooseAddrs(o Options) ([]string, error) {
 		}
 		return addrs, nil
 	}
-	path := filepath.Join(o.Dir, "addrs")
+	path := filepath.Join(o.Dir, addrsName)
 	saved, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	addrs := strings.Fields(string(saved))
+	if slices.ContainsFunc(addrs, func(addr string) bool { return !strings.HasPrefix(addr, "127.0.0.1:") }) {
+		return nil, fmt.Errorf("%s is not a local cluster's list of addresses, so it was left as it is; give --data an empty folder", path)
+	}
+	if len(addrs) >= o.Nodes {
+		return addrs[:o.Nodes], nil
+	}
 	for len(addrs) < o.Nodes {
 		addr, err := FreeAddr()
 		if err != nil {
@@ -48,7 +54,7 @@ func chooseAddrs(o Options) ([]string, error) {
 			addrs = append(addrs, addr)
 		}
 	}
-	return addrs[:o.Nodes], os.WriteFile(path, []byte(strings.Join(addrs, "\n")+"\n"), 0o600)
+	return addrs, os.WriteFile(path, []byte(strings.Join(addrs, "\n")+"\n"), 0o600)
 }
 
 // requireUnused fails if a program listens on one of addrs. The other nodes would try to

@@ -35,7 +35,7 @@ func startProcess(command []string, addr, logPath string) (*process, error) {
 	if p.logStart, err = log.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
-	p.command.Stdout, p.command.Stderr = log, log
+	p.command.Stdout, p.command.Stderr, p.command.Env = log, log, append(os.Environ(), MemberEnv+"=1")
 	// In its own group, the node leaves Ctrl-C to its parent.
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if p.stdin, err = p.command.StdinPipe(); err != nil {

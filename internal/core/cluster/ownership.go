@@ -1,0 +1,158 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A data folder may also hold its user's files, and a name does not show who made a file. So a
+// node replaces, moves or deletes what has one of its names only in a folder where a checksum
+// proves that a node has been. In any other folder, such a name makes it refuse to start.
+
+const lostAndFound = "lost+found"
+
+var (
+	asideName = regexp.MustCompile("^" + asidePrefix + "[0-9a-f]{16}$")
+	// dataNames are all that a node puts in dataName. Each may also have copySuffix and newSuffix.
+	dataNames = []string{logName, storeName, catalogName, headersName, salvageName}
+)
+
+// OwnsName reports whether a node uses this name in its data folder.
+func OwnsName(name string) bool {
+	return asideName.MatchString(name) || slices.Contains([]string{lockName, identityName, dataName, restoringName}, baseName(name))
+}
+
+func baseName(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, newSuffix), copySuffix)
+}
+
+// HoldsNode reports whether a node or a restore has written to dir. It changes nothing.
+func HoldsNode(disk vfs.FS, dir string) (bool, error) {
+	f := &folder{fs: disk, dir: dir}
+	var failure error
+	for _, path := range []string{f.path(identityName), f.path(dataName, catalogName), f.path(restoringName)} {
+		_, err := f.readEither(path)
+		if err == nil {
+			return true, nil
+		} else if !lost(err) && failure == nil {
+			failure = err
+		}
+	}
+	return false, failure
+}
+
+// refuseForeignFiles fails if the folder holds no node, and a new one would overwrite something.
+func (f *folder) refuseForeignFiles() error {
+	if held, err := HoldsNode(f.fs, f.dir); held || err != nil {
+		return err
+	}
+	names, err := f.contents()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !OwnsName(name) {
+			continue
+		}
+		if spare, err := f.isSpare(name); err != nil {
+			return err
+		} else if !spare {
+			return ForeignFile(f.path(name))
+		}
+	}
+	return nil
+}
+
+// ForeignFile is the refusal of a folder in which a new node would need path for itself.
+func ForeignFile(path string) error {
+	return fmt.Errorf("%s is in the way of a new node, and nothing shows that a node made it, so it was left as it is; give --data an empty folder", path)
+}
+
+// isSpare reports whether a new node can use a name without harm: it holds nothing, or is
+// what an interrupted first write leaves.
+func (f *folder) isSpare(name string) (bool, error) {
+	switch name {
+	case identityName + copySuffix + newSuffix, restoringName + newSuffix:
+		return true, nil
+	case lockName:
+		info, err := f.fs.Stat(f.path(name))
+		return err == nil && info.Size() == 0, err
+	case dataName:
+		if _, err := f.fs.Stat(f.path(name)); err != nil {
+			return false, err
+		}
+		names, err := f.contents(name)
+		return len(names) == 0, err
+	}
+	return false, nil
+}
+
+// contents lists a subfolder in order, without what file systems put there by themselves.
+func (f *folder) contents(names ...string) ([]string, error) {
+	found, err := f.fs.List(f.path(names...))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(found)
+	return slices.DeleteFunc(found, func(name string) bool {
+		return name == lostAndFound || name == ".DS_Store" || strings.HasPrefix(name, ".nfs")
+	}), err
+}
+
+// refuseToMoveForeignFiles keeps a user's files from being set aside, and then deleted, with the node's.
+func (f *folder) refuseToMoveForeignFiles(damage error) error {
+	names, err := f.contents(dataName)
+	for _, name := range names {
+		if !slices.Contains(dataNames, baseName(name)) {
+			return fmt.Errorf("this node must set its data aside (%s), but did not make %s; move that elsewhere, and start the node again",
+				damage.Error(), f.path(dataName, name))
+		}
+	}
+	return err
+}
+
+// refuseMissingDisk fails if a member's subfolder looks like a disk that is not mounted: a link
+// that leads nowhere, or an empty folder. Damage looks different, and the node may not repair this.
+func (f *folder) refuseMissingDisk() error {
+	for _, path := range [][]string{{dataName}, {dataName, logName}, {dataName, storeName}} {
+		parent, name := path[:len(path)-1], path[len(path)-1]
+		listed, err := f.contents(parent...)
+		if err != nil {
+			return err
+		} else if !slices.Contains(listed, name) {
+			continue
+		}
+		found, err := f.exists(path...)
+		if found && name != storeName { // An empty store costs no identity, and a crash can leave one.
+			listed, err = f.contents(path...)
+			found = len(listed) > 0
+		}
+		if err != nil {
+			return err
+		} else if !found {
+			return fmt.Errorf("%s is empty or leads nowhere, so nothing was changed; mount its disk, or remove it if its data is lost for good", f.path(path...))
+		}
+	}
+	return nil
+}
+
+// HasJoined reports whether dir may hold a node that is or was in a cluster.
+func HasJoined(disk vfs.FS, dir string) bool {
+	f := &folder{fs: disk, dir: dir}
+	me, err := f.readIdentity()
+	return me.Cluster != 0 || err != nil && f.hasData()
+}
+
+// OpensInFirstRelease reports whether dir holds a member that release 0.1 may still run.
+func OpensInFirstRelease(disk vfs.FS, dir string) bool {
+	me, err := (&folder{fs: disk, dir: dir}).readIdentity()
+	return err == nil && me.Joined && me.Marked < wire.Version2
+}

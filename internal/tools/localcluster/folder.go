@@ -1,0 +1,111 @@
+package localcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/sys/durable"
+	"github.com/shardline/shardline/internal/sys/private"
+)
+
+// What Options.Dir holds besides the nodes' folders and logs.
+const (
+	addrsName = "addrs"
+	placeName = "shardline-place.json"
+)
+
+var nodeFolderName, ownName = regexp.MustCompile(`^node\d+$`), regexp.MustCompile(`^(node\d+(\.log)?|` + addrsName + `|` + placeName + `)$`)
+
+// PrepareDir makes o.Dir, and refuses one through which other users could steer the cluster.
+func (o *Options) PrepareDir() error {
+	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+		return err
+	}
+	if slices.Contains(o.Args, "--trust-local-users") {
+		return nil
+	}
+	return private.Require(o.Dir, ownName.MatchString)
+}
+
+// place is where a cluster's folder was when it last ran. A rename keeps the inode, and a copy does not.
+type place struct {
+	Path  string `json:"path"`
+	Inode uint64 `json:"inode"`
+}
+
+func placeOf(dir string) (here place, err error) {
+	if here.Path, err = filepath.Abs(dir); err != nil {
+		return here, err
+	}
+	info, err := os.Stat(dir)
+	if err != nil {
+		return here, err
+	}
+	here.Inode = info.Sys().(*syscall.Stat_t).Ino
+	return here, nil
+}
+
+// isCopyOf is also true for a copy that happens to have the same inode on another file system.
+func (p place) isCopyOf(original place) bool {
+	here, err := os.Stat(p.Path)
+	there, thereErr := os.Stat(original.Path)
+	return p.Inode != original.Inode || err == nil && thereErr == nil && !os.SameFile(here, there)
+}
+
+// separateCopy turns a copy of a cluster's folder into a cluster of its own. Its nodes know the
+// original's addresses, and would otherwise mix their history into the original's.
+func (o *Options) separateCopy() error {
+	here, err := placeOf(o.Dir)
+	if err != nil {
+		return err
+	}
+	path, last := filepath.Join(o.Dir, placeName), here
+	text, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case json.Unmarshal(text, &last) != nil:
+		return fmt.Errorf("%s is damaged; remove it, unless this folder is a copy of a cluster that is still in use", path)
+	case last == here:
+		return nil
+	case here.isCopyOf(last):
+		if err := o.separateNodes(); err != nil {
+			return err
+		}
+	}
+	text, _ = json.Marshal(here) // A string and a number always encode.
+	if err := renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(o.Dir)); err != nil {
+		return err
+	}
+	return durable.SyncDir(vfs.Default, o.Dir)
+}
+
+func (o *Options) separateNodes() error {
+	entries, err := os.ReadDir(o.Dir)
+	if err != nil {
+		return err
+	}
+	id := max(rand.Uint64(), 1)
+	for _, entry := range entries {
+		if !nodeFolderName.MatchString(entry.Name()) {
+			continue
+		}
+		if err := cluster.Separate(vfs.Default, filepath.Join(o.Dir, entry.Name()), id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
