@@ -9,11 +9,17 @@
  * removed may run and answer for as long as it has not heard so. A follower may get the
  * commit index without the leader's last entry.
  *
+ * With JOINT, as from cluster version 3, the promotion also names the voter that is to go. Until the
+ * next change, a majority is one of the old voters and one of the new. That change removes either of the two.
+ * With GROW, as in a restore, only replica 1 votes at first, and 0 and 2 join it in one such change.
+ *
  * Checked: no term has two leaders, every leader has every entry that is committed in an
- * earlier term, and no replica that lacks one could be elected.
+ * earlier term, and no replica that lacks one could be elected. With OUTLIVES, the two replicas in that
+ * bit set can at all times elect one of themselves, so the shard outlives the others, together or one by one.
  *
  * Sizes:  terms up to T (2), and C (2) changes in each log. Those in the bit set RUNNERS (all) run.
  *         LEARNER (3) may be 0, so that the disk that goes back is the promoted replica's.
+ *         Those in the bit set LEAVERS (1 and 2) may be removed.
  *         EMPTY restores only the first disk, and not a backup from any moment.
  *         SHRINK also removes a replica outside RUNNERS from three voters. A cluster
  *         does that only to a node that is gone for good, so it is one bad disk more than is
@@ -23,6 +29,11 @@
  *         BARE_MEMBERS  (SHRINK) a learner's membership comes without a floor
  *         HALF          answers from half the voters are enough
  *         NO_FENCE      it does not fence a removed voter
+ *         AT_ONCE       (JOINT) the new voters take over with no joint step
+ *         NEW_ONLY      (JOINT) vouching is content with a majority of the new voters
+ *         BACK_LEADING  (JOINT) a leader that goes back to the old voters commits with the new ones on its way
+ *         ONE_BY_ONE    (GROW) 0 gets its vote before 2
+ *         OUTLIVES without JOINT, which is the order of cluster version 2
  * REACH asserts that it never rejoins by a membership that it had not known, and must fail.
  */
 #define N 4
@@ -38,6 +49,14 @@
 #ifndef LEARNER
 #define LEARNER 3
 #endif
+#ifndef LEAVERS
+#define LEAVERS 6
+#endif
+#ifdef GROW
+#define LEARNERS 13
+#else
+#define LEARNERS BIT(LEARNER)
+#endif
 #define ENTRIES (T * (C + 1))
 
 #define BIT(i) (1 << (i))
@@ -49,7 +68,10 @@
 /* A membership is named by the entry that made it. Entry 0 is never a change, and names the first. */
 #define VOTERS(i) voters[known[i]]
 #define VOTES(i) (VOTERS(i) & BIT(i))
-#define MAJORITY(s, i) (2 * COUNT((s) & VOTERS(i)) > COUNT(VOTERS(i)))
+#define OLD(m) (voters[m] & ~incoming[m])
+#define NEW(m) (voters[m] & ~outgoing[m])
+#define MOST(s, of) (2 * COUNT((s) & (of)) > COUNT(of))
+#define MAJORITY(s, i) (MOST(s, OLD(known[i])) && MOST(s, NEW(known[i])))
 #define LISTENS(i, c) (i != c && !(removed[known[i]] & BIT(c)))
 #define HOLDS(l, m) ((m) == 0 || ((l) & BIT(m)))
 #define FIRST_ENTRY(t) (((t) - 1) * (C + 1))
@@ -62,6 +84,7 @@ byte term[N], role[N], held[N], voted;
 short log[N], commitLog[N];             /* and the part that is known to be committed */
 byte known[N];                          /* the last membership in that part */
 byte voters[ENTRIES], removed[ENTRIES]; /* by entry; no voters if it is not a change */
+byte incoming[ENTRIES], outgoing[ENTRIES]; /* the voters of only one side of a joint membership */
 
 byte backupTerm, forgottenTerm;
 short backupLog, backupCommitLog;
@@ -98,6 +121,19 @@ inline check() {
   skip
 }
 
+#ifdef OUTLIVES
+/* One of the two has the longer log, and needs no vote but the other's. */
+inline check_outlives() {
+  set = 0;
+  for (k : 0 .. N - 1) {
+    for (j : 0 .. N - 1) {
+      set = set | ((BIT(k) | BIT(j)) == OUTLIVES && VOTES(k) && LISTENS(j, k) && log[k] >= log[j] && MAJORITY(OUTLIVES, k))
+    }
+  }
+  assert(set)
+}
+#endif
+
 /* Sets j to the last change in a log, and set to their number. */
 inline last_change(l) {
   j = 0; set = 0;
@@ -116,12 +152,34 @@ inline last_change(l) {
 #else
 #define MAY_GO(x, c) (COUNT(VOTERS(c)) > 3)
 #endif
+#define JOINED(c) incoming[known[c]]
+#if defined(GROW) && defined(ONE_BY_ONE)
+#define CHANGES(c) \
+  :: d_step { SETTLED(c) && VOTERS(c) != 7 -> propose(c, (VOTERS(c) == 2 -> 1 : 4), 0) }
+#elif defined(GROW)
+#define CHANGES(c) \
+  :: d_step { SETTLED(c) && VOTERS(c) == 2 -> propose_joint(c, 5, 0) } \
+  :: d_step { SETTLED(c) && JOINED(c) -> propose(c, 0, 0) }
+#elif defined(JOINT)
+#ifdef AT_ONCE
+#define ENTER(x, c) x != c -> propose(c, BIT(LEARNER), BIT(x))
+#else
+#define ENTER(x, c) true -> propose_joint(c, BIT(LEARNER), BIT(x))
+#endif
+#define SWAP(x, c) \
+  :: d_step { (LEAVERS & BIT(x)) && SETTLED(c) && known[c] == 0 && ENTER(x, c) } \
+  :: d_step { x != c && SETTLED(c) && outgoing[known[c]] == BIT(x) -> propose(c, 0, BIT(x)) }
+#define CHANGES(c) SWAP(0, c) SWAP(1, c) SWAP(2, c) \
+  :: d_step { LEARNER != c && SETTLED(c) && JOINED(c) -> propose(c, 0, BIT(LEARNER)) }
+#else
+#define CHANGES(c) REMOVE(1, c) REMOVE(2, c) \
+  :: d_step { SETTLED(c) && !(VOTERS(c) & BIT(LEARNER)) -> propose(c, BIT(LEARNER), 0) }
+#endif
 #define REMOVE(x, c) \
-  :: d_step { x != c && SETTLED(c) && (VOTERS(c) & BIT(x)) && MAY_GO(x, c) -> propose(c, 0, BIT(x)) }
+  :: d_step { (LEAVERS & BIT(x)) && x != c && SETTLED(c) && (VOTERS(c) & BIT(x)) && MAY_GO(x, c) -> propose(c, 0, BIT(x)) }
 
 /* What replica c does by itself. */
-#define OWN(c) REMOVE(1, c) REMOVE(2, c) \
-  :: d_step { SETTLED(c) && !(VOTERS(c) & BIT(LEARNER)) -> propose(c, BIT(LEARNER), 0) } \
+#define OWN(c) CHANGES(c) \
   :: d_step { (RUNNERS & VOTES(c)) && TAKES_PART(c) && term[c] < T && log[c] >= FLOOR(c) -> run_for_leader(c) } \
   :: d_step { role[c] == CANDIDATE && MAJORITY(held[c], c) -> win(c) } \
   :: d_step { role[c] == LEADER && MAJORITY(held[c], c) -> commit(c) }
@@ -161,6 +219,23 @@ inline propose(c, promoted, dropped) {
   :: else
   fi
 }
+
+inline propose_joint(c, in, out) {
+  propose(c, in, 0);
+  if
+  :: set < C -> incoming[k] = in; outgoing[k] = out
+  :: else
+  fi
+}
+
+#ifdef BACK_LEADING
+/* Its predecessor has committed the way back. It applies that, and so counts its own first entry with the new voters. */
+#define GOING_BACK(c) \
+  :: d_step { role[c] == LEADER && JOINED(c) && term[c] == 2 && (committed[1] & log[c] & BIT(2)) && removed[2] == BIT(LEARNER) && \
+              MOST(held[c], NEW(known[c])) -> commit(c) }
+#else
+#define GOING_BACK(c)
+#endif
 
 inline commit(c) {
   committed[term[c]] = log[c];
@@ -205,7 +280,7 @@ inline follow(i, c, whole) {
 #ifdef BARE_MEMBERS
 #define LEARNERS_FLOOR 0
 #else
-#define LEARNERS_FLOOR commitLog[3]
+#define LEARNERS_FLOOR commitLog[i]
 #endif
 
 inline note_changes(i) {
@@ -218,7 +293,7 @@ inline note_changes(i) {
 inline answer(i) {
   raise(i, fence);
   answered = answered | BIT(i); heardTerm = MAX(heardTerm, term[i]);
-  floor = (i == LEARNER && !VOTES(i) -> MAX(floor, LEARNERS_FLOOR) : MAX(floor, log[i]));
+  floor = ((LEARNERS & BIT(i)) && !VOTES(i) -> MAX(floor, LEARNERS_FLOOR) : MAX(floor, log[i]));
 #ifndef OLD_MEMBERS
   newest = MAX(newest, known[i]);
 #endif
@@ -243,8 +318,12 @@ inline start_round(t) {
 #define ENOUGH(m) (COUNT(voters[m]) / 2 + 1)
 #endif
 
-/* Four voters can only have come from the promotion. A majority of the three before it will do. */
-#define ENOUGH_BEFORE(m) (voters[m] == 15 && COUNT(answered & ~BIT(LEARNER)) >= 2)
+/* After a promotion, from which alone four voters can have come, a majority of the voters before it will do. */
+#ifdef NEW_ONLY
+#define ENOUGH_BEFORE(m) MOST(answered, NEW(m))
+#else
+#define ENOUGH_BEFORE(m) (incoming[m] -> MOST(answered, OLD(m)) : voters[m] == 15 && COUNT(answered & ~BIT(LEARNER)) >= 2)
+#endif
 
 inline decide() {
   enough = true;
@@ -275,12 +354,15 @@ inline decide() {
   fi
 }
 
-#define REPLICA(i) OWN(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2) HEAR(i, 3)
+#define REPLICA(i) OWN(i) GOING_BACK(i) HEAR(i, 0) HEAR(i, 1) HEAR(i, 2) HEAR(i, 3)
 
 active proctype group() {
-  voters[0] = 15 & ~BIT(LEARNER);
+  voters[0] = 15 & ~LEARNERS;
   do
   REPLICA(0) REPLICA(1) REPLICA(2) REPLICA(3) ANSWER(1) ANSWER(2) ANSWER(3)
+#ifdef OUTLIVES
+  :: d_step { check_outlives() }
+#else
 #ifndef EMPTY
   :: d_step { !restored -> backupTerm = term[0]; backupVoted = voted & 1; backupLog = log[0]; backupCommitLog = commitLog[0] }
 #endif
@@ -292,5 +374,6 @@ active proctype group() {
        start_round(0)
      }
   :: d_step { asking -> decide() }
+#endif
   od
 }

@@ -36,6 +36,8 @@ type chaos struct {
 	targets [][]*node
 	// victims are the minority whose disks may go wrong until all are repaired.
 	victims []*victim
+	// steer takes a step towards a group's target, and reports whether it is there.
+	steer func(w *world, group uint32, want ...*node) bool
 }
 
 type victim struct {
@@ -43,10 +45,12 @@ type victim struct {
 	copied *vfs.MemFS
 }
 
-func runChaos(t *testing.T, seed uint64) *world {
+func runChaos(t *testing.T, seed uint64) *world { return runChaosWith(t, seed, (*world).replace) }
+
+func runChaosWith(t *testing.T, seed uint64, steer func(*world, uint32, ...*node) bool) *world {
 	const groups = 3
 	voters := []int{3, 5, 3, 5, 3, 1, 2}[seed%7]
-	c := &chaos{world: newWorld(t, seed, voters+1, voters, groups, func(config *Config) {
+	c := &chaos{steer: steer, world: newWorld(t, seed, voters+1, voters, groups, func(config *Config) {
 		config.RetainBytes >>= seed % 5
 	})}
 	var loads []*load
@@ -184,7 +188,7 @@ func (c *chaos) cure() {
 func (c *chaos) move() (done bool) {
 	done = true
 	for group, target := range c.targets {
-		done = c.replace(uint32(group), target...) && done
+		done = c.steer(c.world, uint32(group), target...) && done
 	}
 	return done
 }

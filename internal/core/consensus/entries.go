@@ -202,8 +202,13 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	for _, m := range s.members.Members {
 		if m.Learner {
 			conf.Learners = append(conf.Learners, m.ID)
-		} else {
+			continue
+		}
+		if !m.Outgoing {
 			conf.Voters = append(conf.Voters, m.ID)
+		}
+		if !m.Incoming && s.members.Joint() {
+			conf.VotersOutgoing = append(conf.VotersOutgoing, m.ID)
 		}
 	}
 	hard := &pb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.Commit)}

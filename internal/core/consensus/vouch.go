@@ -19,7 +19,7 @@ import (
 // It needs a sound disk's answer from every majority that it was part of. So either all
 // other voters answer, which is how a whole cluster returns after a power cut, or a majority
 // that are not in doubt themselves. Half would not do: it misses what the membership before committed.
-// But after a promotion, a majority of the voters before it does, since that meets every majority of
+// But after a promotion, joint or not, a majority of the voters before it does, since that meets every majority of
 // both. So a move survives the loss of the old or the new voter together with the other's reboot.
 //
 // Whoever holds a forgotten promise may still be completing its majority, after the rest
@@ -84,7 +84,19 @@ type answer struct {
 // replica is missing, and the remedy is that node's return or Vouch.
 func (h *Host) Unvouched() int { return h.unvouched }
 
-// Vouch is the operator's word that this node's disk has not gone back in time.
+// KnownOlder counts those of the unvouched replicas whose disk is known to have gone back in
+// time, to be damaged or to be a superseded copy.
+func (h *Host) KnownOlder() (count int) {
+	for _, r := range h.replicas {
+		if r.state.Doubt == doubtOlder {
+			count++
+		}
+	}
+	return count
+}
+
+// Vouch is the operator's word that this node's disk has not gone back in time. For replicas
+// that are KnownOlder, it gives up whatever only the missing ones have.
 func (h *Host) Vouch() {
 	for _, r := range h.inOrder() {
 		if r.state.Doubt == trusted || r.raft == nil && r.vouching == nil {
@@ -263,8 +275,9 @@ func (v *vouching) weigh(membership Membership) (enough, needsFence bool) {
 	r := v.r
 	voters, silent := membership.voters(), membership.countVoters(v.silent)
 	sound := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound })
-	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && m.ID != membership.Promoted })
-	enough = silent == 0 || sound > voters/2 || membership.Promoted != 0 && soundBefore > (voters-1)/2
+	votedBefore := func(m Member) bool { return m.ID != membership.Promoted && !m.Incoming }
+	soundBefore := membership.countVoters(func(m Member) bool { return v.answers[m.ID].sound && votedBefore(m) })
+	enough = silent == 0 || sound > voters/2 || soundBefore > membership.countVoters(votedBefore)/2
 	switch {
 	case !membership.votes(r.id):
 		return enough, false

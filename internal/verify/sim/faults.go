@@ -77,17 +77,7 @@ var lastingFaults = []mishap{
 	{"older disk", (*simulation).rollBack},
 	{"older disk, worst case", (*simulation).rollBackAllButOneWitness},
 	{"damaged disk", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.damage) }},
-	{"machine lost", func(s *simulation, t *world.Task, v *server) {
-		s.harm(t, v, func() {
-			v.PowerOff()
-			v.gone = true
-			s.addServer(v.gatewayOnly).start()
-			s.Spawn(func(t *world.Task) {
-				t.Sleep(0, 5*time.Second)
-				s.command(t, admin.RemoveNode, v)
-			})
-		})
-	}},
+	{"machine lost", func(s *simulation, t *world.Task, v *server) { s.harm(t, v, v.loseMachine) }},
 	{"new node", func(s *simulation, _ *world.Task, _ *server) {
 		if len(s.members()) < s.shape.nodes+3 {
 			s.addServer(s.Chance(0.2)).start()
@@ -111,7 +101,7 @@ var lastingFaults = []mishap{
 // wreak is one round of faults. Each round draws from its own few kinds, so that
 // some rounds repeat one fault many times.
 func (s *simulation) wreak(t *world.Task) {
-	all := slices.Concat(passingFaults, lastingFaults, twinFaults)
+	all := slices.Concat(passingFaults, lastingFaults, twinFaults, memberFaults)
 	var kinds []mishap
 	for range 1 + s.Rand.IntN(8) {
 		kinds = append(kinds, world.Pick(s.World, all...))

@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -15,6 +20,10 @@ func (s *simulation) disksToSpare() int { return (s.shape.replicas-1)/2 - len(s.
 
 // harm tampers with the disk of a stopped server, if the promises allow it now.
 func (s *simulation) harm(t *world.Task, v *server, tamper func()) {
+	s.harmAfter(t, v, func() { world.Pick(s.World, v.Kill, v.PowerOff)() }, tamper)
+}
+
+func (s *simulation) harmAfter(t *world.Task, v *server, stop, tamper func()) {
 	if s.disksToSpare() == 0 || v.lost() || v.leaving || v.gone {
 		return
 	}
@@ -25,7 +34,7 @@ func (s *simulation) harm(t *world.Task, v *server, tamper func()) {
 		s.counts["second disks harmed"]++
 	}
 	v.outage(t, func() {
-		world.Pick(s.World, v.Kill, v.PowerOff)()
+		stop()
 		s.Logf("harming the disk of %s", v.Addr())
 		tamper()
 	})
@@ -52,6 +61,11 @@ func (s *simulation) rollBackAllButOneWitness(t *world.Task, v *server) {
 	}
 	witness, behind, forgetful := others[0], others[1:1+minority], slices.Concat(others[1+minority:2*minority], []*server{v})
 	s.together(t, forgetful, func(t *world.Task, v *server) { v.outage(t, v.powerOff) })
+	s.hideWitness(t, witness, behind, func() { s.together(t, forgetful, s.rollBack) }, func() {})
+}
+
+// hideWitness lets a bare majority commit without those behind, and stops witness before forget and after meanwhile.
+func (s *simulation) hideWitness(t *world.Task, witness *server, behind []*server, forget, meanwhile func()) {
 	var heals []func()
 	for _, other := range behind {
 		heals = append(heals, s.Net.Isolate(other.Machine))
@@ -59,13 +73,44 @@ func (s *simulation) rollBackAllButOneWitness(t *world.Task, v *server) {
 	t.Sleep(time.Second, 2*time.Second)
 	witness.outages++
 	witness.Kill()
-	s.together(t, forgetful, s.rollBack)
+	forget()
 	for _, heal := range heals {
 		heal()
 	}
 	t.Sleep(time.Second, 3*time.Second)
+	meanwhile()
 	witness.outages--
 	witness.start()
+}
+
+// vouchHastily has v's disk lose its latest writes with no reboot, so that the node can tell. An operator
+// takes their only witness for lost, and vouches for v all the same.
+func (s *simulation) vouchHastily(t *world.Task, v *server) {
+	others := slices.DeleteFunc(s.shuffledServers(), func(other *server) bool { return other == v || other.gatewayOnly })
+	if s.shape.replicas != 3 || len(others) < 2 || len(s.nemesis.lost) > 0 {
+		return
+	}
+	var backup *vfs.MemFS
+	v.outage(t, func() {
+		v.Kill()
+		backup = v.Disk.Backup()
+	})
+	id, rolledBack := v.id, false
+	s.hideWitness(t, others[0], others[1:2], func() {
+		if v.id != id {
+			return
+		}
+		s.harmAfter(t, v, v.Kill, func() {
+			v.Disk.Restore(backup)
+			v.restored, rolledBack = true, true
+		})
+	}, func() {
+		// A power cut would have taken away the mirror, by which the node can tell.
+		if rolledBack && !s.nemesis.cutPower && errors.Is(v.admin(t, admin.VouchNode, nil, nil), &errcode.Error{Code: errcode.Invalid}) {
+			s.counts["vouches refused"]++
+		}
+		t.Sleep(0, 2*time.Second)
+	})
 }
 
 // damage flips a bit in one file, or deletes one. Of Pebble's files it takes all or

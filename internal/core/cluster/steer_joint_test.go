@@ -1,0 +1,153 @@
+package cluster_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// atEachStage runs a test for each step of a move, which advance takes it to. A step
+// is a change of shard 0's members on some node, so none is too short to be hit.
+func atEachStage(t *testing.T, stages int, test func(t *testing.T, advance func(*rig))) {
+	for stage := range stages {
+		t.Run(fmt.Sprint("stage ", stage), func(t *testing.T) {
+			test(t, func(r *rig) {
+				for range stage {
+					before := r.memberships()
+					r.RunUntil(3*time.Second, func() bool { return !slices.Equal(r.memberships(), before) })
+				}
+			})
+		})
+	}
+}
+
+func (r *rig) memberships() (indexes []uint64) {
+	for _, n := range r.running() {
+		status, _ := n.Replica(0)
+		indexes = append(indexes, status.Index)
+	}
+	return indexes
+}
+
+func (n *testNode) startEmpty(join *testNode) {
+	n.Kill()
+	n.Disk.Wipe()
+	n.config.Found, n.config.Join = false, []string{join.config.Addr}
+	n.Start()
+}
+
+func TestAShardOutlivesAReplacementThatFailsAtAnyStage(t *testing.T) {
+	atEachStage(t, 11, func(t *testing.T, advance func(*rig)) {
+		r := found(t, 3, cluster.Config{Shards: 1})
+		r.count(0)
+		bad := r.nodes[2]
+		bad.startEmpty(r.nodes[0])
+		advance(r)
+		bad.PowerOff()
+		r.Run(2 * time.Second)
+		require.EqualValues(t, 2, r.count(0))
+
+		bad.startEmpty(r.nodes[0])
+		r.whole(10 * time.Second)
+		r.nodes[0].PowerOff()
+		require.EqualValues(t, 3, r.count(0))
+	})
+}
+
+func TestAShardOutlivesADeadNodesSpareAtAnyStage(t *testing.T) {
+	atEachStage(t, 11, func(t *testing.T, advance func(*rig)) {
+		r := foundWithSpare(t)
+		r.leaving.Kill()
+		require.NoError(t, r.admin(r.leader, admin.RemoveNode, admin.NodeRef{Addr: r.leaving.config.Addr}, nil))
+		advance(r.rig)
+		r.spare.PowerOff()
+		r.Run(2 * time.Second)
+		require.EqualValues(t, 2, r.count(0))
+	})
+}
+
+func TestAShardOutlivesAZoneAtAnyStageOfAMoveWithinIt(t *testing.T) {
+	for leaving := range 3 { // One of them leads.
+		t.Run(fmt.Sprint("zone ", leaving), func(t *testing.T) {
+			atEachStage(t, 13, func(t *testing.T, advance func(*rig)) {
+				r := newRig(t, cluster.Config{Shards: 1})
+				for i := range 3 {
+					r.add(func(c *cluster.Config) { c.Zone = fmt.Sprint("zone", i) })
+				}
+				r.whole(5 * time.Second)
+				r.count(0)
+				old := r.nodes[leaving]
+				successor := r.add(func(c *cluster.Config) { c.Zone = old.config.Zone })
+				require.True(t, r.RunUntil(5*time.Second, func() bool { return successor.View() != nil }))
+				require.NoError(t, r.admin(old, admin.DrainNode, admin.NodeRef{Addr: old.config.Addr}, nil))
+				advance(r)
+				old.PowerOff()
+				successor.PowerOff()
+				r.Run(2 * time.Second)
+				require.EqualValues(t, 2, r.count(0))
+			})
+		})
+	}
+}
+
+func TestAVoterKeepsItsCopyWhenItsSuccessorIsGivenUp(t *testing.T) {
+	r := foundWithSpare(t)
+	before, _ := r.member(r.leaving)
+	r.drain()
+	require.True(t, r.RunUntil(5*time.Second, func() bool {
+		member, _ := r.member(r.spare)
+		return member.Incoming
+	}))
+	r.spare.startEmpty(r.leader)
+	require.True(t, r.RunUntil(10*time.Second, func() bool {
+		status, _ := r.leader.Replica(0)
+		return !status.Joint()
+	}))
+	after, _ := r.member(r.leaving)
+	assert.Equal(t, before, after)
+	r.within(10*time.Second, "it is drained", func() bool { return r.holding(r.leaving) == 0 })
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestARestoreOutlivesAJoiningNodesFolderAtAnyStage(t *testing.T) {
+	for victim := 1; victim <= 2; victim++ {
+		t.Run(fmt.Sprint("node ", victim), func(t *testing.T) {
+			atEachStage(t, 12, func(t *testing.T, advance func(*rig)) {
+				r, _ := restore(t, 1)
+				r.add(nil)
+				r.add(nil)
+				advance(r)
+				r.nodes[victim].startEmpty(r.nodes[0])
+				r.whole(30 * time.Second)
+				require.EqualValues(t, 2, r.count(0))
+			})
+		})
+	}
+}
+
+// A program of version 2 would take a joint change for a lone promotion.
+func TestNoMembershipIsJointBeforeClusterVersion3(t *testing.T) {
+	r := newRig(t, cluster.Config{Shards: 1})
+	r.add(nil)
+	r.add(nil)
+	old := r.add(func(c *cluster.Config) { c.Supports = wire.Version2 })
+	r.whole(5 * time.Second)
+	r.nodes[1].startEmpty(old)
+	var status consensus.Status
+	require.True(t, r.RunUntil(10*time.Second, func() bool {
+		status, _ = old.Replica(0)
+		successor, ok := status.On(r.nodes[1].Self())
+		return ok && !successor.Learner
+	}))
+	assert.False(t, status.Joint())
+	r.whole(5 * time.Second)
+}
