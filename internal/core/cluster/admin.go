@@ -169,9 +169,7 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	case isBackupCommand(command):
 		c.backupCommand(command, body, done)
 	case command == admin.VouchNode:
-		c.log.Warn("an operator vouched for this node's disk")
-		c.host.Vouch()
-		reply(struct{}{}, nil)
+		reply(struct{}{}, c.vouch(body))
 	default:
 		change, err := parseChange(command, body)
 		if err != nil {
@@ -191,6 +189,30 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 			}
 		})
 	}
+}
+
+// vouch takes the operator's word for this node's disk, unless the node knows better.
+func (c *Cluster) vouch(body []byte) error {
+	consent, err := parseConsent(admin.VouchNode, body)
+	if err != nil {
+		return err
+	}
+	older := c.host.KnownOlder()
+	if older > 0 && !consent.AcceptLoss {
+		return errcode.New(errcode.Invalid, "this node's data folder is known to be damaged or out of date, so %d of its replicas may lack "+
+			"confirmed writes. Start the missing nodes, which have them. If their disks are gone for good, restore a backup, "+
+			"or give up those writes with --accept-loss and never start those disks again", older)
+	}
+	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
+	c.host.Vouch()
+	return nil
+}
+
+func parseConsent(command string, body []byte) (consent admin.Consent, err error) {
+	if len(body) > 0 && json.Unmarshal(body, &consent) != nil {
+		return consent, errcode.New(errcode.Invalid, "the body of %s is malformed", command)
+	}
+	return consent, nil
 }
 
 var changeKinds = map[string]catalog.Kind{

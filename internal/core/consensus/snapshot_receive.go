@@ -191,6 +191,8 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	if old != nil {
 		state = old.state
 		h.retire(old)
+	} else if h.lost[s.group] {
+		state.Doubt = doubtOlder // The snapshot may be from before entries that it had acknowledged.
 	}
 	r := h.newReplica(s.group, shard, s.header, state)
 	if old != nil {

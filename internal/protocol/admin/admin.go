@@ -12,7 +12,7 @@ const (
 	EmptySpace    = "space.empty"    // Space (ID); the name and keys stay, under a new ID
 	DrainNode     = "node.drain"     // NodeRef
 	RemoveNode    = "node.remove"    // NodeRef
-	VouchNode     = "node.vouch"     // the receiving node trusts its own disk
+	VouchNode     = "node.vouch"     // Consent; the receiving node trusts its own disk
 	ListSettings  = "setting.list"   // → []Setting
 	PutSetting    = "setting.put"    // Setting
 	DeleteSetting = "setting.delete" // Setting (Key)
@@ -32,6 +32,11 @@ type Space struct {
 type NodeRef struct {
 	Addr string `json:"addr,omitempty"`
 	Node string `json:"node,omitempty"`
+}
+
+// Consent lets a command go ahead although it may lose what was confirmed.
+type Consent struct {
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 }
 
 // DropPrefix and a space's ID are the key of a Setting that lasts while the space is being

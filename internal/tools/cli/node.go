@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -74,10 +75,13 @@ func newNodeVouchCommand() *cobra.Command {
 		Short: "Tell a rebooted node that its disk is up to date",
 		Long: `Tell a rebooted node that its disk is up to date, when a node that it would have asked is
 gone for good. Never vouch for a data folder that was restored from a copy: confirmed
-writes could be lost.`,
+writes could be lost. A node that knows its folder to be damaged or out of date refuses.`,
 		Args: exactArgs(1),
 	}
 	flags := addClientFlags(cmd)
+	var consent admin.Consent
+	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false,
+		"vouch even for a damaged or outdated folder, and lose the confirmed writes that only the missing nodes have; never start their disks again")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		// The command speaks for the node that receives it, so it must not fail over.
 		config, err := session.Config{Addrs: args, Token: flags.token, FixedAddrs: true}.Resolve(flags.credentials)
@@ -91,7 +95,8 @@ writes could be lost.`,
 			return err
 		}
 		defer func() { _ = node.Close() }() // the request has reported its own outcome
-		if _, err := node.Do(ctx, &wire.Request{Op: wire.OpAdmin, Name: admin.VouchNode}); err != nil {
+		body, _ := json.Marshal(consent) // plain data
+		if _, err := node.Do(ctx, &wire.Request{Op: wire.OpAdmin, Name: admin.VouchNode, Body: body}); err != nil {
 			return err
 		}
 		return flags.report(cmd, struct{}{}, "")
