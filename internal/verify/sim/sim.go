@@ -66,6 +66,7 @@ type simulation struct {
 	nemesis   nemesis
 	copies    copies
 	bag       bag
+	abandoned abandoned
 	jobs      campaign
 	hot       hotTuples
 	schedules schedules
@@ -107,6 +108,7 @@ func (s *simulation) play(t *world.Task) {
 	s.startSchedules(t, operator)
 	s.startCampaign()
 	s.startHotTuples(t, operator)
+	s.startAbandoning()
 	s.actor(s.newClient(), s.churnSpaces)
 	s.actor(s.newClient(), s.raceSpaces)
 
@@ -124,6 +126,7 @@ func (s *simulation) play(t *world.Task) {
 	s.finishCampaign(t, operator)
 	s.require(t.Await(progressTime, func() bool { return s.busy == 0 }), "requests are stuck at the end", s.openCalls)
 	s.auditBag(t, operator)
+	s.auditAbandoned(t, operator)
 	s.auditCampaign(t, operator)
 	s.auditHotTuples(t, operator)
 	var bags admin.Bags

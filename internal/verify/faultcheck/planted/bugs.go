@@ -34,6 +34,7 @@ var Bugs = slices.Concat(
 	settleBugs,
 	shortcutBugs,
 	storeBugs,
+	undoBugs,
 	versionBugs,
 	waitBugs,
 	walBugs,
