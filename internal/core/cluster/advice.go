@@ -52,9 +52,12 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
 		"if it is gone for good, add another node and run `shardline node remove ADDR`.")
 	if leaderless > 0 || catalogDown {
-		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 },
+		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 && m.Older == 0 },
 			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
-				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each waiting node.")
+				"if they are gone for good and this disk was not restored from a copy, run `shardline node vouch ADDR` for each node named here.")
+		each(func(m surveyed) bool { return m.condition != nil && m.Older > 0 },
+			"Its data folder is damaged or out of date, and may lack confirmed writes: %s. Start the missing nodes, which have them, "+
+				"and keep their disks. If those are gone for good, only a backup has what this node lacks.")
 	}
 	each(func(m surveyed) bool { return m.condition != nil && m.Damaged > 0 },
 		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk. "+

@@ -47,6 +47,9 @@ type catalogLeadership struct {
 	planner                planner
 	// nextCall is when the members that are down are called again.
 	nextCall time.Duration
+	// silent is news.Silent until nextSilent.
+	silent     []byte
+	nextSilent time.Duration
 
 	// agreed is a cluster version that all members support, and raising one that is on its way through the log.
 	agreed, raising uint32
@@ -71,8 +74,11 @@ type reportingMember struct {
 	heard, steadySince time.Duration
 	// backSince is its first report as a replaced member since its successor was last heard.
 	backSince time.Duration
-	diskFull  bool
-	crowds    []topology.Crowd
+	// newSince is its first report as a newcomer, or zero if it is none.
+	newSince time.Duration
+	// sound is set if all its replicas vote and have their data.
+	sound, diskFull bool
+	crowds          []topology.Crowd
 	// supports and marked are cluster versions, from its last report.
 	supports, marked uint32
 	// version and cursor are as far as it has been told.
@@ -84,6 +90,7 @@ type groupReport struct {
 	leader       NodeID
 	term, serial uint64
 	load         float64
+	heard        time.Duration
 	// pinnedUntil keeps the planner from moving the leader again. heir is where it last sent it.
 	pinnedUntil time.Duration
 	heir        NodeID
@@ -165,7 +172,10 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		a.steadySince = c.awake
 	}
 	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
-	a.supports, a.marked = m.Supports, m.Marked
+	a.supports, a.marked, a.sound = m.Supports, m.Marked, !m.Unsteady && !m.Damaged
+	if a.newSince = cmp.Or(a.newSince, c.awake); !m.Newcomer {
+		a.newSince = 0
+	}
 	for _, led := range m.LedGroups {
 		o.noteLeader(from, led)
 	}
@@ -218,6 +228,7 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
 		}
 		group.heir = 0
 	}
+	group.heard = o.c.awake
 	if led.Load >= 0 {
 		group.noteLoad(float64(led.Load), o.c.awake)
 	}
@@ -226,7 +237,7 @@ func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {
 // tell sends a member what it has not been told.
 func (o *catalogLeadership) tell(id NodeID, a *reportingMember) {
 	m := o.c.newsSince(a.version)
-	m.Mark = o.agreed
+	m.Mark, m.Silent, m.Short = o.agreed, o.silentShards(), a.newSince != 0 && o.isShortSince(a.newSince)
 	m.Cursor = (cursor{o.term, o.serial})
 	if a.cursor.Term == o.term {
 		m.Since = a.cursor

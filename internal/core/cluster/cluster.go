@@ -58,15 +58,16 @@ type Cluster struct {
 	// catalogReplica is the local replica of the catalog, if there is one.
 	catalogReplica *catalogReplica
 
-	peers    peers
-	copy     catalogCopy
-	leaders  leaderTable
-	replicas replicas
-	asks     asks
-	surveyor surveyor
-	disk     diskWatch
-	backups  backups
-	census   topology.Census
+	peers     peers
+	copy      catalogCopy
+	leaders   leaderTable
+	replicas  replicas
+	asks      asks
+	surveyor  surveyor
+	disk      diskWatch
+	backups   backups
+	census    topology.Census
+	readiness readiness
 }
 
 // View returns the catalog as this node last heard it, or nil until it has joined.
@@ -179,7 +180,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindWhoLeads:
 		decode(c, body, func(m *whoLeads) { c.onWhoLeads(from, m) })
 	case kindLeaders:
-		decode(c, body, func(m *leaders) { c.learnLeaders(m.Leaders) })
+		decode(c, body, func(m *leaders) { c.onLeaders(from, m) })
 	case kindHandover:
 		decode(c, body, c.onHandover)
 	case kindSuccession:
@@ -238,6 +239,8 @@ func (c *Cluster) Tick() {
 	c.tickReplicas()
 	c.tickNews()
 	c.tickLeaders()
+	c.checkLeaders()
+	c.tickReadiness()
 	c.tickAsks()
 	c.tickSurvey()
 	c.tickBackups()

@@ -41,6 +41,8 @@ type identity struct {
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Joined is set once the catalog has been saved under this ID.
 	Joined bool `json:"joined,omitempty"`
+	// Newcomer is set from then until the cluster has been seen whole; see readiness.go.
+	Newcomer bool `json:"newcomer,omitempty"`
 	// Replicas is the cluster's, kept here in case the catalog is damaged.
 	Replicas int `json:"replicas,omitempty"`
 	// Repaired nodes once had data, so they never found a cluster.

@@ -277,7 +277,7 @@ func (s *seeker) found() {
 // enter saves a first catalog, and only then acts on it or shows it to anyone.
 func (s *seeker) enter(state *catalog.State, founded bool) {
 	c, me := s.c, s.c.me
-	me.Joined, me.Former = true, 0
+	me.Joined, me.Former, me.Newcomer = true, 0, state.Version > 1 && !me.GatewayOnly
 	me.remember(state)
 	s.saving = true
 	var err error

@@ -28,6 +28,7 @@ type leaderTable struct {
 	sought                []uint32
 	nextSearch, nextSweep time.Duration
 	sweep                 int
+	check                 leaderCheck
 }
 
 type leaderGuess struct {
@@ -50,9 +51,9 @@ func (c *Cluster) Leader(shard uint32) (NodeID, bool) {
 	return node, node != 0
 }
 
-// Ready reports whether the node has joined and knows a leader for every shard.
+// Ready reports whether the node has joined and knows a leader for every shard. See also Unready.
 func (c *Cluster) Ready() bool {
-	return c.state != nil && c.leaders.unknown == 0 && c.View().Restoring == nil
+	return c.state != nil && c.leaderless() == 0 && c.View().Restoring == nil
 }
 
 func (c *Cluster) catalogLeader() NodeID { return c.leaders.groups[c.state.OwnGroup()].node }

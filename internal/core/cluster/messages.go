@@ -150,6 +150,8 @@ type report struct {
 	// Crowds and Relocating are the sender's topology.Census.
 	Crowds     []crowd
 	Relocating bool
+	// Damaged is set while a replica waits for a copy in place of its damaged data. Newcomer asks for news.Short.
+	Damaged, Newcomer bool
 }
 
 // crowd and relocation are as in package topology.
@@ -181,6 +183,10 @@ type news struct {
 	Mark uint32
 	// Relocations, also from the leader, are for the receiver's clients.
 	Relocations []relocation
+	// Silent, also from the leader, is a big-endian number with a bit for each shard whose leader has not reported lately.
+	Silent []byte
+	// Short, also from the leader, tells a newcomer that some group may have a voter too few.
+	Short bool
 }
 
 // ask goes to the catalog's leader. With no Change it is a linearizable read.
@@ -217,7 +223,8 @@ type condition struct {
 	ID              uint64
 	PID             int
 	DiskFull, Stuck bool
-	Unvouched       int
+	// Older counts those of the Unvouched replicas whose disk is known to have lost something.
+	Unvouched, Older int
 	// Damaged counts the replicas that wait for a copy in place of their damaged data.
 	Damaged   int
 	LedGroups []ledGroup

@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 11
 	// string "ID"
-	o = append(o, 0x8a, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -235,6 +235,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Unvouched"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x76, 0x6f, 0x75, 0x63, 0x68, 0x65, 0x64)
 	o = msgp.AppendInt(o, z.Unvouched)
+	// string "Older"
+	o = append(o, 0xa5, 0x4f, 0x6c, 0x64, 0x65, 0x72)
+	o = msgp.AppendInt(o, z.Older)
 	// string "Damaged"
 	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
 	o = msgp.AppendInt(o, z.Damaged)
@@ -308,6 +311,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Unvouched")
 				return
 			}
+		case "Older":
+			z.Older, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Older")
+				return
+			}
 		case "Damaged":
 			z.Damaged, bts, err = msgp.ReadIntBytes(bts)
 			if err != nil {
@@ -365,7 +374,7 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *condition) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 8 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	s = 1 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 6 + msgp.IntSize + 8 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
@@ -908,9 +917,9 @@ func (z *ledGroup) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 10
 	// string "Version"
-	o = append(o, 0x88, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x8a, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "State"
 	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
@@ -956,6 +965,12 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Silent"
+	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
+	o = msgp.AppendBytes(o, z.Silent)
+	// string "Short"
+	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
+	o = msgp.AppendBool(o, z.Short)
 	return
 }
 
@@ -1114,6 +1129,18 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Silent":
+			z.Silent, bts, err = msgp.ReadBytesBytes(bts, z.Silent)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent")
+				return
+			}
+		case "Short":
+			z.Short, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Short")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1136,6 +1163,7 @@ func (z *news) Msgsize() (s int) {
 	for za0003 := range z.Relocations {
 		s += z.Relocations[za0003].Msgsize()
 	}
+	s += 7 + msgp.BytesPrefixSize + len(z.Silent) + 6 + msgp.BoolSize
 	return
 }
 
@@ -1324,9 +1352,9 @@ func (z *relocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 14
 	// string "Boot"
-	o = append(o, 0x8c, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = append(o, 0x8e, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 	o = msgp.AppendUint64(o, z.Boot)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1384,6 +1412,12 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Relocating"
 	o = append(o, 0xaa, 0x52, 0x65, 0x6c, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Relocating)
+	// string "Damaged"
+	o = append(o, 0xa7, 0x44, 0x61, 0x6d, 0x61, 0x67, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Damaged)
+	// string "Newcomer"
+	o = append(o, 0xa8, 0x4e, 0x65, 0x77, 0x63, 0x6f, 0x6d, 0x65, 0x72)
+	o = msgp.AppendBool(o, z.Newcomer)
 	return
 }
 
@@ -1546,6 +1580,18 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Relocating")
 				return
 			}
+		case "Damaged":
+			z.Damaged, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged")
+				return
+			}
+		case "Newcomer":
+			z.Newcomer, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Newcomer")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1568,7 +1614,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Settles {
 		s += z.Settles[za0002].Msgsize()
 	}
-	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -135,6 +135,8 @@ func (c *Cluster) onNews(m *news) {
 	if m.Cursor.Term == 0 {
 		return
 	}
+	c.leaders.check.silent.SetBytes(m.Silent)
+	c.readiness.sawWhole = c.readiness.sawWhole || !m.Short
 	if m.Since == c.copy.cursor || m.Since == (cursor{}) {
 		c.copy.cursor = m.Cursor
 	}
@@ -210,6 +212,7 @@ func (c *Cluster) tickNews() {
 			Unsteady:  c.replicas.resigning || c.host.Stuck() || c.host.Unvouched() > 0,
 			LedGroups: c.ledGroups(false), Settles: c.settles(),
 			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
+			Damaged: len(c.host.Damaged()) > 0, Newcomer: c.isNewcomer(),
 		})
 	}
 }
@@ -240,14 +243,15 @@ func (c *Cluster) onReport(from NodeID, m *report) {
 // saveCopy writes the latest version. Nothing waits for it: an older one is only a
 // worse starting point after a restart.
 func (c *Cluster) saveCopy() {
-	if c.copy.saving || c.copy.saved == c.state.Version && c.me.Marked >= c.copy.mark || c.awake < c.copy.nextSave {
+	current := c.copy.saved == c.state.Version && c.me.Marked >= c.copy.mark && c.me.Newcomer == c.isNewcomer()
+	if c.copy.saving || current || c.awake < c.copy.nextSave {
 		return
 	}
 	c.copy.saving, c.copy.nextSave = true, c.awake+c.scaled(0, 5*time.Millisecond)
 	state, me := c.state, c.me
 	me.remember(state)
-	me.Marked = max(me.Marked, c.copy.mark)
-	changed := !slices.Equal(me.Known, c.me.Known) || me.Marked != c.me.Marked
+	me.Marked, me.Newcomer = max(me.Marked, c.copy.mark), c.isNewcomer()
+	changed := !slices.Equal(me.Known, c.me.Known) || me.Marked != c.me.Marked || me.Newcomer != c.me.Newcomer
 	var err error
 	c.env.Go(func() {
 		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil && changed {
@@ -256,7 +260,7 @@ func (c *Cluster) saveCopy() {
 	}, func() {
 		c.copy.saving = false
 		if err == nil {
-			c.copy.saved, c.me.Known, c.me.Marked = state.Version, me.Known, me.Marked
+			c.copy.saved, c.me.Known, c.me.Marked, c.me.Newcomer = state.Version, me.Known, me.Marked, me.Newcomer
 			return
 		}
 		c.copy.nextSave = c.awake + saveRetryGap

@@ -67,7 +67,7 @@ func (c *Cluster) surveyRound() {
 func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
-		Damaged:   len(c.host.Damaged()),
+		Damaged: len(c.host.Damaged()), Older: c.host.KnownOlder(),
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
 	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {

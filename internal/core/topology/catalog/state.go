@@ -82,6 +82,11 @@ func (g *Group) Holds(node uint64) bool {
 	return slices.Contains(g.Voters, node) || slices.Contains(g.Leaving, node)
 }
 
+// SettledOn reports whether node is among the voters that the last move ended with.
+func (g *Group) SettledOn(node uint64) bool {
+	return slices.ContainsFunc(g.Settled.Replicas, func(r Replica) bool { return r.Node == node })
+}
+
 // Holders returns the nodes that should have a replica, in a new slice.
 func (g *Group) Holders() []uint64 { return slices.Concat(g.Voters, g.Leaving) }
 
