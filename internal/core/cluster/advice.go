@@ -34,6 +34,12 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			short++
 		}
 	}
+	// A replaced member is forgotten as soon as no group counts on it.
+	replacedAt := map[string]bool{}
+	for _, member := range state.Members {
+		replacedAt[member.Addr] = replacedAt[member.Addr] || member.State == catalog.Replaced
+	}
+	needsOldFolder := func(m surveyed) bool { return m.State != catalog.Replaced && replacedAt[m.Addr] }
 	catalogDown := groups[state.OwnGroup()].Leader == ""
 	if leaderless > 0 {
 		say("%d of %d shards have no leader, so their requests wait until a majority of their replicas is back.", leaderless, len(shards))
@@ -70,8 +76,12 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			say("Slow: %s; %s. It leads nothing and sends its clients away until it has been well for a while.", m.Addr, m.Sickness)
 		}
 	}
-	each(func(m surveyed) bool { return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 },
+	each(func(m surveyed) bool {
+		return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 && !needsOldFolder(m)
+	},
 		"Drained: %s. Run `shardline node remove ADDR` to finish.")
+	each(needsOldFolder, "An empty folder has taken the place of an older one, which some shards still count on: %s. "+
+		"Keep the old folder if you have it, and start the node on it if shards stay without a leader.")
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Stranger != "" }); i >= 0 {
 		say("%s hears from %s, which is not of this cluster; check that node's --join and data folder.", members[i].Addr, members[i].Stranger)
 	}

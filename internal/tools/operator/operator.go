@@ -1,5 +1,6 @@
 // Package operator takes nodes out of a cluster. Success from Drain or Remove means that the
 // node's machine may be switched off and wiped at once: no group needs it, and none will again.
+// A machine that has come up without its disk has had several members, so all those at its address count.
 // The command line, the simulation and the fault check all run this code.
 package operator
 
@@ -56,11 +57,38 @@ func (o Operator) Remove(name string) error {
 		return fmt.Errorf("the node at %s is up and not drained; run `shardline node drain %[1]s` first, "+
 			"or name it by its ID, %s", name, member.ID)
 	}
-	_, err = o.retire(member, admin.RemoveNode)
+	if member, err = o.retire(member, admin.RemoveNode); err == nil && member.succeeded {
+		return UnfinishedError{errReplaced(member)}
+	}
 	return err
 }
 
-func errReplaced(member admin.Member) error {
+// machine is a member, whose Replicas include those of the other data folders that have run at its address.
+type machine struct {
+	admin.Member
+	// succeeded is set if the member was replaced by one that has not been removed.
+	succeeded bool
+}
+
+// machineOf leaves out a member that has moved to a dead one's address, since neither replaced the other.
+func machineOf(member admin.Member, members []admin.Member) machine {
+	m := machine{Member: member}
+	for _, other := range members {
+		switch {
+		case other.Addr != member.Addr || other.ID == member.ID:
+		case other.State == admin.Replaced, member.State == admin.Replaced && other.State == admin.Removed:
+			m.Replicas += other.Replicas
+		case member.State == admin.Replaced:
+			m.succeeded = true
+		}
+	}
+	return m
+}
+
+func errReplaced(member machine) error {
+	if member.succeeded {
+		return fmt.Errorf("another data folder has taken the place of node %s at %s; to free that machine, give its address", member.ID, member.Addr)
+	}
 	return fmt.Errorf("the node at %s is being replaced, and its machine may join again as a new node; "+
 		"try again once `shardline status` lists that one", member.Addr)
 }
@@ -69,7 +97,7 @@ func isAddr(name string) bool { return strings.Contains(name, ":") }
 
 // retire gives the command, and waits until the catalog says that no group needs the member. From then
 // on none does. It goes by ID, so that the node that was checked is the one that leaves.
-func (o Operator) retire(member admin.Member, command string) (admin.Member, error) {
+func (o Operator) retire(member machine, command string) (machine, error) {
 	give := func() error { return o.Ask(command, admin.NodeRef{Node: member.ID}, nil) }
 	obeys := func() bool {
 		return member.State != admin.Active && (command == admin.DrainNode || member.State != admin.Draining)
@@ -82,7 +110,7 @@ func (o Operator) retire(member admin.Member, command string) (admin.Member, err
 		var members []admin.Member
 		err = o.Ask(admin.ListMembers, nil, &members)
 		if i := slices.IndexFunc(members, func(m admin.Member) bool { return m.ID == member.ID }); i >= 0 {
-			member = members[i]
+			member = machineOf(members[i], members)
 			switch {
 			case !obeys(): // it was replaced, and has got its place back
 				err = give()
@@ -91,7 +119,7 @@ func (o Operator) retire(member admin.Member, command string) (admin.Member, err
 			}
 		}
 		if err == nil || !errcode.From(err).Code.Refusal() {
-			err = o.Pause(member)
+			err = o.Pause(member.Member)
 		}
 		if err != nil {
 			return member, UnfinishedError{err}
@@ -100,7 +128,7 @@ func (o Operator) retire(member admin.Member, command string) (admin.Member, err
 }
 
 // find returns the member with this address or ID, and whether it answers. A node that has left is found too.
-func (o Operator) find(name string) (member admin.Member, up bool, err error) {
+func (o Operator) find(name string) (member machine, up bool, err error) {
 	var members []admin.Member
 	var status admin.Status
 	if err = o.Ask(admin.ListMembers, nil, &members); err != nil {
@@ -122,7 +150,7 @@ func (o Operator) find(name string) (member admin.Member, up bool, err error) {
 	case i >= 0:
 		// The name may be the address that the node has just left, so its ID decides whether it is up.
 		up = slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == members[i].ID && node.Up })
-		return members[i], up, nil
+		return machineOf(members[i], members), up, nil
 	case isAddr(name):
 		return member, false, fmt.Errorf("no node has the address %.300q; `shardline status` lists them", name)
 	default:
