@@ -18,7 +18,7 @@ type Hello struct {
 	Client uint64 `msg:"client"`
 	Token  string `msg:"token,omitempty"`
 	// Claims are the claims that the client still holds, so that they stay alive.
-	Claims []ClaimID `msg:"claims,omitempty"`
+	Claims []ClaimID `msg:"claims,omitempty,limit=1048576"`
 	// ClusterVersion is the highest that the client has been told. A node that has yet to
 	// learn of it refuses with "unavailable".
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
@@ -164,6 +164,9 @@ type Request struct {
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
 	// any age. The node may make an Offer instead of that attempt.
 	Fresh bool `msg:"fresh,omitempty"`
+	// Offers makes an unnamed OpIn or OpClaim wait for a Reply.Offer even if its pattern is directed, so that
+	// it takes nothing once its node has died. Nodes before release 0.3 ignore it.
+	Offers bool `msg:"offers,omitempty"`
 	// Cancel is set on a repeat of a request that the caller has given up. The reply
 	// is the request's result if that won the race, and the code "timeout" if the
 	// request is now sure to change nothing. Once it is set, offers are ignored.

@@ -431,6 +431,10 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
+			if zb0002 > 1048576 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
 			if cap(z.Claims) >= int(zb0002) {
 				z.Claims = (z.Claims)[:zb0002]
 			} else {
@@ -1861,8 +1865,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1972,13 +1976,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Cancel == false {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2179,11 +2187,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Fresh)
 		}
 		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+			// string "offers"
+			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
+			o = msgp.AppendBool(o, z.Offers)
+		}
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
@@ -2511,6 +2524,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Fresh")
 				return
 			}
+		case "offers":
+			z.Offers, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Offers")
+				return
+			}
 		case "cancel":
 			z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2569,7 +2588,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
 	return
 }
 
