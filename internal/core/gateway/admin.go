@@ -112,7 +112,7 @@ func (g *Gateway) ListLedBags(done func(admin.Bags)) {
 
 func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 	total := admin.Bags{Bags: []admin.Bag{}, Blocked: []admin.Blocked{}}
-	bags, blocked := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}
+	bags, blocked, loads := map[queryKey]admin.Bag{}, map[queryKey]admin.Blocked{}, map[admin.Load]bool{}
 	for shard := range shards {
 		report := reports[shard]
 		if report == nil {
@@ -134,8 +134,8 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 			bags[key] = bag
 		}
 		for _, load := range report.Loads { // one load may have several markers
-			if !slices.Contains(total.Loads, load) {
-				total.Loads = append(total.Loads, load)
+			if !loads[load] {
+				loads[load], total.Loads = true, append(total.Loads, load)
 			}
 		}
 		// An open pattern waits on many shards at once, so the counts are not added.

@@ -12,7 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -25,6 +24,9 @@ const (
 	reportedKeyedRows = 1024
 	reportedBytes     = 512 // longer patterns are left out
 	inspectedQueue    = 4096
+	reportedLoads     = 256
+	// markerBytes has room for a load's name and the longest path.
+	markerBytes = 8 << 10
 )
 
 // lookUpCost is the budget for finding a bag that may be on disk, and rowCost that for all the areas of one.
@@ -181,8 +183,9 @@ func (l *leader) largest(rows map[store.BagKey]*admin.Bag) []store.BagKey {
 
 func (l *leader) report(x *inspection) {
 	chosen := l.largest(x.rows)
+	loads, loadsCut := l.inspectLoads()
 	report := admin.Bags{
-		Blocked: l.inspectBlocked(), Loads: l.inspectLoads(), Cut: x.cut || len(chosen) < len(x.rows),
+		Blocked: l.inspectBlocked(), Loads: loads, Cut: x.cut || loadsCut || len(chosen) < len(x.rows),
 		Inserts: l.inserts, WakeUps: l.wakeUps, Reservations: uint64(len(l.reservations.offers)),
 	}
 	rows, _ := l.tallyRows(chosen)
@@ -219,20 +222,30 @@ func (l *leader) isKeyed(bag store.BagKey) bool {
 // loadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
 var loadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})
 
-func (l *leader) inspectLoads() (loads []admin.Load) {
+// inspectLoads also reports whether it left any out. Clients write the markers, so their number and size prove nothing.
+func (l *leader) inspectLoads() (loads []admin.Load, cut bool) {
+	shorten := func(text string) string { return strings.ToValidUTF8(text[:min(len(text), reportedBytes)], "") }
 	for _, space := range l.store.Spaces() {
-		bag := store.NewBagKey(space, wire.Loading, loadMarkers)
-		first, end, count, _ := l.store.Span(bag, 0, reportedRows, limits.BatchBytes)
-		if count == 0 {
-			continue
-		}
-		for markers, _ := l.store.Read(bag, first, end, nil); len(markers) > 0; _, markers = tuple.Cut(markers) {
-			fields := tuple.Fields(markers, nil)
+		bag, from := store.NewBagKey(space, wire.Loading, loadMarkers), uint64(0)
+		for row := 0; ; row++ {
+			first, end, count, bytes := l.store.Span(bag, from, 1, markerBytes)
+			if count == 0 {
+				break
+			}
+			if len(loads) == reportedLoads {
+				return loads, true
+			}
+			if row == reportedRows || bytes > markerBytes {
+				cut = true
+				break
+			}
+			marker, _ := l.store.Read(bag, first, end, nil)
+			fields := tuple.Fields(marker, nil)
 			words := strings.SplitN(string(fields[2].Data), " ", 3) // a kind, an ID and the file
-			loads = append(loads, admin.Load{Space: space, As: string(fields[1].Data), File: words[len(words)-1]})
+			loads, from = append(loads, admin.Load{Space: space, As: shorten(string(fields[1].Data)), File: shorten(words[len(words)-1])}), end
 		}
 	}
-	return loads
+	return loads, cut
 }
 
 func (l *leader) inspectBlocked() []admin.Blocked {
