@@ -3,7 +3,10 @@
 package metrics
 
 import (
+	"bytes"
+	"maps"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -16,23 +19,52 @@ const prefix = "shardline_"
 // Scrape is a node's metrics at one moment.
 type Scrape struct{ metrics []prometheus.Metric }
 
+const (
+	concurrentScrapes = 8
+	// The pages that are being sent have unsentBytes together, and sendTime each.
+	unsentBytes = 32 << 20
+	sendTime    = 10 * time.Second
+)
+
 // Handler serves what fill adds for a request, beside the Go runtime's and the process's metrics.
 func Handler(fill func(*Scrape, *http.Request) error) http.Handler {
 	process := prometheus.NewRegistry()
 	process.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	const concurrentScrapes = 8
-	scrapes := semaphore.NewWeighted(concurrentScrapes)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	scrapes, unsent := semaphore.NewWeighted(concurrentScrapes), semaphore.NewWeighted(unsentBytes)
+	render := func(page *heldPage, r *http.Request) (ok bool) {
 		if !scrapes.TryAcquire(1) {
-			http.Error(w, "Too many scrapes are running. Try again later.", http.StatusServiceUnavailable)
-			return
+			return false
 		}
 		defer scrapes.Release(1)
 		node := prometheus.NewRegistry()
 		node.MustRegister(collector(func(out *Scrape) error { return fill(out, r) }))
-		promhttp.HandlerFor(prometheus.Gatherers{process, node}, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+		promhttp.HandlerFor(prometheus.Gatherers{process, node}, promhttp.HandlerOpts{}).ServeHTTP(page, r)
+		return true
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		page := &heldPage{header: http.Header{}, status: http.StatusOK}
+		if !render(page, r) || !unsent.TryAcquire(page.weight()) {
+			http.Error(w, "Too many scrapes are running. Try again later.", http.StatusServiceUnavailable)
+			return
+		}
+		defer unsent.Release(page.weight())
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTime)) // a closed connection fails below
+		maps.Copy(w.Header(), page.header)
+		w.WriteHeader(page.status)
+		_, _ = w.Write(page.Bytes()) // the scraper has left
 	})
 }
+
+// heldPage is a reply that is rendered before it is sent, so that a slow reader holds up no other scrape.
+type heldPage struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (p *heldPage) Header() http.Header    { return p.header }
+func (p *heldPage) WriteHeader(status int) { p.status = status }
+func (p *heldPage) weight() int64          { return min(int64(p.Len()), unsentBytes) }
 
 type collector func(*Scrape) error
 
