@@ -32,6 +32,8 @@ type rig struct {
 	calls []*leaderCall
 	// holds are the reports on claims, which are kept apart and never answered.
 	holds []*command.Hold
+	// lastHold is the call of the latest report, for the tests that do answer.
+	lastHold *leaderCall
 }
 
 func newRig(t testing.TB, clusterVersion uint32) *rig {
@@ -70,7 +72,7 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 	call := &leaderCall{command: c, shard: l.shard, ticket: ticket}
 	ticket.Await(call)
 	if hold, ok := c.(*command.Hold); ok {
-		l.rig.holds = append(l.rig.holds, hold)
+		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
 	} else {
 		l.rig.calls = append(l.rig.calls, call)
 	}
