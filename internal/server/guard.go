@@ -5,8 +5,10 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/server/httpapi"
 )
 
@@ -25,21 +27,47 @@ func (w *web) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		out.Header().Set("X-Content-Type-Options", "nosniff")
 		out.Header().Set("X-Frame-Options", "DENY")
-		refusal, _ := r.Context().Value(refusalKey{}).(*errcode.Error)
+		conn := r.Context().Value(connKey{}).(*webConn)
+		refusal := conn.refusal
+		w.limitStay(out, r, refusal != nil)
 		if refusal != nil && (slices.Contains(despite[refusal.Code], r.URL.Path) || refusal.Code == errcode.Overloaded && w.isOperator(r)) {
-			out.Header().Set("Connection", "close")
 			refusal = nil
 		}
 		if refusal == nil {
 			refusal = crossSite(r, w.credentials.required() || slices.Contains(healthPaths, r.URL.Path))
 		}
 		if refusal != nil {
-			out.Header().Set("Connection", "close")
+			w.limitStay(out, r, true)
 			refuse(out, r, refusal)
 			return
 		}
-		next.ServeHTTP(out, r)
+		ctx, stop := conn.watch(r.Context())
+		defer stop()
+		next.ServeHTTP(out, r.WithContext(ctx))
 	})
+}
+
+// refusedBodyTime is how long the rest of a body is awaited from a visitor who is only to be refused.
+const refusedBodyTime = time.Second
+
+// limitStay bounds the wait for a body that no handler reads, and gives a visitor without
+// a token one request. A handler that wants the body sets its own deadline.
+func (w *web) limitStay(out http.ResponseWriter, r *http.Request, refused bool) {
+	if !refused && w.credentials.required() {
+		view := w.loop.node.Cluster().View()
+		if refused = view == nil; !refused {
+			_, err := w.credentials.Load().Authenticate(httpapi.BearerToken(r), view)
+			refused = err != nil
+		}
+	}
+	bodyTime := limits.HTTPTransfer
+	if refused {
+		out.Header().Set("Connection", "close")
+		bodyTime = refusedBodyTime
+	}
+	if r.ContentLength != 0 { // otherwise net/http is already reading, to notice a hang-up
+		_ = http.NewResponseController(out).SetReadDeadline(time.Now().Add(bodyTime)) // fails only if closed
+	}
 }
 
 // refuse answers in JSON, except to a person who opened the dashboard without TLS. Nothing else makes a connection unauthorized.
@@ -51,15 +79,11 @@ func refuse(out http.ResponseWriter, r *http.Request, refusal *errcode.Error) {
 	httpapi.WriteError(out, refusal)
 }
 
-func bearerToken(r *http.Request) string {
-	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-}
-
 func (w *web) isOperator(r *http.Request) bool {
 	if !w.credentials.required() {
 		return false
 	}
-	grant, err := w.authenticate(bearerToken(r))
+	grant, err := w.authenticate(httpapi.BearerToken(r))
 	return err == nil && grant.Operator()
 }
 

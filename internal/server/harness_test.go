@@ -224,7 +224,12 @@ type rawConn struct {
 
 func (f *fixture) dial(node int, config *tls.Config) *rawConn {
 	f.t.Helper()
-	conn, err := net.Dial("tcp", f.Addrs()[node])
+	return f.dialAddr(f.Addrs()[node], config)
+}
+
+func (f *fixture) dialAddr(addr string, config *tls.Config) *rawConn {
+	f.t.Helper()
+	conn, err := net.Dial("tcp", addr)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(f.t, conn.SetDeadline(time.Now().Add(maxWait)))

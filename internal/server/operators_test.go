@@ -92,11 +92,12 @@ func withoutNode(log string) string {
 	return strings.Join(slices.DeleteFunc(fields, func(field string) bool { return strings.HasPrefix(field, "node=") }), " ")
 }
 
-func TestTheHAProxyExampleLosesNoTupleToACallerThatHungUp(t *testing.T) {
+// startHAProxy runs the shipped file in front of three nodes, and returns its address.
+func (f *fixture) startHAProxy() (front string) {
 	if _, err := exec.LookPath("haproxy"); err != nil && os.Getenv("CI") == "" {
-		t.Skip("haproxy is not installed")
+		f.t.Skip("haproxy is not installed")
 	}
-	f := startSecure(t, 3)
+	t := f.t
 	var node struct{ Certificate, Key string }
 	text, err := os.ReadFile(f.folder.Path(auth.NodeFile))
 	require.NoError(t, err)
@@ -111,7 +112,30 @@ func TestTheHAProxyExampleLosesNoTupleToACallerThatHungUp(t *testing.T) {
 	proxy.Stderr = t.Output()
 	f.background(proxy)
 	f.awaitReady(front)
+	return front
+}
 
+func TestHAProxyEndsTheRequestsOfANodeThatHasFallenSilent(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 3)
+	front, ended := f.startHAProxy(), make(chan int, 3)
+	for i := range cap(ended) { // the balancer gives each node one
+		caller := f.dialAddr(front, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+		f.awaitBlocked(1, uint64(i+1))
+		go func() {
+			status, _ := caller.answer()
+			ended <- status
+		}()
+	}
+	require.NoError(t, f.Freeze(0))
+	require.NotEqual(t, http.StatusOK, <-ended)
+	require.NoError(t, f.ctx.Err(), "the caller ran into its own time-out")
+	f.awaitBlocked(1, 2)
+}
+
+func TestTheHAProxyExampleLosesNoTupleToACallerThatHungUp(t *testing.T) {
+	f := startSecure(t, 3)
+	front := f.startHAProxy()
 	ctx, hangUp := context.WithCancel(f.ctx)
 	take, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+front+"/v1/spaces/default/in", strings.NewReader(`{"pattern":["gift"]}`))
 	require.NoError(t, err)

@@ -166,7 +166,9 @@ func TestRevokingEndsLiveConnectionsAndSurvivesARestart(t *testing.T) {
 		require.Equal(t, http.StatusOK, overHTTP())
 		c := f.dial(1, f.tls).greet(hello(token, 5))
 		c.write(c.frame(wire.Request{Op: wire.OpIn, Slot: 1, Space: c.defaultSpace(), Pattern: encoded(t, `("late",)`)}))
+		c.call(wire.Request{Op: wire.OpPing}) // the node has the take
 		f.mustRun("token", "revoke", name)
+		require.Equal(t, "unauthorized", c.reply().Code)
 		c.requireEnd()
 		require.Equal(t, http.StatusUnauthorized, overHTTP())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -44,7 +45,7 @@ const (
 // homePollEvery is how often a waiting named take looks whether a twin has won.
 const homePollEvery = 500 * time.Millisecond
 
-// openTake is an in, inp, claim, requeue or move whose match may be on several shards.
+// openTake is an in, inp, claim, requeue or move whose match may be on several shards. For the exception, see offered.go.
 type openTake struct {
 	Request
 	state takeState
@@ -57,6 +58,8 @@ type openTake struct {
 	pool  *reservationPool
 	place *list.Element
 	seat  probeSeat
+	// reserving takes their place if the pattern is directed.
+	reserving *link.Call
 	// stock is set for an unnamed claim.
 	stock *stockTable
 }
@@ -123,6 +126,10 @@ func (t *openTake) listen() {
 		t.timeOut()
 		return
 	}
+	if t.directed {
+		t.reserveAlone()
+		return
+	}
 	t.gateway.poolFor(t).join(t)
 	if t.Name != "" {
 		t.pollHome(t.attempt)
@@ -132,6 +139,9 @@ func (t *openTake) listen() {
 func (t *openTake) stopListening() {
 	if t.pool != nil {
 		t.pool.leave(t)
+	}
+	if t.reserving != nil {
+		t.stopReserving()
 	}
 	t.seat.leave()
 }

@@ -92,7 +92,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 			return nil, err
 		}
 	}
-	r = bind(newOperation(from.Op, to != nil && to.directed), from)
+	r = bind(newOperation(from.Op, to != nil && to.directed && !waitsByOffer(from)), from)
 	r.placement, r.route = placement, to
 	if err := r.checkOptions(); err != nil {
 		return nil, err

@@ -37,6 +37,8 @@ type exchange struct {
 	r       *http.Request
 	session *session.Session
 	handler *Handler
+	// waiting is the request's context, or a narrower one while it waits for a match.
+	waiting context.Context
 	// uploadBytes is the room that the request holds among the uploads.
 	uploadBytes int64
 }
@@ -86,17 +88,26 @@ func endpoints() map[string]endpoint {
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.mux.ServeHTTP(w, r) }
 
-// Close cancels the requests in progress and refuses new ones.
+// Interrupt cancels the requests in progress and refuses new ones. It does not block.
+func (h *Handler) Interrupt() { h.sessions.stop(errStopping) }
+
+// AwaitIdle returns once no request or undo is under way, or ctx ends.
+func (h *Handler) AwaitIdle(ctx context.Context) { h.sessions.awaitIdle(ctx) }
+
+// Close interrupts the requests, and closes the sessions. Its error names the takes that are left to be undone.
 func (h *Handler) Close() error { return h.sessions.close() }
 
 func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		borrowed, err := h.sessions.borrow(bearerToken(r))
+		borrowed, err := h.sessions.borrow(BearerToken(r))
 		if err == nil {
 			defer func() { h.sessions.giveBack(borrowed, err) }()
-			x := &exchange{w: w, r: r, session: borrowed.session, handler: h}
+			ctx, leave := endWith(r.Context(), h.sessions.life)
+			defer leave()
+			x := &exchange{w: w, r: r.WithContext(ctx), session: borrowed.session, handler: h, waiting: ctx}
 			defer x.endUpload()
 			err = serve(x)
+			err = explainEnding(x.waiting, err)
 		}
 		if err != nil {
 			WriteError(w, err)
@@ -104,7 +115,8 @@ func (h *Handler) withSession(serve endpoint) http.HandlerFunc {
 	}
 }
 
-func bearerToken(r *http.Request) string {
+// BearerToken returns the request's token, or "".
+func BearerToken(r *http.Request) string {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return ""

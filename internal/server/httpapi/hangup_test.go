@@ -17,6 +17,8 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 type brokenPipe struct{ http.ResponseWriter }
@@ -141,4 +143,23 @@ func TestLargeBodiesTakeTurnsWithinTheirRoom(t *testing.T) {
 	require.Equal(t, http.StatusOK, status(t.Context(), `{"tuple":["job",1]}`))
 	h.uploads.room.Release(h.uploads.bytes - smallBodyBytes)
 	require.Equal(t, http.StatusOK, status(t.Context(), body+strings.Repeat(" ", int(h.uploads.bytes))))
+}
+
+func TestASessionThatMayHaveToUndoATakeIsNotEvicted(t *testing.T) {
+	a := startNode(t)
+	p := a.handler().sessions
+	a.ok("out", `{"tuple":["job",1]}`)
+	entry, err := p.borrow("")
+	require.NoError(t, err)
+	space, err := entry.session.SpaceID(t.Context(), "default")
+	require.NoError(t, err)
+	pattern, err := tuple.Append(nil, "job", 1)
+	require.NoError(t, err)
+	taken, err := entry.session.Take(t.Context(), &wire.Request{Op: wire.OpIn, Space: space, Pattern: pattern})
+	require.NoError(t, err)
+	p.giveBack(entry, nil)
+
+	require.False(t, p.evictIdle())
+	require.NoError(t, taken.Undo(t.Context(), 0))
+	require.True(t, p.evictIdle())
 }

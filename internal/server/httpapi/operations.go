@@ -4,14 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -87,6 +85,7 @@ func (o operation) serve(x *exchange) error {
 		var leave func()
 		ctx, leave = x.handler.waiters.join(ctx)
 		defer leave()
+		x.waiting = ctx
 	}
 	if timeout > 0 {
 		var cancel context.CancelFunc
@@ -96,49 +95,48 @@ func (o operation) serve(x *exchange) error {
 	if request.Area == wire.Delayed {
 		return o.serveCancel(ctx, x, request)
 	}
-	reply, err := x.callInSpace(ctx, request)
+	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
+	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
+	d, err := x.callInSpace(ctx, request)
 	if err != nil {
-		return explainCutOff(ctx, err)
+		return err
 	}
-	if len(reply.Refusals) > 0 {
-		return &errcode.Error{Code: errcode.Code(reply.Refusals[0].Code), Message: reply.Refusals[0].Message}
+	defer d.Keep()
+	if len(d.Refusals) > 0 {
+		return &errcode.Error{Code: errcode.Code(d.Refusals[0].Code), Message: d.Refusals[0].Message}
 	}
+	x.pinCursor(request, &d.Reply)
 	if len(request.Reads) > 0 {
-		x.completeReads(ctx, request, reply)
+		x.completeReads(ctx, request, &d.Reply)
 	}
-	// A client that has only shut its sending side looks gone but may still be
-	// reading, so it must not be sent a tuple that is put back.
-	if x.r.Context().Err() != nil && x.putBack(request, reply) {
-		return errcode.New(errcode.Timeout, "the client hung up, so what it had taken was put back")
-	}
-	if write(x.w, http.StatusOK, o.reply(newPrinter(exact), request, reply)) != nil {
-		x.putBack(request, reply)
-	}
-	return nil
+	return x.deliver(request, d, func() any { return o.reply(newPrinter(exact), request, &d.Reply) })
 }
 
 // serveCancel removes a batch of delayed matches, so that none escapes by falling due, or else
 // a batch of waiting ones. Nothing is put back after a hang-up.
 func (o operation) serveCancel(ctx context.Context, x *exchange, request *wire.Request) error {
+	request.Discard = true
 	waiting := *request
 	waiting.Area = wire.Waiting
-	reply, err := x.callInSpace(ctx, request)
-	if err == nil && reply.Count == 0 || errors.Is(err, &errcode.Error{Code: errcode.Version}) { // version 1 has no delays
-		reply, err = x.callInSpace(ctx, &waiting)
+	d, err := x.callInSpace(ctx, request)
+	if err == nil && d.Count == 0 || errors.Is(err, &errcode.Error{Code: errcode.Version}) { // version 1 has no delays
+		d, err = x.callInSpace(ctx, &waiting)
 	}
 	if err != nil {
-		return explainCutOff(ctx, err)
+		return err
 	}
-	_ = write(x.w, http.StatusOK, o.reply(newPrinter(false), request, reply)) // nobody is left to tell
-	return nil
+	return x.deliver(request, d, func() any { return o.reply(newPrinter(false), request, &d.Reply) })
 }
 
 // callInSpace runs request in the space that the path names now. The session may
 // remember the ID from before that space was emptied, or dropped and made again.
-func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
-	name, claimSpace := x.r.PathValue("space"), request.Space
+func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*session.Delivery, error) {
+	name, namedSpace := x.r.PathValue("space"), request.Space // that of a claim or cursor
+	if len(request.Cursor) > 0 && namedSpace == 0 {
+		x.session.ForgetSpace(name)
+	}
 	for retried := false; ; retried = true {
-		var reply *wire.Reply
+		var reply *session.Delivery
 		var err error
 		if request.Space, err = x.session.SpaceID(ctx, name); err != nil {
 			return nil, err
@@ -154,62 +152,21 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*wir
 			}
 		}
 		switch {
-		case (request.Claim != nil || len(request.Groups) > 0) && request.Space != claimSpace:
+		case (request.Claim != nil || len(request.Groups) > 0) && request.Space != namedSpace:
 			x.session.ForgetSpace(name)
 			err = errcode.New(errcode.ClaimLost, "the claim is from another space than %.64q, or from before it was emptied", name)
+		case len(request.Cursor) > 0 && namedSpace != 0 && request.Space != namedSpace:
+			x.session.ForgetSpace(name)
+			err = errcode.New(errcode.NoSpace, "the cursor is from another space than %.64q, or from before it was emptied", name)
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
-			return &wire.Reply{}, nil
+			return &session.Delivery{}, nil
 		default:
-			if reply, err = x.session.Do(ctx, request); !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
+			if reply, err = x.session.Take(ctx, request); !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
 				return reply, err
 			}
 		}
 		if retried {
 			return nil, err
 		}
-	}
-}
-
-// putBack undoes a take or claim whose reply cannot be delivered, and reports
-// whether there was one. A request with an ID keeps its answer for a retry.
-func (x *exchange) putBack(request *wire.Request, reply *wire.Reply) bool {
-	var undo []wire.Request
-	switch {
-	case request.Name != "" || len(reply.Tuples) == 0:
-	case request.Op == wire.OpIn || request.Op == wire.OpInp:
-		undo = append(undo, wire.Request{Op: wire.OpOut, Space: request.Space, Tuples: reply.WriteBack()})
-	case request.Op == wire.OpClaim:
-		for _, claim := range reply.Claims {
-			undo = append(undo, wire.Request{Op: wire.OpRelease, Space: request.Space, Claim: &claim})
-		}
-	}
-	var undone sync.WaitGroup
-	for _, request := range undo {
-		undone.Go(func() { x.insist(&request) })
-	}
-	undone.Wait()
-	return len(undo) > 0
-}
-
-// insist repeats an undo for as long as it is refused for a reason that passes.
-// Closing the session ends it.
-func (x *exchange) insist(request *wire.Request) {
-	for {
-		_, err := x.session.Call(context.WithoutCancel(x.r.Context()), request)
-		if err == nil {
-			return
-		}
-		if code := errcode.From(err).Code; code == errcode.Overloaded || code == errcode.DiskFull {
-			time.Sleep(time.Second)
-			continue
-		} else if request.Op == wire.OpOut && code != errcode.NoSpace {
-			tuples := request.Tuples
-			if wire.StartsWithSchedule(tuples) {
-				_, tuples, _ = wire.CutSchedule(tuples) // putBack has encoded it
-			}
-			slog.Error("could not put back tuples taken by an HTTP client that hung up",
-				"error", err, "tuples", string(newPrinter(false).appendTuples(nil, tuples)))
-		}
-		return
 	}
 }

@@ -3,31 +3,37 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 // dialTimeout is how long a node that has not joined its cluster yet keeps a request waiting.
 const dialTimeout = 5 * time.Second
 
+// idlePoll is how often a session is asked whether its undos have ended.
+const idlePoll = 20 * time.Millisecond
+
 // pool shares sessions among the requests that carry one token. Each token has
 // limits.HTTPSessionsPerToken of them, used in turn.
 type pool struct {
 	dial func(ctx context.Context) (net.Conn, error)
-	// life ends when the pool is closed.
+	// life ends when the pool lends no more sessions.
 	life context.Context
-	stop context.CancelFunc
+	stop context.CancelCauseFunc
 
 	mu       sync.Mutex
 	sessions map[poolKey]*pooled
-	turn     uint64
+	// retired are lent no more, and are closed once they are idle.
+	retired map[*pooled]struct{}
+	turn    uint64
 }
 
 type poolKey struct {
@@ -47,11 +53,9 @@ type pooled struct {
 }
 
 func newPool(dial func(ctx context.Context) (net.Conn, error)) *pool {
-	life, stop := context.WithCancel(context.Background())
-	return &pool{dial: dial, life: life, stop: stop, sessions: map[poolKey]*pooled{}}
+	life, stop := context.WithCancelCause(context.Background())
+	return &pool{dial: dial, life: life, stop: stop, sessions: map[poolKey]*pooled{}, retired: map[*pooled]struct{}{}}
 }
-
-var errClosed = errcode.New(errcode.Unavailable, "the node is stopping")
 
 // borrow returns a connected session, which the caller must give back.
 func (p *pool) borrow(token string) (*pooled, error) {
@@ -80,7 +84,7 @@ func (p *pool) reserve(token string) (entry *pooled, isNew bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life.Err() != nil {
-		return nil, false, errClosed
+		return nil, false, errStopping
 	}
 	p.turn++
 	key := poolKey{token, p.turn % limits.HTTPSessionsPerToken}
@@ -101,7 +105,7 @@ func (p *pool) reserve(token string) (entry *pooled, isNew bool, err error) {
 func (p *pool) evictIdle() bool {
 	var oldest *pooled
 	for _, entry := range p.sessions {
-		if entry.users == 0 && (oldest == nil || entry.lastTurn < oldest.lastTurn) {
+		if (oldest == nil || entry.lastTurn < oldest.lastTurn) && entry.isIdle() {
 			oldest = entry
 		}
 	}
@@ -121,23 +125,58 @@ func (p *pool) giveBack(entry *pooled, err error) {
 	dead := entry.err != nil || errors.Is(err, &errcode.Error{Code: errcode.Unauthorized})
 	if dead && p.sessions[entry.key] == entry {
 		delete(p.sessions, entry.key)
+		p.retired[entry] = struct{}{}
+		go p.closeWhenIdle(entry)
 	}
 	entry.users--
-	if entry.users == 0 && p.sessions[entry.key] != entry {
-		go entry.closeQuietly()
+}
+
+func (p *pool) closeWhenIdle(entry *pooled) {
+	for again := true; again; again = pace.Sleep(p.life, idlePoll) {
+		p.mu.Lock()
+		idle := entry.isIdle()
+		if idle {
+			delete(p.retired, entry)
+		}
+		p.mu.Unlock()
+		if idle {
+			entry.closeQuietly()
+			return
+		}
+	}
+}
+
+// all needs the lock.
+func (p *pool) all() []*pooled {
+	return slices.AppendSeq(slices.Collect(maps.Values(p.sessions)), maps.Keys(p.retired))
+}
+
+func (p *pool) awaitIdle(ctx context.Context) {
+	isBusy := func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return slices.ContainsFunc(p.all(), func(e *pooled) bool { return !e.isIdle() })
+	}
+	for isBusy() && pace.Sleep(ctx, idlePoll) {
 	}
 }
 
 func (p *pool) close() error {
-	var closing errgroup.Group
 	p.mu.Lock()
-	p.stop()
-	for _, entry := range p.sessions {
-		closing.Go(entry.close)
-	}
+	p.stop(errStopping)
+	entries := p.all()
 	p.mu.Unlock()
-	return closing.Wait()
+	var closing sync.WaitGroup
+	failures := make([]error, len(entries))
+	for i, entry := range entries {
+		closing.Go(func() { failures[i] = entry.close() })
+	}
+	closing.Wait()
+	return errors.Join(failures...)
 }
+
+// isIdle needs the pool's lock. A session without users may still be undoing a take, and closing it would lose the tuples.
+func (e *pooled) isIdle() bool { return e.users == 0 && (e.session == nil || e.session.Idle()) }
 
 func (e *pooled) close() error {
 	<-e.dialed
@@ -147,5 +186,5 @@ func (e *pooled) close() error {
 	return e.session.Close()
 }
 
-// closeQuietly closes a session with no users. Whoever left a request undecided has been told so.
+// closeQuietly closes an idle session, which leaves nothing undecided.
 func (e *pooled) closeQuietly() { _ = e.close() }

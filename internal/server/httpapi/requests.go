@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -156,13 +155,6 @@ func readFinished(m *members, r *wire.Request) {
 func readError(m *members, r *wire.Request) {
 	reason := m.text("error")
 	r.Error = strings.ToValidUTF8(reason[:min(len(reason), limits.ErrorBytes)], "")
-}
-
-func readCursor(m *members, r *wire.Request) {
-	var err error
-	if r.Cursor, err = base64.RawURLEncoding.DecodeString(m.text("cursor")); err != nil {
-		m.fail("cursor", errors.New("it is not one that an earlier page returned"))
-	}
 }
 
 func inDelayed(_ *members, r *wire.Request) { r.Area = wire.Delayed }

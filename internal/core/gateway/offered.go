@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A directed take usually waits at its leader, which logs it as soon as there is a match. If its node has died, the
+// client fetches the tuple through another. A client that dies with its node cannot, so it asks for offers, and its
+// take runs as an open one on a single shard. The leader then only reserves a match, which a dead node never collects.
+
+// waitsByOffer reports whether a directed request runs as an openTake.
+func waitsByOffer(r *wire.Request) bool {
+	return r.Offers && r.Name == "" && (r.Op == wire.OpIn || r.Op == wire.OpClaim)
+}
+
+// reserveAlone stands in for a pool. With a Reserve each, the takers keep their order among all that wait at the leader.
+func (t *openTake) reserveAlone() {
+	shard := t.shards[0]
+	t.reserving = t.gateway.call(shard, &command.Reserve{Query: t.query()}, func(a *command.Answer) {
+		switch a.Outcome.Status {
+		case command.Dry:
+		case command.Done:
+			t.offer(shard, a.Token)
+		default:
+			t.conclude(shard, &a.Outcome)
+		}
+	})
+}
+
+// stopReserving gives back at once a match whose offer crosses the withdrawal.
+func (t *openTake) stopReserving() {
+	g, shard := t.gateway, t.shards[0]
+	g.links.Withdraw(t.reserving, func(a *command.Answer) {
+		if a.Outcome.Status == command.Done {
+			g.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
+		}
+	})
+	t.reserving = nil
+}

@@ -1,0 +1,54 @@
+package server_test
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline"
+)
+
+// fallSilent drops all that reaches the connection's socket, as the death of its machine would. It needs no privilege.
+func (c *rawConn) fallSilent() *net.TCPConn {
+	socket := c.Conn.(*tls.Conn).NetConn().(*net.TCPConn)
+	require.NoError(c.t, socket.SetKeepAlive(false))
+	raw, err := socket.SyscallConn()
+	require.NoError(c.t, err)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(c.t, raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	}))
+	require.NoError(c.t, err)
+	return socket
+}
+
+func TestACallerWhoseMachineHasDiedTakesNothing(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 1)
+	client := f.connect()
+	caller := f.dial(0, f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+	f.awaitBlocked(0, 1)
+	socket := caller.fallSilent()
+	time.Sleep(50 * time.Millisecond) // The silence must be longer than doubtAfter.
+	f.mustRun("out", `("job",)`)
+	f.eventually(func() bool { return f.count(client, "job").Waiting == 0 })
+
+	// This is what the machine would say once it is back, and spares the test ten seconds.
+	require.NoError(t, socket.SetLinger(0))
+	require.NoError(t, socket.Close())
+	_, err := client.In(f.ctx, shardline.Pattern{"job"})
+	require.NoError(t, err)
+}
+
+func TestHAProxyEndsTheTakeOfACallerWhoseMachineHasDied(t *testing.T) {
+	t.Parallel()
+	f := startSecure(t, 3)
+	caller := f.dialAddr(f.startHAProxy(), f.tls).post(f.token, "in", `{"pattern":["job"]}`)
+	f.awaitBlocked(0, 1)
+	caller.fallSilent()
+	f.awaitBlocked(0, 0)
+}
