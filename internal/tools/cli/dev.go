@@ -42,6 +42,7 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 		case options.Nodes < 1 || options.Shards < 1:
 			return errors.New("--nodes and --shards must be at least 1")
 		}
+		outliveClosedPipes()
 		options.Args = args
 		if credentials != "" {
 			node, err := auth.LoadNode(credentials)

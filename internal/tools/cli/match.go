@@ -67,7 +67,7 @@ const signalGrace = 5 * time.Second
 // holdEndingSignals makes each signal that would end the process cancel the result instead, and
 // a closed pipe an error, so that a take which has won can still print its tuple or put it back.
 func holdEndingSignals(ctx context.Context) context.Context {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	outliveClosedPipes()
 	ending := []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT, syscall.SIGABRT}
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		ending = append(ending, syscall.SIGHUP)

@@ -48,6 +48,7 @@ func Main() int {
 }
 
 func execute(ctx context.Context, root *cobra.Command) int {
+	defer flushLog(root)
 	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0

@@ -116,7 +116,11 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 	if err := checkFolders(); err != nil { // The saved flags may name --memory-dir.
 		return err
 	}
+	outliveLogReader(cmd, nodeLogPatience, func(out io.Writer, lines int) {
+		o.logger(out).Error("dropped part of the log, because nothing was reading it", "lines", lines)
+	})
 	log := o.logger(cmd.ErrOrStderr())
+	slog.SetDefault(log)
 	if damage != nil {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
