@@ -14,6 +14,9 @@ import (
 // DefaultAddr is where a development cluster's first node listens.
 const DefaultAddr = "127.0.0.1:7400"
 
+// trustVariable, set to 1, lets a client without TLS use the nodes of this machine's other users.
+const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
+
 // Config says how to reach a cluster.
 type Config struct {
 	Addrs []string
@@ -33,6 +36,8 @@ type Config struct {
 	NoEnvironment bool
 	// addrsFile is the connection file that Addrs came from, if they did.
 	addrsFile string
+	// trustsLocalUsers is from trustVariable.
+	trustsLocalUsers bool
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -55,6 +60,7 @@ func (c Config) Resolve(credentials string) (Config, error) {
 		}
 	}
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
+	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
 	if c.TLS == nil {
 		c.TLS, err = file.TLS()
 	}

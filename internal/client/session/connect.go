@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/sys/sockowner"
 	"github.com/shardline/shardline/internal/sys/tcpio"
 )
 
@@ -166,7 +167,7 @@ func (s *Session) hello() wire.Hello {
 func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*connection, *wire.Welcome, error) {
 	dial := s.config.Dial
 	if dial == nil {
-		dial = dialTCP
+		dial = s.dialTCP
 	}
 	raw, err := dial(ctx, addr)
 	if err != nil {
@@ -194,9 +195,21 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 	return conn, welcome, nil
 }
 
-func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+// dialTCP refuses another user's program, unless a certificate is going to show whether it is a node.
+func (s *Session) dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1} // the watchdog does that job
-	return dialer.DialContext(ctx, "tcp", addr)
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err != nil || s.config.TLS != nil || s.config.trustsLocalUsers {
+		return conn, err
+	}
+	if err = sockowner.RequireOwnListener(conn); err == nil {
+		return conn, nil
+	}
+	_ = conn.Close()
+	if errors.Is(err, sockowner.ErrOtherUser) {
+		return nil, errcode.New(errcode.Forbidden, "%v; use another port for a cluster of your own, a connection file for a shared one, or %s=1", err, trustVariable)
+	}
+	return nil, err
 }
 
 func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {

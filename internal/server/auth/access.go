@@ -32,7 +32,8 @@ func (g *Grant) ShowHeld(reply *wire.Reply) *wire.Reply {
 }
 
 // Check returns nil if the token allows r. An error with the code errcode.NoSpace means
-// that catalog does not know r's space, so a newer one may give another answer.
+// that catalog does not know r's space, so a newer one may give another answer. Check may
+// replace r's body with one that has the same meaning.
 func (g *Grant) Check(r *wire.Request, catalog Catalog) error {
 	switch {
 	case r.Op == wire.OpPing:
@@ -84,6 +85,8 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 		if err := json.Unmarshal(r.Body, &space); err != nil {
 			return errcode.New(errcode.Invalid, "%s: %v", r.Name, err)
 		}
+		// Two readers can differ over repeated or miscased keys, so only what is checked here goes on.
+		r.Body, _ = json.Marshal(space) // It was just decoded.
 		if r.Name == admin.CreateSpace {
 			return g.checkName(space.Name)
 		}

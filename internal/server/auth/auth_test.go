@@ -174,3 +174,15 @@ func TestRenewalKeepsHostsAndTokens(t *testing.T) {
 		require.True(t, grant.Operator())
 	}
 }
+
+func TestALimitedAdminsCommandGoesOnAsItWasChecked(t *testing.T) {
+	landlord := &Grant{Role: Admin, Spaces: []string{"mine"}}
+	for name, bodies := range map[string][2]string{
+		admin.CreateSpace: {`{"name":"theirs","Name":"mine","keys":{"job":1}}`, string(encode(admin.Space{Name: "mine", Keys: map[string]int{"job": 1}}))},
+		admin.DropSpace:   {`{"id":2,"ID":1}`, string(encode(admin.Space{ID: 1}))},
+	} {
+		request := wire.Request{Op: wire.OpAdmin, Name: name, Body: []byte(bodies[0])}
+		require.NoError(t, landlord.Check(&request, settings{}))
+		require.Equal(t, bodies[1], string(request.Body))
+	}
+}

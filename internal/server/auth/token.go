@@ -66,8 +66,6 @@ func (r Record) Replacing(listed []Record) Record {
 	return r
 }
 
-const settingPrefix = "token/"
-
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
 
 // NewToken returns a secret token, which is its name, a dot and 130 random bits,
@@ -98,7 +96,7 @@ func (r Record) Revoked() bool { return r.Hash == "" }
 // Setting is the record as the catalog keeps it.
 func (r Record) Setting() admin.Setting {
 	value, _ := json.Marshal(r) // strings always encode
-	return admin.Setting{Key: settingPrefix + r.Name, Value: string(value)}
+	return admin.Setting{Key: admin.TokenPrefix + r.Name, Value: string(value)}
 }
 
 // parseRecord takes an unreadable record for a revoked one.
@@ -114,7 +112,7 @@ func parseRecord(name, value string) Record {
 func Records(settings []admin.Setting) []Record {
 	records := []Record{}
 	for _, setting := range settings {
-		if name, ok := strings.CutPrefix(setting.Key, settingPrefix); ok {
+		if name, ok := strings.CutPrefix(setting.Key, admin.TokenPrefix); ok {
 			records = append(records, parseRecord(name, setting.Value))
 		}
 	}
@@ -135,7 +133,7 @@ func (n *Node) Authenticate(token string, catalog Catalog) (*Grant, error) {
 	}
 	name, _, _ := strings.Cut(token, ".")
 	var logged []Record
-	if value, ok := catalog.Setting(settingPrefix + name); ok {
+	if value, ok := catalog.Setting(admin.TokenPrefix + name); ok {
 		logged = append(logged, parseRecord(name, value))
 	}
 	for _, record := range append(logged, n.validFirstTokens(logged)...) {

@@ -75,7 +75,7 @@ func TestOnARunningCluster(t *testing.T) {
 
 	t.Run("processes share a campaign", func(t *testing.T) {
 		config := keyed
-		config.Space = "shared"
+		config.Space = "bench-shared"
 		var reports [3]Report
 		var parts errgroup.Group
 		for part := range reports {
@@ -90,11 +90,21 @@ func TestOnARunningCluster(t *testing.T) {
 		requireVerified(t, config, Campaign{}) // which refuses a space with leftovers
 	})
 
-	t.Run("a space in use is left alone", func(t *testing.T) {
-		require.NoError(t, client.Out(t.Context(), shardline.Tuple{"job", 1, "CCO", 2}))
+	t.Run("a space that a campaign may yet use is refused", func(t *testing.T) {
 		config := plain
 		config.Space = "default"
 		_, err := Run(t.Context(), config, Campaign{})
+		require.ErrorContains(t, err, "must start with")
+	})
+
+	t.Run("a space in use is left alone", func(t *testing.T) {
+		config := plain
+		config.Space = "bench-used"
+		_, err := client.CreateSpace(t.Context(), config.Space, nil)
+		require.NoError(t, err)
+		client := client.Space(config.Space)
+		require.NoError(t, client.Out(t.Context(), shardline.Tuple{"job", 1, "CCO", 2}))
+		_, err = Run(t.Context(), config, Campaign{})
 		require.ErrorIs(t, err, shardline.ErrInvalid)
 		counts, err := client.Count(t.Context(), screen.JobPattern)
 		require.NoError(t, err)

@@ -44,7 +44,7 @@ func newBenchCommand() *cobra.Command {
 		Long: `Measure a cluster, and check every answer.
 
 With --addr or --credentials, a benchmark runs against that cluster, in a scratch space
-unless --space names one. Otherwise it starts a cluster of its own, whatever the
+unless --space names a bench-NAME. Otherwise it starts a cluster of its own, whatever the
 environment says. Every worker has its own connection.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },

@@ -9,7 +9,7 @@ import socket
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
-from . import _wire, errors
+from . import _owner, _wire, errors
 from ._fork import no_fork
 
 if TYPE_CHECKING:
@@ -98,6 +98,7 @@ class Dialer:
             self._tls = _tls_context(target.ca) if target.ca else None
         # Every read and write of this dialer's sockets goes inside it.
         self.tls_calls = no_fork if target.ca else contextlib.nullcontext()
+        self._checks_owner = not target.ca and os.environ.get(_owner.TRUST_VARIABLE) != "1"
         self._cluster: int | None = None
         self._last = ""
         self._preferred: list[str] = []
@@ -163,6 +164,8 @@ class Dialer:
             hello = {**hello, "token": self._target.token}
         sock = self._connect(address)
         try:
+            if self._checks_owner:
+                _owner.require_own_listener(sock)
             with self.tls_calls:
                 if self._tls is not None:
                     sock = self._tls.wrap_socket(sock, server_hostname=_CERTIFICATE_NAME)

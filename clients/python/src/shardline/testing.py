@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -73,7 +74,9 @@ def _connect(addresses: list[str], name: str) -> Space:
 def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
     """Run `shardline dev` on free ports, and stop it and delete its data afterwards."""
     program = find_program()
-    with tempfile.TemporaryDirectory(prefix="shardline-") as folder:
+    with _cleanup_in_this_process() as stack:
+        folder = tempfile.mkdtemp(prefix="shardline-")
+        stack.callback(shutil.rmtree, folder)
         command = [program, "dev", f"--nodes={nodes}", f"--shards={shards}", "--port=0"]
         command.append(f"--data={folder}")
         if sys.platform != "linux":  # where a node cannot tell which user is calling
@@ -88,15 +91,27 @@ def cluster(*, nodes: int = 1, shards: int = 8) -> Iterator[Cluster]:
                 text=True,
                 start_new_session=True,
             )
-        with dev, contextlib.ExitStack() as stack:
-            stack.callback(dev.wait)
-            stack.callback(dev.terminate)
-            addresses = _await_ready(dev)
-            if not addresses:
-                raise Unavailable(f"the cluster did not start: {log.read_text()[-2000:]}")
-            started = Cluster(program, Path(folder), addresses)
-            stack.callback(started._stop_restarted)
-            yield started
+        stack.enter_context(dev)
+        stack.callback(dev.wait)
+        stack.callback(dev.terminate)
+        addresses = _await_ready(dev)
+        if not addresses:
+            raise Unavailable(f"the cluster did not start: {log.read_text()[-2000:]}")
+        started = Cluster(program, Path(folder), addresses)
+        stack.callback(started._stop_restarted)
+        yield started
+
+
+@contextlib.contextmanager
+def _cleanup_in_this_process() -> Iterator[contextlib.ExitStack]:
+    """A forked child also leaves the block when it exits, and the cluster is its parent's."""
+    owner = os.getpid()
+    with contextlib.ExitStack() as stack:
+        try:
+            yield stack
+        finally:
+            if os.getpid() != owner:
+                stack.pop_all()
 
 
 @contextlib.contextmanager

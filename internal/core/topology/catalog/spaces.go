@@ -1,14 +1,17 @@
 package catalog
 
 import (
+	"encoding/json"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 var spaceName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
@@ -95,11 +98,23 @@ func (s *State) putSetting(setting Setting) *errcode.Error {
 	if exists {
 		rest, growth = rest[1:], growth-rest[0].Msgsize()
 	}
+	if s.ClusterVersion >= wire.Version3 && setting.revokesToken() {
+		growth -= revocationBytes
+	}
 	if err := s.roomFor(growth); err != nil {
 		return err
 	}
 	s.Settings = slices.Concat(s.Settings[:i], []Setting{setting}, rest)
 	return nil
+}
+
+// revocationBytes lie beyond the catalog's limit. Revoking a first token adds a record, and must work in a full catalog.
+const revocationBytes = 64 << 10
+
+// revokesToken reports whether the setting is a token's record that recognises no token.
+func (setting *Setting) revokesToken() bool {
+	var record struct{ Hash string }
+	return strings.HasPrefix(setting.Key, admin.TokenPrefix) && json.Unmarshal([]byte(setting.Value), &record) == nil && record.Hash == ""
 }
 
 func (s *State) deleteSetting(key string) {
