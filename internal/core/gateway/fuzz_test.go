@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -15,6 +17,10 @@ func fuzzSeed(f *testing.F, values ...any) []byte {
 	encoded, err := tuple.Append(nil, values...)
 	require.NoError(f, err)
 	return encoded
+}
+
+func cursorAt(f *testing.F, values ...any) []byte {
+	return command.Cursor{From: 3, Until: 9, Signature: tuple.AppendSignature(nil, tuple.Fields(fuzzSeed(f, values...), nil))}.Encode()
 }
 
 // Shards trust what passes the check, so each tuple must be whole and bound for its own shard, and
@@ -27,6 +33,10 @@ func FuzzRequest(f *testing.F) {
 	for _, r := range []wire.Request{
 		{Op: wire.OpOut, Name: "a", Tuples: append(fuzzSeed(f, 1, []byte{2}, true), job...)},
 		{Op: wire.OpClaim, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Max: 2, Lease: &wire.Lease{Millis: 1000}, Attempt: &wire.Attempt{Number: 1}, Reads: reads},
+		{Op: wire.OpScan, Pattern: fuzzSeed(f, tuple.Where(tuple.Int).Ge(0), tuple.Int), Cursor: clientCursor(1, cursorAt(f, 7, 1))},
+		{Op: wire.OpHeld, Pattern: fuzzSeed(f, tuple.Any, tuple.Int), Cursor: clientCursor(1, wire.Append(nil, &command.HeldCursor{}))},
+		{Op: wire.OpMove, Pattern: anyJob, ToSpace: 2, ToPriority: new(uint8(1))},
+		{Op: wire.OpUndo, Pattern: anyJob, Kept: 1},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Add, Pattern: anyJob, Field: 2, Operand: fuzzSeed(f, 1)}}},
 		{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Swap, Pattern: anyJob, Operand: job, Expected: job}}},
 		{Op: wire.OpFinish, Claim: &wire.ClaimID{Shard: 1}, Tuples: job, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads},
@@ -37,12 +47,13 @@ func FuzzRequest(f *testing.F) {
 	} {
 		f.Add(wire.Append(nil, &r))
 	}
+	view := topology.NewView(&catalog.State{Shards: 8, Spaces: []catalog.Space{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}, ClusterVersion: wire.Version3})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		var asked wire.Request
 		if wire.Decode(frame, &asked) != nil {
 			return
 		}
-		p, placement := new(preparer), tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}
+		p, placement := &preparer{view: view}, tuple.Placement{Space: 1, Shards: 8, Keys: map[string]int{"job": 1}}
 		_, freshErr := p.prepare(new(asked), placement)
 		// What a preparer remembers of earlier requests must change no verdict.
 		_, err := p.prepare(&wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Updates: []wire.Update{best}, Pattern: anyJob, Reads: reads}, placement)
@@ -115,12 +126,14 @@ func requireRouted(t *testing.T, placement *tuple.Placement, parcels []command.P
 func FuzzCursor(f *testing.F) {
 	pattern := fuzzSeed(f, tuple.Any, tuple.Int)
 	f.Add(pattern, command.Cursor{Signature: append([]byte{255}, make([]byte, 300)...)}.Encode())
-	f.Add(pattern, command.Cursor{From: 3, Until: 9, Signature: tuple.AppendSignature(nil, tuple.Fields(fuzzSeed(f, "job", 1), nil))}.Encode())
+	f.Add(pattern, cursorAt(f, "job", 1))
+	f.Add(fuzzSeed(f, tuple.Where(tuple.Int).Ge(0), tuple.Int), cursorAt(f, 7, 1))
 	f.Fuzz(func(t *testing.T, pattern, cursor []byte) {
 		at, ok := command.ReadCursor(cursor)
 		if p, err := tuple.ParsePattern(pattern); ok && err == nil && p.Admits(at.Signature) {
 			require.Equal(t, cursor, at.Encode())
 			require.Len(t, at.Signature.Shape(), 1+len(p.Fields))
+			require.NotEmpty(t, at.Signature.Pattern())
 		}
 	})
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"fmt"
 	"math"
 	"slices"
@@ -206,6 +207,9 @@ func (e *extremist) play() {
 
 // FuzzFrames sends any two frames that decode to a node that has tuples and a claim. No node
 // may panic, and both requests must end once they are cancelled.
+//
+// The second waits for the first if it has the same Seq, and then reuses its slot and number. It also
+// waits if it has a Cursor, which is then a mask on as many bytes of the first's cursor.
 func FuzzFrames(f *testing.F) {
 	job, jobs := encode("job", 1, 0.5), encode("job", tuple.Int, tuple.Float)
 	best := wire.Update{Kind: wire.KeepMax, Pattern: jobs, Field: 2, Operand: job, Initial: job}
@@ -218,6 +222,20 @@ func FuzzFrames(f *testing.F) {
 			Lease: &wire.Lease{Millis: 1000}, Updates: []wire.Update{addTo(1, 1)}, Claim: &wire.ClaimID{},
 		}
 		f.Add(wire.Append(nil, &plain), wire.Append(nil, &odd))
+		plain.Seq, plain.Offers = 1, true
+		for _, earlier := range []wire.Op{wire.OpIn, wire.OpClaim} {
+			f.Add(wire.Append(nil, &wire.Request{Op: earlier, Seq: 1, Pattern: encode(tuple.Any), Attempt: &wire.Attempt{Number: 1}}), wire.Append(nil, &plain))
+		}
+	}
+	for _, pattern := range [][]byte{jobs, encode(tuple.Where(tuple.Int).Ge(0))} {
+		for _, op := range []wire.Op{wire.OpScan, wire.OpHeld} {
+			for size := 16; size <= 36; size += 4 {
+				page := wire.Request{Op: op, Pattern: pattern, Max: 1}
+				first := wire.Append(nil, &page)
+				page.Cursor = make([]byte, size)
+				f.Add(first, wire.Append(nil, &page))
+			}
+		}
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var requests [2]wire.Request
@@ -228,7 +246,7 @@ func FuzzFrames(f *testing.F) {
 			}
 		}
 		playOnSmallCluster(t, 1, 1, 2, func(s *simulation, task *world.Task, c *client) {
-			c.must(task, wire.Request{Op: wire.OpOut, Tuples: bytes.Repeat(job, 3)})
+			c.must(task, wire.Request{Op: wire.OpOut, Tuples: bytes.Repeat(slices.Concat(job, encode(1), encode(2), encode(3), encode(4)), 3)})
 			claim := c.must(task, wire.Request{Op: wire.OpClaim, Pattern: jobs}).Claims[0]
 			var calls []*call
 			for _, r := range requests {
@@ -239,6 +257,17 @@ func FuzzFrames(f *testing.F) {
 						for i := range g.Claims {
 							g.Claims[i] ^= claim.Secret
 						}
+					}
+				}
+				if reuses := r.Seq != 0 && r.Seq == requests[0].Seq; len(calls) > 0 && (reuses || len(r.Cursor) > 0) {
+					first := calls[0]
+					if !task.Await(time.Minute, func() bool { return !first.open() }) {
+						break
+					}
+					r.Cursor = slices.Clone(r.Cursor) // it lies in the fuzzer's input
+					subtle.XORBytes(r.Cursor, r.Cursor, first.reply.Cursor)
+					if reuses {
+						c.calls[first.request.Slot].request.Seq--
 					}
 				}
 				calls = append(calls, c.start(r, time.Second))
