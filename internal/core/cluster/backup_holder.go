@@ -107,6 +107,9 @@ func (c *Cluster) prepareCut(backup uint64, done func(error)) {
 func (c *Cluster) addPin(backup uint64, exporters map[uint32]*store.Exporter) {
 	p := &pin{backup: backup, shards: map[uint32]*pinnedShard{}, usedAt: c.awake}
 	for shard, exporter := range exporters {
+		if c.version() < wire.Version3 {
+			exporter.KeepWhole() // An earlier release may have to restore it.
+		}
 		p.shards[shard] = &pinnedShard{exporter: exporter}
 	}
 	c.backups.pins = append(c.backups.pins, p)

@@ -25,6 +25,9 @@ type Exporter struct {
 	chunks uint64
 	kinds  []kind // still to send
 	resume []byte // where to go on in kinds[0]; nil at its start
+	// splitting is the value that goes out in pieces, before anything else.
+	splitting  *splitValue
+	keepsWhole bool
 }
 
 // Export starts a snapshot of the last checkpoint that has ended. The exporter
@@ -58,14 +61,14 @@ func newExporter(v *view, group uint32, record []byte) (*Exporter, error) {
 func (x *Exporter) Header() []byte { return x.header }
 
 // Next returns the next chunk, which is the caller's. It is no larger than
-// maxBytes unless it holds a single block or record.
+// maxBytes unless it holds a single block, record or piece of one.
 func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 	chunk = appendVarints(make([]byte, 0, min(max(maxBytes, 0), 4<<20)), x.chunks)
 	x.chunks++
 	if x.chunks == 1 {
 		chunk = appendSized(chunk, x.record)
 	}
-	for empty := true; len(x.kinds) > 0; x.kinds = x.kinds[1:] {
+	for empty := true; len(x.kinds) > 0 && x.splitting == nil; x.kinds = x.kinds[1:] {
 		k := x.kinds[0]
 		prefix := x.home.key(k)
 		lower := append(slices.Clip(prefix), x.resume...)
@@ -73,12 +76,15 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 		err := x.view.scan(lower, prefixEnd(prefix), func(key, value []byte) bool {
 			const framing = 1 + 2*binary.MaxVarintLen32 + 1 + checksumBytes
 			key = key[homeBytes:]
-			if !empty && len(chunk)+len(key)+len(value)+framing > maxBytes {
+			switch size := len(chunk) + len(key) + len(value) + framing; {
+			case !empty && size > min(maxBytes, MostChunkBytes):
 				x.resume = slices.Clone(key)
-				return false
+			case size > MostChunkBytes && !x.keepsWhole:
+				x.split(k, key, value)
+			default:
+				chunk, empty = appendPair(chunk, k, key, value), false
 			}
-			chunk, empty = appendSized(appendSized(append(chunk, byte(k)), key), value), false
-			return true
+			return x.resume == nil
 		})
 		if err != nil {
 			x.view.disk.fail(err)
@@ -87,6 +93,9 @@ func (x *Exporter) Next(maxBytes int) (chunk []byte, last bool, err error) {
 		if x.resume != nil {
 			break
 		}
+	}
+	if x.splitting != nil {
+		chunk = x.appendPiece(chunk)
 	}
 	last = len(x.kinds) == 0
 	chunk = append(chunk, byte(flagNumber(last)))
@@ -104,6 +113,7 @@ type Importer struct {
 	chunks uint64
 	kind   kind // of the last key written
 	key    []byte
+	pieces []byte // the start of the next value
 	whole  bool
 }
 
@@ -140,12 +150,22 @@ func (im *Importer) write(chunk []byte) error {
 	}
 	for len(d.rest) > 0 {
 		k, key, value := kind(d.number()), d.bytes(), d.bytes()
+		if k == kindPiece && !d.bad && !last {
+			im.pieces = append(im.pieces, value...)
+			continue
+		}
 		if d.bad || k < im.kind || !slices.Contains(snapshotKinds, k) {
 			return errBadChunk
+		}
+		if im.pieces != nil {
+			value, im.pieces = append(im.pieces, value...), nil
 		}
 		im.advance(k)
 		im.key = append(im.key[:homeBytes], key...)
 		im.tables.add(edit{key: im.key, value: value})
+	}
+	if last && im.pieces != nil {
+		return errBadChunk
 	}
 	im.whole = last
 	if im.whole {
