@@ -29,7 +29,9 @@ type Options struct {
 	Create bool
 	// Salvage has Open read around damaged records, where it would give ErrDamaged.
 	Salvage bool
-	// SegmentBytes is the size that segments grow to under load.
+	// Retained has Open also tell of the entries that were kept only for members that lag.
+	Retained bool
+	// SegmentBytes is the size that segments grow to under load, up to MostSegmentBytes.
 	SegmentBytes int64
 	// ReleaseBytes is about how much a busy log grows between two Releases.
 	ReleaseBytes int64
@@ -60,8 +62,8 @@ type Log struct {
 	// segments are consecutive, oldest first. The last one takes new batches.
 	segments []*segment
 	spares   spares
-	// unread are the segments that Open skipped. They stay until the caller has found nothing missing.
-	unread []uint32
+	// strays are older segments that do not lead up to those. They stay until the caller has found nothing missing.
+	strays []uint32
 	// mustRoll keeps new batches out of a segment from an earlier run, whose tail may be torn.
 	mustRoll   bool
 	replayFrom uint32

@@ -105,23 +105,33 @@ func placeOf(memory vfs.FS, file vfs.File) (uint64, error) {
 	return xxhash.Sum64(append(place, id...)), errors.Join(err, boot.Close())
 }
 
-// judge compares the mirror with the log's last two batches. The process may have
-// died between syncing the last one and mirroring it, and so before reporting it.
-func (m *mirror) judge(previous, last mark) Trust {
-	switch {
-	case m.taken:
-		return Older
-	case m.file == nil:
-		return Unknown
+// read returns the mirror's mark, if it has one, and whether the mirror is a copy.
+func (m *mirror) read() (seen mark, isCopy, ok bool) {
+	if m.file == nil {
+		return mark{}, false, false
 	}
 	b := m.buffer[:]
 	n, _ := m.file.ReadAt(b, 0)
 	if n < markBytes || !sealed(0, b[:markBytes]) {
-		return Unknown
+		return mark{}, false, false
 	}
 	copied := n == mirrorBytes && le.Uint64(b[markBytes:]) != m.place
-	switch seen := (mark{le.Uint64(b[4:]), le.Uint64(b[12:])}); {
-	case copied && (seen == last || seen == previous):
+	return mark{le.Uint64(b[4:]), le.Uint64(b[12:])}, copied, true
+}
+
+// names reports whether the mirror shows that this batch was synced.
+func (m *mirror) names(batch mark) bool {
+	seen, _, ok := m.read()
+	return ok && seen == batch
+}
+
+// judge compares the mirror with the log's last two batches. The process may have
+// died between syncing the last one and mirroring it, and so before reporting it.
+func (m *mirror) judge(previous, last mark) Trust {
+	switch seen, copied, ok := m.read(); {
+	case m.taken:
+		return Older
+	case !ok, copied && (seen == last || seen == previous):
 		return Unknown
 	case seen == last || seen == previous:
 		return Current

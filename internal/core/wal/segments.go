@@ -11,6 +11,10 @@ import (
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
+// MostSegmentBytes bounds Options.SegmentBytes. Offsets have 32 bits, a batch may end far past
+// its segment's size, and Open reads a whole segment into memory.
+const MostSegmentBytes = 32 << 20
+
 const (
 	// Segments start small, so that a quiet node takes little space, and double
 	// each time one fills within growWithin.
@@ -33,6 +37,8 @@ type segment struct {
 	// size is the length that the file had beforehand. end may pass it.
 	size, end int64
 	begun     time.Duration
+	// unread is set if Open only kept it. No Position points into it.
+	unread bool
 }
 
 func (s *segment) bytes() int64 { return max(s.size, s.end) }
