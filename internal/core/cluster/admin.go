@@ -204,6 +204,9 @@ func (c *Cluster) vouch(body []byte) error {
 			"or give up those writes with --accept-loss and never start those disks again", older)
 	}
 	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
+	if consent.AcceptLoss {
+		c.host.ReviveLost()
+	}
 	c.host.Vouch()
 	return nil
 }

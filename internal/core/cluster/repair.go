@@ -80,6 +80,9 @@ func (c *Cluster) openStore() (*store.Engine, error) {
 		// This is never damage, which would cost the node its identity.
 		return nil, fmt.Errorf("salvage the store in %s: %s", options.Dir, err.Error())
 	}
+	if err := c.guardTables(options); err != nil {
+		return nil, err
+	}
 	return store.Open(c.env, options)
 }
 

@@ -34,6 +34,7 @@ type election struct {
 	yielded bool
 	// invited is set while it campaigns because its leader has asked it to take over.
 	invited bool
+	standIn standIn
 }
 
 func (r *replica) backOff(ticks int) {
@@ -160,7 +161,7 @@ func (r *replica) campaign() {
 func (r *replica) mayCampaign() bool {
 	self, _ := r.members.byID(r.id)
 	return !self.Learner && !r.leaving && r.log.last().compare(r.floor) >= 0 && r.majorityReachable() &&
-		r.host.log.WaitedTicks() < stuckTicks && (!r.stateless() || r.election.tries > statelessTries)
+		r.host.log.WaitedTicks() < stuckTicks && (!r.stateless() || r.election.tries > r.roundsToLeave())
 }
 
 func (r *replica) majorityReachable() bool {

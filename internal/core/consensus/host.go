@@ -81,19 +81,19 @@ type afterSync struct {
 // Flush does the work that the calls since the last Flush have caused: it writes,
 // sends and applies. It is cheap when there is none. more asks for another call soon.
 func (h *Host) Flush() (more bool) {
-	if h.err != nil {
+	if h.stopped() {
 		return false
 	}
 	h.startWrites()
 	h.applyCommitted()
+	if h.stopped() {
+		return false
+	}
 	h.settleDirty()
 	h.advanceCut()
 	h.checkpointIfDue()
 	h.copyHeaders()
-	if err := h.engine.Err(); err != nil {
-		h.fail(err)
-	}
-	if h.err != nil {
+	if h.stopped() {
 		return false
 	}
 	h.log.Flush()
@@ -104,11 +104,11 @@ func (h *Host) Flush() (more bool) {
 // FlushBeforeApply does the first part of a Flush, which must still follow. If entries that
 // take long to apply are waiting, it sends the messages so far, and reports true.
 func (h *Host) FlushBeforeApply() (longApply bool) {
-	if h.err != nil {
+	if h.stopped() {
 		return false
 	}
 	h.startWrites()
-	if h.err != nil || !h.led.isLong() {
+	if h.stopped() || !h.led.isLong() {
 		return false
 	}
 	h.flushOutboxes()
@@ -119,7 +119,9 @@ func (h *Host) FlushBeforeApply() (longApply bool) {
 func (h *Host) startWrites() {
 	h.deliverDurable()
 	h.settleDirty()
-	h.log.Flush()
+	if !h.stopped() {
+		h.log.Flush()
+	}
 }
 
 func (h *Host) settleDirty() {
@@ -172,6 +174,7 @@ func (h *Host) Tick() {
 	h.ticking = nil
 	for _, r := range ticking {
 		r.isTicking = false
+		r.followMembersIfStateless()
 		if r.tick() {
 			r.keepTicking()
 		}
@@ -312,6 +315,15 @@ func (h *Host) Stats() Stats {
 // Err is the failure that has stopped the Host. A full or failing disk is not
 // one: writes are retried, and Stuck is true meanwhile.
 func (h *Host) Err() error { return h.err }
+
+// stopped reports whether the Host or its store has failed. A failed read looks like a missing tuple, so
+// from then on nothing may be applied, logged or sent. A read sets the failure before it returns.
+func (h *Host) stopped() bool {
+	if err := h.engine.Err(); err != nil {
+		h.fail(err)
+	}
+	return h.err != nil
+}
 
 func (h *Host) fail(err error) {
 	if h.err == nil {

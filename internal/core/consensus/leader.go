@@ -123,7 +123,7 @@ func (r *replica) Propose(data []byte) bool {
 	if len(data) > MaxEntryBytes {
 		panic("consensus: a proposal is larger than MaxEntryBytes")
 	}
-	if !r.leads() {
+	if !r.leads() || r.host.stopped() {
 		return false
 	}
 	l := r.leadership
@@ -205,7 +205,10 @@ func (l *leadership) heard(m *message) {
 		// What a replica has applied is committed and on its disk. This is how the
 		// leader learns of an installed snapshot.
 		f.match = f.applied
-		r.step((&message{kind: pb.MsgAppResp, from: f.ID, to: r.id, term: l.term, index: f.match}).toRaft())
+		// Raft would go on from there, and no longer find out that the follower's log reaches this one's.
+		if f.match >= r.log.base.index {
+			r.step((&message{kind: pb.MsgAppResp, from: f.ID, to: r.id, term: l.term, index: f.match}).toRaft())
+		}
 	}
 	l.checkSnapshotNeed(f)
 }
@@ -240,7 +243,9 @@ func (l *leadership) tick() (active bool) {
 		}
 	}
 	l.tickTransfer()
-	l.handOverIfStateless()
+	if l.handOverIfStateless(); r.leadership != l {
+		return true
+	}
 	if !r.members.majority(func(m Member) bool {
 		return m.ID == r.id || !r.host.unreachable[m.Node] && l.follower(m.ID).silent < quorumTicks
 	}) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -18,6 +19,9 @@ func (h *Host) Receive(from NodeID, msg []byte) {
 	}
 	if d.bad {
 		h.stats.BadMessages++
+		if count := h.stats.BadMessages; count&(count-1) == 0 {
+			h.config.Log.Warn("dropped a packet that cannot be decoded", "node", from, "bytes", len(msg), "so_far", count)
+		}
 	}
 }
 
@@ -51,7 +55,8 @@ func (h *Host) receive(from NodeID, m *message) {
 	case h.storeBusy[m.group]:
 	case m.kind == msgAsk && r == nil && !h.wasRemoved(m.group, m.to):
 		h.send(from, m.reply(msgAnswer))
-	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello:
+	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello,
+		h.lost[m.group] && (m.kind == pb.MsgPreVote || m.kind == pb.MsgVote):
 		missing := m.reply(msgMissing)
 		missing.term = m.term
 		h.send(from, missing)
@@ -81,9 +86,9 @@ func (r *replica) receive(from NodeID, m *message) {
 	switch {
 	case m.kind == msgAsk:
 		r.answer(from, m)
-	case m.kind == msgAnswer && r.vouching != nil:
+	case m.kind == msgAnswer && r.vouching != nil && r.vouching.heeds(m):
 		r.vouching.receive(from, m)
-	case m.kind == msgAnswer && r.recheck != nil:
+	case m.kind == msgAnswer && r.recheck != nil && r.recheck.heeds(m):
 		r.recheck.receive(from, m)
 	case r.raft != nil:
 		r.receiveRaft(from, m)
@@ -138,6 +143,7 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 		}
 	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp, pb.MsgTimeoutNow:
 		r.advance()
+		r.countStandIn(m)
 		if r.admitElectionMessage(from, m) {
 			r.step(m.toRaft())
 		}
@@ -179,6 +185,8 @@ func (r *replica) receiveNotice(from NodeID, m *message) {
 		// Raft never lowers its record of what a follower has, but a new term starts without one.
 		r.host.config.Log.Warn("a replica has lost entries that it had acknowledged; it gets them again", "group", r.group, "node", from)
 		r.resign()
+	case m.kind == msgMissing && (r.role == raft.StatePreCandidate || r.role == raft.StateCandidate):
+		r.runWithout(m)
 	case l == nil && m.kind == msgHello && m.flag:
 		r.host.send(from, message{kind: msgResigned, group: r.group, from: r.id, to: m.from, term: r.state.Term})
 	case l == nil && m.from == r.leader && m.term >= r.state.Term && (m.kind == msgResigned || m.kind == msgMissing):

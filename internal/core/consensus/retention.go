@@ -13,6 +13,9 @@ const (
 	// staleCheckpoints is how many checkpoints' worth of log may pass an entry that is
 	// still not applied, before it is copied forward.
 	staleCheckpoints = 4
+	// mostRelocatedBytes bounds one replica's entries that are copied forward. They must share a batch,
+	// since each discards those after it, and a batch must end within 4 GiB.
+	mostRelocatedBytes = 1 << 30
 )
 
 // retention bounds the log on disk and in memory.
@@ -21,6 +24,8 @@ type retention struct {
 	freeBytes, savedBytes int64
 	freeKnown, measuring  bool
 	cacheGrew             bool
+	// relocatingBytes are being read, to be copied forward.
+	relocatingBytes int64
 	// undestroyed are removed groups that the store could not delete yet.
 	undestroyed []uint32
 }
@@ -92,7 +97,7 @@ func (h *Host) releaseLog() {
 	// Up to the store's size, the log is quicker to send than snapshots. That matters most
 	// when the member that lags is needed for a majority.
 	limit, entries := max(h.config.RetainBytes, h.retention.savedBytes), 0
-	stale := h.log.FirstWithin(staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes)
+	stale := h.firstFreshSegment()
 	for _, r := range h.inOrder() {
 		if segment, ok := r.log.segmentAfter(r.replayAfter()); ok {
 			replayFrom = min(replayFrom, segment)
@@ -106,6 +111,9 @@ func (h *Host) releaseLog() {
 		}
 		if segment, ok := r.log.segmentAfter(wanted); ok {
 			keepFrom = min(keepFrom, segment)
+		}
+		if wanted < r.log.base.index && h.log.HasUnread() {
+			keepFrom = 0
 		}
 		entries += len(r.log.refs)
 	}
@@ -122,11 +130,45 @@ func (h *Host) releaseLog() {
 	h.log.Release(keepFrom, replayFrom)
 }
 
-// relocate copies the entries after the checkpoint to the end of the log. A group
-// without a majority would otherwise keep every later segment from being released.
+// firstFreshSegment returns the segment before which unapplied entries are copied forward. It allows
+// for those that wait, or each copy would make the others stale.
+func (h *Host) firstFreshSegment() uint32 {
+	bytes := staleCheckpoints*h.config.CheckpointBytes + 2*h.config.SegmentBytes
+	for _, r := range h.inOrder() {
+		if r.cannotApply() {
+			bytes += 2 * r.tailBytes()
+		}
+	}
+	return h.log.FirstWithin(bytes)
+}
+
+// cannotApply reports whether even the replica's committed entries wait for something that may never come.
+func (r *replica) cannotApply() bool { return r.vouching != nil || r.stateless() || r.leaving }
+
+// tailBytes is the size in the log of the entries after the checkpoint.
+func (r *replica) tailBytes() (bytes int64) {
+	for index := max(r.saved.Applied, r.log.base.index) + 1; index <= r.log.lastIndex(); index++ {
+		bytes += int64(r.log.position(index).Size)
+	}
+	return bytes
+}
+
+// tailRests reports whether no checkpoint is coming that would cover some of those entries.
+func (r *replica) tailRests() bool {
+	return !r.installing && !r.retired && r.saved.Applied == r.applied.index && (r.applied.index == r.state.Commit || r.cannotApply())
+}
+
+// relocate copies the entries after the checkpoint to the end of the log. A group without a majority,
+// or a replica that cannot apply, would otherwise keep every later segment from being released.
 func (r *replica) relocate() {
-	idle := func() bool { return r.saved.Applied == r.state.Commit && !r.installing && !r.retired }
-	if r.relocating || !idle() {
+	h, t := r.host, &r.host.retention
+	_, current := h.log.Segments()
+	growing := r.cannotApply() && r.log.position(r.log.lastIndex()).Segment == current
+	if r.relocating || !r.tailRests() || growing || t.relocatingBytes+h.log.PendingBytes() > maxUnwrittenBytes/2 {
+		return
+	}
+	bytes := r.tailBytes()
+	if bytes > mostRelocatedBytes {
 		return
 	}
 	var tail []*pb.Entry
@@ -135,19 +177,19 @@ func (r *replica) relocate() {
 	}
 	last := r.log.last()
 	positions, _ := r.log.locate(tail)
-	r.relocating = true
-	r.host.log.Read(positions, func(data [][]byte, err error) {
-		r.relocating = false
+	r.relocating, t.relocatingBytes = true, t.relocatingBytes+bytes
+	h.log.Read(positions, func(data [][]byte, err error) {
+		r.relocating, t.relocatingBytes = false, t.relocatingBytes-bytes
 		r.advance()
 		switch {
-		case !idle() || r.log.last() != last || r.saved.Applied+1 != tail[0].GetIndex():
+		case !r.tailRests() || r.log.last() != last || r.saved.Applied+1 != tail[0].GetIndex():
 		case err == nil:
 			tail, _ = fill(tail, data)
 			r.writeEntries(tail)
 			r.saveState()
 			r.respondOnceStable(nil)
 		default:
-			r.host.readFailed(err)
+			h.readFailed(err)
 		}
 	})
 }

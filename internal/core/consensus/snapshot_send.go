@@ -30,6 +30,9 @@ const (
 	voterMissingBeats = 10
 )
 
+// This does not compile unless a message can carry every chunk.
+const _ uint = MaxEntryBytes - store.MostChunkBytes
+
 type snapshotSend struct {
 	r        *replica
 	to       *follower
@@ -48,6 +51,9 @@ func (l *leadership) heardMissing(id uint64) {
 	if f := l.follower(id); f != nil {
 		f.applied = 0
 		f.missing++
+		if l.outlastsMissing(f) {
+			f.silent = 0
+		}
 		l.r.keepTicking()
 		l.offerIfMissing(f)
 	}
@@ -90,6 +96,7 @@ func (l *leadership) checkSnapshotNeed(f *follower) {
 func (l *leadership) wantSnapshot(f *follower) {
 	r, h := l.r, l.r.host
 	if r.stateless() {
+		r.shortLog.found = r.shortLog.found || !f.stateless && f.missing == 0
 		return
 	}
 	// A stateless follower has no log from before its own checkpoint.

@@ -177,6 +177,9 @@ func (l *leader) apply(data []byte) {
 	for _, c := range calls {
 		notice := l.takeNotice(c)
 		outcome, others := l.machine.Execute(&c.Logged)
+		if l.machine.Failed() {
+			return
+		}
 		l.applied(c, &outcome, others)
 		l.releaseReads(notice)
 	}

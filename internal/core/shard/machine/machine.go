@@ -91,12 +91,15 @@ func BeginEntry(dst []byte, stamp uint64) []byte { return msgp.AppendUint64(dst,
 func (m *Machine) Apply(entry []byte) {
 	var c command.Logged
 	m.hauls.unanswered = true
-	for rest := m.Enter(entry); len(rest) > 0; {
+	for rest := m.Enter(entry); len(rest) > 0 && !m.Failed(); {
 		rest = m.decodeOver(&c, rest)
 		m.Execute(&c)
 	}
 	m.hauls.unanswered = false
 }
+
+// Failed reports that the store has failed. The last command's outcome may then be false, and no other may run.
+func (m *Machine) Failed() bool { return m.store.Failed() }
 
 // decodeOver decodes a command that is valid until the next call. The machine keeps nothing of
 // a command but the entry's bytes that it points to.

@@ -1,0 +1,31 @@
+package cluster_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+func TestAcceptingLossLetsTheLastWholeReplicaServeBesideADamagedLog(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1})
+	damaged, gone := r.nodes[0], r.nodes[1]
+	require.EqualValues(t, 1, r.propose(0, marker(0)))
+	require.EqualValues(t, 2, r.count(0))
+	r.Run(time.Second)
+	gone.Kill()
+	r.restartAfter(func() { r.flip(damaged, logDir, marker(0)) }, damaged)
+	r.Run(5 * time.Second)
+	require.Error(t, r.admin(damaged, admin.VouchNode, nil, nil))
+	r.Run(5 * time.Second)
+	require.Nil(t, r.leader(0))
+
+	require.NoError(t, r.admin(damaged, admin.VouchNode, admin.Consent{AcceptLoss: true}, nil))
+	require.EqualValues(t, 3, r.count(0))
+	r.restartAfter(func() {}, damaged)
+	_, kept := damaged.Replica(0)
+	require.True(t, kept, "a restart found it lost again")
+}
