@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/server/auth"
 )
 
@@ -22,6 +23,13 @@ const (
 type credentials struct{ atomic.Pointer[auth.Node] }
 
 func (c *credentials) required() bool { return c.Load() != nil }
+
+func (c *credentials) amendSetting(setting admin.Setting) admin.Setting {
+	if !c.required() {
+		return setting
+	}
+	return c.Load().NarrowRecord(setting)
+}
 
 func watchCredentials(ctx context.Context, path string, log *slog.Logger) (*credentials, error) {
 	c := &credentials{}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 // NodeID names one life of a data folder. It is random and never zero. A node
@@ -60,6 +61,9 @@ type Config struct {
 	// Supports is the highest cluster version that the node follows. Zero is the latest.
 	// Tests lower it to stand in for an older program.
 	Supports uint32
+	// AmendSetting, which may be nil, brings a setting that an older release wrote up to date. The
+	// catalog's leader calls it for every setting just before it raises the cluster version.
+	AmendSetting func(admin.Setting) admin.Setting
 	// PID is shown in the cluster's status.
 	PID int
 	// Log may be nil.

@@ -107,7 +107,7 @@ func (c *Cluster) openReplicas() error {
 	c.host, err = consensus.Open(c.env, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
 		Repair: c.me.mayRepair(), Headers: headers, SaveHeaders: f.writeHeaders,
-		MemoryDir: c.mirrorDir(), Headroom: headroom, Log: c.log,
+		MemoryDir: c.mirrorDir(c.me), Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})
@@ -151,7 +151,7 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 		me.ID, me.Former, me.Joined = me.Former, 0, true
 	}
 	if me.Joined {
-		if err := c.folder.refuseMissingDisk(); err != nil {
+		if err := cmp.Or(c.refuseRunningOriginal(me), c.folder.refuseMissingDisk()); err != nil {
 			return nil, err
 		}
 		if _, err := c.folder.fs.Stat(c.folder.path(dataName, logName)); damage == nil && errors.Is(err, fs.ErrNotExist) {
@@ -194,7 +194,7 @@ func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 	if err := me.refuseRepair(damage); err != nil {
 		return me, err
 	}
-	if err := c.folder.refuseToMoveForeignFiles(damage); err != nil {
+	if err := c.folder.requireOnlyOwnData(fmt.Sprintf("this node must set its data aside (%v)", damage)); err != nil {
 		return me, err
 	}
 	if me.Joined {

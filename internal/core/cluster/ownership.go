@@ -107,13 +107,12 @@ func (f *folder) contents(names ...string) ([]string, error) {
 	}), err
 }
 
-// refuseToMoveForeignFiles keeps a user's files from being set aside, and then deleted, with the node's.
-func (f *folder) refuseToMoveForeignFiles(damage error) error {
+// requireOnlyOwnData keeps a user's files from being deleted with the node's. need says why those must go.
+func (f *folder) requireOnlyOwnData(need string) error {
 	names, err := f.contents(dataName)
 	for _, name := range names {
 		if !slices.Contains(dataNames, baseName(name)) {
-			return fmt.Errorf("this node must set its data aside (%s), but did not make %s; move that elsewhere, and start the node again",
-				damage.Error(), f.path(dataName, name))
+			return fmt.Errorf("%s, but did not make %s; move that elsewhere, and try again", need, f.path(dataName, name))
 		}
 	}
 	return err

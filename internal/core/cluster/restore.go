@@ -50,6 +50,9 @@ func Restore(disk vfs.FS, dir string, seed Seed, random func() uint64) (err erro
 	if _, err := f.read(f.path(restoringName)); err != nil && (f.has(identityName) || f.has(identityName+copySuffix) || f.has(dataName)) {
 		return fmt.Errorf("%s already holds a node; restore into an empty folder", dir)
 	}
+	if err := f.requireOnlyOwnData("the restore must delete what its interrupted run left"); err != nil {
+		return err
+	}
 	if err := f.write(f.path(restoringName), nil); err != nil {
 		return err
 	}

@@ -2,10 +2,12 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/core/wal"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -53,9 +55,19 @@ func (c *Cluster) underOwnID(state *catalog.State) *catalog.State {
 }
 
 // mirrorDir keeps a separated node from the mirror of its original, which has the same NodeID.
-func (c *Cluster) mirrorDir() string {
-	if !c.me.Separated || c.config.MemoryDir == "" {
+func (c *Cluster) mirrorDir(me identity) string {
+	if !me.Separated || c.config.MemoryDir == "" {
 		return c.config.MemoryDir
 	}
-	return c.folder.fs.PathJoin(c.config.MemoryDir, clusterName(c.me.Cluster))
+	return c.folder.fs.PathJoin(c.config.MemoryDir, clusterName(me.Cluster))
+}
+
+// refuseRunningOriginal keeps a copy from starting on the machine where its original runs, or
+// the reverse. One copy would be ignored, but the copies of all nodes would vouch for each other.
+func (c *Cluster) refuseRunningOriginal(me identity) error {
+	if dir := c.mirrorDir(me); dir != "" && wal.MirrorInUse(c.env.Memory(), dir, uint64(me.ID)) {
+		return fmt.Errorf("another process on this machine runs the node in %s, from a copy of that folder or from its original; "+
+			"stop that one, or make a second cluster with `shardline backup` and `shardline restore`", c.folder.dir)
+	}
+	return nil
 }

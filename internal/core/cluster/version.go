@@ -70,8 +70,30 @@ func (o *catalogLeadership) tickVersion() {
 	if marked <= max(c.version(), o.raising) || slices.ContainsFunc(o.queued, joins) || slices.ContainsFunc(o.proposed, joins) {
 		return
 	}
+	if !o.amendSettings() {
+		return
+	}
 	if queued := o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
 		o.raising = marked
 		c.log.Info("raising the cluster version", "version", marked)
 	}
+}
+
+// amendSettings queues what Config.AmendSetting changes. It reports false if it must be called
+// again, because an amendment could overwrite a change that is on its way.
+func (o *catalogLeadership) amendSettings() bool {
+	amend := o.c.config.AmendSetting
+	if amend == nil {
+		return true
+	}
+	changesSetting := func(p pendingChange) bool { return p.change.Setting != nil }
+	if slices.ContainsFunc(o.queued, changesSetting) || slices.ContainsFunc(o.proposed, changesSetting) {
+		return false
+	}
+	for _, setting := range o.c.View().Settings() {
+		if amended := amend(setting); amended != setting {
+			o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.PutSetting, Setting: (*catalog.Setting)(&amended)}})
+		}
+	}
+	return true
 }

@@ -186,3 +186,15 @@ func TestALimitedAdminsCommandGoesOnAsItWasChecked(t *testing.T) {
 		require.Equal(t, bodies[1], string(request.Body))
 	}
 }
+
+func TestANarrowedRevocationSparesLaterCredentials(t *testing.T) {
+	oldFolder, old := newFolder(t)
+	laterFolder, later := newFolder(t)
+	narrowed := old.NarrowRecord(Record{Grant: Grant{Name: "worker"}}.Setting())
+	require.Equal(t, narrowed, later.NarrowRecord(narrowed))
+	catalog := settings{narrowed.Key: narrowed.Value}
+	_, err := old.Authenticate(tokenIn(t, oldFolder.Path(WorkerFile)), catalog)
+	require.ErrorContains(t, err, "revoked")
+	_, err = later.Authenticate(tokenIn(t, laterFolder.Path(WorkerFile)), catalog)
+	require.NoError(t, err)
+}

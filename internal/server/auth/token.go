@@ -170,3 +170,17 @@ func (g *Grant) ClientID(chosen uint64) uint64 {
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, chosen), g.Name...))
 	return max(1, binary.BigEndian.Uint64(sum[:]))
 }
+
+// NarrowRecord makes a token's record that lists no first tokens list this node's, so that it spares
+// those of later credentials. Release 0.1 wrote such records. Any other setting is returned as it is.
+func (n *Node) NarrowRecord(setting admin.Setting) admin.Setting {
+	records := Records([]admin.Setting{setting})
+	if len(records) == 0 || len(records[0].Hides) > 0 {
+		return setting
+	}
+	record := records[0].Replacing(n.validFirstTokens(nil))
+	if len(record.Hides) == 0 {
+		return setting
+	}
+	return record.Setting()
+}

@@ -17,7 +17,8 @@ import (
 func TestDataFolders(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"a user's files": usersFiles, "a link to a missing disk": missingDisk, "open to others": openToOthers,
-		"another user's": anotherUsersFolder, "a copied cluster": copiedCluster,
+		"another user's": anotherUsersFolder, "a copied cluster": copiedCluster, "a copy of a running node": copiedNode,
+		"flags from release 0.1": flagsFromFirstRelease,
 	})
 }
 
@@ -132,4 +133,23 @@ func copiedCluster(s *shell) {
 	require.Equal(s, trialID, againID)
 	require.Equal(s, "0", s.okAt(trial, "count", jobs))
 	require.Equal(s, "1", s.okAt(original, "count", jobs))
+}
+
+func copiedNode(s *shell) {
+	s.stoppedCluster(s.mkdir("first", 0o700), 1)
+	require.NoError(s, os.CopyFS(filepath.Join(s.dir, "copy"), os.DirFS(filepath.Join(s.dir, "first/node0"))))
+	clustertest.Start(s, localcluster.Options{Dir: filepath.Join(s.dir, "first"), Nodes: 1, MemoryDir: filepath.Join(s.dir, "memory")})
+	s.refusesToServe("another process on this machine runs the node", "copy")
+}
+
+// Release 0.1 rewrites the flags and leaves their checksum, which counts only once it can no longer run the node.
+func flagsFromFirstRelease(s *shell) {
+	require.NoError(s, os.CopyFS(filepath.Join(s.dir, "old"), os.DirFS("../../../testdata/release/0.1/node")))
+	s.stoppedCluster(s.mkdir("new", 0o700), 1)
+	for _, dir := range []string{"old", "new/node0"} {
+		s.write(dir+"/flags.json", `{"listen": "`+s.freeAddr()+`", "memory-dir": "`+filepath.Join(s.dir, "memory")+`"}`)
+		s.write(dir+"/flags.sum", "0123456789abcdef\n")
+	}
+	s.ok("serve", "--exit-with-stdin", "--data", "old")
+	s.fails(2, "flags.json is damaged", "serve", "--exit-with-stdin", "--data", "new/node0")
 }

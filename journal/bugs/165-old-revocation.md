@@ -1,0 +1,14 @@
+# 165. A first token that was revoked under 0.1 spoiled later credentials
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** After an upgrade and new credentials, the new `worker.json` was refused as revoked.
+
+**Cause.** A record of 0.1 lists no first tokens, and so hides all that have its name.
+
+**Fix.** Just before it raises the cluster version, the catalog's leader makes such records list the first tokens that it has. It orders all changes, so it overwrites none.
+Marking new first tokens as exempt was rejected: a revocation by the old program would then have done nothing to them, and said nothing.
+
+**Tests.** `auth.TestANarrowedRevocationSparesLaterCredentials` and `cluster.TestSettingsAreAmendedBeforeTheVersionRises`.
+
+**Cost.** None. First tokens that such a record hides at the upgrade stay hidden, and credentials made after it work.
