@@ -1,11 +1,11 @@
 package cluster
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // Whoever restarts or replaces nodes one at a time waits for each to be ready, and then stops the next.
@@ -21,10 +21,10 @@ import (
 const electionGrace = 2 * time.Second
 
 var (
-	errLeaderless = errors.New("some shard has no leader that this node knows of")
-	errNoLeaders  = errors.New("no shard has a leader that this node knows of")
-	errCatchingUp = errors.New("some of this node's replicas are still being copied or vouched for")
-	errNewcomer   = errors.New("this node is new, and some shard still lacks one of its replicas; see `shardline status`")
+	errLeaderless = errcode.New(errcode.Unavailable, "some shard has no leader that this node knows of")
+	errNoLeaders  = errcode.New(errcode.Unavailable, "no shard has a leader that this node knows of")
+	errCatchingUp = errcode.New(errcode.Unavailable, "some of this node's replicas are still being copied or vouched for")
+	errNewcomer   = errcode.New(errcode.Unavailable, "this node is new, and some shard still lacks one of its replicas; see `shardline status`")
 )
 
 type readiness struct {

@@ -2,21 +2,29 @@
 // bodies of each. Every command is safe to repeat.
 package admin
 
+import "slices"
+
 // The commands, each with its request and reply body.
 const (
-	GetStatus     = "status"         // → Status
-	ListBags      = "bags"           // → Bags
-	ListSpaces    = "space.list"     // → []Space
-	CreateSpace   = "space.create"   // Space (Name, Keys) → Space; "exists" only if the keys differ
-	DropSpace     = "space.drop"     // Space (ID, and Name if known); the default space is emptied instead
-	EmptySpace    = "space.empty"    // Space (ID); the name and keys stay, under a new ID
-	DrainNode     = "node.drain"     // NodeRef
-	RemoveNode    = "node.remove"    // NodeRef
-	VouchNode     = "node.vouch"     // Consent; the receiving node trusts its own disk
-	ListSettings  = "setting.list"   // → []Setting
-	PutSetting    = "setting.put"    // Setting
-	DeleteSetting = "setting.delete" // Setting (Key)
+	GetStatus      = "status"               // → Status
+	ListBags       = "bags"                 // → Bags
+	ListSpaces     = "space.list"           // → []Space
+	CreateSpace    = "space.create"         // Space (Name, Keys) → Space; "exists" only if the keys differ
+	DropSpace      = "space.drop"           // Space (ID, and Name if known); the default space is emptied instead
+	EmptySpace     = "space.empty"          // Space (ID); the name and keys stay, under a new ID
+	DrainNode      = "node.drain"           // NodeRef
+	RemoveNode     = "node.remove"          // NodeRef
+	VouchNode      = "node.vouch"           // Consent; the receiving node trusts its own disk
+	RebuildCatalog = "node.rebuild_catalog" // Consent; starts the catalog again from the newest copy
+	ListSettings   = "setting.list"         // → []Setting
+	PutSetting     = "setting.put"          // Setting
+	DeleteSetting  = "setting.delete"       // Setting (Key)
 )
+
+// IsNodeCommand reports whether a command only shows or mends the nodes, and so may run during a restore.
+func IsNodeCommand(command string) bool {
+	return slices.Contains([]string{GetStatus, ListMembers, DrainNode, RemoveNode, VouchNode, RebuildCatalog}, command)
+}
 
 // DefaultSpace always exists.
 const DefaultSpace = "default"
@@ -56,6 +64,8 @@ type Status struct {
 	Shards  []ShardStatus `json:"shards"`
 	// ClusterVersion is absent from the answer of a node of release 0.1, where it is 1.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
+	// Restoring, while the cluster is being restored, says how far that is.
+	Restoring string `json:"restoring,omitempty"`
 	// Advice says what is wrong and what to do about it, one sentence each.
 	Advice []string `json:"advice,omitempty"`
 }

@@ -27,6 +27,8 @@ type Hello struct {
 	// Host and Process are shown beside the client's claims.
 	Host    string `msg:"host,omitempty"`
 	Process uint32 `msg:"process,omitempty"`
+	// Operator gets in even while the cluster is being restored. Until that ends, all but admin.IsNodeCommand is refused.
+	Operator bool `msg:"operator,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
