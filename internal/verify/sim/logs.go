@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/wal"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -45,23 +46,52 @@ func (s *simulation) damageLogAfterAMove(t *world.Task, left *server) {
 		}
 		return true
 	})
-	t.Sleep(100*time.Millisecond, 300*time.Millisecond)
+	// It may run for leader only if it has missed nothing.
+	s.paused = true
+	t.Sleep(time.Second, 2*time.Second)
+	var moved []consensus.Status
+	for shard := range uint32(s.shape.shards) {
+		status, _ := v.node.Cluster().Replica(shard)
+		moved = append(moved, status)
+	}
 	v.outage(t, func() {
 		v.Kill()
-		// The last entry of all, and the record behind it, make a gap for every group.
+		// One of the last entries, and the record behind it, make a gap for every group.
 		entries := slices.Concat(slices.Collect(maps.Values(v.loggedEntries()))...)
 		slices.SortFunc(entries, func(a, b wal.Position) int {
 			return slices.Compare([]uint32{a.Segment, a.Offset}, []uint32{b.Segment, b.Offset})
 		})
-		at := entries[max(len(entries)-s.shape.shards-1-s.Rand.IntN(3), 0)]
+		at := entries[max(len(entries)-2-s.Rand.IntN(3), 0)]
 		v.flipInLog(at, at.Size-1)
 		v.flipInLog(at, at.Size)
 	})
-	t.Sleep(0, world.Pick(s.World, 20*time.Millisecond, 100*time.Millisecond))
+	vouchedFor := func() bool {
+		return v.node != nil && v.node.Cluster().Stats().Consensus.Unvouched < v.node.Cluster().Stats().Consensus.Replicas
+	}
+	for end := s.Now() + 5*time.Second; s.Now() < end && !vouchedFor(); {
+		t.Sleep(200*time.Microsecond, 200*time.Microsecond)
+	}
 	heal()
 	heal = s.Net.Isolate(v.Machine, left.Machine)
+	s.paused = false
 	t.Sleep(2*time.Second, 4*time.Second)
+	v.checkVotersKept(moved)
 	heal()
+}
+
+// checkVotersKept fails if a replica that may vote has gone back so far as to lack a voter which it had
+// at the end of a move. The catalog mostly deletes the removed replica before the two can elect a second leader.
+func (v *server) checkVotersKept(before []consensus.Status) {
+	for shard, had := range before {
+		now, ok := v.node.Cluster().Replica(uint32(shard))
+		if !ok || now.Unvouched || now.Index >= had.Index || len(had.Members) != v.s.shape.replicas {
+			continue
+		}
+		for _, voter := range had.Members {
+			member, listed := now.On(voter.Node)
+			v.s.require(listed && !member.Learner, "a replica went back to voters that its group has left", v.Addr)
+		}
+	}
 }
 
 // flipABitInEveryLog damages one entry on each server, of a different group each time. Elections come between those entries and the stop.
