@@ -2,11 +2,8 @@ package shardline
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // What the cluster says about itself.
@@ -73,16 +70,6 @@ func (c *Client) Bags(ctx context.Context) (bags Bags, err error) {
 
 // Admin runs an administrative command, such as "node.drain". The request is sent
 // as JSON and the answer is decoded into reply. Either may be nil.
-func (c *Client) Admin(ctx context.Context, command string, request, reply any) (err error) {
-	var body []byte
-	if request != nil {
-		if body, err = json.Marshal(request); err != nil {
-			return errcode.New(errcode.Invalid, "%s: %v", command, err)
-		}
-	}
-	answer, err := c.session.Call(ctx, &wire.Request{Op: wire.OpAdmin, Name: command, Body: body})
-	if err != nil || reply == nil || len(answer.Body) == 0 {
-		return err
-	}
-	return json.Unmarshal(answer.Body, reply)
+func (c *Client) Admin(ctx context.Context, command string, request, reply any) error {
+	return c.session.Admin(ctx, command, request, reply)
 }

@@ -30,6 +30,8 @@ type Config struct {
 	InProcess bool
 	// FixedAddrs ignores the addresses that nodes suggest.
 	FixedAddrs bool
+	// Operator is wire.Hello's.
+	Operator bool
 	// Log, if set, hears of outages that last. It may be called from any goroutine.
 	Log func(message string)
 	// NoEnvironment makes Resolve ignore the environment.

@@ -150,7 +150,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 
 // hello is a greeting that commits the node to nothing.
 func (s *Session) hello() wire.Hello {
-	hello := wire.Hello{Version: wire.Version, Client: s.id}
+	hello := wire.Hello{Operator: s.config.Operator, Version: wire.Version, Client: s.id}
 	if s.bound {
 		hello.ClusterVersion = s.version
 	}

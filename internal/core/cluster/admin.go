@@ -170,6 +170,8 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 		c.backupCommand(command, body, done)
 	case command == admin.VouchNode:
 		reply(struct{}{}, c.vouch(body))
+	case command == admin.RebuildCatalog:
+		c.rebuildCatalog(body, func(err error) { reply(struct{}{}, err) })
 	default:
 		change, err := parseChange(command, body)
 		if err != nil {

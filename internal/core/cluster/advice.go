@@ -54,6 +54,11 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		say("The catalog has no leader, so spaces, tokens and members cannot change. It is kept by %s.",
 			strings.Join(groups[state.OwnGroup()].Replicas, ", "))
 	}
+	if state.Unreplicated() > 0 && lacksOnlyVoter(state, members) {
+		say("The restore needs its first node, which does not answer. If that one's disk is gone for good, empty all the folders and restore again.")
+	} else if catalogIsLost(state, members) {
+		say("If most of the catalog's disks are gone for good, `shardline node rebuild-catalog` starts it again from the other nodes' copies, and first says what that risks.")
+	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
 		"if it is gone for good, add another node and run `shardline node remove ADDR`.")
@@ -98,6 +103,14 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			"over all shards, use a keyed space: `shardline space create NAME --key job:1`.", busiest.ID, 100*busiest.Load/total)
 	}
 	return advice
+}
+
+// lacksOnlyVoter reports whether some group has a single voter, which did not answer.
+func lacksOnlyVoter(state *catalog.State, members []surveyed) bool {
+	return slices.ContainsFunc(state.Groups, func(group catalog.Group) bool {
+		return len(group.Settled.Replicas) == 1 &&
+			!slices.ContainsFunc(members, func(m surveyed) bool { return m.condition != nil && group.SettledOn(m.Member.ID) })
+	})
 }
 
 // liveCopies counts a shard's voters that answered. members is sorted by compareAddrs.

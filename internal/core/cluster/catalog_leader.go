@@ -145,6 +145,7 @@ func (m *ask) asker(from NodeID) NodeID { return cmp.Or(NodeID(m.Origin), from) 
 func (c *Cluster) onAsk(from NodeID, m *ask) {
 	o := c.catalogLeadership()
 	switch {
+	case c.missedRebuild(m.asker(from), m.Version):
 	case o == nil && NodeID(m.Origin) == from && c.catalogLeader() != 0:
 		c.post(c.catalogLeader(), kindAsk, m)
 	case o == nil:

@@ -69,6 +69,9 @@ func (k *catalogReplica) Apply(_ uint64, data []byte) {
 func (k *catalogReplica) propose(changes []catalog.Change) bool {
 	entry := catalog.Entry{Changes: changes}
 	if k.state == nil {
+		if status, _ := k.c.host.Status(k.c.state.OwnGroup()); catalog.Base(status.Index) != catalog.Base(k.c.state.Version) {
+			return false // The copy is of another generation.
+		}
 		entry.Genesis = k.c.state
 	}
 	return k.group.Propose(wire.Append(nil, &entry))

@@ -170,7 +170,11 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindReport:
 		decode(c, body, func(m *report) { c.onReport(from, m) })
 	case kindPull:
-		decode(c, body, func(m *pull) { c.offerNews(from, m.Version) })
+		decode(c, body, func(m *pull) {
+			if !c.missedRebuild(from, m.Version) {
+				c.offerNews(from, m.Version)
+			}
+		})
 	case kindNews:
 		decode(c, body, c.onNews)
 	case kindAsk:
@@ -186,7 +190,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindSuccession:
 		decode(c, body, func(m *succession) { c.onSuccession(from, m) })
 	case kindSurvey:
-		decode(c, body, func(m *survey) { c.post(from, kindCondition, c.condition(m.ID)) })
+		decode(c, body, func(m *survey) { c.onSurvey(from, m) })
 	case kindCondition:
 		decode(c, body, func(m *condition) { c.onCondition(from, m) })
 	case kindBackupOrder:
@@ -238,6 +242,7 @@ func (c *Cluster) Tick() {
 	c.tickPeers()
 	c.tickReplicas()
 	c.tickNews()
+	c.followRebuild()
 	c.tickLeaders()
 	c.checkLeaders()
 	c.tickReadiness()

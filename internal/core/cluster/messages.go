@@ -217,6 +217,8 @@ type leaders struct {
 // survey asks a node for its condition, for a status.
 type survey struct {
 	ID uint64
+	// Version, unless it is zero, asks first for news of the catalog since then.
+	Version uint64
 }
 
 type condition struct {
@@ -234,4 +236,8 @@ type condition struct {
 	Sickness string
 	// Supports is as in hello.
 	Supports uint32
+	// Version is that of the node's copy of the catalog.
+	Version uint64
+	// CatalogVoters counts the catalog's voters, if the node is one and is not known to have lost anything of it.
+	CatalogVoters int
 }

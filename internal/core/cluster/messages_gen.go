@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 13
 	// string "ID"
-	o = append(o, 0x8b, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8d, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -260,6 +260,12 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Supports"
 	o = append(o, 0xa8, 0x53, 0x75, 0x70, 0x70, 0x6f, 0x72, 0x74, 0x73)
 	o = msgp.AppendUint32(o, z.Supports)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "CatalogVoters"
+	o = append(o, 0xad, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
+	o = msgp.AppendInt(o, z.CatalogVoters)
 	return
 }
 
@@ -360,6 +366,18 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Supports")
 				return
 			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "CatalogVoters":
+			z.CatalogVoters, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "CatalogVoters")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -378,7 +396,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size
+	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize
 	return
 }
 
@@ -1621,10 +1639,13 @@ func (z *report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z survey) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 1
+	// map header, size 2
 	// string "ID"
-	o = append(o, 0x81, 0xa2, 0x49, 0x44)
+	o = append(o, 0x82, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
 	return
 }
 
@@ -1652,6 +1673,12 @@ func (z *survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ID")
 				return
 			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1666,7 +1693,7 @@ func (z *survey) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z survey) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 8 + msgp.Uint64Size
 	return
 }
 

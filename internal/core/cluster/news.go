@@ -173,7 +173,7 @@ func (c *Cluster) catchUp(m *news) error {
 // notePeerVersion pulls from a peer that is ahead, if the catalog's leader is not
 // keeping this node informed.
 func (c *Cluster) notePeerVersion(from NodeID, version uint64) {
-	if version > c.state.Version && c.awake >= c.copy.nextPull && c.outOfTouch() {
+	if !c.missedRebuild(from, version) && version > c.state.Version && c.awake >= c.copy.nextPull && c.outOfTouch() {
 		c.copy.nextPull = c.awake + pullGap
 		c.post(from, kindPull, &pull{c.state.Version})
 	}
@@ -233,6 +233,9 @@ func (c *Cluster) pullFromAnyone() {
 }
 
 func (c *Cluster) onReport(from NodeID, m *report) {
+	if c.missedRebuild(from, m.Version) {
+		return
+	}
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil && c.state.Member(uint64(from)) != nil {
 		catalogLeadership.hear(from, m)
 		return

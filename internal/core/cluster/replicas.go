@@ -137,25 +137,33 @@ func (c *Cluster) applyCatalog() {
 			c.host.Prune(number, membership(group.Settled))
 		}
 	}
-	for number := range c.state.Groups {
-		first := c.state.Groups[number].Settled
-		if first.Index != 0 || !slices.Contains(first.Replicas, catalog.Replica{Node: self}) {
-			continue
-		}
-		founders := make([]NodeID, len(first.Replicas))
-		for i, founder := range first.Replicas {
-			founders[i] = NodeID(founder.Node)
-		}
-		if err := c.host.Bootstrap(uint32(number), founders); err != nil {
-			c.err = err
-			return
-		}
+	for shard := range c.state.Shards {
+		c.foundGroup(shard, 0)
+	}
+	if catalog.Base(c.state.Version) == 0 {
+		c.foundGroup(c.state.OwnGroup(), 0)
+	}
+	if c.followRebuild(); c.err != nil {
+		return
 	}
 	for _, r := range c.replicas.led {
 		r.unsettled, r.settle, c.replicas.stirred = true, nil, true
 	}
 	c.rewatch()
 	c.finishAsks()
+}
+
+// foundGroup makes this node's replica of a group that has never moved, if it is among the founders.
+func (c *Cluster) foundGroup(number uint32, base uint64) {
+	first := c.state.Groups[number].Settled
+	if c.err != nil || first.Index != 0 || !slices.Contains(first.Replicas, catalog.Replica{Node: uint64(c.me.ID)}) {
+		return
+	}
+	founders := make([]NodeID, len(first.Replicas))
+	for i, founder := range first.Replicas {
+		founders[i] = NodeID(founder.Node)
+	}
+	c.err = c.host.Bootstrap(number, base, founders)
 }
 
 func membership(settled catalog.Configuration) consensus.Membership {

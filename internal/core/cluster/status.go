@@ -21,7 +21,7 @@ const (
 // themselves say, with or without a catalog.
 type surveyor struct {
 	lastID  uint64
-	waiting []func(*admin.Status)
+	waiting []func(map[NodeID]*condition)
 	// conditions is nil while no survey runs.
 	conditions map[NodeID]*condition
 	// silent are the members that have yet to answer.
@@ -29,8 +29,9 @@ type surveyor struct {
 	round     int
 	nextRound time.Duration
 
-	// last describes the catalog at lastVersion.
+	// last is from the survey whose ID is described, and describes the catalog at lastVersion.
 	last        *admin.Status
+	described   uint64
 	lastVersion uint64
 	lastUntil   time.Duration
 }
@@ -41,6 +42,20 @@ func (c *Cluster) status(done func(*admin.Status)) {
 		done(s.last)
 		return
 	}
+	c.survey(func(conditions map[NodeID]*condition) {
+		if s.described != s.lastID {
+			s.last, s.described, s.lastVersion = c.describe(conditions), s.lastID, c.state.Version
+			if len(c.state.Members) > smallCluster {
+				s.lastUntil = c.awake + c.scaled(0, statusLifePerMember)
+			}
+		}
+		done(s.last)
+	})
+}
+
+// survey calls done with the answers of the members that gave one.
+func (c *Cluster) survey(done func(map[NodeID]*condition)) {
+	s := &c.surveyor
 	s.waiting = append(s.waiting, done)
 	if s.conditions != nil {
 		return
@@ -56,18 +71,29 @@ func (c *Cluster) status(done func(*admin.Status)) {
 func (c *Cluster) surveyRound() {
 	s := &c.surveyor
 	s.round, s.nextRound = s.round+1, c.awake+c.scaled(surveyTime, surveyTimePerMember)/surveyRounds
+	question := &survey{ID: s.lastID}
+	if c.outOfTouch() {
+		question.Version = c.state.Version
+	}
 	for _, id := range s.silent {
 		if p := c.peers.byID[id]; p != nil && !p.watched && s.round == 1 {
 			p.closed = false // it may have come back
 		}
-		c.post(id, kindSurvey, &survey{s.lastID})
+		c.post(id, kindSurvey, question)
 	}
+}
+
+func (c *Cluster) onSurvey(from NodeID, m *survey) {
+	if m.Version != 0 {
+		c.offerNews(from, m.Version)
+	}
+	c.post(from, kindCondition, c.condition(m.ID))
 }
 
 func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
-		Damaged: len(c.host.Damaged()), Older: c.host.KnownOlder(),
+		Damaged: len(c.host.Damaged()), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
 	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {
@@ -105,18 +131,18 @@ func (c *Cluster) checkSurvey() {
 
 func (c *Cluster) endSurvey() {
 	s := &c.surveyor
-	status, waiting := c.describe(s.conditions), s.waiting
+	conditions, waiting := s.conditions, s.waiting
 	s.conditions, s.waiting = nil, nil
-	if len(c.state.Members) > smallCluster {
-		s.last, s.lastVersion, s.lastUntil = status, c.state.Version, c.awake+c.scaled(0, statusLifePerMember)
-	}
 	for _, done := range waiting {
-		done(status)
+		done(conditions)
 	}
 }
 
 func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 	status := &admin.Status{Cluster: clusterName(c.state.Cluster), ClusterVersion: c.version()}
+	if restoring := c.View().Restoring; restoring != nil {
+		status.Restoring = restoring.Message
+	}
 	groups := make([]admin.ShardStatus, len(c.state.Groups))
 	var members []surveyed
 	led := make([]ledGroup, len(groups))

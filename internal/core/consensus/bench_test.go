@@ -86,7 +86,7 @@ func startLiveNodes(b *testing.B, groups int) []*liveNode {
 		n.host, err = Open(n, Config{Self: n.id, Dir: filepath.Join(dir, "log"), MemoryDir: "mirror", Create: true}, engine, liveOwner{n})
 		require.NoError(b, err)
 		for group := range uint32(groups) {
-			require.NoError(b, n.host.Bootstrap(group, []NodeID{1, 2, 3}))
+			require.NoError(b, n.host.Bootstrap(group, 0, []NodeID{1, 2, 3}))
 		}
 		stop, stopped := make(chan struct{}), make(chan struct{})
 		go func() {

@@ -61,8 +61,8 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	require.ErrorIs(t, leader.host.Remove(0, dead.id), ErrBusy)
 	w.run(100 * ms)
 	require.ErrorIs(t, leader.host.Promote(0, spare.id), ErrBehind)
-	require.Error(t, spare.host.Bootstrap(1, []NodeID{spare.id, spare.id}))
-	require.ErrorIs(t, spare.host.Bootstrap(1, []NodeID{leader.id}), ErrNotMember)
+	require.Error(t, spare.host.Bootstrap(1, 0, []NodeID{spare.id, spare.id}))
+	require.ErrorIs(t, spare.host.Bootstrap(1, 0, []NodeID{leader.id}), ErrNotMember)
 }
 
 func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
@@ -78,16 +78,16 @@ func TestAReplicaThatMissedItsRemovalFindsOut(t *testing.T) {
 	require.Len(t, gone.host.Groups(), 1)
 	w.until("the sweep", (sweepTicks+5)*20*ms, w.settled)
 
-	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	require.NoError(t, gone.host.Bootstrap(0, 0, []NodeID{1, 2, 3}))
 	require.Empty(t, gone.host.Groups())
 	w.run(100 * ms)
 	gone.kill()
 	gone.start()
-	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	require.NoError(t, gone.host.Bootstrap(0, 0, []NodeID{1, 2, 3}))
 	require.Empty(t, gone.host.Groups())
 
 	gone.restore(empty, true)
-	require.NoError(t, gone.host.Bootstrap(0, []NodeID{1, 2, 3}))
+	require.NoError(t, gone.host.Bootstrap(0, 0, []NodeID{1, 2, 3}))
 	w.until("the remade replica to go", time.Second, w.settled)
 }
 
@@ -124,7 +124,7 @@ func TestAFirstMemberThatNeverBootstrapsGetsASnapshot(t *testing.T) {
 	w := newWorld(t, 1, 3, 3, 0)
 	w.ledgers[0] = newLedger()
 	for _, n := range w.nodes[1:] {
-		require.NoError(t, n.host.Bootstrap(0, []NodeID{1, 2, 3}))
+		require.NoError(t, n.host.Bootstrap(0, 0, []NodeID{1, 2, 3}))
 	}
 	w.until("all three", 6*time.Second, w.settled)
 }

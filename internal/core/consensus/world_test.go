@@ -104,7 +104,7 @@ func (w *world) addGroup(group uint32, voters []*node) {
 		ids = append(ids, voters[(int(group)+i)%len(voters)].id)
 	}
 	for _, n := range voters {
-		require.NoError(w.t, n.host.Bootstrap(group, ids))
+		require.NoError(w.t, n.host.Bootstrap(group, 0, ids))
 	}
 }
 

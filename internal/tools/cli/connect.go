@@ -80,7 +80,17 @@ func (f *clientFlags) withSpace(cmd *cobra.Command, do func(context.Context, bul
 
 // withSession is withSpace with no space looked up.
 func (f *clientFlags) withSession(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
-	config, err := session.Config{Addrs: f.addrs, Token: f.token}.Resolve(f.credentials)
+	return f.withConfig(cmd, session.Config{Addrs: f.addrs}, do)
+}
+
+// withOperator is withSession for the commands that also work while the cluster is being restored.
+func (f *clientFlags) withOperator(cmd *cobra.Command, do func(context.Context, bulk.Space) error) error {
+	return f.withConfig(cmd, session.Config{Addrs: f.addrs, Operator: true}, do)
+}
+
+func (f *clientFlags) withConfig(cmd *cobra.Command, config session.Config, do func(context.Context, bulk.Space) error) error {
+	config.Token = f.token
+	config, err := config.Resolve(f.credentials)
 	if err != nil {
 		return err
 	}

@@ -2,24 +2,23 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/admin"
-	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
+	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/operator"
 )
 
 const drainPoll = 200 * time.Millisecond
 
 func newNodeCommand() *cobra.Command {
-	return commandFamily("node", "Drain, remove and vouch for nodes", newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand())
+	return commandFamily("node", "Drain, remove and vouch for nodes, and rebuild their catalog",
+		newNodeDrainCommand(), newNodeRemoveCommand(), newNodeVouchCommand(), newNodeRebuildCatalogCommand())
 }
 
 func newNodeDrainCommand() *cobra.Command {
@@ -45,10 +44,14 @@ func retireCommand(retire func(operator.Operator, string) error, cmd *cobra.Comm
 	cmd.Args = exactArgs(1)
 	flags := addClientFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
+		return flags.withOperator(cmd, func(ctx context.Context, space bulk.Space) error {
+			ctx, cancel := flags.waiting(ctx)
+			defer cancel()
 			shown := 0
 			err := retire(operator.Operator{
-				Ask: func(command string, request, reply any) error { return client.Admin(ctx, command, request, reply) },
+				Ask: func(command string, request, reply any) error {
+					return space.Session.Admin(ctx, command, request, reply)
+				},
 				Pause: func(leaving admin.Member) error {
 					if leaving.Replicas != shown {
 						shown = leaving.Replicas
@@ -84,22 +87,36 @@ writes could be lost. A node that knows its folder to be damaged or out of date 
 		"vouch even for a damaged or outdated folder, and lose the confirmed writes that only the missing nodes have; never start their disks again")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		// The command speaks for the node that receives it, so it must not fail over.
-		config, err := session.Config{Addrs: args, Token: flags.token, FixedAddrs: true}.Resolve(flags.credentials)
-		if err != nil {
-			return err
-		}
-		ctx, cancel := flags.bounded(cmd.Context())
+		return flags.withConfig(cmd, session.Config{Addrs: args, FixedAddrs: true, Operator: true}, giveConsent(cmd, flags, admin.VouchNode, consent))
+	}
+	return cmd
+}
+
+func newNodeRebuildCatalogCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rebuild-catalog",
+		Short: "Start the catalog again after most of its disks were lost",
+		Long: `Start the catalog of members, spaces and tokens again from the newest copy on the nodes that answer, after most of
+the disks that kept it were lost. Shards are not touched. A change that none of those nodes has heard of is lost, so first
+start every node that still has its disk. Without --accept-loss, this only says what is at risk and which nodes are missing.`,
+		Args: exactArgs(0),
+	}
+	flags := addClientFlags(cmd)
+	var consent admin.Consent
+	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false, "go ahead, and lose the changes to spaces, tokens and members that only the missing nodes know")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		return flags.withOperator(cmd, giveConsent(cmd, flags, admin.RebuildCatalog, consent))
+	}
+	return cmd
+}
+
+func giveConsent(cmd *cobra.Command, flags *clientFlags, command string, consent admin.Consent) func(context.Context, bulk.Space) error {
+	return func(ctx context.Context, space bulk.Space) error {
+		ctx, cancel := flags.bounded(ctx)
 		defer cancel()
-		node, err := session.Dial(ctx, config)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = node.Close() }() // the request has reported its own outcome
-		body, _ := json.Marshal(consent) // plain data
-		if _, err := node.Do(ctx, &wire.Request{Op: wire.OpAdmin, Name: admin.VouchNode, Body: body}); err != nil {
+		if err := space.Session.Admin(ctx, command, consent, nil); err != nil {
 			return err
 		}
 		return flags.report(cmd, struct{}{}, "")
 	}
-	return cmd
 }

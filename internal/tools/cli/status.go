@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
 	"github.com/shardline/shardline/internal/tools/loader"
 )
@@ -59,18 +61,33 @@ func newStatusCommand() *cobra.Command {
 		if *interval < 100*time.Millisecond {
 			return errors.New("--interval must be at least 100ms")
 		}
-		return flags.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
+		return flags.withOperator(cmd, func(ctx context.Context, space bulk.Space) error {
 			if *watch {
 				return watchStatus(ctx, cmd, flags, space, *interval)
 			}
-			report, err := readStatus(ctx, flags, space)
-			if err != nil {
-				return err
-			}
-			return flags.report(cmd, report, "%s", report.text(nil))
+			return showStatus(ctx, cmd, flags, space)
 		})
 	}
 	return cmd
+}
+
+// showStatus fails while the cluster is being restored, after waiting for that as long as --timeout allows.
+func showStatus(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space) error {
+	ctx, cancel := flags.waiting(ctx)
+	defer cancel()
+	report, err := readStatus(ctx, flags, space)
+	if err != nil {
+		return err
+	}
+	for report.Restoring != "" && flags.timeout != 0 && pace.Sleep(ctx, drainPoll) {
+		if later, err := readStatus(ctx, flags, space); err == nil {
+			report = later
+		}
+	}
+	if err := flags.report(cmd, report, "%s", report.text(nil)); err != nil || report.Restoring == "" {
+		return err
+	}
+	return errcode.New(errcode.Unavailable, "%s", report.Restoring)
 }
 
 // rateWindow is how many refreshes a rate looks back over.
@@ -138,7 +155,9 @@ func readStatus(ctx context.Context, flags *clientFlags, space bulk.Space) (*sta
 	if err != nil {
 		return nil, err
 	}
-	if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {
+	if report.Restoring != "" {
+		report.Advice = append(report.Advice, "Clients must wait: "+report.Restoring+".")
+	} else if bagsErr != nil || spacesErr != nil || len(bags.Missing) > 0 {
 		report.Advice = append(report.Advice, "Not every shard answered, so some bags may be missing here.")
 	}
 	report.addBags(bags, spaces)

@@ -4,7 +4,8 @@ package catalog
 // that is being restored has any: it starts as one node that holds everything.
 func (s *State) Unreplicated() (count int) {
 	for i := range s.Groups {
-		if len(s.Groups[i].Settled.Replicas) < s.Replicas {
+		rebuilt := uint32(i) == s.OwnGroup() && Base(s.Version) != 0 // It may have had too few nodes to found it.
+		if len(s.Groups[i].Settled.Replicas) < s.Replicas && !rebuilt {
 			count++
 		}
 	}

@@ -134,12 +134,16 @@ func New(cluster uint64, members []Member, voters [][]uint64) *State {
 		Spaces:  []Space{{ID: 1, Name: admin.DefaultSpace}}, LastSpace: 1,
 	}
 	for i := range voters {
-		s.Groups[i].Voters = voters[i]
-		for _, node := range voters[i] {
-			s.Groups[i].Settled.Replicas = append(s.Groups[i].Settled.Replicas, Replica{Node: node})
-		}
+		s.Groups[i] = Group{Voters: voters[i], Settled: foundedBy(voters[i])}
 	}
 	return s
+}
+
+func foundedBy(founders []uint64) (first Configuration) {
+	for _, node := range founders {
+		first.Replicas = append(first.Replicas, Replica{Node: node})
+	}
+	return first
 }
 
 // OwnGroup returns the number of the Raft group that keeps the catalog.

@@ -1,0 +1,133 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/cluster/placement"
+	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A catalog that has lost its majority cannot mend itself: no node can tell a lost disk from one that is out
+// of reach, or know that its copy has every change. So an operator decides. The node that gets the command
+// takes the newest copy, makes it the first version of a later generation (catalog/rebuild.go), and spreads it
+// as news. Each node that hears of it deletes its replica of the old group, and the founders start the new one.
+// The shards' groups take no part.
+
+// rebuildCatalog calls done once the new catalog has a leader.
+func (c *Cluster) rebuildCatalog(body []byte, done func(error)) {
+	consent, err := parseConsent(admin.RebuildCatalog, body)
+	if err != nil {
+		done(err)
+		return
+	}
+	c.survey(func(conditions map[NodeID]*condition) {
+		founders, err := c.planRebuild(conditions, consent)
+		if err != nil {
+			done(err)
+			return
+		}
+		c.log.Warn("an operator has the catalog rebuilt from this node's copy", "version", c.state.Version)
+		c.advance(c.state.Rebuilt(founders, uint16(c.env.Random()), wire.Version3), nil)
+		for _, member := range c.state.Members {
+			c.offerNews(NodeID(member.ID), 0)
+		}
+		c.Sync(func(err error) {
+			if err != nil {
+				err = errcode.New(errcode.OutcomeUnknown, "the new catalog has no leader yet; see `shardline status`")
+			}
+			done(err)
+		})
+	})
+}
+
+// planRebuild returns the new group's founders, or why there must be no rebuild.
+func (c *Cluster) planRebuild(conditions map[NodeID]*condition, consent admin.Consent) ([]uint64, error) {
+	var members []surveyed
+	var able []catalog.Member
+	for _, member := range c.state.Members {
+		m := surveyed{member, conditions[NodeID(member.ID)]}
+		members = append(members, m)
+		switch {
+		case m.condition == nil:
+		case m.Supports < wire.Version3:
+			return nil, errcode.New(errcode.Version, "%s runs an older program; upgrade it first", m.Addr)
+		case m.Version > c.state.Version:
+			return nil, errcode.New(errcode.Overloaded, "this node has yet to get the newer copy of the catalog that %s has; try again", m.Addr)
+		case member.Stores() && m.Older == 0:
+			able = append(able, member)
+		}
+	}
+	switch {
+	case !catalogIsLost(c.state, members):
+		return nil, errcode.New(errcode.Invalid, "the catalog has a leader, or a majority of its replicas is there, so it needs no rebuilding; see `shardline status`")
+	case len(able) == 0:
+		return nil, errcode.New(errcode.Invalid, "no sound node that may hold replicas answers")
+	case !consent.AcceptLoss:
+		slices.SortFunc(members, func(a, b surveyed) int { return compareAddrs(a.Addr, b.Addr) })
+		silent := name(members, func(m surveyed) bool { return m.condition == nil })
+		return nil, errcode.New(errcode.Invalid, "this would start the catalog again from the newest copy on the nodes that answer. "+
+			"Changes that only the others know would be lost: a new space would vanish with its tuples, a revoked token would work again, "+
+			"and a new node would join afresh. Not answering: [%s]. Start those that still have their disks, and then repeat this with --accept-loss", silent)
+	}
+	return placement.Initial(able, 1, min(len(able), c.state.Replicas))[0], nil
+}
+
+// catalogIsLost reports whether the members that answered could not give the catalog a leader, even if they were vouched for.
+func catalogIsLost(state *catalog.State, members []surveyed) bool {
+	sound, voters := 0, 0
+	for _, m := range members {
+		if m.condition == nil {
+			continue
+		}
+		// An older program does not tell of its replica.
+		if m.Supports < wire.Version3 || slices.ContainsFunc(m.LedGroups, func(g ledGroup) bool { return g.Group == state.OwnGroup() }) {
+			return false
+		}
+		if m.CatalogVoters > 0 {
+			sound, voters = sound+1, max(voters, m.CatalogVoters)
+		}
+	}
+	return sound <= voters/2
+}
+
+// catalogVoters returns condition.CatalogVoters.
+func (c *Cluster) catalogVoters() (voters int) {
+	status, _ := c.host.Status(c.state.OwnGroup())
+	self, ok := status.On(c.me.ID)
+	if !ok || self.Learner || status.Unvouched && c.host.KnownOlder() > 0 || slices.Contains(c.host.Damaged(), c.state.OwnGroup()) {
+		return 0
+	}
+	for _, member := range status.Members {
+		if !member.Learner {
+			voters++
+		}
+	}
+	return voters
+}
+
+// followRebuild deletes a replica of an earlier generation's catalog, and makes a founder's new one. That
+// waits until the node's copy is on disk, since the new group has no other record of its first version.
+func (c *Cluster) followRebuild() {
+	base := catalog.Base(c.state.Version)
+	if base == 0 {
+		return
+	}
+	c.host.Prune(c.state.OwnGroup(), consensus.Membership{Index: base, Members: []consensus.Member{{ID: base + 1}}})
+	if c.copy.saved > base {
+		c.foundGroup(c.state.OwnGroup(), base)
+	}
+}
+
+// missedRebuild reports whether a peer's version is of a later generation, and then asks for it. This
+// node may be in touch with a leader of the old catalog, or be that leader.
+func (c *Cluster) missedRebuild(from NodeID, version uint64) bool {
+	missed := catalog.Base(version) > c.state.Version
+	if missed {
+		c.post(from, kindPull, &pull{c.state.Version})
+	}
+	return missed
+}

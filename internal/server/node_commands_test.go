@@ -1,0 +1,58 @@
+package server_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestTheNodeCommandsWorkDuringARestoreAndNothingElseDoes(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1)
+	backup, folder, addr := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "restored"), f.freeAddr()
+	f.mustRun("backup", backup)
+	f.mustRun("restore", backup, "--data", folder, "--replicas", "3")
+	f.background(f.command("serve", "--data", folder, "--memory-dir", t.TempDir(), "--listen", addr))
+	f.eventually(func() bool {
+		status, answer := f.request(addr, "/readyz", "")
+		return status == http.StatusServiceUnavailable && strings.Contains(answer, "being restored")
+	})
+
+	f.mustRun("node", "vouch", addr)
+	require.Contains(t, f.mustRefuse("node", "drain", addr, "--addr", addr), "add a node first")
+	status := f.command("status", "--addr", addr)
+	shown, _ := status.Output()
+	require.Equal(t, 3, status.ProcessState.ExitCode())
+	require.Contains(t, string(shown), "1 of the 3 nodes that it needs")
+
+	require.EqualValues(t, errcode.Unavailable, f.dialAddr(addr, nil).greet(hello("", 1)).welcome.Code)
+	operator := f.dialAddr(addr, nil).greet(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: 2, Operator: true}))
+	for _, request := range []wire.Request{
+		{Op: wire.OpSpace, Name: admin.DefaultSpace},
+		{Op: wire.OpAdmin, Name: admin.CreateSpace, Body: []byte(`{"name":"early"}`)},
+	} {
+		require.EqualValues(t, errcode.Unavailable, operator.call(request).Code)
+	}
+}
+
+func TestRebuildingTheCatalogNeedsConsent(t *testing.T) {
+	t.Parallel()
+	f := start(t, 3)
+	f.mustRun("space", "create", "before")
+	require.Contains(t, f.mustRefuse("node", "rebuild-catalog", "--accept-loss"), "needs no rebuilding")
+	f.mustRun("space", "list", "--addr", f.Addrs()[0])
+	f.Kill(1)
+	f.Kill(2)
+	f.eventually(func() bool { return strings.Contains(f.mustRun("status"), "node rebuild-catalog") })
+	require.Contains(t, f.mustRefuse("node", "rebuild-catalog"), f.Addrs()[2])
+	f.mustRun("node", "rebuild-catalog", "--accept-loss")
+	f.mustRun("space", "create", "after")
+	require.Regexp(t, `(?s)before.*after|after.*before`, f.mustRun("space", "list"))
+}
