@@ -68,3 +68,22 @@ The loader's one parsing core is the limit, not the cluster.
   later. `TestFiles/load_during_a_wait` now covers that order.
 - A named pipe was opened before the marker was set, and opening one blocks until it has a writer. It is now opened at
   the first read.
+
+## Rows by their values
+
+The digest of a row's text told `0.50` from `0.5`, and knew a plan only under its first file name. Concurrent plans collided only on their numbers.
+
+| Option | Verdict |
+|---|---|
+| Hash a canonical form of each cell in the survey | Rejected. Types are not known until its end, so the IDs `1e5` and `100000` would be one row, and a load would skip rows in silence. |
+| Keep every row's hash in a temporary file | Rejected: 1.4 GB for 90 million rows, often in memory. |
+| **A pass between the survey and the writing, which hashes the fields** | Chosen. It also comes after the ledger is read, so it can be repeated when a load is overtaken. |
+
+Plans keep both sketches. The one by text recognises plans of 0.1 and 0.2, and a file whose types have changed. Meeting such a plan, or a known file under a new name, records an alias.
+All plans of a name now take turns in one sequence. A load that loses its turn reads its file again only if a new plan shares a sampled row with it, or extends a plan that it starts with.
+Reading it after every collision would cost a hundred concurrent loads 5,000 passes.
+
+Under another name, any shared row cannot be a conflict: hits picked from a library, and a pilot before the library, are ordinary. I first refused a file with three quarters of the sample of a load of at least half its size.
+That broke the manual's rule that any other file is written in full, and the control of bug 44 showed it. An edited file under a name that was never loaded stays another file.
+
+For a pipe without `--as`, a marker that holds up every name was considered. It would deadlock `{ shardline wait …; shardline export …; } | shardline load`. The name is guessed from the lines so far instead.

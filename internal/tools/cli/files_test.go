@@ -21,6 +21,7 @@ func TestFiles(t *testing.T) {
 		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
 		"drain after a full disk": drainAfterFullDisk, "drain replays old answers": drainReplaysOldAnswers,
 		"files agree": filesAgree, "concurrent loads share no number": concurrentLoadsShareNoNumber, "interrupted again": interruptedAgain,
+		"paused pipe": pausedPipe, "pipe without a name": pipeWithoutName,
 		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake,
 	})
 }
@@ -161,7 +162,12 @@ func slowPipe(s *shell) {
 	slow.feed(rows(2, 4)).exits(0)
 	require.Contains(s, worker.exits(0), `"finished":7`)
 
-	s.startPipedLoad().signal(syscall.SIGINT).waitUntilGone().exits(3)
+	// A load that is stopped is unfinished, as a killed one is.
+	stopped := s.startPipedLoad().signal(syscall.SIGINT)
+	_ = stopped.Wait() // with its input still open
+	require.Equal(s, 3, stopped.ProcessState.ExitCode())
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	s.ok("load", "--abandon", "--as", "job")
 	s.ok("wait", jobs)
 }
 
@@ -177,16 +183,28 @@ func loadDuringWait(s *shell) {
 	require.Contains(s, worker.exits(0), `"finished":3`)
 }
 
-// waitUntilGone keeps the input open until the load has removed its marker.
-func (p *process) waitUntilGone() *process {
-	p.shell.until(func() bool { return !strings.Contains(p.shell.ok("status", "--json"), "unfinished_loads") })
-	return p
+func pausedPipe(s *shell) {
+	paused := s.startPipedLoad().signal(syscall.SIGSTOP)
+	s.start("load", "--as", "job").feed(rows(0, 3)).exits(0)
+	s.ok("cancel", jobs)
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	paused.signal(syscall.SIGCONT).exits(0)
+	s.ok("wait", jobs)
+}
+
+func pipeWithoutName(s *shell) {
+	slow := s.start("load").feed("kind,id,smiles\n" + exported(0, 3))
+	s.untilPrints(`"unfinished_loads":[{"as":"job","file":"stdin"}]`, "status", "--json")
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
+	slow.exits(0)
+	s.prints("3", "cancel", jobs)
+	require.NotContains(s, s.ok("status", "--json"), "unfinished_loads")
 }
 
 func killedPipe(s *shell) {
 	s.startPipedLoad().kill()
 	s.fails(3, "timed out", "wait", jobs, "--timeout", "1s")
-	s.start("load", "--as", "job").feed(rows(0, 3)).exits(0)
+	s.start("load", "--as", "job").feed(rows(-3, 0)).exits(0)
 	s.prints("3", "cancel", jobs)
 	s.ok("wait", jobs)
 

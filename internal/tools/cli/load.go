@@ -119,7 +119,10 @@ func readLayoutFlags(cmd *cobra.Command, o *tabular.Options) error {
 
 func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, space bulk.Space, paths []string, o loader.Options) error {
 	results, err := loader.Load(ctx, space, paths, o)
-	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished {
+	if _, unfinished := errors.AsType[loader.Unfinished](err); unfinished && errors.Is(err, tabular.ErrChanged) {
+		return stoppedPartway(err, "only rows of the version that was checked were written; put that back and run the load again, "+
+			"or give it up with --abandon")
+	} else if unfinished {
 		return stoppedPartway(err, "the load is unfinished; running it again completes it and adds no duplicate")
 	} else if err != nil {
 		return err
@@ -131,10 +134,21 @@ func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spac
 		}
 		err = cmp.Or(err, reportLoad(cmd, flags, result))
 	}
-	if err != nil || pattern == nil || flags.json {
-		return err
+	if err == nil && pattern != nil && !flags.json {
+		err = flags.report(cmd, nil, "%s", notation.Text(pattern))
 	}
-	return flags.report(cmd, nil, "%s", notation.Text(pattern))
+	return cmp.Or(err, heldBack(results))
+}
+
+// heldBack fails a load that has left out a row which may be whole.
+func heldBack(results []loader.Result) error {
+	for _, r := range results {
+		if r.HeldBack {
+			return exitError{exitFailed, fmt.Errorf("%s: the last row has no line end, and was left out because a program has the file open "+
+				"for writing; load it again once that has closed it", r.Path)}
+		}
+	}
+	return nil
 }
 
 func previewFiles(cmd *cobra.Command, flags *clientFlags, paths []string, o loader.Options) error {
@@ -146,7 +160,7 @@ func previewFiles(cmd *cobra.Command, flags *clientFlags, paths []string, o load
 	for _, result := range results {
 		printNotes(cmd, result)
 	}
-	return cmp.Or(err, out.Flush())
+	return cmp.Or(err, out.Flush(), heldBack(results))
 }
 
 func printNotes(cmd *cobra.Command, r loader.Result) {

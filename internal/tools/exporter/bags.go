@@ -51,6 +51,7 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 		}
 		found = narrowed
 	}
+	e.Bags, e.widened = nil, true
 	for _, fields := range found {
 		bag := slices.Clone(e.Pattern.Fields)
 		for _, i := range typed {

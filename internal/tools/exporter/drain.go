@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -203,8 +204,8 @@ func (d *drain) run(ctx context.Context) error {
 		bags = append([][]byte{d.state.Bag}, bags...)
 	}
 	var write func(batch []byte) error
-	for _, bag := range bags {
-		d.state.Bag, d.state.Idle = bag, false
+	for len(bags) > 0 {
+		d.state.Bag, d.state.Idle, bags = bags[0], false, bags[1:]
 		err := d.save()
 		if err == nil && write == nil {
 			write, err = d.newWriter()
@@ -212,11 +213,35 @@ func (d *drain) run(ctx context.Context) error {
 		if err == nil {
 			err = d.round(ctx, write)
 		}
+		if err == nil && len(bags) == 0 && d.widened {
+			bags, err = d.otherBagsWithMatches(ctx)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// otherBagsWithMatches looks at all bags but the last round's. If none has a match,
+// no bag had one when that round ended.
+func (d *drain) otherBagsWithMatches(ctx context.Context) (bags [][]byte, err error) {
+	if _, err := d.FindBags(ctx); err != nil {
+		return nil, err
+	}
+	for _, bag := range d.Bags {
+		if slices.Equal(bag, d.state.Bag) {
+			continue
+		}
+		reply, err := d.Space.Call(ctx, wire.Request{Op: wire.OpRdp, Pattern: bag})
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Tuples) > 0 {
+			bags = append(bags, bag)
+		}
+	}
+	return bags, nil
 }
 
 func (d *drain) newWriter() (func(batch []byte) error, error) {

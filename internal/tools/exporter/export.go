@@ -19,6 +19,8 @@ type Export struct {
 	Pattern *tuple.Pattern
 	// Bags are the encoded patterns that FindBags found, to be exported with Pattern.
 	Bags [][]byte
+	// widened is set once FindBags has run.
+	widened bool
 	// Layout has been checked against Pattern.
 	Layout tabular.Layout
 	// Ranking, if set, keeps only the best tuples.

@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
@@ -17,14 +21,20 @@ type file struct {
 	path   string // as the user gave it
 	source *source
 	schema *tabular.Schema
+	// textDigest sums up the surveyed rows.
+	textDigest uint64
+	// growing is set if the file is being written, and unended if its last row lacks its end.
+	growing, unended bool
 	// shape is the file's own, before it was made to agree with others.
 	shape shape
 	// columns are those of the schema that become fields, in the fields' order, and places are their indexes there.
 	columns []*tabular.Column
 	places  []int
-	past    *history
-	parts   []*plan // what is left to write
-	result  *Result
+	// past is the comparison with earlier loads, which had the columns in the order of comparedPlaces.
+	past           *history
+	comparedPlaces []int
+	parts          []*plan // what is left to write
+	result         *Result
 }
 
 // fault names the file in an error.
@@ -42,14 +52,13 @@ func (f *file) reorder(order []int) {
 	}
 }
 
-// conform gives the columns the types of s, which they must accept, and completes the result.
+// conform completes the result, for a file whose columns accept the types of s.
 func (f *file) conform(s shape, name string) {
 	if !slices.IsSorted(f.places) {
 		f.result.Notes = append(f.result.Notes, "the columns were put in the order of the other files")
 	}
 	for i, c := range f.columns {
 		if kind := s.Fields[i].Kind; c.Kind != kind {
-			c.Kind = kind
 			f.result.Notes = append(f.result.Notes, fmt.Sprintf("%s is %s, to agree with the other files", c, kind))
 		}
 	}
@@ -68,21 +77,24 @@ func (l *load) open(ctx context.Context, f *file, stage string) (*tabular.Table,
 	if err != nil {
 		return nil, nil, err
 	}
-	o := l.Options.Options
-	named, _ := tabular.FormatOf(f.source.name)
-	o.Format = cmp.Or(o.Format, named)
-	table, err := tabular.Open(input, o)
+	table, err := tabular.Open(input, l.tableOptions(f))
 	if err != nil {
 		input.close()
 	}
 	return table, input.close, err
 }
 
+func (l *load) tableOptions(f *file) tabular.Options {
+	o := l.Options.Options
+	named, _ := tabular.FormatOf(f.source.name)
+	o.Format, o.Growing = cmp.Or(o.Format, named), f.growing
+	return o
+}
+
 var errNeedsName = errors.New("the first column is not one word throughout; name the tuples, as in --as job")
 
-// survey reads the whole file. Once the tuples' name is known it calls named, whose
-// result gets the hash of each row.
-func (l *load) survey(ctx context.Context, f *file, named func(*file) (see func(rowHash uint64), err error)) error {
+// surveyRows reads the whole file, and calls named once the tuples' name is known.
+func (l *load) surveyRows(ctx context.Context, f *file, named func() error) error {
 	table, closeInput, err := l.open(ctx, f, "checking")
 	if err != nil {
 		return err
@@ -92,14 +104,30 @@ func (l *load) survey(ctx context.Context, f *file, named func(*file) (see func(
 	if len(l.name) > limits.NameBytes {
 		return fmt.Errorf("the first field is longer than the limit of %d bytes for a load", limits.NameBytes)
 	}
-	see, err := named(f)
+	if err := named(); err != nil {
+		return err
+	}
+	rows := newDigest()
+	f.schema, err = table.Survey(rows.add)
+	f.textDigest, f.unended = rows.sum(), table.Unended()
+	return err
+}
+
+// survey finds a file's rows and columns. Of a file that is being written, it leaves out a last row that lacks its end.
+func (l *load) survey(ctx context.Context, f *file, named func() error) error {
+	err := l.surveyRows(ctx, f, named)
+	if (err != nil || f.unended) && ctx.Err() == nil && f.source.isBeingWritten() {
+		f.growing = true
+		err = l.surveyRows(ctx, f, named)
+	}
 	if err != nil {
 		return err
 	}
-	if f.schema, err = table.Survey(see); err != nil {
-		return err
-	}
 	f.result.Notes, f.result.Rows = f.schema.Notes, f.schema.Rows
+	if f.growing && f.unended {
+		f.result.Notes = append(f.result.Notes, "the file is still being written, so its last row, which has no end yet, is left for a later load")
+		f.result.HeldBack = !f.source.hasGrown()
+	}
 	for i := range f.schema.Columns {
 		if i > 0 || l.As != "" {
 			f.columns, f.places = append(f.columns, &f.schema.Columns[i]), append(f.places, i)
@@ -120,24 +148,53 @@ func (l *load) survey(ctx context.Context, f *file, named func(*file) (see func(
 	}
 }
 
-// eachTuple reads the surveyed file again. The fields are valid during the visit, which
+// eachTuple reads the surveyed file again, in the load's shape. The fields are valid during the visit, which
 // fills in the row's number if there is one.
-func (l *load) eachTuple(ctx context.Context, f *file, visit func(rowHash uint64, fields []tuple.Field) error) error {
-	table, closeInput, err := l.open(ctx, f, "loading")
+func (l *load) eachTuple(ctx context.Context, f *file, stage string, visit func(r row, fields []tuple.Field) error) error {
+	table, closeInput, err := l.open(ctx, f, stage)
 	if err != nil {
 		return err
 	}
 	defer closeInput()
+	schema := *f.schema
+	schema.Columns = slices.Clone(schema.Columns)
+	for i, place := range f.places {
+		schema.Columns[place].Kind = l.shape.Fields[i].Kind
+	}
 	fields := []tuple.Field{{Kind: tuple.String, Data: []byte(l.name)}}
 	if l.Number {
 		fields = append(fields, tuple.Field{Kind: tuple.Int})
 	}
 	head := len(fields)
-	return table.Encode(f.schema, func(rowHash uint64, row []tuple.Field) error {
+	var values []byte
+	return table.Encode(&schema, func(textHash uint64, cells []tuple.Field) error {
 		fields = fields[:head]
 		for _, place := range f.places {
-			fields = append(fields, row[place])
+			fields = append(fields, cells[place])
 		}
-		return visit(rowHash, fields)
+		values = tuple.AppendFields(values[:0], fields[head:])
+		return visit(row{textHash, xxhash.Sum64(values), len(values)}, fields)
 	})
+}
+
+func (f *file) baseName() string { return filepath.Base(f.source.name) }
+
+// compare reads the file beside the plans in the ledger, unless its last comparison still holds.
+func (l *load) compare(ctx context.Context, f *file) error {
+	pattern := l.shape.pattern(l.name)
+	if f.past != nil && slices.Equal(f.past.pattern, pattern) && slices.Equal(f.comparedPlaces, f.places) && !f.past.isOutdated() {
+		return nil
+	}
+	past := l.ledger.history(f.baseName(), pattern, f.schema.Rows, l.Again)
+	err := l.eachTuple(ctx, f, "comparing", func(r row, fields []tuple.Field) error {
+		if past.see(r); past.trail.rows == past.rows && f.unended && !f.growing {
+			past.unended = fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))
+		}
+		return nil
+	})
+	if err == nil && past.textDigest.sum() != f.textDigest {
+		err = tabular.ErrChanged
+	}
+	f.past, f.comparedPlaces = past, slices.Clone(f.places)
+	return err
 }

@@ -2,234 +2,240 @@ package loader
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shardline/shardline/internal/protocol/notation"
-	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// sampleSize is how many rows of a plan are remembered, to recognise an edited file.
-const sampleSize = 16
-
-// plan is the loading of rows From to Rows of one file.
-type plan struct {
-	ID      string `json:"id"`
-	File    string `json:"file"` // without its folder
-	Pattern []byte `json:"pattern"`
-	From    uint64 `json:"from,omitempty"`
-	Rows    uint64 `json:"rows"`
-	Digest  uint64 `json:"digest"`         // of the first Rows rows
-	Base    string `json:"base,omitempty"` // the plan that ends at From
-	Copy    int    `json:"copy,omitempty"` // counts loads that were repeated on purpose
-	// First is the hash of row From. Sample is the lowest hashes from there on.
-	First  uint64   `json:"first"`
-	Sample []uint64 `json:"sample"`
-	// Replaces are earlier plans of versions of the file, which no longer matter.
-	Replaces []string `json:"replaces,omitempty"`
-	Done     bool     `json:"done,omitempty"`
-	// Run is shared by the plans that one command made.
-	Run   string `json:"run,omitempty"`
-	Shape *shape `json:"shape,omitempty"`
-	// Offset is added to a row's place in the file to give its number.
-	Offset uint64 `json:"offset,omitempty"`
-	// Priority and DelayMillis are the rows'. A resumed load must repeat them, since they are part of each request.
-	Priority    uint8  `json:"priority,omitempty"`
-	DelayMillis uint64 `json:"delay_ms,omitempty"`
-
-	// turn makes the request ID of a new plan's record. Of concurrent plans with one turn, only one is recorded.
-	turn string
-}
-
-func (p *plan) schedule() wire.Schedule {
-	return wire.Schedule{Priority: p.Priority, DelayMillis: p.DelayMillis}
-}
-
-// run names the plan's marker. Plans that version 0.1 made have one each.
-func (p *plan) run() string { return cmp.Or(p.Run, p.ID) }
-
-// shape takes a plan of version 0.1, which has only its pattern, to be numbered if it could be.
-func (p *plan) shape(numbered bool) shape {
-	if p.Shape != nil {
-		return *p.Shape
-	}
-	var s shape
-	for i, f := range tuple.Fields(p.Pattern, nil)[1:] {
-		if i == 0 && numbered && f.Kind == tuple.Int {
-			s.Numbered = true
-		} else {
-			s.Fields = append(s.Fields, field{Kind: f.Kind})
-		}
-	}
-	return s
-}
-
-// digest sums up a sequence of rows.
-type digest struct {
-	hash *xxhash.Digest
-	rows uint64
-}
-
-func newDigest() digest { return digest{hash: xxhash.New()} }
-
-func (d *digest) add(rowHash uint64) {
-	var b [8]byte
-	binary.LittleEndian.PutUint64(b[:], rowHash)
-	_, _ = d.hash.Write(b[:]) // never fails
-	d.rows++
-}
-
-func (d *digest) sum() uint64 { return d.hash.Sum64() }
-
-// history compares the file being surveyed with the earlier plans for one name.
+// history compares a file with the earlier plans for one name. It refers to plans by their IDs,
+// because the ledger may be read again.
 type history struct {
 	*ledger
-	file  string
-	again bool
+	file    string
+	pattern []byte
+	rows    uint64
+	again   bool
 
-	seen     digest
-	ahead    []*plan         // by Rows; those that the survey has not passed
-	prefixes []*plan         // by Rows; those whose rows the file starts with
-	sought   map[uint64]bool // the remembered rows of plans for this file name, and whether it has them
-	newFrom  uint64          // where the rows start that no plan for this file name has
-	first    uint64
-	sample   []uint64
+	textDigest digest
+	trail      trail
+	// text and values are the sketches of the rows from newFrom on, which no plan has.
+	text, values sketch
+	newFrom      uint64
+	// head is the sketch of the values of all the rows.
+	head       sketch
+	beforeLast uint64 // the digest of the values without the last row
+	unended    string // the last row, if it has no line end
+
+	compared []*plan           // as the ledger sorts them
+	ahead    []*plan           // by Rows; those that the file has not passed
+	starts   map[string]uint64 // how many rows of each plan the file starts with: all, or all but an unended one
+	found    map[uint64]bool   // the plans' remembered rows that the file has
 }
 
-func (l *ledger) history(file string, again bool) *history {
-	h := &history{ledger: l, file: file, again: again, seen: newDigest(), ahead: l.sorted, sought: map[uint64]bool{}}
-	for _, p := range l.sorted {
-		if p.File == file {
-			h.sought[p.First] = false
-			for _, rowHash := range p.Sample {
-				h.sought[rowHash] = false
-			}
-		}
+func (l *ledger) history(file string, pattern []byte, rows uint64, again bool) *history {
+	return &history{
+		ledger: l, file: file, pattern: pattern, rows: rows, again: again, textDigest: newDigest(), trail: trail{digest: newDigest()},
+		compared: l.sorted, ahead: l.sorted, starts: map[string]uint64{}, found: map[uint64]bool{},
 	}
-	return h
 }
 
 // see takes in the file's next row.
-func (h *history) see(rowHash uint64) {
-	if h.seen.rows == h.newFrom {
-		h.first, h.sample = rowHash, nil
+func (h *history) see(r row) {
+	place := h.trail.rows
+	if place+1 == h.rows || len(h.ahead) > 0 && h.ahead[0].Rows == place+1 {
+		h.beforeLast = h.trail.sum()
 	}
-	if len(h.sample) < sampleSize || rowHash < h.sample[sampleSize-1] {
-		if at, found := slices.BinarySearch(h.sample, rowHash); !found {
-			h.sample = slices.Insert(h.sample, at, rowHash)[:min(len(h.sample)+1, sampleSize)]
-		}
+	h.textDigest.add(r.text)
+	h.trail.add(r, place+1 == h.rows)
+	for ; len(h.ahead) > 0 && h.ahead[0].Rows == place+1; h.ahead = h.ahead[1:] {
+		h.meet(h.ahead[0])
 	}
-	if _, ok := h.sought[rowHash]; ok {
-		h.sought[rowHash] = true
-	}
-	for h.seen.add(rowHash); len(h.ahead) > 0 && h.ahead[0].Rows == h.seen.rows; h.ahead = h.ahead[1:] {
-		if p := h.ahead[0]; p.Digest == h.seen.sum() {
-			h.prefixes = append(h.prefixes, p)
-			if p.File == h.file && !h.again {
-				h.newFrom = p.Rows
-			}
+	h.text.sample(r.text, place == h.newFrom)
+	h.values.sample(r.values, place == h.newFrom)
+	h.head.sample(r.values, place == 0)
+	for _, rowHash := range [...]uint64{r.text, r.values} {
+		if h.remembered[rowHash] != nil {
+			h.found[rowHash] = true
 		}
 	}
 }
 
-// decide returns, in order, the plans that must run to complete the surveyed file.
-func (h *history) decide(pattern []byte, o Options) ([]*plan, error) {
-	for i, p := range h.prefixes {
-		h.prefixes[i] = h.plans[p.ID] // the ledger may have been read again
+// meet compares the rows so far with a plan that ends here.
+func (h *history) meet(p *plan) {
+	switch byValues := p.byValues(h.pattern); {
+	case byValues && p.Values.Digest == h.trail.sum(), !byValues && p.Digest == h.textDigest.sum():
+		h.starts[p.ID] = p.Rows
+	case byValues && p.Done && p.File == h.file && p.Unended != nil && p.Unended.Before == h.beforeLast:
+		h.starts[p.ID] = p.Rows - 1
+	default:
+		return
 	}
-	h.prefixes = slices.DeleteFunc(h.prefixes, func(p *plan) bool { return p == nil || p.Rows == h.seen.rows })
-	for _, p := range h.sorted { // which has the plans that were made since the survey
-		if p.Rows == h.seen.rows && p.Digest == h.seen.sum() {
-			h.prefixes = append(h.prefixes, p)
+	if bytes.Equal(p.Pattern, h.pattern) && !h.again {
+		h.newFrom = max(h.newFrom, h.starts[p.ID])
+	}
+}
+
+// isOutdated reports whether a plan that was made since the comparison may share rows with the file, or one
+// that it starts with has lost its turn.
+func (h *history) isOutdated() bool {
+	if len(h.prefixes()) < len(h.starts) {
+		return true
+	}
+	shares := func(rowHash uint64) bool { return rowHash == h.head.First || slices.Contains(h.head.Sample, rowHash) }
+	return slices.ContainsFunc(h.sorted, func(p *plan) bool {
+		_, compared := slices.BinarySearchFunc(h.compared, p, comparePlans)
+		return !compared && (p.Values == nil || h.starts[p.Base] > 0 || slices.ContainsFunc(p.Values.rows(), shares))
+	})
+}
+
+// prefixes returns, by their length, the plans whose rows the file starts with.
+func (h *history) prefixes() (prefixes []*plan) {
+	for id := range h.starts {
+		if p := h.plans[id]; p != nil {
+			prefixes = append(prefixes, p)
 		}
 	}
-	var same, base *plan
-	for _, p := range h.prefixes {
-		switch {
-		case !bytes.Equal(p.Pattern, pattern):
-		case p.Rows == h.seen.rows:
-			same = p
-		case p.File == h.file && !h.again:
-			base = p
+	slices.SortFunc(prefixes, comparePlans)
+	return prefixes
+}
+
+// longest returns the plan of the file's pattern that has the most of its first rows, or nil.
+func (h *history) longest() (longest *plan) {
+	for _, p := range h.prefixes() {
+		if bytes.Equal(p.Pattern, h.pattern) && (longest == nil || h.starts[p.ID] >= h.starts[longest.ID]) {
+			longest = p
 		}
 	}
-	if same != nil && (!h.again || h.interrupted(same)) {
-		return h.unfinished(same), nil
+	return longest
+}
+
+// draft returns a plan for all the file's rows.
+func (h *history) draft() *plan {
+	p := &plan{File: h.file, Pattern: h.pattern, Rows: h.rows, sketch: h.text, Values: new(h.values)}
+	p.Digest, p.Values.Digest = h.textDigest.sum(), h.trail.sum()
+	return p
+}
+
+func (p *plan) identify() {
+	p.ID = fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, batchBytes, p.File, p.Pattern, p.From, p.Rows, p.Values.Digest, p.Base, p.Copy, p.Offset)))
+}
+
+// decide returns, in order, the plans that must run to complete the file. A new one numbers its rows from next.
+// The plans of run are those of the same command.
+func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
+	base := h.longest()
+	same := base != nil && h.starts[base.ID] == h.rows
+	if same && (!h.again || h.interrupted(base)) {
+		return h.unfinished(base), nil
 	}
-	p := &plan{File: h.file, Pattern: pattern, Rows: h.seen.rows, Digest: h.seen.sum(), First: h.first, Sample: h.sample}
+	p := h.draft()
 	p.Priority, p.DelayMillis = o.Schedule.Priority, o.Schedule.DelayMillis
 	switch {
-	case same != nil:
-		p.Copy = same.Copy + 1
+	case same:
+		p.Copy = base.Copy + 1
 	case h.again:
 		p.Copy = 1
 	case base != nil:
-		p.Base, p.From = base.ID, base.Rows
+		p.Base, p.From = base.ID, h.starts[base.ID]
+	}
+	if h.unended != "" && p.From+1 < p.Rows {
+		p.Unended = &unendedRow{h.beforeLast, h.unended}
 	}
 	for _, old := range h.versions() {
-		if err := h.conflict(old, p, o); err != nil {
+		if old.Run == run {
+			continue
+		}
+		if err := h.conflict(old, o); err != nil {
 			return nil, err
 		}
-		if h.again || !bytes.Equal(old.Pattern, pattern) {
+		if old.File == h.file && (h.again || !bytes.Equal(old.Pattern, h.pattern)) {
 			p.Replaces = append(p.Replaces, old.ID)
 		}
 	}
-	if len(h.plans) == 0 {
-		p.turn = "first"
+	for same && base.isAlias() && h.plans[base.Base] != nil {
+		base = h.plans[base.Base]
 	}
-	switch {
-	case !o.Number:
-	case same != nil && same.From == 0:
-		p.Offset = same.Offset
-	case h.again:
-		p.Offset = h.nextNumber(p.Replaces)
-	default:
-		next := h.nextNumber(nil)
-		p.Offset, p.turn = next-p.From, cmp.Or(p.turn, fmt.Sprint(next))
+	// A number is used again only for the same row.
+	if same && base.From == 0 {
+		p.Offset = base.Offset
+	} else if o.Number {
+		p.Offset = next - p.From
 	}
-	p.ID = fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, batchBytes, p.Pattern, p.Rows, p.Digest, p.Base, p.Copy, p.Offset)))
-	p.turn = cmp.Or(p.turn, p.ID)
+	p.identify()
 	return h.unfinished(p), nil
 }
 
-// versions returns the plans that still matter and share rows with the file.
+// alias returns the plan that teaches the ledger the name and values of a file whose rows it had, or nil if it knows them.
+func (h *history) alias(s shape) *plan {
+	base := h.longest()
+	known := func(p *plan) bool { return h.starts[p.ID] == h.rows && p.File == h.file && p.byValues(h.pattern) }
+	if h.again || base == nil || h.starts[base.ID] < h.rows || slices.ContainsFunc(h.prefixes(), known) {
+		return nil
+	}
+	p := h.draft()
+	p.From, p.Base, p.Offset, p.Shape, p.Done = p.Rows, base.ID, base.Offset, &s, true
+	p.Priority, p.DelayMillis = base.Priority, base.DelayMillis
+	p.identify()
+	return p
+}
+
+// versions returns the plans that still matter, and of whose file this one is another version.
+// Under one file name a few shared rows show that. Under another it takes the same next row after
+// the same earlier load, since a file of picked rows is a library of its own.
 func (h *history) versions() (versions []*plan) {
-	replaced := h.replaced(false)
+	replaced, named := h.replaced(false), map[*plan]bool{}
 	for _, p := range h.sorted {
-		if p.File != h.file || replaced[p.ID] {
-			continue
-		}
-		shared := 0
-		for _, rowHash := range p.Sample {
-			if h.sought[rowHash] {
-				shared++
+		if p.File == h.file && !replaced[p.ID] {
+			for ; p != nil && !named[p]; p = h.plans[p.Base] {
+				named[p] = true
 			}
 		}
-		if h.sought[p.First] || shared*4 >= len(p.Sample) {
-			versions = append(versions, p)
+	}
+	for rowHash := range h.found {
+		for _, p := range h.remembered[rowHash] {
+			if !replaced[p.ID] && !slices.Contains(versions, p) && h.resembles(p, named[p]) {
+				versions = append(versions, p)
+			}
 		}
 	}
+	slices.SortFunc(versions, comparePlans)
 	return versions
 }
 
-// conflict refuses a new plan that would repeat rows of an old one by accident.
-func (h *history) conflict(old, p *plan, o Options) error {
-	prefix, retyped := slices.Contains(h.prefixes, old), !bytes.Equal(old.Pattern, p.Pattern)
+func (h *history) resembles(p *plan, named bool) bool {
+	theirs, own := &p.sketch, &h.text
+	if p.byValues(h.pattern) {
+		theirs, own = p.Values, &h.values
+	}
+	if !named {
+		return bytes.Equal(p.Pattern, h.pattern) && p.From == h.newFrom && h.starts[p.Base] > 0 && theirs.First == own.First
+	}
+	shared := 0
+	for _, rowHash := range theirs.Sample {
+		if h.found[rowHash] {
+			shared++
+		}
+	}
+	return h.found[theirs.First] || shared*4 >= len(theirs.Sample)
+}
+
+// conflict refuses to repeat rows of an old plan by accident.
+func (h *history) conflict(old *plan, o Options) error {
+	retyped, version := !bytes.Equal(old.Pattern, h.pattern), "an earlier version of it"
+	if old.File != h.file {
+		version += ", " + old.File + ","
+	}
 	switch {
-	case h.again, prefix && !retyped, retyped && o.Types != nil:
+	case h.again, h.starts[old.ID] > 0 && !retyped, retyped && o.Types != nil:
 		return nil
 	case retyped:
-		return fmt.Errorf("an earlier version of it was loaded as %s, and this one is %s; give --again to load all of it anew",
-			notation.Text(old.Pattern), notation.Text(p.Pattern))
+		return fmt.Errorf("%s was loaded as %s, and this one is %s; give --again to load all of it anew",
+			version, notation.Text(old.Pattern), notation.Text(h.pattern))
 	default:
-		return fmt.Errorf("an earlier version of it with %d rows was loaded, and some of those rows would be loaded twice; "+
-			"give --again to load all of it anew, or put only the new rows in another file", old.Rows)
+		return fmt.Errorf("%s with %d rows was loaded, and some of those rows would be loaded twice; "+
+			"give --again to load all of it anew, or put only the new rows in another file", version, old.Rows)
 	}
 }
 

@@ -19,11 +19,11 @@ func TestEachRowOfAGrowingFileHasOnePlan(t *testing.T) {
 		stored, owners := map[string]*plan{}, map[uint64]string{}
 		for range 12 {
 			rows := 1 + random.Uint64N(40)
-			h := newLedger("job", slices.Collect(maps.Values(stored))).history("jobs.csv", false)
-			for row := range rows {
-				h.see(xxhash.Sum64(binary.BigEndian.AppendUint64(nil, row)))
+			h := newLedger("job", slices.Collect(maps.Values(stored))).history("jobs.csv", []byte("pattern"), rows, false)
+			for place := range rows {
+				h.see(row{values: xxhash.Sum64(binary.BigEndian.AppendUint64(nil, place))})
 			}
-			parts, err := h.decide([]byte("pattern"), Options{})
+			parts, err := h.decide(Options{}, "run", 0)
 			if err != nil {
 				require.Less(t, rows, uint64(len(owners)), "seed %d: only a file that shrank may be refused", seed)
 				continue

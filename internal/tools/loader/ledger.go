@@ -23,19 +23,39 @@ type ledger struct {
 	name   string
 	plans  map[string]*plan
 	sorted []*plan // by Rows; replaced, and never changed, since surveys walk it
+	// remembered holds the plans that keep each hash of a row.
+	remembered map[uint64][]*plan
+	// turns counts the plans that write rows.
+	turns int
 	// marked holds the runs that have a marker, which are those that no loader has seen to their end.
 	marked map[string]bool
 }
 
 func newLedger(name string, plans []*plan) *ledger {
-	l := &ledger{name: name, plans: map[string]*plan{}, marked: map[string]bool{}}
+	l := &ledger{name: name, plans: map[string]*plan{}, remembered: map[uint64][]*plan{}, marked: map[string]bool{}}
 	for _, p := range plans {
 		if l.plans[p.ID] == nil || p.Done {
 			l.plans[p.ID] = p
 		}
 	}
 	l.sorted = slices.SortedFunc(maps.Values(l.plans), comparePlans)
+	for _, p := range l.sorted {
+		l.index(p)
+	}
 	return l
+}
+
+func (l *ledger) index(p *plan) {
+	hashes := p.rows()
+	if p.Values != nil {
+		hashes = append(hashes, p.Values.rows()...)
+	}
+	for _, rowHash := range hashes {
+		l.remembered[rowHash] = append(l.remembered[rowHash], p)
+	}
+	if !p.isAlias() {
+		l.turns++
+	}
 }
 
 func comparePlans(a, b *plan) int {
@@ -64,7 +84,10 @@ func (l *ledger) read(ctx context.Context, space bulk.Space) error {
 	return err
 }
 
+// add gives a new plan the next turn.
 func (l *ledger) add(p *plan) {
+	p.turn = l.turns
+	l.index(p)
 	at, _ := slices.BinarySearchFunc(l.sorted, p, comparePlans)
 	l.plans[p.ID], l.sorted = p, slices.Insert(slices.Clip(l.sorted), at, p)
 }
@@ -74,7 +97,7 @@ func (l *ledger) record(ctx context.Context, space bulk.Space, p *plan) error {
 	text, _ := json.Marshal(p) // a plain struct
 	id := ""
 	if !p.Done {
-		id = fmt.Sprintf("load/%x/turn/%s", xxhash.Sum64String(l.name), p.turn)
+		id = fmt.Sprintf("load/%x/place/%d", xxhash.Sum64String(l.name), p.turn)
 	}
 	return putNamedNote(ctx, space, id, planTag, l.name, string(text))
 }
@@ -82,10 +105,10 @@ func (l *ledger) record(ctx context.Context, space bulk.Space, p *plan) error {
 // interrupted reports whether p is a repeated load whose command has not been seen to its end.
 func (l *ledger) interrupted(p *plan) bool { return p.Copy > 0 && (!p.Done || l.marked[p.run()]) }
 
-// nextNumber returns the first number above those of all plans but the ones in except.
-func (l *ledger) nextNumber(except []string) (next uint64) {
+// nextNumber returns the first number above those of all plans.
+func (l *ledger) nextNumber() (next uint64) {
 	for _, p := range l.sorted {
-		if p.shape(true).Numbered && !slices.Contains(except, p.ID) {
+		if p.shape(true).Numbered {
 			next = max(next, p.Offset+p.Rows)
 		}
 	}

@@ -1,9 +1,9 @@
 // Package loader writes the rows of files to a space exactly once, however often the
 // load is interrupted and run again.
 //
-// A load first surveys all its files, which refuses a broken one and gives a digest of
-// each one's rows, and makes their columns agree (shape.go). The digest names a plan, and
-// the plan's ID names each batch.
+// A load first surveys all its files, which refuses a broken one, and makes their columns agree
+// (shape.go). A second pass compares the values of their rows with earlier loads, and makes a plan
+// of the rest, whose ID names each batch.
 // Batches are cut by size alone, so a second run sends the same bytes under the
 // same request IDs, and shards ignore those that they have. Plans are kept in the
 // space (history.go), which lets a later load see that a file has grown or was
@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -59,6 +58,8 @@ type Result struct {
 	Rows, Earlier uint64
 	// Resumed is set if an interrupted load may have written some of the rest.
 	Resumed bool
+	// HeldBack is set if the file's last row was left out, though it may be whole.
+	HeldBack bool
 }
 
 // Unfinished is the error of a load that may have written some of its rows.
@@ -93,7 +94,7 @@ func newLoad(paths []string, o Options) (l *load, results []Result, release func
 			return nil, nil, nil, err
 		}
 		if path == "-" {
-			path = "stdin"
+			path = pipeName
 		}
 		sources, results[i].Path = append(sources, s), path
 		l.files = append(l.files, &file{path: path, source: s, result: &results[i]})
@@ -102,7 +103,7 @@ func newLoad(paths []string, o Options) (l *load, results []Result, release func
 }
 
 // surveyAll surveys the files, leaves out those without rows, and makes the rest agree.
-func (l *load) surveyAll(ctx context.Context, named func(*file) (see func(rowHash uint64), err error)) error {
+func (l *load) surveyAll(ctx context.Context, named func() error) error {
 	for _, f := range l.files {
 		if err := l.survey(ctx, f, named); err != nil {
 			return f.fault(err)
@@ -122,14 +123,14 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 		return nil, err
 	}
 	defer release()
-	if err := l.surveyAll(ctx, func(*file) (func(uint64), error) { return func(uint64) {}, nil }); err != nil {
+	if err := l.surveyAll(ctx, func() error { return nil }); err != nil {
 		return nil, err
 	}
 	var encoded []byte
 	var number uint64
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
-		err := l.eachTuple(ctx, f, func(_ uint64, fields []tuple.Field) error {
+		err := l.eachTuple(ctx, f, "loading", func(_ row, fields []tuple.Field) error {
 			if l.Number {
 				fields[1].Bits, number = number, number+1
 			}
@@ -145,7 +146,7 @@ func Preview(ctx context.Context, paths []string, o Options, visit func(encoded 
 
 // Load loads files, of which "-" is standard input. Several need Options.As. Unless its
 // error is Unfinished, a load that fails has written no row.
-func Load(ctx context.Context, space bulk.Space, paths []string, o Options) (_ []Result, err error) {
+func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]Result, error) {
 	if o.Schedule != (wire.Schedule{}) {
 		if err := space.Session.Require(ctx, wire.Version2); err != nil {
 			return nil, err
@@ -157,53 +158,67 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) (_ [
 	}
 	defer release()
 	l.space = space
-	defer func() { err = cmp.Or(err, l.marker.stop(ctx)) }()
-	if err := l.start(ctx); err != nil {
-		return nil, err
-	}
-	err = l.surveyAll(ctx, func(f *file) (func(uint64), error) {
-		if err := l.start(ctx); err != nil || l.name == "" {
-			return func(uint64) {}, err
+	switch err = l.prepare(ctx); {
+	case err == nil && len(l.files) > 0:
+		l.noteOtherSchedules()
+		if err := cmp.Or(l.write(ctx), l.marker.stop(ctx)); err != nil {
+			return nil, Unfinished{err}
 		}
-		f.past = l.ledger.history(filepath.Base(f.source.name), o.Again)
-		return f.past.see, nil
-	})
-	if err != nil || len(l.files) == 0 {
-		return results, err
-	}
-	if err := l.plan(ctx); err != nil {
-		return nil, err
-	}
-	l.noteOtherSchedules()
-	if err := l.write(ctx); err != nil {
+		return results, nil
+	case err != nil && l.marker != nil && (ctx.Err() != nil || !errcode.From(err).Code.Refusal()):
+		l.marker.leave()
 		return nil, Unfinished{err}
 	}
-	return results, nil
+	return results, cmp.Or(err, l.marker.stop(ctx))
 }
 
-// start sets the marker and reads the earlier plans, as soon as the tuples' name is known.
-func (l *load) start(ctx context.Context) (err error) {
-	if l.marker != nil || l.name == "" {
-		return nil
+// prepare checks the files, and records the plans for those that have rows.
+func (l *load) prepare(ctx context.Context) error {
+	endGuessing := l.markEarly(ctx)
+	mark := func() (err error) {
+		if l.name == "" || l.ledger != nil {
+			return nil
+		}
+		guessed := endGuessing()
+		marker, err := startMarker(ctx, l.space, l.name, l.files)
+		if l.marker = guessed; err != nil {
+			return err
+		}
+		l.marker, l.ledger = marker, newLedger(l.name, nil)
+		return guessed.stop(ctx)
 	}
-	if l.marker, err = startMarker(ctx, l.space, l.name, l.files); err != nil {
+	err := mark()
+	if err == nil {
+		err = l.surveyAll(ctx, mark)
+	}
+	if l.ledger == nil {
+		l.marker = endGuessing()
+	}
+	if err != nil || len(l.files) == 0 {
 		return err
 	}
-	l.ledger = newLedger(l.name, nil)
-	return l.ledger.read(ctx, l.space)
+	return l.plan(ctx)
 }
 
 // racePause lets the plan of a concurrent load arrive.
 const racePause = 20 * time.Millisecond
 
-// plan decides what each file has left to write, and records that. It starts over if
-// a concurrent load has set the name's shape or taken the next numbers in the meantime.
+// plan decides what each file has left to write, and records that. It starts over if a concurrent
+// load has recorded a plan in the meantime, so every plan knows all that precede it.
 func (l *load) plan(ctx context.Context) error {
-	run, deadline := rand.Text(), time.Now().Add(l.space.MaxWait)
-	for {
-		fresh, err := l.decide(run)
+	run, turns := rand.Text(), -1
+	for deadline := (time.Time{}); ; {
+		if err := l.ledger.read(ctx, l.space); err != nil {
+			return err
+		}
+		progress := l.ledger.turns > turns
+		turns = l.ledger.turns
+		fresh, err := l.decide(ctx, run)
 		if err != nil {
 			return err
+		}
+		if progress {
+			deadline = time.Now().Add(l.space.MaxWait)
 		}
 		for _, p := range fresh {
 			if err == nil {
@@ -216,20 +231,23 @@ func (l *load) plan(ctx context.Context) error {
 		if !pace.Sleep(ctx, racePause) {
 			return ctx.Err()
 		}
-		if err := l.ledger.read(ctx, l.space); err != nil {
-			return err
-		}
 	}
 }
 
 // decide returns the plans that the load adds to the ledger.
-func (l *load) decide(run string) (fresh []*plan, err error) {
+func (l *load) decide(ctx context.Context, run string) (fresh []*plan, err error) {
 	if err := l.follow(l.precedents()); err != nil {
 		return nil, err
 	}
-	pattern := l.shape.pattern(l.name)
+	next, err := l.firstFreeNumber(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, f := range l.files {
-		if f.parts, err = f.past.decide(pattern, l.Options); err != nil {
+		if err = l.compare(ctx, f); err == nil {
+			f.parts, err = f.past.decide(l.Options, run, next)
+		}
+		if err != nil {
 			return nil, f.fault(err)
 		}
 		// A file that is given twice, or has a twin, is written once.
@@ -242,7 +260,7 @@ func (l *load) decide(run string) (fresh []*plan, err error) {
 		if p := f.parts[len(f.parts)-1]; l.ledger.plans[p.ID] == nil {
 			p.Run, p.Shape = run, new(l.shape)
 			l.ledger.add(p)
-			fresh = append(fresh, p)
+			fresh, next = append(fresh, p), max(next, p.Offset+p.Rows)
 		}
 	}
 	return fresh, nil
@@ -253,7 +271,7 @@ func (l *load) noteOtherSchedules() {
 	for _, f := range l.files {
 		plans := f.parts
 		if len(plans) == 0 && l.Schedule != (wire.Schedule{}) {
-			plans = f.past.prefixes
+			plans = f.past.prefixes()
 		}
 		if i := slices.IndexFunc(plans, func(p *plan) bool { return p.schedule() != l.Schedule }); i >= 0 {
 			f.result.Notes = append(f.result.Notes, fmt.Sprintf(
@@ -266,19 +284,25 @@ func (l *load) noteOtherSchedules() {
 // precedents returns the earlier plans whose shape the load should follow, its own files' first.
 // With Again, the load is free of the versions of its files that it replaces.
 func (l *load) precedents() []*plan {
-	var own, others []*plan
-	files := map[string]bool{}
+	var same, own, others []*plan
+	files, digests := map[string]bool{}, map[uint64]bool{}
 	for _, f := range l.files {
-		own, files[f.past.file] = append(own, f.past.prefixes...), true
+		files[f.baseName()], digests[f.textDigest] = true, true
 	}
-	slices.Reverse(own)
 	replaced := l.ledger.replaced(false)
 	for _, p := range l.ledger.sorted {
-		if !l.Again || !files[p.File] {
+		switch {
+		case digests[p.Digest]:
+			same = append(same, p)
+		case files[p.File]:
+			own = append(own, p)
+		default:
 			others = append(others, p)
 		}
 	}
-	return slices.DeleteFunc(append(own, others...), func(p *plan) bool {
+	slices.Reverse(same)
+	slices.Reverse(own)
+	return slices.DeleteFunc(slices.Concat(same, own, others), func(p *plan) bool {
 		return replaced[p.ID] || l.Again && files[p.File] && !l.ledger.interrupted(p)
 	})
 }
@@ -289,6 +313,10 @@ func (l *load) write(ctx context.Context) error {
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
 		for _, part := range f.parts {
+			if base := l.ledger.plans[part.Base]; base != nil && base.Rows > part.From {
+				f.result.Notes = append(f.result.Notes, fmt.Sprintf("an earlier load stored a last row that had no line end and has changed since; "+
+					"if it was cut short, cancel the job of %s", base.Unended.Text))
+			}
 			if err := l.ledger.open(ctx, l.space, part.run(), l.marker.path); err != nil {
 				return err
 			}
@@ -308,7 +336,12 @@ func (l *load) write(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, p := range slices.Concat(f.parts, f.past.prefixes, f.past.versions()) {
+		if alias := f.past.alias(l.shape); alias != nil {
+			if err := l.ledger.record(ctx, l.space, alias); err != nil {
+				return err
+			}
+		}
+		for _, p := range slices.Concat(f.parts, f.past.prefixes(), f.past.versions()) {
 			met[p.run()] = true
 		}
 	}

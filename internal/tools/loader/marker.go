@@ -17,16 +17,18 @@ import (
 // markerTag starts the ("loading", name, text) tuples that hold back "wait". The text
 // is "plan RUN PATH" from the first row of a run's plans until all are done, by whichever
 // loader. Until a loader has read its whole input it has no plan, and the text is
-// "run NONCE:FINGERPRINT PATH". A live loader changes its nonce every beat, which lets the
-// next load of those files tell the marker of a killed loader from that of a concurrent one.
+// "run NONCE@PROCESS:FINGERPRINT PATH". The next load of the same input removes the marker of a loader that has
+// ended. On one machine the process tells that. Elsewhere the nonce does, which a live loader changes every beat.
 const markerTag, planKind = "loading", "plan"
 
 const (
-	beat       = time.Second
-	staleAfter = 3 * beat
+	beat = time.Second
 	// lastCallWait bounds the removal of a marker by a load that was told to stop.
 	lastCallWait = 5 * time.Second
 )
+
+// staleAfter is how long a marker must stand still to count as dead. Tests shorten it.
+var staleAfter = 3 * beat
 
 func parseMarker(text string) (kind, id, path string) {
 	kind, text, _ = strings.Cut(text, " ")
@@ -38,12 +40,11 @@ func parseMarker(text string) (kind, id, path string) {
 type runMarker struct {
 	space      bulk.Space
 	name, path string
-	// fingerprint recognises the files under another path. It is empty if one is a pipe.
-	fingerprint string
-	stopped     bool
-	run         string // starts each of its nonces
-	cancel      context.CancelFunc
-	done        chan struct{}
+	sources    []*source
+	stopped    bool
+	run        string // starts each of its nonces
+	cancel     context.CancelFunc
+	done       chan struct{}
 }
 
 func startMarker(ctx context.Context, space bulk.Space, name string, files []*file) (*runMarker, error) {
@@ -51,12 +52,8 @@ func startMarker(ctx context.Context, space bulk.Space, name string, files []*fi
 	if len(files) > 1 {
 		m.path += fmt.Sprintf(" and %d more", len(files)-1)
 	}
-	var sum uint64
 	for _, f := range files {
-		sum += f.source.fingerprint
-	}
-	if !slices.ContainsFunc(files, func(f *file) bool { return f.source.copy != nil }) {
-		m.fingerprint = fmt.Sprintf("%x", sum)
+		m.sources = append(m.sources, f.source)
 	}
 	text := m.newText()
 	if err := putNote(ctx, space, markerTag, name, text); err != nil {
@@ -78,7 +75,14 @@ func startMarker(ctx context.Context, space bulk.Space, name string, files []*fi
 }
 
 func (m *runMarker) newText() string {
-	return "run " + m.run + rand.Text() + ":" + m.fingerprint + " " + m.path
+	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprintOf(m.sources) + " " + m.path
+}
+
+// leave lets the marker stand, as a killed loader does.
+func (m *runMarker) leave() {
+	if m != nil {
+		m.cancel()
+	}
 }
 
 // stop removes the marker, if there is one, even if ctx has ended.
@@ -98,13 +102,19 @@ func (m *runMarker) stop(ctx context.Context) error {
 	return err
 }
 
-// clearDead removes the markers of loaders that were killed while they checked the same files.
+// clearDead removes the markers of loaders that were interrupted while they checked the same input.
+// All pipes have one path, so there the path counts only if the loader is known to have ended.
 func (m *runMarker) clearDead(ctx context.Context) error {
 	var suspects []string
+	own := fingerprintOf(m.sources)
 	markers, err := readNotes(ctx, m.space, markerTag, m.name)
 	for _, marker := range markers {
 		kind, id, path := parseMarker(marker.text)
-		if kind != planKind && (path == m.path || m.fingerprint != "" && strings.HasSuffix(id, ":"+m.fingerprint)) {
+		id, fingerprint, _ := strings.Cut(id, ":")
+		_, process, _ := strings.Cut(id, "@")
+		ended, known := fateOf(process)
+		sameInput := own != "" && fingerprint == own || path == m.path && (ended || !strings.HasPrefix(path, pipeName))
+		if kind != planKind && sameInput && (ended || !known) {
 			suspects = append(suspects, marker.text)
 		}
 	}

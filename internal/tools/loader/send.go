@@ -19,6 +19,8 @@ const (
 )
 
 // send reads the file again and writes the rows of its parts, which follow one another to its end.
+// A batch leaves only once its rows have proved to be those that were compared, since no later
+// load would know of others.
 func (l *load) send(ctx context.Context, f *file) error {
 	parts := f.parts
 	if len(parts) == 0 {
@@ -27,31 +29,36 @@ func (l *load) send(ctx context.Context, f *file) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchesInFlight)
 	var batch []byte
-	seen, first := newDigest(), parts[0].From // first is the batch's first row
-	err := l.eachTuple(ctx, f, func(rowHash uint64, fields []tuple.Field) error {
-		part := parts[0]
-		seen.add(rowHash)
-		if seen.rows <= part.From {
-			return nil
+	var unproven []wire.Request
+	seen, first := trail{digest: newDigest()}, parts[0].From // first is the batch's first row
+	err := l.eachTuple(ctx, f, "loading", func(r row, fields []tuple.Field) error {
+		part, endsStretch := parts[0], seen.add(r, seen.rows+1 == f.schema.Rows)
+		if seen.rows > part.From {
+			if l.Number {
+				fields[1].Bits = part.Offset + seen.rows - 1
+			}
+			batch = tuple.AppendFields(batch, fields)
 		}
-		if l.Number {
-			fields[1].Bits = part.Offset + seen.rows - 1
-		}
-		batch = tuple.AppendFields(batch, fields)
 		if seen.rows == part.Rows {
 			parts = parts[1:]
-			if seen.sum() != part.Digest {
-				return tabular.ErrChanged
-			}
-		} else if len(batch) < batchBytes {
+		}
+		if seen.rows == part.Rows || len(batch) >= batchBytes {
+			unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: part.schedule().Before(batch)})
+			batch, first = make([]byte, 0, batchBytes+batchBytes/8), seen.rows
+		}
+		if !endsStretch {
 			return nil
 		}
-		request := wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: part.schedule().Before(batch)}
-		group.Go(func() error {
-			_, err := l.space.Call(ctx, request)
-			return err
-		})
-		batch, first = make([]byte, 0, batchBytes+batchBytes/8), seen.rows
+		if last, compared := len(seen.sums)-1, f.past.trail.sums; last >= len(compared) || seen.sums[last] != compared[last] {
+			return tabular.ErrChanged
+		}
+		for _, request := range unproven {
+			group.Go(func() error {
+				_, err := l.space.Call(ctx, request)
+				return err
+			})
+		}
+		unproven = nil
 		return nil
 	})
 	return cmp.Or(group.Wait(), err)

@@ -122,18 +122,32 @@ func (l *load) accepts(field int, kind tuple.Kind) bool {
 }
 
 // follow gives the load the shape of one of the earlier loads of its name, the first that fits.
-// If none does, it refuses, unless the user has chosen the types.
+// If none does, it refuses, unless the user's types set it apart from them all.
 func (l *load) follow(earlier []*plan) (err error) {
 	for _, p := range earlier {
 		mismatch := l.adopt(p.shape(l.Number))
 		if mismatch == nil {
 			return nil
 		}
-		if err == nil && l.Types == nil {
+		if err == nil && !l.typesSetApart(p.shape(l.Number)) {
 			err = l.files[0].fault(fmt.Errorf("the earlier load of %s %w, or use another name or space", p.File, mismatch))
 		}
 	}
 	return err
+}
+
+// typesSetApart reports whether the user has given types that put the load in another bag than target's.
+// A column whose type was inferred does not count, since one new row can change that.
+func (l *load) typesSetApart(target shape) bool {
+	if l.shape.Numbered != target.Numbered || len(l.shape.Fields) != len(target.Fields) {
+		return l.Types != nil
+	}
+	for i, c := range l.files[0].columns {
+		if c.Given() && c.Kind != target.Fields[i].Kind {
+			return true
+		}
+	}
+	return false
 }
 
 // adopt changes nothing unless the load fits target.

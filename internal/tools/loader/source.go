@@ -17,7 +17,7 @@ import (
 // source is a file or pipe that can be read twice. A pipe is copied to a nameless
 // temporary file as it is read. A file is open only during a pass, since a load may have thousands.
 type source struct {
-	// name is the file's absolute path, or "stdin" for any pipe with no name of its own.
+	// name is the file's absolute path, or pipeName for any pipe with no name of its own.
 	name, path  string
 	start, size int64
 	fingerprint uint64 // of a file's size and head
@@ -25,12 +25,15 @@ type source struct {
 	pipe        io.Reader // nil once it has been read
 }
 
-// fingerprintBytes is how much of a file's head goes into its fingerprint.
-const fingerprintBytes = 64 << 10
+// pipeName is the name that all pipes share.
+const pipeName = "stdin"
+
+// fingerprintBytes is how much of a file's head goes into its fingerprint. A pipe has one once it has given pipeFingerprintBytes.
+const fingerprintBytes, pipeFingerprintBytes = 64 << 10, 4 << 10
 
 // newSource takes "-" for standard input.
 func newSource(path string) (s *source, err error) {
-	s, input := &source{name: "stdin", path: path}, os.Stdin
+	s, input := &source{name: pipeName, path: path}, os.Stdin
 	if dir := filepath.Dir(path); path != "-" && dir != "/dev" && dir != "/dev/fd" {
 		if s.name, err = filepath.Abs(path); err != nil {
 			return nil, err
@@ -79,6 +82,28 @@ func (s *source) openFile() (_ *os.File, closeFile func(), err error) {
 	}
 	file, err := os.Open(s.path)
 	return file, func() { _ = file.Close() }, err
+}
+
+// head returns the start of what a pipe has given so far. Any goroutine may call it.
+func (s *source) head() []byte {
+	head := make([]byte, fingerprintBytes)
+	n, _ := s.copy.ReadAt(head, 0) // less is fine
+	return head[:n]
+}
+
+// fingerprintOf recognises sources under other paths. It is empty while a pipe has given too little.
+func fingerprintOf(sources []*source) string {
+	var sum uint64
+	for _, s := range sources {
+		if sum += s.fingerprint; s.copy != nil {
+			head := s.head()
+			if len(head) < pipeFingerprintBytes {
+				return ""
+			}
+			sum += xxhash.Sum64(head[:pipeFingerprintBytes])
+		}
+	}
+	return fmt.Sprintf("%x", sum)
 }
 
 // close frees the copy of a pipe.

@@ -28,6 +28,9 @@ func (c *Column) Accepts(kind tuple.Kind) bool {
 	return kind == c.Kind || !c.given && (kind == tuple.String || kind == tuple.Float && (c.blank || c.Kind == tuple.Int && !c.inexact))
 }
 
+// Given reports whether the user chose the column's type.
+func (c *Column) Given() bool { return c.given }
+
 func (c *Column) String() string {
 	if c.Name == "" {
 		return fmt.Sprintf("column %d", c.index+1)

@@ -16,6 +16,8 @@ type lines struct {
 	number  int    // of the last line returned
 	ending  []byte // of the last line returned
 	skip    int    // lines up to this number are ignored
+	// unended is set once a last line without an ending has been met. growing leaves that line out.
+	unended, growing bool
 }
 
 func newLines(r io.Reader, skip int) *lines {
@@ -58,6 +60,9 @@ func (l *lines) next() ([]byte, error) {
 			continue
 		}
 		line := l.scanner.Bytes()
+		if l.unended = !bytes.ContainsAny(line[len(line)-1:], "\r\n"); l.unended && l.growing {
+			continue
+		}
 		if !utf8.Valid(line) {
 			return nil, lineError(l.number, "the text is not UTF-8; name its encoding, as in --encoding windows-1252")
 		}

@@ -67,11 +67,12 @@ func (r *sdRows) readRecord() error {
 			return rowTooLong(r.start)
 		}
 	}
-	ended := errors.Is(err, io.EOF)
+	ended, blank := errors.Is(err, io.EOF), len(bytes.TrimSpace(r.text)) == 0
+	r.lines.unended = ended && (r.lines.unended || !blank)
 	switch tables := bytes.Count(r.text, []byte("\nM  END")); {
 	case err != nil && !ended:
 		return err
-	case ended && len(bytes.TrimSpace(r.text)) == 0:
+	case ended && (blank || r.lines.growing):
 		return io.EOF
 	case tables == 0:
 		return lineError(r.start, `the molecule has no "M  END" line, so the file is cut short or is no SD file`)

@@ -62,6 +62,8 @@ type Options struct {
 	Notes     NoteRows
 	Columns   []string     // names, or numbers from 1, of the columns to keep
 	Types     []tuple.Kind // of the kept columns; Any is inferred
+	// Growing says that the file is still being written, so that a last row without its end is not whole.
+	Growing bool
 }
 
 // cell is one value of a row. Its kind is Any unless the format fixes it.
@@ -82,6 +84,7 @@ type rowReader interface {
 // Table is an open file, positioned at its first row. It can be read once.
 type Table struct {
 	rows    rowReader
+	lines   *lines // nil for Parquet
 	options Options
 	// First is the first cell of the first row.
 	First   string
@@ -134,7 +137,8 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 	if err != nil && !whole {
 		return nil, readError(err)
 	}
-	sample, lines := sample{head, whole, o.Skip}, newLines(text, o.Skip)
+	sample, lines := sample{head, whole && !o.Growing, o.Skip}, newLines(text, o.Skip)
+	t.lines, lines.growing = lines, o.Growing
 	if signature := signatureOf(head); molfileStart.Match(signature) {
 		o.Format = SD
 	} else if err := checkIsTable(signature); err != nil && o.Delimiter == 0 && o.Skip == 0 {
@@ -170,6 +174,9 @@ func (t *Table) next() ([]cell, error) {
 	}
 	return t.rows.next()
 }
+
+// Unended reports whether the last row of a table that has been read lacked its end.
+func (t *Table) Unended() bool { return t.lines != nil && t.lines.unended }
 
 func (t *Table) note(format string, args ...any) {
 	t.notes = append(t.notes, fmt.Sprintf(format, args...))

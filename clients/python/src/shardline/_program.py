@@ -28,6 +28,7 @@ Feed = Callable[[IO[bytes]], object]
 
 # The program bounds each request, where a call without a timeout should outlast any outage.
 _NO_TIMEOUT_SECONDS = 366 * 86400.0
+_REFUSAL_SECONDS = 30
 _EXIT_REFUSED = 2
 _ERROR = re.compile(r"^shardline error (\w+): (.*)", re.MULTILINE | re.DOTALL)
 _KINDS = {int: "int", float: "float", str: "string", bytes: "bytes", bool: "bool", object: "any"}
@@ -145,6 +146,15 @@ class Command:
                 process.wait(1)
             if process.returncode is None:
                 raise
+        except Exception:
+            # A signal would leave the load unfinished, and so hold up `wait`. No format ends
+            # with a NUL, so the program refuses its input instead, as it does a broken file.
+            with suppress(OSError, subprocess.TimeoutExpired):
+                sink.settimeout(_REFUSAL_SECONDS)
+                sink.sendall(b"\0")
+                sink.shutdown(socket.SHUT_WR)
+                process.wait(_REFUSAL_SECONDS)
+            raise
 
     def _error(self, status: int, notes: str) -> errors.ShardlineError:
         found = _ERROR.search(notes)

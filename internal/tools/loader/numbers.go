@@ -1,0 +1,62 @@
+package loader
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// highestFirstNumber leaves room for the rows of any load.
+const highestFirstNumber = 1 << 62
+
+// firstFreeNumber returns the first number above those of earlier loads, and of the jobs that have
+// come into the load's bag in another way, as by a move.
+func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
+	free := l.ledger.nextNumber()
+	if !l.Number || l.space.Session.ClusterVersion() < wire.Version2 { // version 1 has no moves and no ranges
+		return free, nil
+	}
+	// No number from free on is in use once the doubling steps have ended, and halving then finds the lowest such.
+	lowest := free
+	for step := uint64(1); ; step *= 2 {
+		used, err := l.hasNumberFrom(ctx, free)
+		if err != nil {
+			return 0, err
+		}
+		if !used {
+			break
+		}
+		if free >= highestFirstNumber {
+			return 0, errors.New("the bag has a job whose number is too high to count on from; leave out --number")
+		}
+		lowest, free = free+1, min(free+step, highestFirstNumber)
+	}
+	for lowest < free {
+		middle := lowest + (free-lowest)/2
+		switch used, err := l.hasNumberFrom(ctx, middle); {
+		case err != nil:
+			return 0, err
+		case used:
+			lowest = middle + 1
+		default:
+			free = middle
+		}
+	}
+	return free, nil
+}
+
+// hasNumberFrom asks by a count, since only that covers claimed, delayed and parked jobs too.
+func (l *load) hasNumberFrom(ctx context.Context, first uint64) (bool, error) {
+	fields := []any{l.name, tuple.Where(tuple.Int).Ge(int64(first))}
+	for _, f := range l.shape.Fields {
+		fields = append(fields, f.Kind)
+	}
+	pattern, err := tuple.Append(nil, fields...)
+	if err != nil {
+		return false, err
+	}
+	reply, err := l.space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: pattern})
+	return reply.Count+reply.Claimed+reply.Parked > 0, err
+}
