@@ -42,7 +42,7 @@ func (l *loop) conclude(claim *Claim, took time.Duration, err error) (health.Ver
 	if err != nil {
 		return l.blame(claim, took, err, "its results were refused")
 	}
-	l.health.Finished(took)
+	l.health.Finished(took, claim.jobHash)
 	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
@@ -72,8 +72,8 @@ func (l *loop) giveUp(claim *Claim, cause error) error {
 	return cause
 }
 
-func (l *loop) release(claim *Claim, cause error) error {
-	return l.ended(claim, JobReleased, cause, claim.Release(l.ending))
+func (l *loop) release(claim *Claim, cause error, opts ...Option) error {
+	return l.ended(claim, JobReleased, cause, claim.Release(l.ending, opts...))
 }
 
 // interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.

@@ -47,9 +47,9 @@ func (l *loop) charge(claim *Claim, took time.Duration, cause error) (health.Ver
 	}
 	verdict := l.judge(claim, took, cause)
 	if !verdict.CostsTry {
-		return verdict, l.release(claim, cause)
+		return verdict, l.release(claim, cause, l.delay(verdict.Delay))
 	}
-	return verdict, l.fail(claim, cause, WithDelay(l.backOff(claim)))
+	return verdict, l.fail(claim, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
 }
 
 // backOff returns how long a failed job is delayed, since it will then be the next to be served.
@@ -57,11 +57,15 @@ func (l *loop) backOff(claim *Claim) time.Duration {
 	if l.isLastTry(claim) || l.client.session.ClusterVersion() < wire.Version2 {
 		return 0
 	}
-	delay := min(firstBackOff<<min(claim.Failures, 8), longestBackOff)
+	return min(firstBackOff<<min(claim.Failures, 8), longestBackOff)
+}
+
+// delay returns the option that delays a failed job, and keeps the loop from being idle meanwhile.
+func (l *loop) delay(delay time.Duration) Option {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.backOffEnd = max(l.backOffEnd, clock()+delay)
-	return delay
+	return WithDelay(delay)
 }
 
 func (l *loop) isLastTry(claim *Claim) bool {
@@ -75,6 +79,7 @@ func (l *loop) judge(claim *Claim, took time.Duration, cause error) health.Verdi
 		Job:     claim.jobHash(),
 		New:     claim.Failures == 0,
 		LastTry: l.isLastTry(claim),
+		Urgent:  claim.Priority > 0,
 		Took:    took,
 	}, l.census)
 }
@@ -123,24 +128,29 @@ func (l *loop) obey(verdict health.Verdict) error {
 	if !l.health.Broken() {
 		return nil
 	}
-	err := l.brokenError()
+	err := l.brokenError(leftForOthers)
 	l.stopClaiming(err) // before the other slots can start a job
 	return err
 }
 
-// checkRecord returns an error if the campaign is over because others did the jobs that failed here.
+// checkRecord returns an error if the campaign is over only because the jobs that failed here were
+// done by others, or parked.
 func (l *loop) checkRecord() error {
-	if !l.health.Disproved(0) {
-		return nil
+	if l.health.Disproved(0) {
+		if c := l.census(); c != nil && l.health.Disproved(c.Waiting+c.Claimed+c.Parked) {
+			return l.brokenError(leftForOthers)
+		}
 	}
-	if c := l.census(); c == nil || !l.health.Disproved(c.Waiting+c.Claimed+c.Parked) {
-		return nil
+	if l.health.EndedFailing() {
+		return l.brokenError("has finished none since, so the parked jobs may be sound")
 	}
-	return l.brokenError()
+	return nil
 }
 
-func (l *loop) brokenError() error {
+const leftForOthers = "has left them for other workers"
+
+func (l *loop) brokenError(sequel string) error {
 	// The cause is kept as text, because its code would say something false about the loop.
-	return fmt.Errorf("%w: it failed %d jobs in a row, and has left them for other workers. The last failure: %s",
-		ErrWorkerBroken, l.health.Streak(), (*l.lastFailure.Load()).Error())
+	return fmt.Errorf("%w: it failed %d jobs in a row, and %s. The last failure: %s",
+		ErrWorkerBroken, l.health.Streak(), sequel, (*l.lastFailure.Load()).Error())
 }

@@ -182,3 +182,43 @@ func TestAStageOutlastsTheStagesThatFeedIt(t *testing.T) {
 	s.requireDoneOnce(1)
 	require.NoError(t, waiter.Wait())
 }
+
+func failNegatives(_ context.Context, job sl.Tuple) (sl.Effects, error) {
+	if job.Int(1) < 0 {
+		return sl.Effects{}, errPoison
+	}
+	return effectsOf(job), nil
+}
+
+func TestBadUrgentJobsDoNotKeepAWorkerFromTheRest(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(20)))
+	for id := range 10 {
+		require.NoError(t, s.Out(s.ctx, job(-1-id), sl.WithPriority(5)))
+	}
+	require.NoError(t, s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(2)))
+	s.requireDoneOnce(20)
+	s.requireCounts(intJobs, sl.Counts{Parked: 10})
+}
+
+func TestAWorkerThatParksItsLastJobsIsNoSuccess(t *testing.T) {
+	s := newSpace(t, nil)
+	for id := range 12 {
+		s.out("job", -id)
+	}
+	err := s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1))
+	require.ErrorIs(t, err, sl.ErrWorkerBroken)
+	require.ErrorContains(t, err, "parked")
+}
+
+func TestAStoppedWorkerIsNotDone(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(2)))
+	ctx, stop := context.WithCancel(s.ctx)
+	err := s.Work(ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+		stop()
+		return sl.Effects{}, ctx.Err()
+	}, sl.UntilDone())
+	require.ErrorIs(t, err, sl.ErrTimeout)
+	require.ErrorIs(t, err, context.Canceled)
+}

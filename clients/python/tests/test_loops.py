@@ -4,7 +4,7 @@ import json
 import multiprocessing
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from urllib.request import urlopen
 
 import pytest
@@ -122,7 +122,9 @@ def test_a_job_is_left_for_a_worker_that_is_waiting(space, shardline_cluster):
 @pytest.mark.parametrize("tries", [1, 3])
 def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(either_api, bad, tries, caplog):
     either_api.out_many(("job", i) for i in range(40))
-    run(either_api, is_bad=bad.__contains__, tries=tries)
+    ends_failing = bad[0] == 20  # which a machine that broke half way would do too
+    with pytest.raises(shardline.WorkerFailing) if ends_failing else nullcontext():
+        run(either_api, is_bad=bad.__contains__, tries=tries)
     assert sorted(job.tuple[1] for job in either_api.parked("job", int)) == list(bad)
     assert either_api.count("result", int).waiting == 20
     assert "parked jobs of ('job', int): 20" in caplog.text

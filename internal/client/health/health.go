@@ -18,7 +18,14 @@ const (
 
 	// A worker's allowance is the most jobs that may be left when it parks them without a
 	// second opinion. It grows with the worker's record.
-	unprovenAllowance, provenAllowance, allowancePerRun = 7, 100, 10
+	unprovenAllowance, provenAllowance, runsPerAllowedJob = 7, 100, 10
+	// othersKnownJobs is how many known jobs other workers are taken to have for each of this one's.
+	othersKnownJobs = 10
+	// mostKnownJobs bounds a worker's memory.
+	mostKnownJobs = 100_000
+
+	// An urgent job is set aside for shortestDelay at least, and that time doubles up to longestDoubling.
+	shortestDelay, longestDoubling = time.Second, time.Minute
 
 	// A worker that has finished nothing does not know how long a job takes, so it waits longer for others.
 	unprovenTimeout, provenTimeout = time.Minute, 5 * time.Second
@@ -33,7 +40,9 @@ type Failure struct {
 	Job uint64
 	// New is set if the job had no failed try, and LastTry if one more would park it.
 	New, LastTry bool
-	Took         time.Duration
+	// Urgent is set if the job has a priority, so that it comes back ahead of other jobs.
+	Urgent bool
+	Took   time.Duration
 }
 
 // Census is a count of the campaign's jobs, made while the failed one is still held.
@@ -53,6 +62,8 @@ type Verdict struct {
 	Broken bool
 	// Pause is how long the job's slot claims nothing.
 	Pause time.Duration
+	// Delay is how long the job is set aside, so that jobs of lower priority get through.
+	Delay time.Duration
 }
 
 // Record is one worker's history. It is safe for concurrent use.
@@ -64,43 +75,98 @@ type Record struct {
 	runs, provenRuns int64
 	longestRun       time.Duration
 	streak           streak
+	// known has the jobs that failed before the worker finished another, which speaks against
+	// them and for the worker. With each is its last delay.
+	known map[uint64]time.Duration
 }
 
 // streak is what has happened since the worker last finished a job.
 type streak struct {
 	jobs    map[uint64]int // how often each has failed
+	parked  map[uint64]bool
 	newJobs int
 	broken  bool
+	// delays has the last delay of each job that was set aside, and asides counts those failures.
+	delays map[uint64]time.Duration
+	asides int64
+	// pass is the time that one slot takes to fail each job once.
+	pass time.Duration
+	// strangers counts the new jobs that were not known, and strangersCharged the tries that such
+	// jobs lost. Only the latter tells equal tuples apart.
+	strangers, strangersCharged int64
+	// knownAtStart is how many jobs were known, and hadCompany is set once another worker has held a job.
+	knownAtStart int64
+	hadCompany   bool
 	// unfinished is the last census's total, and progressAt is when that last fell.
 	unfinished int64
 	progressAt time.Time
 }
 
 // NewRecord returns the record of a worker that runs this many jobs at once.
-func NewRecord(slots int) *Record { return &Record{slots: slots} }
+func NewRecord(slots int) *Record { return &Record{slots: slots, known: map[uint64]time.Duration{}} }
 
-// Finished notes a job that succeeded, which ends the streak.
-func (r *Record) Finished(took time.Duration) {
+// Finished notes a job that succeeded, which ends the streak. It calls job only after failures.
+func (r *Record) Finished(took time.Duration, job func() uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.known) > mostKnownJobs {
+		clear(r.known)
+	}
+	for failed := range r.streak.jobs {
+		if !r.streak.parked[failed] {
+			r.known[failed] = max(r.known[failed], r.streak.delays[failed])
+		}
+	}
+	if len(r.known) > 0 {
+		delete(r.known, job())
+	}
 	r.runs++
-	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, took), streak{}
+	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, took), streak{knownAtStart: int64(len(r.known))}
 }
 
 // Failed notes a failure and judges it. It calls count only if it doubts the worker, and
 // count returns nil if the cluster did not answer.
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
 	believed, times := r.note(f)
-	if believed && (times == 1 || f.New) {
-		return Verdict{CostsTry: true}
+	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && r.knows(f.Job) {
+		return r.charge(f)
 	}
 	// Failed jobs are served first, so a worker that has just broken would get this one until it
 	// was parked. It is believed again only if there is no other job to try it on.
 	c := count()
 	if believed && c != nil && c.Waiting < int64(r.Streak()) {
-		return Verdict{CostsTry: true}
+		return r.charge(f)
 	}
-	return r.judge(times, c)
+	if verdict := r.judge(f, times, c); !verdict.CostsTry {
+		return verdict
+	}
+	return r.charge(f)
+}
+
+func (r *Record) knows(job uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, known := r.known[job]
+	return known
+}
+
+// charge returns the verdict that a failure costs a try.
+func (r *Record) charge(f Failure) Verdict {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delay, known := r.known[f.Job]
+	if f.New && !known {
+		r.streak.strangersCharged++
+	}
+	if !f.LastTry {
+		return Verdict{CostsTry: true, Delay: delay}
+	}
+	delete(r.known, f.Job)
+	if r.streak.parked == nil {
+		r.streak.parked = map[uint64]bool{}
+	}
+	r.streak.parked[f.Job] = true
+	return Verdict{CostsTry: true}
 }
 
 // note adds a failure to the streak, and applies rules 1 and 2. Times is how often the job has failed in the streak.
@@ -118,36 +184,61 @@ func (r *Record) note(f Failure) (believed bool, times int) {
 	if f.New && (believed || times == 1) {
 		s.newJobs++
 	}
+	if times == 1 {
+		s.pass += f.Took + r.pause()
+		if _, known := r.known[f.Job]; f.New && !known {
+			s.strangers++
+		}
+	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)
 	return believed, times
 }
 
 // judge applies rules 3 to 7.
-func (r *Record) judge(times int, c *Census) Verdict {
+func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, repeated, broken := &r.streak, times > 1, false
+	// An urgent job's return does not show that the worker has been through the bag.
+	blocksOthers := f.Urgent && repeated && (c == nil || c.Waiting > 0)
+	_, known := r.known[f.Job]
 	if c != nil {
 		left, stalled := c.Waiting+c.Claimed, r.observe(c, times)
 		switch {
 		case s.disproved(left + c.Parked + c.Own - 1): // the worker's other jobs may have just finished
 			broken = true
-		case stalled && left <= r.allowance():
+		case stalled && (known || left <= r.allowance()):
 			return Verdict{CostsTry: true}
 		default:
-			broken = stalled && repeated && r.runs-r.provenRuns >= left
+			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.asides >= left
 		}
 	}
 	switch {
 	case broken || int64(len(s.jobs)) >= longestStreak+r.allowance():
 		s.broken = true
 		return Verdict{Broken: true}
+	case blocksOthers:
+		return Verdict{Pause: r.pause(), Delay: r.setAside(f.Job)}
 	case repeated:
 		return Verdict{Pause: repeatPause}
 	default:
-		return Verdict{Pause: pausePerSlot * time.Duration(r.slots)}
+		return Verdict{Pause: r.pause()}
 	}
+}
+
+func (r *Record) pause() time.Duration { return pausePerSlot * time.Duration(r.slots) }
+
+// setAside returns a delay within which the worker gets past the streak's other jobs. The
+// estimate leaves out the cluster's latency, so it doubles for a job that still comes back too soon.
+func (r *Record) setAside(job uint64) time.Duration {
+	s := &r.streak
+	if s.delays == nil {
+		s.delays = map[uint64]time.Duration{}
+	}
+	s.asides++
+	s.delays[job] = max(shortestDelay, 2*s.pass/time.Duration(r.slots), min(2*max(s.delays[job], r.known[job]), longestDoubling))
+	return s.delays[job]
 }
 
 // observe notes the campaign's progress, and reports whether it is stalled.
@@ -156,7 +247,7 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 	if s.progressAt.IsZero() || unfinished < s.unfinished {
 		s.progressAt = c.At
 	}
-	s.unfinished = unfinished
+	s.unfinished, s.hadCompany = unfinished, s.hadCompany || c.Claimed > c.Own
 	maxWait := provenTimeout
 	if r.provenRuns == 0 {
 		maxWait = unprovenTimeout
@@ -170,7 +261,24 @@ func (r *Record) allowance() int64 {
 	if r.provenRuns == 0 {
 		return unprovenAllowance
 	}
-	return provenAllowance + allowancePerRun*r.provenRuns
+	return provenAllowance + r.provenRuns/runsPerAllowedJob + int64(len(r.known)) + r.streak.knownToOthers()
+}
+
+// knownToOthers is a guess at how many jobs other workers know.
+func (s *streak) knownToOthers() int64 {
+	if s.hadCompany {
+		return othersKnownJobs * s.knownAtStart
+	}
+	return 0
+}
+
+// EndedFailing reports whether the streak has more than a few jobs against which nothing else
+// speaks. If the campaign ends so, they were parked on the word of a worker that may be broken.
+func (r *Record) EndedFailing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.streak
+	return max(s.strangers, s.strangersCharged) > unprovenAllowance+s.knownToOthers()
 }
 
 func (s *streak) disproved(unfinished int64) bool { return int64(len(s.jobs))-unfinished >= disproofs }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ type job struct {
 	id       uint64
 	bad      bool
 	failures int
+	urgent   bool
+	dueAt    time.Duration
 }
 
 type worker struct {
@@ -41,6 +44,32 @@ func (c *campaign) add(count int, bad bool) *campaign {
 	return c
 }
 
+// addUrgent adds jobs with a priority.
+func (c *campaign) addUrgent(count int, bad bool) *campaign {
+	for _, j := range c.add(count, bad).bag[len(c.bag)-count:] {
+		j.urgent = true
+	}
+	return c
+}
+
+// next returns the index of the job that a claim gets, or -1.
+func (c *campaign) next(now time.Duration) int {
+	if i := slices.IndexFunc(c.bag, func(j *job) bool { return j.urgent && j.dueAt <= now }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(c.bag, func(j *job) bool { return j.dueAt <= now })
+}
+
+func (c *campaign) census(now time.Duration) *Census {
+	var delayed int64
+	for _, j := range c.bag {
+		if j.dueAt > now {
+			delayed++
+		}
+	}
+	return &Census{Waiting: int64(len(c.bag)) - delayed, Claimed: c.claimed + delayed, Parked: c.parked, Own: 1 + delayed, At: time.Unix(0, 0).Add(now)}
+}
+
 func (c *campaign) hire(count, breaksAfter int) *campaign {
 	for range count {
 		c.workers = append(c.workers, &worker{Record: NewRecord(1), breaksAfter: breaksAfter})
@@ -66,17 +95,18 @@ func (c *campaign) play(t *testing.T) (stopped int) {
 		}
 		if w.holding != nil {
 			c.end(w)
-		} else if len(c.bag) == 0 {
+		} else if next := c.next(w.freeAt); next < 0 {
 			w.freeAt += c.failLength
 		} else {
-			w.holding, c.bag = c.bag[0], c.bag[1:]
+			w.holding = c.bag[next]
+			c.bag = slices.Delete(c.bag, next, next+1)
 			c.claimed++
 			length := c.length(w)
 			w.freeAt += length/2 + time.Duration(random.Int64N(int64(length/2)))
 		}
 	}
 	for _, w := range c.workers {
-		if w.stopped || w.Disproved(int64(len(c.bag))+c.parked) {
+		if w.stopped || w.Disproved(int64(len(c.bag))+c.parked) || w.EndedFailing() {
 			stopped++
 		}
 	}
@@ -94,14 +124,15 @@ func (c *campaign) end(w *worker) {
 	j, took := w.holding, c.length(w)
 	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
 	if !w.fails(j) {
-		w.Finished(took)
+		w.Finished(took, func() uint64 { return j.id })
 		w.breaksAfter--
 		c.finished++
 		return
 	}
-	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Took: took}, func() *Census {
-		return &Census{Waiting: int64(len(c.bag)), Claimed: c.claimed, Parked: c.parked, Own: 1, At: time.Unix(0, 0).Add(w.freeAt)}
+	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Urgent: j.urgent, Took: took}, func() *Census {
+		return c.census(w.freeAt)
 	})
+	j.dueAt = w.freeAt + verdict.Delay
 	w.stopped, w.freeAt = verdict.Broken, w.freeAt+verdict.Pause
 	if verdict.CostsTry {
 		j.failures++
@@ -134,9 +165,17 @@ func TestVerdicts(t *testing.T) {
 		"a lone worker that breaks midway":     {quick().add(500, good).hire(1, 5), 5, 0, 1},
 		"a few jobs that are all bad":          {quick().add(5, bad).hire(2, healthy), 0, 5, 0},
 		"bad jobs first":                       {quick().add(500, bad).add(10, good).hire(1, healthy), 10, 500, 0},
-		"bad jobs last":                        {quick().add(10, good).add(100, bad).hire(1, healthy), 10, 100, 0},
+		"bad jobs last":                        {quick().add(10, good).add(100, bad).hire(1, healthy), 10, 100, 1},
+		"a few bad jobs last":                  {quick().add(10, good).add(7, bad).hire(1, healthy), 10, 7, 0},
+		"a worker that breaks after a tenth":   {quick().add(600, good).hire(1, 60), 60, 0, 1},
+		"bad urgent jobs":                      {quick().add(2000, good).addUrgent(50, bad).hire(1, healthy), 2000, 50, 0},
+		"bad urgent jobs and a small bag":      {quick().add(100, good).addUrgent(20, bad).hire(1, healthy), 100, 20, 0},
+		"bad urgent jobs for many workers":     {quick().add(3000, good).addUrgent(300, bad).hire(20, healthy), 3000, 300, 0},
+		"urgent jobs that hang":                {hanging().add(500, good).addUrgent(2, bad).hire(1, healthy), 500, 2, 0},
+		"a lone broken worker and urgent jobs": {quick().addUrgent(20, good).hire(1, 0), 0, 0, 1},
+		"a broken worker and mixed priorities": {quick().add(200, good).addUrgent(20, good).hire(1, 0), 0, 0, 1},
 		"a long run for many workers":          {quick().add(100, good).add(2000, bad).add(100, good).hire(10, healthy), 200, 2000, 0},
-		"jobs that hang until their limit":     {hanging().add(100, good).add(60, bad).hire(10, healthy), 100, 60, 0},
+		"jobs that hang until their limit":     {hanging().add(100, good).add(60, bad).hire(10, healthy), 100, 60, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			stopped := test.play(t)

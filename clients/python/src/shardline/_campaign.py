@@ -15,7 +15,7 @@ from ._log import warn
 from ._operations import Counts, Fields, new_call
 from ._reads import Reads
 from ._wire import Message
-from .errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout
+from .errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout, Unfinished
 
 FIRST_JOB_SECONDS = 30.0
 COUNT_SECONDS = 5.0
@@ -97,6 +97,8 @@ class Campaign:
         # The stages that are not yet known to have had a job.
         self._unbegun = [*options.after, options.pattern]
         self._not_idle_before = -math.inf
+        # Whether the last claim ended because all stages had begun and run out.
+        self._has_seen_end = False
 
     def expect_job_in(self, delay: float) -> None:
         """Keep the loop from counting as idle while a job that failed in it is delayed."""
@@ -108,6 +110,7 @@ class Campaign:
         idle_timeout = options.idle_timeout
         idle_at = max(time.monotonic(), self._not_idle_before)
         idle_at += math.inf if idle_timeout is None else idle_timeout
+        self._has_seen_end = False
         while True:
             try:
                 granted = yield from self._claim_while_busy(most, terms, idle_at)
@@ -118,6 +121,7 @@ class Campaign:
                 continue
             if granted:
                 self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
+            self._has_seen_end = not granted and not self._unbegun
             if granted or not self._unbegun or time.monotonic() >= idle_at:
                 return granted
             # The first jobs may have come since that answer, so a loop that finds them asks again.
@@ -138,6 +142,8 @@ class Campaign:
     def check_end(self) -> Steps[Counts | None]:
         """Raise if the campaign is not really done, and log how many jobs are parked."""
         yield from self._refuse_twins()
+        if self.options.until_done and not self._has_seen_end:
+            raise Unfinished("no job came within idle_timeout, but the campaign is not done")
         counts = yield from self.count()
         if counts is not None and counts.parked:
             pattern = _survey.describe(self.options.pattern)

@@ -337,6 +337,8 @@ class BaseJob(Results):
                 call = self._release(None, delay)
             elif way is _Way.CAUGHT:
                 call.request["delay_ms"] = loop.back_off_millis(self)
+            if aside := loop.aside_millis(self):
+                call.request["delay_ms"] = max(aside, call.request.get("delay_ms", 0))
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         parked: bool = yield call
         if loop is not None:

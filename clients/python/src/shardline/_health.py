@@ -17,7 +17,11 @@ from ._operations import Counts
 _TRUSTED_FAILURES = 3
 # It is broken once others have finished this many of the jobs that it failed.
 _DISPROOFS = 8
-_FIRST_ALLOWANCE, _BASE_ALLOWANCE, _ALLOWANCE_PER_RUN = 7, 100, 10
+_FIRST_ALLOWANCE, _BASE_ALLOWANCE, _RUNS_PER_ALLOWED_JOB = 7, 100, 10
+# Other workers are taken to have this many known jobs for each of this one's.
+_OTHERS_KNOWN_JOBS = 10
+_MOST_KNOWN_JOBS = 100_000
+_SHORTEST_DELAY_SECONDS, _LONGEST_DOUBLING_SECONDS = 1.0, 60.0
 _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
 _QUICK_SECONDS = 1.0
@@ -39,6 +43,8 @@ class Failure(NamedTuple):
     seconds: float
     is_new: bool
     is_last_try: bool
+    # The job has a priority, so it comes back ahead of other jobs.
+    is_urgent: bool = False
 
 
 class Doubt(NamedTuple):
@@ -48,6 +54,7 @@ class Doubt(NamedTuple):
     times: int
     # Rule 1 applies if few enough jobs are waiting.
     is_trusted: bool
+    failure: Failure
 
 
 class Health:
@@ -58,6 +65,9 @@ class Health:
         self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
+        # The jobs that failed before the worker finished another, which speaks against them and
+        # for the worker. With each is its last delay.
+        self._known: dict[Hashable, float] = {}
         self._end_streak()
 
     def _end_streak(self) -> None:
@@ -65,12 +75,34 @@ class Health:
         self._new_jobs = 0
         self._unfinished = math.inf
         self._fell_at = 0.0
+        self._parked: set[Hashable] = set()
+        # The last delay of each job that was set aside, and how many failures led to one.
+        self._delays: dict[Hashable, float] = {}
+        self._asides = 0
+        # The time that one slot takes to fail each job once.
+        self._pass_seconds = 0.0
+        # The new jobs that were not known, and the tries that such jobs lost. Only the latter
+        # tells equal tuples apart.
+        self._strangers = self._strangers_charged = 0
+        self._known_at_start = len(self._known)
+        self._had_company = False
 
-    def note_finish(self, seconds: float) -> None:
+    @property
+    def remembers_failures(self) -> bool:
+        return bool(self.streak or self._known)
+
+    def note_finish(self, seconds: float, job: Hashable) -> None:
+        """The job matters only if the worker `remembers_failures`."""
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
-        if self.streak:
-            self._end_streak()
+        if not self.remembers_failures:
+            return
+        if len(self._known) > _MOST_KNOWN_JOBS:
+            self._known.clear()
+        for failed in self.streak.keys() - self._parked:
+            self._known[failed] = self.delay_seconds(failed)
+        self._known.pop(job, None)
+        self._end_streak()
 
     def note_failure(self, failure: Failure) -> Doubt | None:
         """Return None if rule 1 or 2 charges the job at once. Otherwise `judge` decides."""
@@ -80,10 +112,23 @@ class Health:
         trusted = self._new_jobs < _TRUSTED_FAILURES
         by_rule_1 = trusted and self._has_finished
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
-        charged = by_rule_2 or (by_rule_1 and times == 1)
+        is_known = failure.job in self._known
+        charged = by_rule_2 or (times == 1 and (by_rule_1 or (failure.is_urgent and is_known)))
+        if times == 1:
+            self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
+            self._strangers += failure.is_new and not is_known
         # Equal tuples are different jobs if each was new and cost a try.
         self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
-        return None if charged else Doubt(times, by_rule_1)
+        if charged:
+            self._charge(failure)
+        return None if charged else Doubt(times, by_rule_1, failure)
+
+    def _charge(self, failure: Failure) -> Verdict:
+        self._strangers_charged += failure.is_new and failure.job not in self._known
+        if failure.is_last_try:
+            self._known.pop(failure.job, None)
+            self._parked.add(failure.job)
+        return Verdict.CHARGE
 
     def judge(
         self, doubt: Doubt, counts: Counts | None, held: int, others_wait: bool, now: float
@@ -92,24 +137,51 @@ class Health:
 
         counts were taken while this worker held `held` jobs, and are None if that failed.
         """
+        failure, blocks_others = doubt.failure, _blocks_others(doubt, counts)
         if counts is not None:
             if doubt.is_trusted and self._has_seen_all(counts):
-                return Verdict.CHARGE
+                return self._charge(failure)
             if self.is_disproved(sum(counts) + held - 1):  # its other jobs may have just finished
                 return Verdict.STOP
             self._note_progress(sum(counts), now)
+            self._had_company |= counts.claimed > held
             # Waiting claims are served in order, and at most one of them is this worker's.
             had_their_turn = doubt.times > min(self._jobs_at_once, 2)
             alone = counts.claimed <= held and (had_their_turn or not others_wait)
             stalled = alone or now - self._fell_at >= self._stall_seconds
             left = counts.waiting + counts.claimed
-            if stalled and left <= self._allowance:
-                return Verdict.CHARGE
-            if stalled and doubt.times > 1 and self._runs - self._runs_at_last_finish >= left:
+            if stalled and (failure.job in self._known or left <= self._allowance):
+                return self._charge(failure)
+            in_a_row = self._runs - self._runs_at_last_finish - self._asides
+            if stalled and doubt.times > 1 and not blocks_others and in_a_row >= left:
                 return Verdict.STOP
         if len(self.streak) >= self._allowance + _MOST_PASSED_OVER:
             return Verdict.STOP
+        if blocks_others:
+            self._set_aside(failure.job)
         return Verdict.PASS_OVER
+
+    def _set_aside(self, job: Hashable) -> None:
+        """Choose a delay within which the worker gets past the streak's other jobs.
+
+        The estimate leaves out latency, so it doubles for a job that still comes back too soon.
+        """
+        self._asides += 1
+        self._delays[job] = max(
+            _SHORTEST_DELAY_SECONDS,
+            2 * self._pass_seconds / self._jobs_at_once,
+            min(2 * self.delay_seconds(job), _LONGEST_DOUBLING_SECONDS),
+        )
+
+    def delay_seconds(self, job: Hashable) -> float:
+        """How long a failed job is set aside, so that jobs of lower priority get through."""
+        return self._delays.get(job) or self._known.get(job, 0.0)
+
+    @property
+    def has_ended_failing(self) -> bool:
+        """Whether the streak has more than a few jobs against which nothing else speaks."""
+        strangers = max(self._strangers, self._strangers_charged)
+        return strangers > _FIRST_ALLOWANCE + self._known_to_others
 
     def is_disproved(self, unfinished: int) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""
@@ -117,7 +189,8 @@ class Health:
 
     def pause_seconds(self, doubt: Doubt, counts: Counts | None) -> float:
         """A job that came straight back, ahead of jobs not yet tried, is no reason to slow down."""
-        if doubt.times > 1 and (counts is None or self._has_seen_all(counts)):
+        has_seen_all = counts is None or self._has_seen_all(counts)
+        if doubt.times > 1 and has_seen_all and not _blocks_others(doubt, counts):
             return _REPEAT_PAUSE_SECONDS
         return _PAUSE_SECONDS * self._jobs_at_once
 
@@ -146,7 +219,17 @@ class Health:
     def _allowance(self) -> int:
         if not self._has_finished:
             return _FIRST_ALLOWANCE
-        return _BASE_ALLOWANCE + _ALLOWANCE_PER_RUN * self._runs_at_last_finish
+        earned = self._runs_at_last_finish // _RUNS_PER_ALLOWED_JOB
+        return _BASE_ALLOWANCE + earned + len(self._known) + self._known_to_others
+
+    @property
+    def _known_to_others(self) -> int:
+        return _OTHERS_KNOWN_JOBS * self._known_at_start if self._had_company else 0
+
+
+def _blocks_others(doubt: Doubt, counts: Counts | None) -> bool:
+    """An urgent job's return does not show that the worker has been through the bag."""
+    return doubt.failure.is_urgent and doubt.times > 1 and (counts is None or counts.waiting > 0)
 
 
 class _SlotStreak:

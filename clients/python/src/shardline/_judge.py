@@ -28,15 +28,15 @@ class Judge:
     def has_streak(self) -> bool:
         return bool(self._health.streak)
 
-    def note_finish(self, seconds: float) -> None:
-        self._health.note_finish(seconds)
+    def note_finish(self, job: Claimed, seconds: float) -> None:
+        self._health.note_finish(seconds, self._health.remembers_failures and job.identity)
         self.must_stop = False
 
     def note_failure(self, job: Claimed, seconds: float, reason: str) -> Doubt | None:
         """Return None if the failure costs a try, and otherwise a doubt for `weigh`."""
         self._last_reason = reason
         is_last_try = job.failures + 1 >= self._tries
-        failure = Failure(job.identity, seconds, job.failures == 0, is_last_try)
+        failure = Failure(job.identity, seconds, job.failures == 0, is_last_try, job.priority > 0)
         return self._health.note_failure(failure)
 
     def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:
@@ -60,12 +60,19 @@ class Judge:
             return 0
         delay = min(_FIRST_BACK_OFF_MILLIS << min(job.failures, 16), _LONGEST_BACK_OFF_MILLIS)
         self._campaign.expect_job_in(delay / 1000)
-        return delay
+        return max(delay, self.aside_millis(job))
+
+    def aside_millis(self, job: Claimed) -> int:
+        """Return how long a failed job must be delayed, so as not to block lower priorities."""
+        delay = self._health.delay_seconds(job.identity) if job.priority else 0
+        self._campaign.expect_job_in(delay)
+        return round(1000 * delay)
 
     def check_end(self) -> Steps[None]:
         """Raise if the loop may not end as done."""
         counts = yield from self._campaign.check_end()
-        if counts is not None and self._health.is_disproved(sum(counts)):
+        is_disproved = counts is not None and self._health.is_disproved(sum(counts))
+        if is_disproved or self._health.has_ended_failing:
             raise self.failing()
 
     def failing(self) -> WorkerFailing:

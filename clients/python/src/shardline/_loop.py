@@ -169,7 +169,7 @@ class JobLoop:
             self._job_ended_at = time.monotonic()
 
     def note_finish(self, job: BaseJob) -> None:
-        self._judge.note_finish(time.monotonic() - job._started_at)
+        self._judge.note_finish(job._claimed, time.monotonic() - job._started_at)
 
     def judge(self, job: BaseJob, reason: str, may_end_loop: bool) -> Steps[Verdict]:
         """Decide what a failure costs.
@@ -188,6 +188,9 @@ class JobLoop:
 
     def back_off_millis(self, job: BaseJob) -> int:
         return self._judge.back_off_millis(job._claimed)
+
+    def aside_millis(self, job: BaseJob) -> int:
+        return self._judge.aside_millis(job._claimed)
 
     def after_failure(self) -> Steps[None]:
         """A process that was only passed the job has no next turn at which to pause or stop."""

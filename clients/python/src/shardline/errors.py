@@ -137,6 +137,12 @@ class NoJobs(LoopError):
     code = "no_jobs"
 
 
+class Unfinished(LoopError):
+    """`idle_timeout` or `stop_event` ended a loop that was to run until done."""
+
+    code = "unfinished"
+
+
 _BY_CODE: dict[str, type[ShardlineError]] = {
     kind.code: kind for kind in (*ShardlineError.__subclasses__(), *Refused.__subclasses__())
 }

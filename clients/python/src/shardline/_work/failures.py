@@ -39,7 +39,7 @@ class Failures:
         return WorkerFailing(self._broken_slot) if self._broken_slot else self._judge.failing()
 
     def note_success(self, job: Held) -> None:
-        self._judge.note_finish(job.seconds)
+        self._judge.note_finish(job.claimed, job.seconds)
         if self._slots.streaks:
             self._slots.note_success(job.seat, job.seconds, job.claimed.identity)
 
@@ -87,14 +87,14 @@ class Failures:
             self.resting -= 1
             self._tasks.spawn(self._charge(job, reason))
         else:
-            await self._pass_over(job, pause)
+            await self._pass_over(job, pause, self._judge.aside_millis(job.claimed))
 
     async def _charge(self, job: Held, reason: str) -> None:
         delay = self._judge.back_off_millis(job.claimed)
         await self._finisher.end(job, _wire.FAIL, error=reason, delay_ms=delay)
 
-    async def _pass_over(self, job: Held, pause: float) -> None:
-        await self._finisher.end(job, _wire.RELEASE)
+    async def _pass_over(self, job: Held, pause: float, delay_millis: int = 0) -> None:
+        await self._finisher.end(job, _wire.RELEASE, delay_ms=delay_millis)
         self._tasks.wake()
         await self._tasks.sleep(pause)
         self.resting -= 1

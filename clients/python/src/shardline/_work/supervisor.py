@@ -32,6 +32,7 @@ from ..errors import (
     Overloaded,
     ShardlineError,
     Timeout,
+    Unfinished,
     WorkerFailing,
 )
 from . import endings, pool, reports
@@ -206,8 +207,9 @@ class Supervisor:
         elif not self._active and not finisher.unstored_bytes:
             if self._failures.must_stop:
                 self._tasks.stop(self._failures.failing())
-            elif self._is_draining:
-                self._tasks.stop()
+            elif self._is_draining and not self._tasks.is_stopping:
+                unfinished = Unfinished("stop_event was set before the campaign was done")
+                self._tasks.stop(unfinished if self._options.until_done else None)
 
         if not self._awaited and (idle := self._allowed(-self._stock)):
             self._awaited = idle

@@ -1,0 +1,57 @@
+"""A loop with until_done returns only once it has seen its campaign done."""
+
+import threading
+
+import pytest
+
+import shardline
+
+
+def fail_negatives(job):
+    if job.tuple[1] < 0:
+        raise ValueError("bad molecule")
+    job.out("result", job.tuple[1])
+
+
+def with_work(space, **options):
+    space.work(fail_negatives, "job", int, until_done=True, **options)
+
+
+def with_jobs(space, **options):
+    for job in space.jobs("job", int, until_done=True, keep_going=True, **options):
+        with job:
+            fail_negatives(job)
+
+
+either_loop = pytest.mark.parametrize("run", [with_work, with_jobs])
+
+
+@either_loop
+def test_bad_urgent_jobs_do_not_keep_a_loop_from_the_rest(space, run):
+    space.out_many([("job", n) for n in range(20)])
+    space.out_many([("job", -n) for n in range(1, 11)], priority=5)
+    run(space, tries=2)
+    assert space.count("result", int).waiting == 20
+    assert space.count("job", int).parked == 10
+
+
+@either_loop
+def test_a_loop_that_parks_its_last_jobs_raises(space, run):
+    space.out_many([("job", -n) for n in range(12)])
+    with pytest.raises(shardline.WorkerFailing, match="bad molecule"):
+        run(space, tries=1)
+
+
+@either_loop
+def test_an_idle_loop_is_not_done(space, run):
+    space.out("job", 1)
+    with space.claim("job", int), pytest.raises(shardline.Unfinished):
+        run(space, idle_timeout=0.05)
+
+
+def test_a_stopped_loop_is_not_done(space):
+    space.out("job", 1)
+    stop = threading.Event()
+    stop.set()
+    with space.claim("job", int), pytest.raises(shardline.Unfinished):
+        with_work(space, stop_event=stop)
