@@ -47,3 +47,6 @@ failed at 12 of 39 stages in the old order and fails at none now.
 ## Where it is not used
 
 A group with one voter gains nothing, and one with an even number is better off with one voter more. Those still promote and then remove.
+
+My first version swapped only in a group that had all the voters it wanted. A restore of five replicas passes through three, and a machine that failed twice there left two of four.
+So any group with an odd number of voters now swaps, if it has one that is unwanted.

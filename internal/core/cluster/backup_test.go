@@ -124,7 +124,9 @@ func TestAbandonedBackupsAreBoundedAndLetGo(t *testing.T) {
 }
 
 // restore starts the first node of a cluster that is restored from old, whose shards have each counted once.
-func restore(t *testing.T, shards int) (r, old *rig) {
+func restore(t *testing.T, shards int) (r, old *rig) { return restoreAs(t, shards, 3) }
+
+func restoreAs(t *testing.T, shards, replicas int) (r, old *rig) {
 	old = found(t, 3, cluster.Config{Shards: shards})
 	for shard := range uint32(shards) {
 		old.count(shard)
@@ -134,6 +136,7 @@ func restore(t *testing.T, shards int) (r, old *rig) {
 	seed, _ := old.readBackup(old.nodes[1], b)
 
 	r = &rig{World: world.New(2, nil), t: t, base: old.base}
+	r.base.Replicas, seed.Catalog.Replicas = replicas, replicas
 	t.Cleanup(r.Close)
 	first := r.add(func(c *cluster.Config) { c.Found = false })
 	first.Kill()

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,4 +102,25 @@ func TestRemovingAReplacedFolderDoesNotFreeItsMachine(t *testing.T) {
 	r.nodes[2].startEmpty(r.nodes[0])
 	r.whole(10 * time.Second)
 	require.ErrorContains(t, r.operator(r.nodes[0], time.Minute).Remove(old), "another data folder has taken the place")
+}
+
+func TestAReplacedFolderAtADeadNodesAddressTakesNoSecondPlaceInAShard(t *testing.T) {
+	r := foundWithSpare(t)
+	r.spare.Disk.NearlyFull++ // So the drain cannot end yet.
+	r.Run(3 * time.Second)
+	r.drain()
+	moved, dead := r.leaving, r.staying
+	moved.Kill()
+	emptied, vacated := moved.config.Addr, dead.config.Addr
+	moved.Move(addr(10))
+	empty := r.add(func(c *cluster.Config) { c.Addr = emptied })
+	r.within(5*time.Second, "it has joined", func() bool { return empty.View() != nil })
+	dead.Kill()
+	dead.Move(addr(11))
+	moved.Move(vacated)
+	moved.config.Addr = vacated
+	moved.Start()
+	r.Run(10 * time.Second)
+	holders := r.leader.View().Replicas(0)
+	assert.Len(t, slices.Compact(slices.Sorted(slices.Values(holders))), len(holders))
 }

@@ -22,7 +22,7 @@ func (r *replica) promote(node NodeID, status *consensus.Status, m *move) error 
 			}
 		}
 		return consensus.ErrBehind
-	case m.voters > 1 && m.voters%2 == 1 && m.voters == len(m.want.Voters):
+	case m.voters > 1 && m.voters%2 == 1 && len(m.extra) > 0:
 		return c.host.Swap(r.group, node, c.predecessor(node, m.extra))
 	}
 	return c.host.Promote(r.group, node)

@@ -151,3 +151,41 @@ func TestNoMembershipIsJointBeforeClusterVersion3(t *testing.T) {
 	assert.False(t, status.Joint())
 	r.whole(5 * time.Second)
 }
+
+// A restore of five passes through three voters. The same machine fails twice there.
+func TestARestoreOfFiveOutlivesAMachineThatFailsAgainAtItsVote(t *testing.T) {
+	r, _ := restoreAs(t, 1, 5)
+	first, bad := r.nodes[0], r.add(nil)
+	for range 3 {
+		r.add(nil)
+	}
+	votes := func() bool {
+		status, _ := first.Replica(0)
+		member, ok := status.On(bad.Self())
+		return ok && !member.Learner
+	}
+	require.True(t, r.RunUntil(10*time.Second, func() bool {
+		status, _ := first.Replica(0)
+		return status.Joint()
+	}))
+	var learners []*testNode
+	status, _ := first.Replica(0)
+	for _, n := range r.nodes[1:] {
+		if member, _ := status.On(n.Self()); member.Incoming {
+			bad = n
+		} else {
+			learners = append(learners, n)
+			n.Kill()
+		}
+	}
+	for range 2 {
+		bad.startEmpty(first)
+		require.True(t, r.RunUntil(10*time.Second, votes))
+	}
+	bad.startEmpty(first)
+	for _, n := range learners {
+		n.Start()
+	}
+	r.whole(30 * time.Second)
+	require.EqualValues(t, 2, r.count(0))
+}

@@ -12,11 +12,25 @@ import (
 // nothing of them. So replicas of every release apply the same log in the same way.
 
 // Outdates reports whether c is a plan that would give a replica to a member that has since
-// been told to leave. That member may have been reported as drained already.
+// been told to leave. That member may have been reported as drained already. So is a reinstatement
+// that would give a member a second place in a group.
 func (s *State) Outdates(c *Change) bool {
+	if c.Kind == Reinstate {
+		return s.sharesGroupWithSuccessor(s.Member(c.Member.ID))
+	}
 	return c.Kind == Retarget && slices.ContainsFunc(c.Voters, func(id uint64) bool {
 		member := s.Member(id)
 		return !slices.Contains(s.Groups[c.Group].Voters, id) && (member == nil || !member.Stores())
+	})
+}
+
+func (s *State) sharesGroupWithSuccessor(member *Member) bool {
+	if member == nil {
+		return false
+	}
+	successor := s.MemberAt(member.Addr)
+	return successor != nil && slices.ContainsFunc(s.Groups, func(g Group) bool {
+		return slices.Contains(g.Voters, member.ID) && slices.Contains(g.Voters, successor.ID)
 	})
 }
 
