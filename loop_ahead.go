@@ -116,15 +116,15 @@ func (p *pipeline) resume(claim *Claim) {
 
 // finish takes a copy of a job's effects, to store them in the background. The slot must call
 // next. If there is no job to go on with, finish reports false and leaves the effects to the slot.
-func (p *pipeline) finish(claim *Claim, effects encodedEffects, took time.Duration) (taken bool) {
+func (p *pipeline) finish(claim *Claim, effects encodedEffects, run jobRun) (taken bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.failing = false
-	p.gauge.Job(took, claim.size+effects.size())
+	p.gauge.Job(run.took, claim.size+effects.size())
 	if len(p.stock)+p.asked == 0 && (p.open == nil || !p.gauge.InBursts()) {
 		return false
 	}
-	p.add(ending{claim, wire.EndFinish, effects, took})
+	p.add(ending{claim, wire.EndFinish, effects, run})
 	return true
 }
 

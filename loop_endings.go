@@ -3,7 +3,6 @@ package shardline
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -38,18 +37,18 @@ func (l *loop) finish(claim *Claim, effects encodedEffects, claimNext bool) (nex
 }
 
 // conclude accounts for a job whose finish returned err.
-func (l *loop) conclude(claim *Claim, took time.Duration, err error) (health.Verdict, error) {
+func (l *loop) conclude(claim *Claim, run jobRun, err error) (health.Verdict, error) {
 	if err != nil {
-		return l.blame(claim, took, err, "its results were refused")
+		return l.blame(claim, run, err, "its results were refused")
 	}
-	l.health.Finished(took, claim.jobHash)
+	l.health.Finished(run.started, run.took, claim.jobHash)
 	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
 // blame ends a claim after a request for its job returned err. That is a failure only if the request was bad.
-func (l *loop) blame(claim *Claim, took time.Duration, err error, what string) (health.Verdict, error) {
+func (l *loop) blame(claim *Claim, run jobRun, err error, what string) (health.Verdict, error) {
 	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrOverflow) {
-		return l.charge(claim, took, fmt.Errorf("%s: %w", what, err))
+		return l.charge(claim, run, fmt.Errorf("%s: %w", what, err))
 	}
 	return health.Verdict{}, l.giveUp(claim, err)
 }

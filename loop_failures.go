@@ -41,11 +41,11 @@ func describeFailure(cause error) string {
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
-func (l *loop) charge(claim *Claim, took time.Duration, cause error) (health.Verdict, error) {
+func (l *loop) charge(claim *Claim, run jobRun, cause error) (health.Verdict, error) {
 	if l.ahead != nil {
 		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
 	}
-	verdict := l.judge(claim, took, cause)
+	verdict := l.judge(claim, run, cause)
 	if !verdict.CostsTry {
 		return verdict, l.release(claim, cause, l.delay(verdict.Delay))
 	}
@@ -73,14 +73,15 @@ func (l *loop) isLastTry(claim *Claim) bool {
 }
 
 // judge says what a failure costs. The claim is still held.
-func (l *loop) judge(claim *Claim, took time.Duration, cause error) health.Verdict {
+func (l *loop) judge(claim *Claim, run jobRun, cause error) health.Verdict {
 	l.lastFailure.Store(&cause)
 	return l.health.Failed(health.Failure{
 		Job:     claim.jobHash(),
 		New:     claim.Failures == 0,
 		LastTry: l.isLastTry(claim),
 		Urgent:  claim.Priority > 0,
-		Took:    took,
+		Started: run.started,
+		Took:    run.took,
 	}, l.census)
 }
 

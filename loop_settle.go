@@ -19,7 +19,7 @@ type ending struct {
 	claim   *Claim
 	kind    wire.Ending
 	effects encodedEffects
-	took    time.Duration
+	run     jobRun
 }
 
 // settlement is one settle request: the endings of claims of one shard, and how many jobs it asks for.
@@ -239,7 +239,7 @@ func (l *loop) concludeInBackground(e ending, err error) error {
 		}
 		return err
 	}
-	verdict, err := l.conclude(e.claim, e.took, err)
+	verdict, err := l.conclude(e.claim, e.run, err)
 	if err != nil || !verdict.Broken {
 		return err // the pipeline has halted, so the slots will meet the next failures, and pause, themselves
 	}

@@ -3,7 +3,6 @@ package shardline
 import (
 	"fmt"
 	"hash/maphash"
-	"time"
 
 	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -18,10 +17,10 @@ func (c *Claim) jobHash() uint64 {
 }
 
 // chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
-func (l *loop) chargeInSlot(claim *Claim, slot int, took time.Duration, cause error) (health.Verdict, error) {
-	verdict, doubted := l.slotHealth.Failed(slot, took, claim.jobHash())
+func (l *loop) chargeInSlot(claim *Claim, slot int, run jobRun, cause error) (health.Verdict, error) {
+	verdict, doubted := l.slotHealth.Failed(slot, run.took, claim.jobHash())
 	if !doubted {
-		return l.charge(claim, took, cause)
+		return l.charge(claim, run, cause)
 	}
 	if verdict.Broken {
 		l.stopClaiming(fmt.Errorf("%w: its slot %d fails every job while its other slots succeed. The last failure: %s",

@@ -7,7 +7,8 @@
 **Cause.** A lone worker could park 100 jobs plus 10 for each that it had run, and nothing looked at how its last streak ended.
 
 **Fix.** The allowance is 100 plus a tenth of the runs. That alone would stop a healthy worker which has passed over 500 bad jobs and comes back to them, so the worker remembers
-the jobs that failed before a later success, and may park those. A loop whose last streak has more than 7 other new jobs ends as broken.
+the jobs that failed before a later success, and may park those. A loop that ends with more than 7 other new jobs failed is broken.
+A first version let any success count, but a long job that got its licence in time finishes after the others have failed. Only a job that started later counts.
 Bad jobs at the very end of a file look the same, and now get that error too. Four existing tests expected success there, and now expect the error with the same jobs parked.
 
 **Tests.** `TestAWorkerThatParksItsLastJobsIsNoSuccess`, "a worker that breaks after a tenth" in `health.TestVerdicts`, and Python's `test_a_loop_that_parks_its_last_jobs_raises`.

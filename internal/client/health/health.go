@@ -42,7 +42,8 @@ type Failure struct {
 	New, LastTry bool
 	// Urgent is set if the job has a priority, so that it comes back ahead of other jobs.
 	Urgent bool
-	Took   time.Duration
+	// Started is a reading of the worker's clock.
+	Started, Took time.Duration
 }
 
 // Census is a count of the campaign's jobs, made while the failed one is still held.
@@ -75,15 +76,22 @@ type Record struct {
 	runs, provenRuns int64
 	longestRun       time.Duration
 	streak           streak
-	// known has the jobs that failed before the worker finished another, which speaks against
-	// them and for the worker. With each is its last delay.
+	// known has the jobs that failed before the worker started and finished another, which speaks
+	// against them and for the worker. With each is its last delay.
 	known map[uint64]time.Duration
+	// strangers has the other failed jobs. A job that was already running when the machine broke
+	// ends a streak, but says nothing about them.
+	strangers map[uint64]stranger
+}
+
+type stranger struct {
+	started        time.Duration
+	wasNew, parked bool
 }
 
 // streak is what has happened since the worker last finished a job.
 type streak struct {
 	jobs    map[uint64]int // how often each has failed
-	parked  map[uint64]bool
 	newJobs int
 	broken  bool
 	// delays has the last delay of each job that was set aside, and asides counts those failures.
@@ -91,9 +99,8 @@ type streak struct {
 	asides int64
 	// pass is the time that one slot takes to fail each job once.
 	pass time.Duration
-	// strangers counts the new jobs that were not known, and strangersCharged the tries that such
-	// jobs lost. Only the latter tells equal tuples apart.
-	strangers, strangersCharged int64
+	// strangersCharged counts the first tries that strangers lost, which tells equal tuples apart.
+	strangersCharged int64
 	// knownAtStart is how many jobs were known, and hadCompany is set once another worker has held a job.
 	knownAtStart int64
 	hadCompany   bool
@@ -103,25 +110,42 @@ type streak struct {
 }
 
 // NewRecord returns the record of a worker that runs this many jobs at once.
-func NewRecord(slots int) *Record { return &Record{slots: slots, known: map[uint64]time.Duration{}} }
+func NewRecord(slots int) *Record {
+	return &Record{slots: slots, known: map[uint64]time.Duration{}, strangers: map[uint64]stranger{}}
+}
 
 // Finished notes a job that succeeded, which ends the streak. It calls job only after failures.
-func (r *Record) Finished(took time.Duration, job func() uint64) {
+func (r *Record) Finished(started, took time.Duration, job func() uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.known) > mostKnownJobs {
 		clear(r.known)
 	}
-	for failed := range r.streak.jobs {
-		if !r.streak.parked[failed] {
-			r.known[failed] = max(r.known[failed], r.streak.delays[failed])
-		}
-	}
-	if len(r.known) > 0 {
-		delete(r.known, job())
+	if len(r.known)+len(r.strangers) > 0 {
+		r.learn(started, job())
 	}
 	r.runs++
 	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, took), streak{knownAtStart: int64(len(r.known))}
+}
+
+// learn notes what the success of a job says about those that failed.
+func (r *Record) learn(started time.Duration, job uint64) {
+	for failed, s := range r.strangers {
+		if s.started > started {
+			continue
+		}
+		delete(r.strangers, failed)
+		if !s.parked {
+			r.known[failed] = 0
+		}
+	}
+	for failed, delay := range r.streak.delays {
+		if _, known := r.known[failed]; known {
+			r.known[failed] = delay
+		}
+	}
+	delete(r.known, job)
+	delete(r.strangers, job)
 }
 
 // Failed notes a failure and judges it. It calls count only if it doubts the worker, and
@@ -162,10 +186,10 @@ func (r *Record) charge(f Failure) Verdict {
 		return Verdict{CostsTry: true, Delay: delay}
 	}
 	delete(r.known, f.Job)
-	if r.streak.parked == nil {
-		r.streak.parked = map[uint64]bool{}
+	if s, ok := r.strangers[f.Job]; ok {
+		s.parked = true
+		r.strangers[f.Job] = s
 	}
-	r.streak.parked[f.Job] = true
 	return Verdict{CostsTry: true}
 }
 
@@ -186,9 +210,10 @@ func (r *Record) note(f Failure) (believed bool, times int) {
 	}
 	if times == 1 {
 		s.pass += f.Took + r.pause()
-		if _, known := r.known[f.Job]; f.New && !known {
-			s.strangers++
-		}
+	}
+	_, known := r.known[f.Job]
+	if _, seen := r.strangers[f.Job]; !seen && !known {
+		r.strangers[f.Job] = stranger{started: f.Started, wasNew: f.New}
 	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)
@@ -272,13 +297,18 @@ func (s *streak) knownToOthers() int64 {
 	return 0
 }
 
-// EndedFailing reports whether the streak has more than a few jobs against which nothing else
-// speaks. If the campaign ends so, they were parked on the word of a worker that may be broken.
+// EndedFailing reports whether more than a few new jobs have failed, and no later one has
+// succeeded. If the campaign ends so, they were parked on the word of a worker that may be broken.
 func (r *Record) EndedFailing() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s := &r.streak
-	return max(s.strangers, s.strangersCharged) > unprovenAllowance+s.knownToOthers()
+	var newJobs int64
+	for _, s := range r.strangers {
+		if s.wasNew {
+			newJobs++
+		}
+	}
+	return max(newJobs, r.streak.strangersCharged) > unprovenAllowance+r.streak.knownToOthers()
 }
 
 func (s *streak) disproved(unfinished int64) bool { return int64(len(s.jobs))-unfinished >= disproofs }

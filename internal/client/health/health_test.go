@@ -22,10 +22,10 @@ type job struct {
 type worker struct {
 	*Record
 	// breaksAfter is how many jobs it finishes before it fails all. It is negative for a healthy worker.
-	breaksAfter int
-	holding     *job
-	freeAt      time.Duration
-	stopped     bool
+	breaksAfter       int
+	holding           *job
+	startedAt, freeAt time.Duration
+	stopped           bool
 }
 
 // campaign plays workers against one bag on a simulated clock.
@@ -98,7 +98,7 @@ func (c *campaign) play(t *testing.T) (stopped int) {
 		} else if next := c.next(w.freeAt); next < 0 {
 			w.freeAt += c.failLength
 		} else {
-			w.holding = c.bag[next]
+			w.holding, w.startedAt = c.bag[next], w.freeAt
 			c.bag = slices.Delete(c.bag, next, next+1)
 			c.claimed++
 			length := c.length(w)
@@ -124,12 +124,12 @@ func (c *campaign) end(w *worker) {
 	j, took := w.holding, c.length(w)
 	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
 	if !w.fails(j) {
-		w.Finished(took, func() uint64 { return j.id })
+		w.Finished(w.startedAt, took, func() uint64 { return j.id })
 		w.breaksAfter--
 		c.finished++
 		return
 	}
-	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Urgent: j.urgent, Took: took}, func() *Census {
+	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Urgent: j.urgent, Started: w.startedAt, Took: took}, func() *Census {
 		return c.census(w.freeAt)
 	})
 	j.dueAt = w.freeAt + verdict.Delay
@@ -184,4 +184,15 @@ func TestVerdicts(t *testing.T) {
 			require.LessOrEqual(t, test.healthyCharged, trustedFailures*max(1, stopped))
 		})
 	}
+}
+
+func TestAJobThatWasAlreadyRunningDoesNotClearAWorker(t *testing.T) {
+	r, finished := NewRecord(2), func() uint64 { return 0 }
+	for id := range uint64(unprovenAllowance + 1) {
+		r.Failed(Failure{Job: 1 + id, New: true, Started: time.Minute}, func() *Census { return nil })
+	}
+	r.Finished(0, time.Hour, finished)
+	require.True(t, r.EndedFailing())
+	r.Finished(time.Hour, time.Hour, finished)
+	require.False(t, r.EndedFailing())
 }

@@ -44,7 +44,8 @@ class Failure(NamedTuple):
     is_new: bool
     is_last_try: bool
     # The job has a priority, so it comes back ahead of other jobs.
-    is_urgent: bool = False
+    is_urgent: bool
+    started_at: float
 
 
 class Doubt(NamedTuple):
@@ -65,9 +66,13 @@ class Health:
         self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
-        # The jobs that failed before the worker finished another, which speaks against them and
-        # for the worker. With each is its last delay.
+        # The jobs that failed before the worker started and finished another, which speaks
+        # against them and for the worker. With each is its last delay.
         self._known: dict[Hashable, float] = {}
+        # The first failure of each other job. A job that was already running when the machine
+        # broke ends a streak, but says nothing about these.
+        self._strangers: dict[Hashable, Failure] = {}
+        self._parked_strangers: set[Hashable] = set()
         self._end_streak()
 
     def _end_streak(self) -> None:
@@ -75,23 +80,21 @@ class Health:
         self._new_jobs = 0
         self._unfinished = math.inf
         self._fell_at = 0.0
-        self._parked: set[Hashable] = set()
         # The last delay of each job that was set aside, and how many failures led to one.
         self._delays: dict[Hashable, float] = {}
         self._asides = 0
         # The time that one slot takes to fail each job once.
         self._pass_seconds = 0.0
-        # The new jobs that were not known, and the tries that such jobs lost. Only the latter
-        # tells equal tuples apart.
-        self._strangers = self._strangers_charged = 0
+        # The first tries that strangers lost, which tells equal tuples apart.
+        self._strangers_charged = 0
         self._known_at_start = len(self._known)
         self._had_company = False
 
     @property
     def remembers_failures(self) -> bool:
-        return bool(self.streak or self._known)
+        return bool(self.streak or self._known or self._strangers)
 
-    def note_finish(self, seconds: float, job: Hashable) -> None:
+    def note_finish(self, started_at: float, seconds: float, job: Hashable) -> None:
         """The job matters only if the worker `remembers_failures`."""
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
@@ -99,9 +102,13 @@ class Health:
             return
         if len(self._known) > _MOST_KNOWN_JOBS:
             self._known.clear()
-        for failed in self.streak.keys() - self._parked:
-            self._known[failed] = self.delay_seconds(failed)
+        earlier = {f.job for f in self._strangers.values() if f.started_at <= started_at}
+        self._known.update(dict.fromkeys(earlier - self._parked_strangers, 0.0))
+        self._known.update(item for item in self._delays.items() if item[0] in self._known)
         self._known.pop(job, None)
+        for cleared in (*earlier, job):
+            self._strangers.pop(cleared, None)
+            self._parked_strangers.discard(cleared)
         self._end_streak()
 
     def note_failure(self, failure: Failure) -> Doubt | None:
@@ -116,7 +123,8 @@ class Health:
         charged = by_rule_2 or (times == 1 and (by_rule_1 or (failure.is_urgent and is_known)))
         if times == 1:
             self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
-            self._strangers += failure.is_new and not is_known
+        if not is_known:
+            self._strangers.setdefault(failure.job, failure)
         # Equal tuples are different jobs if each was new and cost a try.
         self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
         if charged:
@@ -127,7 +135,8 @@ class Health:
         self._strangers_charged += failure.is_new and failure.job not in self._known
         if failure.is_last_try:
             self._known.pop(failure.job, None)
-            self._parked.add(failure.job)
+            if failure.job in self._strangers:
+                self._parked_strangers.add(failure.job)
         return Verdict.CHARGE
 
     def judge(
@@ -179,9 +188,9 @@ class Health:
 
     @property
     def has_ended_failing(self) -> bool:
-        """Whether the streak has more than a few jobs against which nothing else speaks."""
-        strangers = max(self._strangers, self._strangers_charged)
-        return strangers > _FIRST_ALLOWANCE + self._known_to_others
+        """Whether more than a few new jobs have failed, and no later one has succeeded."""
+        new_jobs = sum(failure.is_new for failure in self._strangers.values())
+        return max(new_jobs, self._strangers_charged) > _FIRST_ALLOWANCE + self._known_to_others
 
     def is_disproved(self, unfinished: int) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""

@@ -29,14 +29,16 @@ class Judge:
         return bool(self._health.streak)
 
     def note_finish(self, job: Claimed, seconds: float) -> None:
-        self._health.note_finish(seconds, self._health.remembers_failures and job.identity)
+        identity = self._health.remembers_failures and job.identity
+        self._health.note_finish(time.monotonic() - seconds, seconds, identity)
         self.must_stop = False
 
     def note_failure(self, job: Claimed, seconds: float, reason: str) -> Doubt | None:
         """Return None if the failure costs a try, and otherwise a doubt for `weigh`."""
         self._last_reason = reason
         is_last_try = job.failures + 1 >= self._tries
-        failure = Failure(job.identity, seconds, job.failures == 0, is_last_try, job.priority > 0)
+        is_new, started_at = job.failures == 0, time.monotonic() - seconds
+        failure = Failure(job.identity, seconds, is_new, is_last_try, job.priority > 0, started_at)
         return self._health.note_failure(failure)
 
     def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:
