@@ -26,5 +26,8 @@ func (l *loop) chargeInSlot(claim *Claim, slot int, run jobRun, cause error) (he
 		l.stopClaiming(fmt.Errorf("%w: its slot %d fails every job while its other slots succeed. The last failure: %s",
 			ErrWorkerBroken, slot, cause.Error()))
 	}
-	return health.Verdict{Pause: verdict.Pause}, l.release(claim, cause)
+	if claim.Priority > 0 && !verdict.Broken {
+		verdict = l.health.SetAside(claim.jobHash())
+	}
+	return health.Verdict{Pause: verdict.Pause}, l.release(claim, cause, l.delay(verdict.Delay))
 }

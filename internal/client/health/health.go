@@ -244,7 +244,8 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 		s.broken = true
 		return Verdict{Broken: true}
 	case blocksOthers:
-		return Verdict{Pause: r.pause(), Delay: r.setAside(f.Job)}
+		s.asides++
+		return r.setAside(f.Job)
 	case repeated:
 		return Verdict{Pause: repeatPause}
 	default:
@@ -252,18 +253,24 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	}
 }
 
+// SetAside returns the verdict on an urgent job whose slot is doubted. Other slots would otherwise meet nothing else.
+func (r *Record) SetAside(job uint64) Verdict {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.setAside(job)
+}
+
 func (r *Record) pause() time.Duration { return pausePerSlot * time.Duration(r.slots) }
 
-// setAside returns a delay within which the worker gets past the streak's other jobs. The
+// setAside chooses a delay within which the worker gets past the streak's other jobs. The
 // estimate leaves out the cluster's latency, so it doubles for a job that still comes back too soon.
-func (r *Record) setAside(job uint64) time.Duration {
+func (r *Record) setAside(job uint64) Verdict {
 	s := &r.streak
 	if s.delays == nil {
 		s.delays = map[uint64]time.Duration{}
 	}
-	s.asides++
 	s.delays[job] = max(shortestDelay, 2*s.pass/time.Duration(r.slots), min(2*max(s.delays[job], r.known[job]), longestDoubling))
-	return s.delays[job]
+	return Verdict{Pause: r.pause(), Delay: s.delays[job]}
 }
 
 // observe notes the campaign's progress, and reports whether it is stalled.

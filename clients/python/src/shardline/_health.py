@@ -167,15 +167,15 @@ class Health:
         if len(self.streak) >= self._allowance + _MOST_PASSED_OVER:
             return Verdict.STOP
         if blocks_others:
-            self._set_aside(failure.job)
+            self._asides += 1
+            self.set_aside(failure.job)
         return Verdict.PASS_OVER
 
-    def _set_aside(self, job: Hashable) -> None:
+    def set_aside(self, job: Hashable) -> None:
         """Choose a delay within which the worker gets past the streak's other jobs.
 
         The estimate leaves out latency, so it doubles for a job that still comes back too soon.
         """
-        self._asides += 1
         self._delays[job] = max(
             _SHORTEST_DELAY_SECONDS,
             2 * self._pass_seconds / self._jobs_at_once,
@@ -276,11 +276,12 @@ class Slots:
                     streak.disproofs += 1
 
     def note_failure(
-        self, slot: int, seconds: float, job: Hashable
+        self, slot: int, seconds: float, job: Hashable, is_urgent: bool = False
     ) -> tuple[Verdict, float] | None:
         """If the slot is doubted, return the verdict and pause that replace those of `Health`."""
         streak = self.streaks.setdefault(slot, _SlotStreak())
-        pause = _REPEAT_PAUSE_SECONDS if job in streak.jobs else _PAUSE_SECONDS * self._count
+        is_repeat = job in streak.jobs and not is_urgent  # an urgent job is set aside instead
+        pause = _REPEAT_PAUSE_SECONDS if is_repeat else _PAUSE_SECONDS * self._count
         if len(streak.jobs) < _MOST_PASSED_OVER:
             streak.jobs[job] = True
         streak.rounds += streak.is_outdone

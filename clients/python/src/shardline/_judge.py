@@ -64,6 +64,11 @@ class Judge:
         self._campaign.expect_job_in(delay / 1000)
         return max(delay, self.aside_millis(job))
 
+    def set_aside(self, job: Claimed) -> int:
+        """Return the delay of an urgent job whose slot is doubted."""
+        self._health.set_aside(job.identity)
+        return self.aside_millis(job)
+
     def aside_millis(self, job: Claimed) -> int:
         """Return how long a failed job must be delayed, so as not to block lower priorities."""
         delay = self._health.delay_seconds(job.identity) if job.priority else 0

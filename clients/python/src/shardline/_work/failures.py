@@ -45,7 +45,8 @@ class Failures:
 
     def fail(self, job: Held, reason: str) -> None:
         self._warn(job, f"failed: {reason}")
-        against_slot = self._slots.note_failure(job.seat, job.seconds, job.claimed.identity)
+        identity, is_urgent = job.claimed.identity, job.claimed.priority > 0
+        against_slot = self._slots.note_failure(job.seat, job.seconds, identity, is_urgent)
         if against_slot is not None:
             verdict, pause = against_slot
             if verdict is Verdict.STOP:
@@ -54,7 +55,8 @@ class Failures:
                     f"device may be broken; the last failure was {reason}"
                 )
             self._rest()
-            self._tasks.spawn(self._pass_over(job, pause))
+            delay = self._judge.set_aside(job.claimed) if is_urgent else 0
+            self._tasks.spawn(self._pass_over(job, pause, delay))
             return
         doubt = self._judge.note_failure(job.claimed, job.seconds, reason)
         if doubt is None:
