@@ -50,13 +50,13 @@ func (c *Cluster) watchDisk() {
 }
 
 // setAsideIsSpare reports whether the cluster can do without what this node set aside. That is
-// so once it has its replicas again, or once every shard has a leader if their copies need the room.
+// so once it has its replicas again, or once leaders have offered copies of them if those need the room.
 func (c *Cluster) setAsideIsSpare() bool {
 	if !c.Ready() || c.awake-c.copy.freshAt >= diskCheckGap {
 		return false
 	}
 	arriving := func(group catalog.Group) bool { return group.Moving() }
-	return c.disk.full || len(c.host.Damaged()) == 0 && !slices.ContainsFunc(c.state.Groups, arriving)
+	return c.disk.full && c.host.CanBeRepaired() || len(c.host.Damaged()) == 0 && !slices.ContainsFunc(c.state.Groups, arriving)
 }
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {

@@ -29,3 +29,22 @@ func TestAcceptingLossLetsTheLastWholeReplicaServeBesideADamagedLog(t *testing.T
 	_, kept := damaged.Replica(0)
 	require.True(t, kept, "a restart found it lost again")
 }
+
+func TestANearlyFullDiskKeepsWhatItSetAsideWhileNoLeaderHasACopy(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	r.fill(2)
+	n, sound := r.nodes[0], r.nodes[2]
+	sound.Kill()
+	r.restartAfter(func() {
+		n.Disk.NearlyFull++
+		r.flip(n, storeDir, marker(0))
+		r.flip(r.nodes[1], storeDir, marker(0))
+	}, r.nodes[:2]...)
+	r.readMarkers(2)
+	r.Run(20 * time.Second)
+	require.True(t, n.Stats().DiskFull)
+	require.True(t, n.hasSetAside())
+
+	sound.Start()
+	r.within(10*time.Second, "the damaged store is deleted", func() bool { return !n.hasSetAside() })
+}

@@ -46,6 +46,8 @@ type Host struct {
 	starts    starts
 	// lost holds the groups whose replica waits for a snapshot because its log is damaged.
 	lost map[uint32]bool
+	// offered holds the groups of which a snapshot has been offered since Open.
+	offered map[uint32]bool
 
 	// Work lists, so that a turn costs only as much as happened in it.
 	dirty, ticking []*replica

@@ -42,6 +42,8 @@ func (h *Host) receive(from NodeID, m *message) {
 	case msgChunkAck:
 		h.receiveChunkAck(m)
 		return
+	case msgOffer:
+		h.offered[m.group] = true
 	}
 	r := h.replicas[m.group]
 	switch {
