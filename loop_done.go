@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
 
@@ -28,7 +29,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	deadline := time.Now().Add(firstJobWait)
 	for {
 		// Only a wait that starts after the campaign has begun can tell its end from its beginning.
-		unbegun, sure := l.stageNotBegun(ctx)
+		unbegun, past := l.stageNotBegun(ctx)
 		begun := unbegun == nil
 		expired := time.Now().After(deadline)
 		if err := l.client.waitForStages(ctx, l.stages); l.spaceWasEmptied(err) {
@@ -40,9 +41,11 @@ func (l *loop) awaitDone(ctx context.Context) error {
 			continue
 		}
 		switch err := l.client.CheckNoneLeft(ctx, l.pattern); {
-		case err != nil || begun || expired && !sure:
+		case err != nil || begun:
 			return err
-		case expired:
+		case expired && past == wire.PastUnknown:
+			return fmt.Errorf("%w, or the cluster has had too many bags to tell: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
+		case expired && past == wire.PastNone:
 			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		}
 		if unbegun == l.jobs {
@@ -53,25 +56,45 @@ func (l *loop) awaitDone(ctx context.Context) error {
 	}
 }
 
-// stageNotBegun returns a stage that has never had a job, or nil. A stage is not sure if part of the cluster's list of bags is missing.
-func (l *loop) stageNotBegun(ctx context.Context) (stage *tuple.Pattern, sure bool) {
-	// Most loops get a job at once, and need not trouble every shard for its bags.
+// stageNotBegun returns a stage that is not known to have had a job, or nil. It also returns what is
+// known of that stage, which is wire.PastUntold if the cluster did not answer.
+func (l *loop) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
+	// Most loops get a job at once, and need not ask.
 	unknown := l.stages
 	if !pace.Sleep(l.unclaimed, firstClaimWait) {
 		unknown = unknown[:len(unknown)-1]
 	}
-	if len(unknown) == 0 {
-		return nil, true
-	}
-	ctx, cancel := context.WithTimeout(ctx, censusWait)
-	defer cancel()
-	bags, space, err := l.client.listBags(ctx)
 	for _, stage := range unknown {
-		if !mismatch.Served(bags, space, stage) {
-			return stage, err == nil && !bags.Cut && len(bags.Missing) == 0
+		if past := l.client.pastOf(ctx, stage); past != wire.PastSome {
+			return stage, past
 		}
 	}
-	return nil, true
+	return nil, wire.PastSome
+}
+
+// pastOf says whether a pattern has had a job, or returns wire.PastUntold if the cluster did not answer.
+func (c *Client) pastOf(ctx context.Context, stage *tuple.Pattern) uint8 {
+	ctx, cancel := context.WithTimeout(ctx, censusWait)
+	defer cancel()
+	switch counts, err := c.call(ctx, &wire.Request{Op: wire.OpCount, Pattern: stage.Encoded}); {
+	case err != nil:
+		return wire.PastUntold
+	case counts.Count+counts.Claimed+counts.Parked > 0:
+		return wire.PastSome
+	case counts.Past != wire.PastUntold:
+		return counts.Past
+	}
+	// Before cluster version 3, only the list of bags tells.
+	switch bags, space, err := c.listBags(ctx); {
+	case err != nil:
+		return wire.PastUntold
+	case mismatch.Served(bags, space, stage):
+		return wire.PastSome
+	case bags.Cut || len(bags.Missing) > 0:
+		return wire.PastUnknown
+	default:
+		return wire.PastNone
+	}
 }
 
 // listBags returns the bags of all spaces, and the ID of c's space.

@@ -5,6 +5,7 @@ import threading
 import pytest
 
 import shardline
+from shardline import _campaign
 
 
 def fail_negatives(job):
@@ -55,3 +56,14 @@ def test_a_stopped_loop_is_not_done(space):
     stop.set()
     with space.claim("job", int), pytest.raises(shardline.Unfinished):
         with_work(space, stop_event=stop)
+
+
+@pytest.mark.parametrize("pattern", [("job", int), ("job", shardline.ANY)])
+def test_many_other_bags_do_not_hide_whether_a_pattern_had_a_job(space, monkeypatch, pattern):
+    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    space.out_many([(f"CHEMBL{n}", -7.5) for n in range(3000)])
+    with pytest.raises(shardline.NoJobs, match="none ever has"):
+        list(space.jobs(*pattern, until_done=True))
+    space.out("job", 1)
+    space.claim("job", int).finish()
+    assert list(space.jobs(*pattern, until_done=True)) == []

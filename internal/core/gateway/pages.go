@@ -29,13 +29,16 @@ func (o *count) askShards() {
 	page = func(shard uint32, cursor []byte) {
 		o.call(shard, &command.Count{Query: o.query(), Cursor: cursor}, func(a *command.Answer) {
 			total.Count, total.Claimed, total.Parked = total.Count+a.Outcome.Count, total.Claimed+a.Claimed+a.Delayed, total.Parked+a.Parked
-			total.Delayed += a.Delayed
+			total.Delayed, total.Past = total.Delayed+a.Delayed, max(total.Past, a.Past)
 			switch {
 			case a.Outcome.Status != command.Done:
 				o.conclude(shard, &a.Outcome)
 			case len(a.Cursor) > 0:
 				page(shard, a.Cursor)
 			case pending == 1:
+				if total.Count+total.Claimed+total.Parked > 0 || o.gateway.clusterVersion() < wire.Version3 {
+					total.Past = wire.PastUntold
+				}
 				o.reply(&total)
 			default:
 				pending--

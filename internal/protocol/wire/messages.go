@@ -314,6 +314,8 @@ type Reply struct {
 	Body    []byte    `msg:"body,omitempty,zerocopy"`
 	// Delayed is the part of Claimed that is delayed tuples.
 	Delayed uint64 `msg:"delayed,omitempty"`
+	// Past comes with a count that found no match. See past.go.
+	Past uint8 `msg:"past,omitempty"`
 	// Priority is that of all the tuples of a take or claim.
 	Priority uint8 `msg:"priority,omitempty"`
 	// Reads answers Request.Reads. If it is empty, none of them was made. See reads.go.

@@ -1092,8 +1092,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1167,41 +1167,45 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Priority == 0 {
+	if z.Past == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Reads == nil {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Refusals == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Later == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.TakenBack == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Held == nil {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1334,16 +1338,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
 		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+			// string "past"
+			o = append(o, 0xa4, 0x70, 0x61, 0x73, 0x74)
+			o = msgp.AppendUint8(o, z.Past)
+		}
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "priority"
 			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
@@ -1381,7 +1390,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
@@ -1389,7 +1398,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
 			}
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -1397,12 +1406,12 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0005])
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1414,7 +1423,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1422,7 +1431,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0007])
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -1672,6 +1681,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Delayed")
 				return
 			}
+		case "past":
+			z.Past, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
+				return
+			}
 		case "priority":
 			z.Priority, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
@@ -1856,7 +1871,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0002 := range z.Notes {
 		s += z.Notes[za0002].Msgsize()
 	}
-	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 9 + msgp.Uint8Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
+	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 9 + msgp.Uint8Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
 	for za0003 := range z.Refusals {
 		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0003].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0003].Message)
 	}

@@ -161,21 +161,25 @@ class Campaign:
         return counts
 
     def _await_first_jobs(self) -> Steps[None]:
-        """Note which stages have begun, or must be taken to have. If one has not, pause."""
+        """Note which stages have begun. If one has not, pause."""
         found = yield from _survey.has_had_job(self.options.space, self._unbegun)
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
         self._unbegun = [
             stage
             for stage, has_had_job in zip(self._unbegun, found, strict=True)
-            if not (has_had_job or (expired and has_had_job is None))
+            if not has_had_job
         ]
         if not self._unbegun:
             return
         yield from self._refuse_twins()
         if expired:
+            is_sure = next(answer for answer in found if not answer) is not None
+            past = (
+                "none ever has" if is_sure else "it has had too many bags to tell if one ever has"
+            )
             raise NoJobs(
                 f"no job matched {_survey.describe(self._unbegun[0])} in the space "
-                f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and none ever has; "
+                f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and {past}; "
                 "compare its types with the bags that `shardline status` lists"
             )
         yield _LOOK_AGAIN_SECONDS

@@ -16,6 +16,8 @@ from .errors import ShardlineError
 
 _NUMBERS = (int, float)
 _JOB_STATES = ("waiting", "claimed", "done", "parked", "removed", "dropped")
+# The sure answers of a count to whether a pattern has had a job.
+_PASTS = {1: False, 3: True}
 # Each whole number in a pattern doubles the scans, so later ones are left open instead.
 _MOST_SPELLED_OUT = 4
 
@@ -40,14 +42,26 @@ def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
 
 
 def has_had_job(space: str, patterns: list[bytes]) -> Steps[list[bool | None]]:
-    """Look for each in the cluster's list of bags. None means no sign in an incomplete list."""
+    """Return whether each has had one, or None if the cluster cannot tell."""
+    answers = []
+    for pattern in patterns:
+        answers.append((yield from _has_had_job(space, pattern)))
+    return answers
+
+
+def _has_had_job(space: str, pattern: bytes) -> Steps[bool | None]:
+    reply = yield _operations.new_call(space, {"op": _wire.COUNT, "pattern": pattern}, dict)
+    if any(_operations.counts(reply)):
+        return True
+    if "past" in reply:
+        return _PASTS.get(reply["past"])
+    # Before cluster version 3, only the list of bags tells.
     space_id, listing = yield from _list_bags(space)
-    if_unseen = None if listing.get("cut") or listing.get("missing") else False
-    return [
-        any(bag.get(state) for bag in _bags_of(space_id, [each], listing) for state in _JOB_STATES)
-        or if_unseen
-        for each in patterns
-    ]
+    if any(
+        bag.get(state) for bag in _bags_of(space_id, [pattern], listing) for state in _JOB_STATES
+    ):
+        return True
+    return None if listing.get("cut") or listing.get("missing") else False
 
 
 def count_ended(space: str, pattern: bytes, timeout: float) -> Steps[int | None]:

@@ -64,6 +64,8 @@ type Answer struct {
 	// Stock is about how many more matches are free here. It comes with a Take whose
 	// IfNone is Once, and with a Settle that has WantStock.
 	Stock uint64 `msg:"s,omitempty"`
+	// Past is this shard's part of wire.Reply.Past.
+	Past uint8 `msg:"past,omitempty"`
 	// SameTuples is the link's own: it stands for the last large Outcome.Tuples on the stream.
 	SameTuples bool     `msg:"r,omitempty"`
 	Token      uint64   `msg:"t,omitempty"`

@@ -280,68 +280,72 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2
 	}
-	if z.SameTuples == false {
+	if z.Past == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4
 	}
-	if z.Token == 0 {
+	if z.SameTuples == false {
 		zb0001Len--
 		zb0001Mask |= 0x8
 	}
-	if z.Claimed == 0 {
+	if z.Token == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
 	}
-	if z.Parked == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Delayed == 0 {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Cursor == nil {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Later == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Claims == nil {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Body == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Moved == nil {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Noticed == false {
+	if z.Moved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Others == nil {
+	if z.Noticed == false {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Shown == nil {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -361,36 +365,41 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Stock)
 		}
 		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "past"
+			o = append(o, 0xa4, 0x70, 0x61, 0x73, 0x74)
+			o = msgp.AppendUint8(o, z.Past)
+		}
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendBool(o, z.SameTuples)
 		}
-		if (zb0001Mask & 0x8) == 0 { // if not omitted
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
 			// string "t"
 			o = append(o, 0xa1, 0x74)
 			o = msgp.AppendUint64(o, z.Token)
 		}
-		if (zb0001Mask & 0x10) == 0 { // if not omitted
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
 			// string "c"
 			o = append(o, 0xa1, 0x63)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
 			// string "p"
 			o = append(o, 0xa1, 0x70)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "delayed"
 			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "u"
 			o = append(o, 0xa1, 0x75)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "later"
 			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
@@ -398,7 +407,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBytes(o, z.Later[za0001])
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "l"
 			o = append(o, 0xa1, 0x6c)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
@@ -406,12 +415,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Claims[za0002])
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "b"
 			o = append(o, 0xa1, 0x62)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "moved"
 			o = append(o, 0xa5, 0x6d, 0x6f, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
@@ -419,12 +428,12 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Moved[za0003])
 			}
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.Noticed)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -436,7 +445,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -447,7 +456,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Versions[za0005].Live)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -492,6 +501,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Stock, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stock")
+				return
+			}
+		case "past":
+			z.Past, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
 				return
 			}
 		case "r":
@@ -683,7 +698,7 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Answer) Msgsize() (s int) {
-	s = 3 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
+	s = 3 + 2 + z.Outcome.Msgsize() + 2 + msgp.Uint64Size + 5 + msgp.Uint8Size + 2 + msgp.BoolSize + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8 + msgp.Uint64Size + 2 + msgp.BytesPrefixSize + len(z.Cursor) + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}

@@ -149,6 +149,7 @@ func (l *leader) count(c *call, cursor []byte) {
 		answer.Cursor = p.cursor()
 		if p.ended && c.Area == wire.Waiting {
 			answer.Claimed = uint64(l.machine.ClaimedMatches(c.Space, p.pattern))
+			l.addPast(&answer, c.Space, p.pattern)
 		}
 		l.answerPage(c, &answer)
 	})
