@@ -150,7 +150,7 @@ type report struct {
 	// Crowds and Relocating are the sender's topology.Census.
 	Crowds     []crowd
 	Relocating bool
-	// Damaged is set while a replica waits for a copy in place of its damaged data. Newcomer asks for news.Short.
+	// Damaged is set while a replica waits for a copy in place of its damaged data. Newcomer asks for news.Whole.
 	Damaged, Newcomer bool
 }
 
@@ -185,8 +185,8 @@ type news struct {
 	Relocations []relocation
 	// Silent, also from the leader, is a big-endian number with a bit for each shard whose leader has not reported lately.
 	Silent []byte
-	// Short, also from the leader, tells a newcomer that some group may have a voter too few.
-	Short bool
+	// Whole, also from the leader, tells a newcomer that every group has all its voters.
+	Whole bool
 }
 
 // ask goes to the catalog's leader. With no Change it is a linearizable read.

@@ -986,9 +986,9 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Silent"
 	o = append(o, 0xa6, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x74)
 	o = msgp.AppendBytes(o, z.Silent)
-	// string "Short"
-	o = append(o, 0xa5, 0x53, 0x68, 0x6f, 0x72, 0x74)
-	o = msgp.AppendBool(o, z.Short)
+	// string "Whole"
+	o = append(o, 0xa5, 0x57, 0x68, 0x6f, 0x6c, 0x65)
+	o = msgp.AppendBool(o, z.Whole)
 	return
 }
 
@@ -1153,10 +1153,10 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Silent")
 				return
 			}
-		case "Short":
-			z.Short, bts, err = msgp.ReadBoolBytes(bts)
+		case "Whole":
+			z.Whole, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Short")
+				err = msgp.WrapError(err, "Whole")
 				return
 			}
 		default:

@@ -136,7 +136,7 @@ func (c *Cluster) onNews(m *news) {
 		return
 	}
 	c.leaders.check.silent.SetBytes(m.Silent)
-	c.readiness.sawWhole = c.readiness.sawWhole || !m.Short
+	c.readiness.sawWhole = c.readiness.sawWhole || m.Whole
 	if m.Since == c.copy.cursor || m.Since == (cursor{}) {
 		c.copy.cursor = m.Cursor
 	}

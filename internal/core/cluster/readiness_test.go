@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func (r *rig) awaitReadiness(n *testNode) {
@@ -36,18 +37,20 @@ func TestServersThatAreReplacedAsSoonAsTheLastIsReadyLoseNothing(t *testing.T) {
 			return n
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := found(t, 3, cluster.Config{Shards: shards, RebuildAfter: 5 * time.Second})
-			for shard := range uint32(shards) {
-				r.count(shard)
-			}
-			for i, old := range slices.Clone(r.nodes) {
-				r.awaitReadiness(replace(r, old, r.nodes[(i+1)%len(r.nodes)]))
-			}
-			for shard := range uint32(shards) {
-				assert.EqualValues(t, 2, r.count(shard))
-			}
-		})
+		for _, version := range []uint32{wire.Version2, wire.Version3} {
+			t.Run(fmt.Sprint(name, ", version ", version), func(t *testing.T) {
+				r := found(t, 3, cluster.Config{Shards: shards, RebuildAfter: 5 * time.Second, Supports: version})
+				for shard := range uint32(shards) {
+					r.count(shard)
+				}
+				for i, old := range slices.Clone(r.nodes) {
+					r.awaitReadiness(replace(r, old, r.nodes[(i+1)%len(r.nodes)]))
+				}
+				for shard := range uint32(shards) {
+					assert.EqualValues(t, 2, r.count(shard))
+				}
+			})
+		}
 	}
 }
 
