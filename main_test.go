@@ -154,8 +154,8 @@ type line struct {
 	conns []net.Conn
 	// deaf makes the line lose what the cluster sends.
 	deaf atomic.Bool
-	// losesTuples makes it deaf from the first reply that has tuples.
-	losesTuples atomic.Bool
+	// deafFrom, unless it is nil, makes it deaf from the first reply that holds this text.
+	deafFrom atomic.Pointer[string]
 }
 
 // mortal returns a new connection to the same space, and its line.
@@ -189,7 +189,7 @@ func (c lossyConn) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if c.line.losesTuples.Load() && bytes.Contains(p[:n], []byte("tuples")) {
+		if text := c.line.deafFrom.Load(); text != nil && bytes.Contains(p[:n], []byte(*text)) {
 			c.line.deaf.Store(true)
 		}
 		if !c.line.deaf.Load() {
@@ -211,6 +211,6 @@ func (l *line) mend() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.down = false
-	l.losesTuples.Store(false)
+	l.deafFrom.Store(nil)
 	l.deaf.Store(false)
 }

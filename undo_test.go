@@ -3,27 +3,26 @@ package shardline_test
 import (
 	"context"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	sl "github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
-// loseAnswer starts a call on a new client, and cuts that off once the call has removed every match. It returns the call's error.
-func (s *space) loseAnswer(p sl.Pattern, call func(context.Context, *space) error) (*space, *line, error) {
+// loseAnswer starts a call on a new client, and cuts that off at the first reply that holds text. It returns the call's error.
+func (s *space) loseAnswer(text string, call func(context.Context, *space) error) (*space, *line, error) {
 	taker, line := s.mortal()
 	taker.requireCounts(sl.Pattern{"none"}, sl.Counts{}) // looks the space up
-	line.losesTuples.Store(true)
+	line.deafFrom.Store(&text)
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	failed := make(chan error)
 	go func() { failed <- call(ctx, taker) }()
-	require.Eventually(s.t, func() bool {
-		counts, err := s.Count(s.ctx, p)
-		return err == nil && counts.Waiting == 0
-	}, time.Minute, time.Millisecond)
+	require.Eventually(s.t, line.deaf.Load, time.Minute, time.Millisecond)
 	line.cut()
 	cancel()
 	err := <-failed
@@ -34,7 +33,7 @@ func (s *space) loseAnswer(p sl.Pattern, call func(context.Context, *space) erro
 func TestTheErrorOfATakeThatWasCutOffFetchesItsTuple(t *testing.T) {
 	routes(t, func(t *testing.T, s *space, jobs sl.Pattern) {
 		s.out("job", 1)
-		taker, line, err := s.loseAnswer(jobs, func(ctx context.Context, s *space) error {
+		taker, line, err := s.loseAnswer("job", func(ctx context.Context, s *space) error {
 			_, err := s.In(ctx, jobs)
 			return err
 		})
@@ -55,7 +54,7 @@ func TestTheErrorOfATakeThatWasCutOffFetchesItsTuple(t *testing.T) {
 func TestACancelThatWasCutOffIsNotUndone(t *testing.T) {
 	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
 	s.out("job", 1)
-	canceller, line, _ := s.loseAnswer(jobs, func(ctx context.Context, s *space) error {
+	canceller, line, _ := s.loseAnswer("job", func(ctx context.Context, s *space) error {
 		_, err := s.Cancel(ctx, jobs)
 		return err
 	})
@@ -63,4 +62,17 @@ func TestACancelThatWasCutOffIsNotUndone(t *testing.T) {
 	canceller.requireCounts(sl.Pattern{"none"}, sl.Counts{})
 	require.NoError(t, canceller.Close())
 	s.requireCounts(jobs, sl.Counts{})
+}
+
+func TestANamedClaimWhoseReadFailsStandsForItsRetry(t *testing.T) {
+	s, jobs := newSpace(t, nil), sl.Pattern{"job", sl.Int}
+	s.out("job", 1)
+	s.out("param", strings.Repeat("large", limits.ReadBytes)) // so that the library has to read it
+	options := []sl.Option{sl.WithID("mine"), sl.WithReads(sl.Pattern{"param", sl.String})}
+	worker, line, _ := s.loseAnswer("large", func(ctx context.Context, s *space) error {
+		_, err := s.Claim(ctx, jobs, options...)
+		return err
+	})
+	line.mend()
+	require.NoError(t, worker.claim(jobs, options...).Finish(s.ctx, sl.Effects{}))
 }

@@ -343,3 +343,17 @@ def test_jobs_that_an_abandoned_settle_brings_are_released(script, is_answered_f
         step()
     release = script.sent_one()
     assert (release["op"], release["claim"]) == (_wire.RELEASE, (3, 9))
+
+
+def test_an_out_that_was_sent_twice_may_have_run_in_a_dropped_space(script):
+    call = script.submit(_operations.out("default", ("job", 1), None, 0, 0))
+    script.reconnect()
+    script.reply(script.sent_one(), code="no_space")
+    assert isinstance(call.error, shardline.OutcomeUnknown)
+
+
+def test_stamps_follow_a_clock_that_is_set_far_back(script):
+    for clock in 10**12, 5000:
+        script.reply({"slot": 0, "seq": 0}, stamp=clock)
+        script.take()
+        assert script.sent_one()["stamp"] == pytest.approx(clock, abs=1)

@@ -25,12 +25,16 @@ type call struct {
 	onEnd func()
 	// busy is set until the call ends, and sent once a node may have seen it.
 	busy, sent bool
+	// sentOn is the first connection that carried it.
+	sentOn *connection
 	// orphan is set when nobody waits for the reply.
 	orphan bool
 	// putsBack is set on an out that stands in for an undo.
 	putsBack bool
 	// delivers is set on a call of Take, and undelivered once that has won tuples which it may have to undo.
 	delivers, undelivered bool
+	// haulSpace is set from the answer to a large take until the slot's next request. It is that take's space.
+	haulSpace uint64
 	// cause is why the call was given up, if it was.
 	cause error
 }
@@ -164,11 +168,16 @@ func (s *Session) start(request *wire.Request, orphan bool) *call {
 		c = &call{slot: uint32(len(s.slots)), done: make(chan struct{}, 1)}
 		s.slots = append(s.slots, c)
 	}
+	return s.startIn(c, request, orphan)
+}
+
+// startIn is start for a slot that has been taken off the free list.
+func (s *Session) startIn(c *call, request *wire.Request, orphan bool) *call {
 	c.seq++
 	c.request = *request
 	c.request.Slot, c.request.Seq = c.slot, c.seq
 	c.busy, c.sent, c.orphan, c.putsBack, c.cause = true, false, orphan, false, nil
-	c.delivers, c.undelivered = false, false
+	c.delivers, c.undelivered, c.haulSpace = false, false, 0
 	s.outstanding++
 	s.send(c)
 	return c
@@ -181,7 +190,7 @@ func (s *Session) send(c *call) {
 	}
 	at := now()
 	if !c.sent {
-		c.sent = true
+		c.sent, c.sentOn = true, s.conn
 		s.bound = s.bound || c.request.Op.Writes() || c.request.Op == wire.OpAdmin
 		c.request.Stamp = s.stamps.next(at)
 		if c.request.Attempt == nil {
@@ -222,7 +231,7 @@ func (s *Session) signalIfSettled() {
 }
 
 func (s *Session) recycle(c *call) {
-	c.request, c.reply, c.err = wire.Request{}, wire.Reply{}, nil
+	c.request, c.reply, c.err, c.sentOn = wire.Request{}, wire.Reply{}, nil, nil
 	if s.slots[c.slot] == c { // unless its undo has taken over
 		s.free = append(s.free, c)
 	}

@@ -1,6 +1,9 @@
 package session
 
 import (
+	"errors"
+	"time"
+
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -11,6 +14,8 @@ type heldClaim struct {
 	space uint64
 	// handedOn is set if another process may end the claim, so that Close must not.
 	handedOn bool
+	// callers counts those that have the claim. A named one may have several, or none.
+	callers int
 }
 
 // forgetSettled stops keeping the claims that a settle has ended or found lost.
@@ -40,7 +45,8 @@ func (s *Session) HandOn(claim wire.ClaimID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if held, ok := s.claims[claim]; ok {
-		s.claims[claim] = heldClaim{space: held.space, handedOn: true}
+		held.handedOn = true
+		s.claims[claim] = held
 	}
 }
 
@@ -55,6 +61,52 @@ func (s *Session) Abandon(space uint64, claims []wire.ClaimID) {
 	}
 }
 
+// A named claim is never released for a caller that has not received it, since a retry from any process
+// would get a job that others may claim too. The session holds it for retryWait, and then lets it run out.
+const retryWait = time.Minute
+
+var errLetGo = errors.New("reconnecting without the claims that no retry has come for")
+
+// LeaveForRetry is Abandon for the claims of a named request.
+func (s *Session) LeaveForRetry(space uint64, claims []wire.ClaimID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, claim := range claims {
+		if held, ok := s.claims[claim]; ok {
+			held.callers--
+			s.claims[claim] = held
+		}
+	}
+	s.holdForRetry(space, claims)
+}
+
+func (s *Session) holdForRetry(space uint64, claims []wire.ClaimID) {
+	for _, claim := range claims {
+		if _, ok := s.claims[claim]; !ok {
+			s.claims[claim] = heldClaim{space: space}
+		}
+	}
+	if len(claims) > 0 {
+		time.AfterFunc(retryWait, func() { s.letGo(claims) })
+	}
+}
+
+// letGo stops holding those of the claims that no caller has. A node holds a claim for as long as the connection lasts.
+func (s *Session) letGo(claims []wire.ClaimID) {
+	s.mu.Lock()
+	conn, before := s.conn, len(s.claims)
+	for _, claim := range claims {
+		if s.claims[claim].callers == 0 {
+			delete(s.claims, claim)
+		}
+	}
+	hasLetGo := len(s.claims) < before
+	s.mu.Unlock()
+	if hasLetGo && conn != nil {
+		s.drop(conn, errLetGo)
+	}
+}
+
 func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
 	if len(s.free) > 0 || len(s.slots) < limits.Slots {
 		s.start(&wire.Request{Op: wire.OpRelease, Space: space, Claim: &claim}, true)
@@ -65,9 +117,10 @@ func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
 func (s *Session) releaseHeld() {
 	s.mu.Lock()
 	for claim, held := range s.claims {
-		if !held.handedOn && s.conn != nil {
+		if !held.handedOn && held.callers > 0 && s.conn != nil {
 			s.releaseLater(held.space, claim)
 		}
 	}
+	s.acknowledgeHauls()
 	s.unlockAndAwaitIdle()
 }

@@ -93,6 +93,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	} else if reply.Hint != nil {
 		s.hint.keep(request, reply.Hint, now())
 	}
+	if len(reply.Tuples) >= wire.LargeHaulBytes && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp) {
+		c.haulSpace = request.Space
+	}
 	detached := request.Lease != nil && request.Lease.Detached
 	switch {
 	case c.putsBack && code == errcode.DiskFull:
@@ -100,6 +103,9 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		return
 	case request.Op == wire.OpUndo:
 		s.concludeUndo(c, reply)
+		return
+	case code == errcode.OutcomeUnknown && s.canUndo(c):
+		s.abandonTake(c, reply.Err())
 		return
 	case c.orphan:
 		s.handBack(c, reply, detached)
@@ -109,13 +115,15 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		s.outstanding++
 	case !detached:
 		for _, claim := range reply.Claims {
-			s.claims[claim] = heldClaim{space: request.Space}
+			s.claims[claim] = heldClaim{space: request.Space, callers: s.claims[claim].callers + 1}
 		}
 	}
 	c.reply = *reply
 	switch {
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
+	case code == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace():
+		s.end(c, wire.ErrDroppedMeanwhile)
 	case code == errcode.Invalid: // which is all that a node of release 0.1 can say of a range
 		s.end(c, cmp.Or(request.CheckVersion(s.version), reply.Err()))
 	default:
@@ -124,7 +132,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 }
 
 // handBack ends a call whose caller has left, and hands back what it won. A named take
-// keeps its tuple, and a named detached claim its job, for the retry to collect.
+// keeps its tuple, and a named claim its job, for the retry to collect.
 func (s *Session) handBack(c *call, reply *wire.Reply, detached bool) {
 	request := c.request
 	s.outstanding++ // so that Close does not see an idle session between the two steps
@@ -133,11 +141,15 @@ func (s *Session) handBack(c *call, reply *wire.Reply, detached bool) {
 	}
 	s.end(c, nil)
 	s.outstanding--
-	named := request.Name != ""
-	for _, claim := range reply.Claims {
-		if _, held := s.claims[claim]; !held && (!named || !detached) {
-			s.releaseLater(request.Space, claim)
+	switch {
+	case request.Name == "" || request.Op != wire.OpClaim:
+		for _, claim := range reply.Claims {
+			if _, held := s.claims[claim]; !held {
+				s.releaseLater(request.Space, claim)
+			}
 		}
+	case !detached:
+		s.holdForRetry(request.Space, reply.Claims)
 	}
 	s.signalIfSettled()
 }
@@ -189,7 +201,13 @@ type stamps struct {
 	last    uint64
 }
 
-func (s *stamps) hear(stamp uint64, at time.Duration) { s.heard, s.heardAt = stamp, at }
+// hear follows the clock back only if that has been set back so far that nodes could refuse the last stamp.
+func (s *stamps) hear(stamp uint64, at time.Duration) {
+	s.heard, s.heardAt = stamp, at
+	if s.last > stamp+uint64(limits.StampLead.Milliseconds())/2 {
+		s.last = stamp
+	}
+}
 
 func (s *stamps) next(at time.Duration) uint64 {
 	s.last = max(s.last, s.heard+uint64((at-s.heardAt).Milliseconds()))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -226,6 +227,19 @@ func (s *Session) undoUndecidedTakes() bool {
 	}
 	s.mu.Unlock()
 	return false
+}
+
+// acknowledgeHauls tells the cluster, for a session that is closing, that its last large takes will not be undone.
+func (s *Session) acknowledgeHauls() {
+	if s.conn == nil || s.version < wire.Version3 {
+		return
+	}
+	s.free = slices.DeleteFunc(s.free, func(c *call) bool {
+		if c.haulSpace != 0 {
+			s.startIn(c, &wire.Request{Op: wire.OpAcknowledge, Space: c.haulSpace}, true)
+		}
+		return c.busy
+	})
 }
 
 // Idle reports whether closing the session would leave nothing undecided, such as a take to undo.

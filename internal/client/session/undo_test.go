@@ -137,3 +137,25 @@ func TestADiscardingTakeIsNeverPutBack(t *testing.T) {
 		})
 	}
 }
+
+func TestATakeThatItsNodeCallsUnknownIsUndone(t *testing.T) {
+	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		done := begin(t.Context(), s, take)
+		sent := n.expect(wire.OpIn)
+		n.reply(sent, wire.Reply{Code: string(errcode.OutcomeUnknown)})
+		requirePending(t, s, n.expectUndoOf(sent, 0), (<-done).err)
+	})
+}
+
+func TestACloseAcknowledgesALargeTake(t *testing.T) {
+	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		d, sent := deliver(t, s, n, wire.Reply{Tuples: make([]byte, wire.LargeHaulBytes), Count: 1})
+		d.Keep()
+		closed := make(chan error)
+		go func() { closed <- s.Close() }()
+		receipt := n.expect(wire.OpAcknowledge)
+		require.Equal(t, sent.Slot, receipt.Slot)
+		n.reply(receipt, wire.Reply{})
+		require.NoError(t, <-closed)
+	})
+}

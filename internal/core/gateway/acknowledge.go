@@ -30,7 +30,14 @@ func (o *acknowledge) start() {
 // may go to any shard, so it would leave a large answer on each. Its gateway therefore acknowledges
 // such an answer once the client has gone on to the slot's next request.
 
-var largeHaulBytes = threshold.Of(16<<10, 16)
+var largeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
+
+// receipt is a request that does nothing, for a client that has no other use for the slot of a large take.
+type receipt struct{ Request }
+
+func isReceipt(r *wire.Request) bool { return r.Op == wire.OpAcknowledge && r.Name == "" && len(r.Pattern) == 0 }
+
+func (o *receipt) start() { o.reply(&wire.Reply{}) }
 
 // haul is a take whose shard keeps a large answer.
 type haul struct {
@@ -51,7 +58,8 @@ func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 func (c *Client) acknowledgeHaul(next *Request) {
 	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
 		delete(c.hauls, next.Slot)
-		if next.Op != wire.OpUndo { // which needs that answer
+		// An undo needs that answer, and another take on the same shard replaces it.
+		if again, ok := next.operation.(*directedTake); next.Op != wire.OpUndo && (!ok || again.shards[0] != last.shard) {
 			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
 		}
 	}

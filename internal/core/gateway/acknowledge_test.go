@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -30,4 +31,21 @@ func TestANamedInCanBeAcknowledgedToo(t *testing.T) {
 		call.answer(last)
 		require.Equal(t, code, w.expectReply().Code)
 	}
+}
+
+func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w, large := r.connect(1), found(encode("job", make([]byte, largeHaulBytes)), 0)
+	var last *command.Take
+	for range 2 { // the second replaces the first
+		w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Bytes)})
+		take, call := expectCall[*command.Take](r)
+		call.answer(large)
+		w.expectReply()
+		last = take
+	}
+	w.send(wire.Request{Op: wire.OpAcknowledge})
+	require.Empty(t, w.expectReply().Code)
+	acknowledge, _ := expectCall[*command.Acknowledge](r)
+	require.Equal(t, last.Request, acknowledge.Request)
 }

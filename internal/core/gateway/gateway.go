@@ -67,6 +67,8 @@ type Gateway struct {
 	// heardAt is when another node was last heard from.
 	heardAt atomic.Int64
 	movedAt time.Duration
+	// attemptsKeptAt is when keepAttempts last ran.
+	attemptsKeptAt time.Duration
 	// lastWaitPoll is when the latest of the waits that are pausing will look again.
 	lastWaitPoll time.Duration
 	// earlyPollsUntil is how far ahead the allowance for the early looks of waits is spent.
@@ -137,6 +139,7 @@ func (g *Gateway) Tick() {
 	g.prechecks.tick()
 	g.renewHolds()
 	g.resumeDrops()
+	g.keepAttempts()
 	g.moveStuckClients()
 	g.watchForCutOff()
 }

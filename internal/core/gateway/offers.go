@@ -57,6 +57,10 @@ func (g *Gateway) offerToTakers(key queryKey, count int, shard uint32, token uin
 
 // accept takes in a client's answer to its offer.
 func (t *openTake) accept(repeated *wire.Request) {
+	if repeated.Stamp > t.gateway.latestStamp() {
+		t.fail(errFarStamp)
+		return
+	}
 	if repeated.Attempt.Reservation != 0 {
 		t.gateway.acceptTime.observe(t.gateway.env.Now() - t.offeredAt)
 	}

@@ -180,7 +180,7 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	if t.Name != "" {
 		take.Client = 0
 	}
-	t.call(attempt.Shard, take, func(a *command.Answer) {
+	t.callWrite(attempt.Shard, take, func(a *command.Answer) {
 		if t.stock != nil {
 			t.stock.hear(attempt.Shard, a.Stock)
 		}

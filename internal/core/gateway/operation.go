@@ -86,8 +86,9 @@ type Request struct {
 	*route
 	// move is set for an OpMove.
 	move *command.Move
-	// digest covers a named request's arguments. If a shard refuses it, the request runs again with otherDigest, unless that is 0.
-	digest, otherDigest uint64
+	// digest covers a named request's arguments. If a shard refuses it, the request runs again with each of otherDigests.
+	digest       uint64
+	otherDigests []uint64
 
 	client  *Client
 	gateway *Gateway

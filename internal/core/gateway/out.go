@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -43,7 +44,7 @@ func (o *out) start() {
 	default:
 		o.pending = len(o.parcels)
 		for _, parcel := range o.parcels {
-			o.call(parcel.Shard, &command.Out{Request: o.identity(), Area: o.Area, Parcel: parcel}, o.answered)
+			o.callWrite(parcel.Shard, &command.Out{Request: o.identity(), Area: o.Area, Parcel: parcel}, o.answered)
 		}
 	}
 }
@@ -60,11 +61,28 @@ func (o *out) answered(a *command.Answer) {
 	case o.pending > 0:
 	case o.refusal == nil:
 		o.reply(&wire.Reply{})
-	case o.stored && o.refusal.Code != string(errcode.NoSpace):
+	case o.stored:
 		o.fail(errcode.New(errcode.OutcomeUnknown, "only some shards stored their tuples: %s", o.refusal.Message))
 	default:
 		o.conclude(0, o.refusal)
 	}
+}
+
+// callWrite is call for a request's own command. A shard that has dropped the space cannot tell whether an earlier
+// copy ran. So "no_space", after which callers repeat a write in the new space, is kept for one that surely did not.
+func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handler) {
+	if !r.Op.OutlastsItsSpace() {
+		r.call(shard, c, handler)
+		return
+	}
+	var call *link.Call
+	r.call(shard, c, func(a *command.Answer) {
+		if a.Outcome.Code == string(errcode.NoSpace) && (call.Repeated() || r.Cancel) {
+			a.Outcome = command.Refuse(wire.ErrDroppedMeanwhile)
+		}
+		handler(a)
+	})
+	call = r.calls[len(r.calls)-1]
 }
 
 var errNoSchedules = errcode.New(errcode.Version, "priorities and delays need cluster version 2; upgrade all the nodes first")

@@ -1,12 +1,8 @@
 package gateway
 
 import (
-	"encoding/binary"
 	"sync"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
@@ -58,9 +54,6 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 	if err != nil {
 		return bind(&refusal{cause: err}, r)
 	}
-	if view.ClusterVersion < wire.Version2 && r.Name != "" && len(r.Reads) > 0 { // a retry may reach a released gateway
-		prepared.digest, prepared.otherDigest = prepared.otherDigest, prepared.digest
-	}
 	return prepared
 }
 
@@ -92,7 +85,14 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 			return nil, err
 		}
 	}
-	r = bind(newOperation(from.Op, to != nil && to.directed && !waitsByOffer(from)), from)
+	switch {
+	case recallsMove(from):
+		r = bind(new(moveRecall), from)
+	case isReceipt(from):
+		r = bind(new(receipt), from)
+	default:
+		r = bind(newOperation(from.Op, to != nil && to.directed && !waitsByOffer(from)), from)
+	}
 	r.placement, r.route = placement, to
 	if err := r.checkOptions(); err != nil {
 		return nil, err
@@ -100,12 +100,12 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	if err := p.checkReads(r); err != nil {
 		return nil, err
 	}
-	if r.Op == wire.OpMove {
+	if r.Op == wire.OpMove && !recallsMove(from) {
 		if err := r.checkMove(p.view); err != nil {
 			return nil, err
 		}
 	}
-	r.digest, r.otherDigest = r.digests()
+	r.setDigests(p.view)
 	return r, r.operation.check(p)
 }
 
@@ -113,6 +113,8 @@ func hasPattern(r *wire.Request) bool {
 	switch r.Op {
 	case wire.OpOut, wire.OpUpdate, wire.OpRelease, wire.OpFail, wire.OpRenew:
 		return false
+	case wire.OpAcknowledge:
+		return !isReceipt(r)
 	case wire.OpFinish, wire.OpSettle:
 		return len(r.Pattern) > 0
 	default:
@@ -130,7 +132,7 @@ func (r *Request) checkOptions() error {
 		return errcode.New(errcode.TooLarge, "a request ID of %d bytes is over the limit of %d", len(r.Name), limits.NameBytes)
 	case len(r.Error) > limits.ErrorBytes:
 		return errcode.New(errcode.TooLarge, "an error text of %d bytes is over the limit of %d", len(r.Error), limits.ErrorBytes)
-	case r.Op == wire.OpAcknowledge && r.Name == "":
+	case r.Op == wire.OpAcknowledge && r.Name == "" && !isReceipt(r.Request):
 		return errcode.New(errcode.Invalid, "only a named take can be acknowledged")
 	case r.Max > batch:
 		return errcode.New(errcode.TooLarge, "a batch of %d is over the limit of %d", r.Max, batch)
@@ -160,49 +162,6 @@ func areaAllows(area wire.Area, op wire.Op) bool {
 	default:
 		return area == wire.Loading && (removes || !op.Writes() || op == wire.OpOut)
 	}
-}
-
-// digests returns those that a named request may have been recorded under. The second is 0 if there is just one.
-func (r *Request) digests() (likely, other uint64) {
-	switch {
-	case r.Name == "":
-		return 0, 0
-	case r.Op == wire.OpAcknowledge:
-		return r.computeDigest(wire.OpInp, nil), r.computeDigest(wire.OpIn, nil)
-	case len(r.Reads) > 0: // release 0.1 ignores them
-		return r.computeDigest(r.Op, r.Reads), r.computeDigest(r.Op, nil)
-	default:
-		return r.computeDigest(r.Op, nil), 0
-	}
-}
-
-// computeDigest covers the arguments that a named request must repeat.
-func (r *Request) computeDigest(op wire.Op, reads wire.Templates) uint64 {
-	fixed := binary.BigEndian.AppendUint32([]byte{byte(op), byte(r.Area)}, max(r.Max, 1))
-	if r.Claim != nil {
-		fixed = binary.BigEndian.AppendUint64(fixed, r.Claim.Secret)
-	}
-	if r.move != nil {
-		fixed = wire.Append(fixed, r.move)
-	}
-	if r.DelayMillis > 0 {
-		fixed = binary.BigEndian.AppendUint64(fixed, r.DelayMillis)
-	}
-	for i := range r.Updates {
-		fixed = wire.Append(fixed, &r.Updates[i])
-	}
-	for i := range r.Groups {
-		fixed = wire.Append(binary.BigEndian.AppendUint32(fixed, r.Shard), &r.Groups[i])
-	}
-	for _, template := range reads {
-		fixed = msgp.AppendBytes(fixed, template)
-	}
-	digest := xxhash.New()
-	for _, part := range [...][]byte{fixed, r.Pattern, r.Tuples, []byte(r.Error)} {
-		_, _ = digest.Write(binary.BigEndian.AppendUint32(nil, uint32(len(part)))) // cannot fail
-		_, _ = digest.Write(part)
-	}
-	return digest.Sum64()
 }
 
 func (r *Request) checkClaim() error {

@@ -137,7 +137,7 @@ func TestANamedClaimWithReadsCanBeRetriedAcrossAnUpgrade(t *testing.T) {
 	r := newRig(t, wire.Version2)
 	w := r.connect(1)
 	w.send(claim)
-	for _, isAsReleased := range []bool{false, true} {
+	for _, isAsReleased := range []bool{false, true, false} { // the last is for a cluster that has just reached version 3
 		take, call := expectCall[*command.Take](r)
 		require.Equal(t, isAsReleased, take.Digest == asReleased)
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Refused, Code: "id_mismatch"}})

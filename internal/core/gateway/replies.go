@@ -98,9 +98,9 @@ func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }
 func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	switch {
 	case r.ended:
-	case r.otherDigest != 0 && reply.Code == string(errcode.IDMismatch):
+	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):
 		again := Prepare(r.Request, r.gateway.cluster.View())
-		again.digest, again.otherDigest = r.otherDigest, 0
+		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
 		r.end()
 		r.client.run(again)
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:

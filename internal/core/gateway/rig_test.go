@@ -27,6 +27,7 @@ type rig struct {
 	view      *topology.View
 	placement tuple.Placement
 	links     *link.Links
+	servers   []*link.Server
 	gateway   *Gateway
 	// calls have reached a leader and have not been expected yet.
 	calls []*leaderCall
@@ -45,9 +46,15 @@ func newRig(t testing.TB, clusterVersion uint32) *rig {
 	r.links = link.New(r, rigRouter{loneRouter{}, r})
 	r.gateway = New(r, r.links, r, 0)
 	for shard := range r.placement.Shards {
-		r.links.OpenServer(shard, rigLeader{r, shard})
+		r.servers = append(r.servers, r.links.OpenServer(shard, rigLeader{r, shard}))
 	}
 	return r
+}
+
+// replaceLeader has a shard's unanswered calls sent again.
+func (r *rig) replaceLeader(shard uint32) {
+	r.servers[shard].Close()
+	r.servers[shard] = r.links.OpenServer(shard, rigLeader{r, shard})
 }
 
 func (r *rig) Now() time.Duration                        { return r.now }

@@ -12,7 +12,7 @@ func (o *blocking) send(c command.Command) {
 	if o.Cancel {
 		o.cancel()
 	} else {
-		o.call(o.shards[0], c, o.answered)
+		o.callWrite(o.shards[0], c, o.answered)
 	}
 }
 
@@ -20,11 +20,16 @@ func (o *blocking) send(c command.Command) {
 func (o *blocking) cancel() {
 	o.withdrawCalls()
 	o.inTurn(cancellation, func() {
-		o.call(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
+		o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
 	})
 }
 
-func (o *blocking) answered(a *command.Answer) { o.conclude(o.shards[0], &a.Outcome) }
+func (o *blocking) answered(a *command.Answer) {
+	if o.Op == wire.OpIn || o.Op == wire.OpInp {
+		o.noteHaul(o.shards[0], &a.Outcome)
+	}
+	o.conclude(o.shards[0], &a.Outcome)
+}
 
 // directedTake is an in, inp, claim, requeue or move on one shard.
 type directedTake struct{ blocking }

@@ -32,8 +32,9 @@ func (o *undo) shard() (shard uint32, ok bool) {
 	return o.shards[0], o.directed
 }
 
-func (o *undo) command(client uint64) *command.Undo {
-	return &command.Undo{Request: command.Request{Space: o.Space, Client: client, Slot: o.Slot, Seq: o.Seq, Stamp: o.Stamp}, Kept: o.Kept}
+func (o *undo) command(g *Gateway, client uint64) *command.Undo {
+	stamp := min(o.Stamp, g.latestStamp()) // an undo is never refused, and a lower stamp cannot make it run twice
+	return &command.Undo{Request: command.Request{Space: o.Space, Client: client, Slot: o.Slot, Seq: o.Seq, Stamp: stamp}, Kept: o.Kept}
 }
 
 func (o *undo) start() {
@@ -43,7 +44,7 @@ func (o *undo) start() {
 		o.reply(&wire.Reply{})
 		return
 	}
-	o.call(shard, o.command(o.client.id), func(a *command.Answer) {
+	o.call(shard, o.command(o.gateway, o.client.id), func(a *command.Answer) {
 		o.decided = true
 		o.conclude(shard, &a.Outcome)
 	})
@@ -57,7 +58,7 @@ type adoptedUndos map[command.Request]*link.Call
 
 // leave carries the undo on without its client, which may have exited during an outage.
 func (o *undo) leave() {
-	g, c := o.gateway, o.command(o.client.id)
+	g, c := o.gateway, o.command(o.gateway, o.client.id)
 	shard, ok := o.shard()
 	if !ok || o.decided || g.undos[c.Request] != nil || len(g.undos) >= mostAdoptedUndos {
 		return
@@ -95,7 +96,7 @@ func (o *recovery) start() {
 		o.runTake()
 		return
 	}
-	o.call(shard, o.earlier.command(o.owner), func(a *command.Answer) {
+	o.call(shard, o.earlier.command(o.gateway, o.owner), func(a *command.Answer) {
 		if a.Outcome.Status == command.Done {
 			o.runTake()
 		} else {

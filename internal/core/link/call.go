@@ -20,6 +20,8 @@ type Call struct {
 	id uint64
 	// written is set once the call has been sent in this epoch.
 	written bool
+	// repeated is set once it has been sent in an earlier one.
+	repeated bool
 	// index is the place in the stream's calls.
 	index     int
 	bytes     int
@@ -30,6 +32,9 @@ type Call struct {
 
 // Shard is where the call goes.
 func (c *Call) Shard() uint32 { return c.stream.shard }
+
+// Repeated reports whether an earlier copy of the call may have run.
+func (c *Call) Repeated() bool { return c.repeated }
 
 // Waiting reports whether the call is still unanswered.
 func (c *Call) Waiting() bool { return c.id != 0 }

@@ -135,7 +135,7 @@ func (l *Links) restart(s *stream) {
 		if call.withdrawn {
 			l.forget(call)
 		}
-		call.written = false
+		call.repeated, call.written = call.repeated || call.written, false
 	}
 	s.queued, s.writtenBytes = nil, 0
 	if len(s.calls) > 0 {

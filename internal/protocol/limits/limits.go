@@ -72,13 +72,17 @@ const (
 )
 
 // Request records. A shard remembers a library request for RecordAge, or for
-// CrowdedRecordAge while it holds more than CrowdedRecords, or CrowdedRecordBytes of
-// answers. A later retry is refused with "outcome unknown". Named IDs never expire.
+// CrowdedRecordAge while its disk is nearly full and it holds more than CrowdedRecords, or
+// CrowdedRecordBytes of answers. A later retry is refused with "outcome unknown". Named IDs never expire.
 const (
 	RecordAge          = 24 * time.Hour
 	CrowdedRecordAge   = 10 * time.Minute
 	CrowdedRecords     = 100_000
 	CrowdedRecordBytes = 32 << 20
+	// RecordAgeAfterStart replaces RecordAge until the shard's leader has run for that long.
+	RecordAgeAfterStart = 30 * 24 * time.Hour
+	// StampLead is how far ahead of the cluster's clock a write's stamp may be.
+	StampLead = 24 * time.Hour
 )
 
 // The catalog.

@@ -142,7 +142,10 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 			return nil, err
 		}
 		if request.Op == wire.OpMove && len(request.Body) > 0 {
-			if request.ToSpace, err = x.session.LookUpSpace(ctx, string(request.Body)); err != nil {
+			request.ToSpace, err = x.session.LookUpSpace(ctx, string(request.Body))
+			// Without a target, the node can still give a repeated move its first answer.
+			mayRepeat := request.Name != "" && errors.Is(err, &errcode.Error{Code: errcode.NoSpace})
+			if err != nil && !mayRepeat {
 				return nil, err
 			}
 		}

@@ -55,7 +55,7 @@ func retryTooLate(s *simulation, t *world.Task) {
 	lost := []*call{absent.start(request(wire.OpOut, "new", 0), forever), absent.start(request(wire.OpIn, "old", tuple.Int), forever)}
 	t.Sleep(2*time.Second, 2*time.Second)
 	ahead := s.servers[0]
-	ahead.Skew = limits.RecordAge + time.Hour
+	ahead.Skew = limits.RecordAgeAfterStart + time.Hour
 	ahead.outage(t, ahead.Kill)
 	for range 50 { // the new time spreads with requests
 		s.newClient().do(t, request(wire.OpRdp, tuple.Float))

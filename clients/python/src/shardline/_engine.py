@@ -37,6 +37,13 @@ _MAX_HINTS = 256
 _NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
 _RUN_TO_THE_END = _wire.CLAIM_ENDINGS | {_wire.OUT}
+# That these ran still matters once their space is gone, and a shard cannot tell then.
+_OUTLASTING_THEIR_SPACE = {_wire.OUT, _wire.UPDATE, _wire.MOVE}
+_DROPPED_MEANWHILE = (
+    "the space was dropped or emptied, and the request may have taken effect before that"
+)
+# Nodes refuse a stamp that is twice this far ahead, so stamps follow a clock that is set back more.
+_STAMP_LEAD_MILLIS = 12 * 3600 * 1000
 _CANCELLABLE = (
     _wire.TAKES | (_wire.READS - {_wire.SPACE}) | {_wire.UPDATE, _wire.REQUEUE, _wire.MOVE}
 )
@@ -298,6 +305,8 @@ class Engine:
     def _note_cluster(self, message: Message) -> None:
         if "stamp" in message:
             self._stamp_at_zero = message["stamp"] - self.clock.real * 1000
+            if self._last_stamp > message["stamp"] + _STAMP_LEAD_MILLIS:
+                self._last_stamp = message["stamp"]
         if "cluster_version" in message:
             self.cluster_version = max(self.cluster_version, message["cluster_version"])
 
@@ -328,7 +337,11 @@ class Engine:
                 del request["space"]
                 self._route(call)
                 return
-        if "after" in request and self.cluster_version < _wire.SETTLE_VERSION:
+        if code == "outcome_unknown" and self._can_undo(call):
+            self._undo_undecided(call, reply.get("message", ""))
+        elif code == "no_space" and call.resent and request["op"] in _OUTLASTING_THEIR_SPACE:
+            self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+        elif "after" in request and self.cluster_version < _wire.SETTLE_VERSION:
             self._end(call, errors.VersionMismatch("after= needs cluster version 2"))
         elif code is None:
             self._end(call, reply)

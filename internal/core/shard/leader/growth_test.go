@@ -41,15 +41,49 @@ func TestJobsWithBagsOfTheirOwnKeepTheLedgerSmall(t *testing.T) {
 	}
 }
 
-func TestLargeAnswersAreNotRememberedForADay(t *testing.T) {
-	r := newRig(t, 1)
+// crowd returns the last of enough large takes to crowd the shard.
+func (r *rig) crowd() (take command.Command) {
 	const size = limits.TupleBytes / 2
-	var take command.Command
+	r.raiseVersion()
 	for range limits.CrowdedRecordBytes/size + 1 {
 		r.do(r.request(outOfOne("blob", make([]byte, size))))
 		take = r.request(&command.Take{Pattern: encode("blob", tuple.Bytes)})
 		r.do(take)
 	}
+	return take
+}
+
+func TestACrowdedShardRemembersATakeForADayOnDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOfOne("precious", 1)))
+	take := r.request(&command.Take{Pattern: encode("precious", tuple.Int)})
+	r.do(take)
+	r.crowd()
+	r.pass(3*limits.CrowdedRecordAge, time.Second)
+	require.Less(t, r.host.RecordBytes(), limits.TupleBytes/2)
+	r.pass(limits.RecordAge-time.Hour, time.Minute)
+	require.EqualValues(t, 1, r.do(take).Outcome.Count)
+	r.pass(2*time.Hour, time.Minute)
+	require.EqualValues(t, errcode.OutcomeUnknown, r.do(take).Outcome.Code)
+}
+
+func TestTheDaysForWhichAClusterWasDownDoNotCount(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOfOne("precious", 1)))
+	take := r.request(&command.Take{Pattern: encode("precious", tuple.Int)})
+	r.do(take)
+	r.now += 3 * limits.RecordAge
+	r.restart()
+	r.pass(limits.RecordAge-time.Hour, time.Minute)
+	require.EqualValues(t, 1, r.do(take).Outcome.Count)
+	r.pass(2*time.Hour, time.Minute)
+	require.EqualValues(t, errcode.OutcomeUnknown, r.do(take).Outcome.Code)
+}
+
+func TestLargeAnswersAreNotRememberedForADayOnAFullDisk(t *testing.T) {
+	r := newRig(t, 1)
+	take := r.crowd()
+	r.diskFull = true
 	r.pass(limits.CrowdedRecordAge/2, time.Second)
 	require.EqualValues(t, 1, r.do(take).Outcome.Count)
 	r.pass(3*limits.CrowdedRecordAge, time.Second)

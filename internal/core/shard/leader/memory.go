@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -77,11 +78,18 @@ func (h *Host) spillRecords(averageBytes int, age time.Duration) {
 func (l *leader) spill(age time.Duration) {
 	h := l.host
 	l.takenBytes = 0
-	parts := uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
+	parts := l.spillParts()
 	h.memory.spills++
 	l.nextSpill = l.now() + max(age/time.Duration(2*parts), 2*env.TickInterval)
 	before := h.links.Clock.Now() - uint64(age.Milliseconds())
+	if age == 0 { // even those whose stamps are ahead
+		before += uint64(limits.StampLead.Milliseconds())
+	}
 	l.proposeOwn(&command.Spill{Before: before, Part: h.memory.spills % parts, Parts: parts})
+}
+
+func (l *leader) spillParts() uint32 {
+	return uint32(1 + max(l.machine.RecordCount()/spilledRecords, l.machine.RecordBytes()/spilledBytes))
 }
 
 // keepRoomForRecord follows a take of so many bytes, which its record will keep. Large takes can fill

@@ -21,6 +21,9 @@ func undoOf(take command.Command, kept uint32) *command.Undo {
 	return undo
 }
 
+// raiseVersion brings the log to version 3, with a command that needs that.
+func (r *rig) raiseVersion() { r.do(r.request(&command.Undo{})) }
+
 func (r *rig) allItems() []item {
 	return itemsOf(r.do(&command.Scan{Query: queryOf(anyItem), Max: limits.BatchTuples}))
 }
@@ -33,7 +36,7 @@ func TestAnUndoStoresTheTuplesOfEveryBagOnce(t *testing.T) {
 	for _, kept := range []uint32{0, 1, uint32(len(items)) / 2} {
 		r := newRig(t, 1)
 		r.do(r.request(outOf(items...)))
-		r.do(&command.Undo{Request: command.Request{Client: 1 << 40, Seq: 1}}) // raises the log's version, so that a take spans bags
+		r.raiseVersion() // so that a take spans bags
 		take := r.request(&command.Take{Pattern: anyItem, Max: limits.BatchTuples})
 		taken := itemsOf(r.do(take))
 		require.Len(t, taken, len(items))

@@ -123,12 +123,9 @@ func (m *Machine) recordSlot(c *command.Request, record *slotRecord, outcome *co
 
 // Crowded reports whether the slots that the shard remembers take too much room.
 func (m *Machine) Crowded() bool {
-	count, bytes := m.slots.count, 0
+	count, bytes := m.slots.count, m.answerBytes
 	for _, g := range m.ledger.spilled {
 		count, bytes = count+g.Records, bytes+g.Bytes
-	}
-	for record := range m.slots.values() {
-		bytes += record.Outcome.Msgsize() + record.haul.Size()
 	}
 	return count > limits.CrowdedRecords || bytes > limits.CrowdedRecordBytes
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The records of clients that have left would fill memory long before they may be forgotten. So a
@@ -45,7 +47,20 @@ func (m *Machine) spill(c *command.Spill) {
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
 		m.store.Put(g.space(), record.id().key(), m.encode(record))
+		if m.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= largeAnswerBytes {
+			m.dropEarlierCopies(record.id())
+		}
 		m.removeSlotRecord(record)
+	}
+}
+
+// largeAnswerBytes is the size of answer from which a slot's earlier records are worth deleting.
+var largeAnswerBytes = threshold.Of(16<<10, 16)
+
+// dropEarlierCopies keeps a collector that runs all day from leaving a batch in every generation.
+func (m *Machine) dropEarlierCopies(id slotID) {
+	for _, g := range m.ledger.spilled[:len(m.ledger.spilled)-1] {
+		m.store.Delete(g.space(), id.key())
 	}
 }
 

@@ -20,19 +20,19 @@ var gatewayBugs = []Bug{
 	},
 	{
 		Name: "new-attempt-after-time-out",
-		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.call(attempt.Shard, take, ", `
+		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.callWrite(attempt.Shard, take, ", `
 			t.after(300*time.Millisecond, func() {
 				if t.attempt == attempt.Number && t.state == undecided && t.Name == "" {
 					t.withdrawCalls()
 					t.listen()
 				}
 			})
-			t.call(attempt.Shard, take, `}},
+			t.callWrite(attempt.Shard, take, `}},
 		faults: "failovers,late-requests,slow-disk", breaks: lost,
 	},
 	{
 		Name:   "unlogged-cancel",
-		edits:  []edit{{"internal/core/gateway/take.go", "o.call(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
+		edits:  []edit{{"internal/core/gateway/take.go", "o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)", "o.timeOut()"}},
 		faults: "delay,late-requests", breaks: lost,
 	},
 	{

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// digestsIn returns the digests that a named request tries, in a cluster whose space "to" has the ID target.
+func digestsIn(t *testing.T, version uint32, target uint64, request wire.Request) []uint64 {
+	spaces := []catalog.Space{{ID: 1, Name: "default"}, {ID: target, Name: "to"}}
+	request.Space, request.Name = 1, "n"
+	r := Prepare(&request, topology.NewView(&catalog.State{Shards: 64, Spaces: spaces, ClusterVersion: version}))
+	require.NotZero(t, r.digest, "%+v", r.operation)
+	return append([]uint64{r.digest}, r.otherDigests...)
+}
+
+func digestOf(t *testing.T, request wire.Request) uint64 {
+	return digestsIn(t, wire.Version3, 2, request)[0]
+}
+
+func TestANamedClaimMustRepeatItsLease(t *testing.T) {
+	claim := func(lease *wire.Lease) uint64 {
+		return digestOf(t, wire.Request{Op: wire.OpClaim, Pattern: encode("job", tuple.Int), Lease: lease})
+	}
+	require.Equal(t, claim(nil), claim(&wire.Lease{Millis: uint64(limits.DefaultLease.Milliseconds()), Tries: limits.DefaultTries, Shared: true}))
+	for _, other := range []wire.Lease{{Millis: 1000}, {Detached: true}, {MaxAgeMillis: 1000}, {Tries: 1}} {
+		require.NotEqual(t, claim(nil), claim(&other), "%+v", other)
+	}
+}
+
+func TestAFinishHasOneDigestHoweverItsSchedulesAreWritten(t *testing.T) {
+	plain, urgent, a, b := wire.Append(nil, &wire.Schedule{}), wire.Append(nil, &wire.Schedule{Priority: 5}), encode("a"), encode("b")
+	for _, finish := range []func([]byte) wire.Request{
+		func(tuples []byte) wire.Request {
+			return wire.Request{Op: wire.OpFinish, Claim: &wire.ClaimID{}, Tuples: tuples}
+		},
+		func(tuples []byte) wire.Request {
+			return wire.Request{Op: wire.OpSettle, Tuples: tuples, Groups: []wire.Group{{Ending: wire.EndFinish, Claims: []uint64{1}, TupleBytes: uint32(len(tuples))}}}
+		},
+	} {
+		shortest := digestOf(t, finish(slices.Concat(urgent, a, b)))
+		require.Equal(t, shortest, digestOf(t, finish(slices.Concat(plain, urgent, a, plain, urgent, b, plain))))
+		require.NotEqual(t, shortest, digestOf(t, finish(slices.Concat(urgent, a, plain, b))))
+	}
+}
+
+func TestAMoveKeepsItsDigestWhenItsTargetIsEmptiedOrDropped(t *testing.T) {
+	move := func(target uint64) wire.Request {
+		return wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: target, Body: []byte("to")}
+	}
+	require.Equal(t, digestOf(t, move(2)), digestsIn(t, wire.Version3, 3, move(3))[0])
+	require.Equal(t, digestOf(t, move(2)), digestOf(t, move(0)))
+}
+
+func TestAMoveWithoutATargetOnlyRecallsItsAnswer(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w := r.connect(1)
+	for _, isKnown := range []bool{true, false} {
+		w.send(wire.Request{Op: wire.OpMove, Name: "n", Pattern: encode(tuple.Int), Body: []byte("gone")})
+		_, call := expectCall[*command.Home](r)
+		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 2, Shard: 9}})
+		closing, call := expectCall[*command.Close](r)
+		require.Equal(t, [2]uint32{2, 9}, [2]uint32{closing.Attempt, call.shard})
+		if isKnown {
+			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Count: 5}})
+			require.EqualValues(t, 5, w.expectReply().Count)
+		} else {
+			call.answer(status(closing.Ending))
+			require.EqualValues(t, errcode.NoSpace, w.expectReply().Code)
+		}
+	}
+}
+
+// The numbers are what releases 0.1 and 0.2 have recorded.
+func TestTheDigestsOfEarlierReleasesAreStillTried(t *testing.T) {
+	const withoutReads, withReads, move = 0xae9c5e5ff9c54ed, 0x8aa13a5c800a78fa, 0x40838c675c8d3eeb
+	claim := wire.Request{Op: wire.OpClaim, Pattern: encode("job", tuple.Int), Reads: wire.Templates{encode("param", tuple.Int)}}
+	latest := digestOf(t, claim)
+	require.Equal(t, []uint64{withoutReads, withReads, latest}, digestsIn(t, wire.Version1, 2, claim))
+	require.Equal(t, []uint64{withReads, withoutReads, latest}, digestsIn(t, wire.Version2, 2, claim))
+	require.Equal(t, []uint64{latest, withReads, withoutReads}, digestsIn(t, wire.Version3, 2, claim))
+	require.Contains(t, digestsIn(t, wire.Version3, 2, wire.Request{Op: wire.OpMove, Pattern: claim.Pattern, ToSpace: 2}), uint64(move))
+}

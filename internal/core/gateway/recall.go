@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// moveRecall is a named move whose target no longer exists. It moves nothing, and gives the answer that its name has, if any.
+type moveRecall struct{ Request }
+
+// recallsMove reports whether a request has only the name of its target, in Body.
+func recallsMove(r *wire.Request) bool {
+	return r.Op == wire.OpMove && r.ToSpace == 0 && len(r.Body) > 0 && r.Name != ""
+}
+
+// targetName is the name of the space that a move writes to.
+func (r *Request) targetName(view *topology.View) string {
+	if recallsMove(r.Request) {
+		return string(r.Body)
+	}
+	to, _ := view.SpaceByID(targetOf(r.Request))
+	return to.Name
+}
+
+func (o *moveRecall) start() {
+	if o.directed {
+		o.ask(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled})
+		return
+	}
+	o.call(o.homeShard(), &command.Home{Request: o.namedIdentity()}, func(a *command.Answer) {
+		switch home := &a.Outcome; {
+		case home.Status != command.Done:
+			o.conclude(0, home)
+		case home.Attempt == 0:
+			o.failWithoutTarget()
+		default:
+			last := o.namedIdentity()
+			last.Attempt = home.Attempt
+			o.ask(home.Shard, &command.Close{Request: last, Ending: command.Missed})
+		}
+	})
+}
+
+func (o *moveRecall) ask(shard uint32, c *command.Close) {
+	o.call(shard, c, func(a *command.Answer) {
+		if a.Outcome.Status == c.Ending {
+			o.failWithoutTarget()
+		} else {
+			o.conclude(shard, &a.Outcome)
+		}
+	})
+}
+
+func (o *moveRecall) failWithoutTarget() {
+	o.fail(errcode.New(errcode.NoSpace, "there is no space %.64q; make it with: shardline space create", o.Body))
+}

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w, far := r.connect(1), r.gateway.latestStamp()+1
+	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
+	require.EqualValues(t, errcode.OutcomeUnknown, w.expectReply().Code)
+	r.expectNoCall()
+
+	w.send(wire.Request{Op: wire.OpUndo, Pattern: encode("job", 1), Stamp: far})
+	undo, _ := expectCall[*command.Undo](r)
+	require.Less(t, undo.Stamp, far)
+}
+
+func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Int), Stamp: r.links.Clock.Now(), Attempt: &wire.Attempt{Number: 2, Shard: 9}})
+	take, call := expectCall[*command.Take](r)
+	call.answer(status(command.Missed))
+	next := take.Request
+	next.Attempt++
+	for range 2 {
+		r.calls = nil
+		r.pass(limits.CrowdedRecordAge * 3 / 4)
+		last := r.calls[len(r.calls)-1]
+		require.Equal(t, &command.Keep{Request: next}, last.command)
+		require.EqualValues(t, 9, last.shard)
+	}
+}

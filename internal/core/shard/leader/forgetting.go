@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A request's record may hold the only copy of what a take has won, so other clients' traffic must not
+// shorten its life. A crowded shard moves its idle records to the store, and forgets them early only
+// if there is no room for them there.
+
+type forgetting struct {
+	dueAt time.Duration
+	// lastRound is the cluster's clock one CrowdedRecordAge before dueAt. Nothing
+	// newer is forgotten, however far that clock has jumped since.
+	lastRound uint64
+	// spill is the next part of this round's idle records to move, if Part is below Parts.
+	spill command.Spill
+}
+
+func (l *leader) tickForgetting() {
+	f := &l.upkeep.forgetting
+	if l.now() >= f.dueAt {
+		l.forgetRecords()
+	}
+	if f.spill.Part < f.spill.Parts {
+		l.proposeOwn(new(f.spill))
+		f.spill.Part++
+	}
+}
+
+func (l *leader) scheduleForgetting() {
+	l.upkeep.forgetting = forgetting{dueAt: l.now() + limits.CrowdedRecordAge, lastRound: l.host.links.Clock.Now()}
+}
+
+func (l *leader) forgetRecords() {
+	now, lastRound := l.host.links.Clock.Now(), l.upkeep.forgetting.lastRound
+	ago := func(age time.Duration) uint64 { return min(lastRound, now-min(now, uint64(age.Milliseconds()))) }
+	l.scheduleForgetting()
+	before, idleBefore := ago(limits.RecordAge), ago(limits.CrowdedRecordAge)
+	if before < l.host.startStamp { // the whole cluster may have been down, so that nobody could ask
+		before = ago(limits.RecordAgeAfterStart)
+	}
+	switch canSpill := l.logVersion() >= wire.Version2; {
+	case !l.machine.Crowded():
+		if l.machine.Forgets(before) {
+			l.keepBlockedTakers(before)
+		}
+	case l.host.diskFull(l.shard) || !canSpill && l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
+		before = idleBefore
+		l.keepBlockedTakers(idleBefore)
+	default:
+		// A record in memory also spares a blocked taker's retry a search of the store.
+		l.keepBlockedTakers(idleBefore)
+		if canSpill {
+			l.upkeep.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
+		}
+	}
+	if l.machine.Forgets(before) {
+		l.proposeOwn(&command.Forget{Before: before})
+	}
+}
+
+// keepBlockedTakers gives a new record to each blocked request with a stamp before this one.
+func (l *leader) keepBlockedTakers(before uint64) {
+	for place := l.waiters.all.Front(); place != nil; place = place.Next() {
+		for taker := place.Value.(*group).takers.Front(); taker != nil; taker = taker.Next() {
+			for r := range taker.Value.(*call).requests {
+				if r.Client != 0 && r.Name == "" && r.Stamp < before {
+					l.proposeOwn(&command.Keep{Request: *r})
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,10 @@
+package wire
+
+import "github.com/shardline/shardline/internal/protocol/errcode"
+
+// OutlastsItsSpace reports whether it still matters that op ran after its space is gone: others
+// may have taken what it stored, or that may be in another space.
+func (op Op) OutlastsItsSpace() bool { return op == OpOut || op == OpUpdate || op == OpMove }
+
+// ErrDroppedMeanwhile takes the place of "no_space" for such a request that has been sent more than once.
+var ErrDroppedMeanwhile = errcode.New(errcode.OutcomeUnknown, "the space was dropped or emptied, and the request may have taken effect before that")
