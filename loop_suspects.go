@@ -130,18 +130,18 @@ func (s *seat) leave() {
 }
 
 // admit waits until a job may start.
-func (l *loop) admit(claim *Claim, seat *seat) error {
+func (l *loop) admit(ctx context.Context, claim *Claim, seat *seat) error {
 	room := int64(1)
 	if claim.losses >= suspectLosses {
 		room = wholeCrew
-		l.drain(l.working)
+		l.drain(ctx)
 	}
-	if !seat.take(l.working, room) {
+	if !seat.take(ctx, room) {
 		return errNoTurn
 	}
 	// A job that waited long for its turn or its reply may have been lost meanwhile.
 	if room == wholeCrew || clock()-claim.arrived > l.startLimit {
-		_, err := claim.call(l.working, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
+		_, err := claim.call(ctx, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
 		return err
 	}
 	return nil

@@ -62,6 +62,7 @@ func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
 	pipelines, await := c.pipelines.list(), (*pipeline).awaitVisibleToStranger
 	if h := handlingOf(ctx); h != nil {
 		pipelines, await = []*pipeline{h.loop.ahead}, (*pipeline).awaitVisible // the other loops are other workers
+		defer h.noteHeldUp()()
 	}
 	for _, p := range pipelines {
 		if p == nil || p.loop.client.space != c.space {
@@ -74,8 +75,20 @@ func (c *Client) awaitLoops(ctx context.Context, request *wire.Request) error {
 	return nil
 }
 
-// awaitVisibleToStranger is for a call without a handler's context. It stops waiting once no handler
-// runs, since the call may be a collector's, and a finish that waits for a full disk needs its takes.
+// noteHeldUp counts a handler as held up until its last such call has stopped waiting.
+func (h *handling) noteHeldUp() (done func()) {
+	if h.heldUp.Add(1) == 1 {
+		h.loop.heldUp.Add(1)
+	}
+	return func() {
+		if h.heldUp.Add(-1) == 0 {
+			h.loop.heldUp.Add(-1)
+		}
+	}
+}
+
+// awaitVisibleToStranger is for a call without a handler's context. It stops waiting once every handler has
+// returned or is held up itself, since the call may be a collector's, and a finish that waits for a full disk needs its takes.
 func (p *pipeline) awaitVisibleToStranger(ctx context.Context, request *wire.Request, encoded []byte) error {
 	for {
 		brief, cancel := context.WithTimeout(ctx, strangerTimeout)
@@ -84,7 +97,7 @@ func (p *pipeline) awaitVisibleToStranger(ctx context.Context, request *wire.Req
 		switch {
 		case err == nil || ctx.Err() != nil:
 			return err
-		case p.loop.running.Load() == 0:
+		case p.loop.running.Load() <= p.loop.heldUp.Load():
 			return nil
 		}
 	}

@@ -3,6 +3,7 @@ package shardline
 import (
 	"context"
 
+	"github.com/shardline/shardline/internal/client/ranking"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -20,6 +21,9 @@ type Ranking struct {
 
 // Top returns the best waiting matches, best first, and removes none. It skips NaN, and puts the
 // oldest of equals first. Like [Client.Scan], it is not one instant.
+//
+// [Any] in the ranked field ranks ints and floats together. If one of the best would be left out
+// only because it has -11 for -11.0 or the reverse, Top returns [ErrInvalid].
 func (c *Client) Top(ctx context.Context, p Pattern, r Ranking) ([]Tuple, error) {
 	switch {
 	case r.Field < 0 || r.Field >= len(p):
@@ -31,9 +35,14 @@ func (c *Client) Top(ctx context.Context, p Pattern, r Ranking) ([]Tuple, error)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.match(ctx, &wire.Request{Op: wire.OpTop, Field: uint32(r.Field), Max: most, Lowest: r.Lowest}, p, nil)
+	pattern, err := parsePattern(p)
 	if err != nil {
 		return nil, err
 	}
-	return decodeAll(reply.Tuples)
+	request := wire.Request{Op: wire.OpTop, Pattern: pattern.Encoded, Field: uint32(r.Field), Max: most, Lowest: r.Lowest}
+	best, err := ranking.Matches(request, func(part wire.Request) (wire.Reply, error) { return c.call(ctx, &part) })
+	if err != nil {
+		return nil, err
+	}
+	return decodeAll(best)
 }

@@ -125,10 +125,12 @@ def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, pro
     assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]
 
 
-def test_top_warns_of_scores_of_the_other_kind(either_api, caplog):
+def test_top_never_leaves_out_a_better_score_of_the_other_kind(either_api):
     space = either_api
-    space.out_many([("score", -7.5), ("score", -30)])
+    space.out_many([("score", -7.5), ("score", -30), ("pose", -8.5, 0), ("pose", -7.5, 0.5)])
     assert space.top("score", shardline.where(float, gt=-20), lowest=True) == [("score", -7.5)]
-    assert not caplog.text
-    assert space.top("score", float, lowest=True) == [("score", -7.5)]
-    assert "whose best is ('score', -30)" in caplog.text
+    assert space.top("score", float, limit=1) == [("score", -7.5)]
+    assert space.top("score", shardline.ANY, lowest=True) == [("score", -30), ("score", -7.5)]
+    for pattern in ("score", float), ("pose", float, float):
+        with pytest.raises(shardline.Invalid, match="among the best"):
+            space.top(*pattern, field=1, lowest=True)

@@ -95,6 +95,9 @@ func (o operation) serve(x *exchange) error {
 	if request.Area == wire.Delayed {
 		return o.serveCancel(ctx, x, request)
 	}
+	if o.op == wire.OpTop {
+		return o.serveTop(ctx, x, request, newPrinter(exact))
+	}
 	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
 	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
 	d, err := x.callInSpace(ctx, request)

@@ -1,11 +1,9 @@
 package httpapi
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
-	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 func readTemplates(m *members, r *wire.Request) {
@@ -40,7 +37,7 @@ const readsAtOnce = 16
 func (x *exchange) completeReads(ctx context.Context, request *wire.Request, reply *wire.Reply) {
 	values, unread := splitReads(request, reply)
 	if len(unread) > 0 {
-		stop := x.keepRenewing(request, reply.Claims)
+		stop := x.session.KeepRenewing(x.r.Context(), request.Space, request.Lease, reply.Claims)
 		x.makeReads(ctx, request.Space, unread, values)
 		stop()
 	}
@@ -106,35 +103,6 @@ func (x *exchange) makeReads(ctx context.Context, space uint64, unread map[strin
 		if size > limits.HTTPBodyBytes {
 			return
 		}
-	}
-}
-
-// keepRenewing renews claims now, and then three times in each lease. A renewal that fails is not
-// reported, since the claim's next use will be refused too.
-func (x *exchange) keepRenewing(request *wire.Request, claims []wire.ClaimID) (stop func()) {
-	lease := cmp.Or(time.Duration(request.Lease.Millis)*time.Millisecond, limits.DefaultLease)
-	renew := func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, lease/3)
-		defer cancel()
-		var started []session.Awaited
-		for _, claim := range claims {
-			started = append(started, x.session.Start(ctx, wire.Request{Op: wire.OpRenew, Space: request.Space, Claim: &claim}))
-		}
-		for _, await := range started {
-			_, _ = await()
-		}
-	}
-	renewing, cancel := context.WithCancel(x.r.Context())
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for again := true; again; again = pace.Sleep(renewing, lease/3) {
-			renew(x.r.Context())
-		}
-	}()
-	return func() {
-		cancel()
-		<-done
 	}
 }
 

@@ -52,16 +52,24 @@ The workers are not stopped, but their results for these jobs are refused.`,
 		}
 		return flags.withClient(cmd, flags.waiting, func(ctx context.Context, client *shardline.Client) error {
 			var jobs []shardline.HeldJob
+			unplaced := 0
 			for job, err := range client.Held(ctx, valuesOf(pattern.Encoded)) {
 				if err != nil {
 					return err
 				}
 				if job.Age >= *olderThan && (!set.Changed("host") || job.Host == *host) && (!set.Changed("process") || job.Process == *process) {
 					jobs = append(jobs, job)
+				} else if job.Age >= *olderThan && job.Host == "" && job.Process == 0 && !job.Detached {
+					unplaced++
 				}
 			}
+			var doubt error
+			if unplaced > 0 {
+				doubt = exitError{exitFailed, fmt.Errorf("left out %s whose worker no node knows now, as when its node is down; "+
+					"--host '' selects those", plural(unplaced, "job"))}
+			}
 			if !*takeBack {
-				return printHeld(cmd, flags, jobs)
+				return cmp.Or(printHeld(cmd, flags, jobs), doubt)
 			}
 			taken, err := client.TakeBack(ctx, jobs...)
 			switch {
@@ -70,7 +78,7 @@ The workers are not stopped, but their results for these jobs are refused.`,
 			case err != nil:
 				return err
 			}
-			return flags.report(cmd, map[string]int{"taken_back": taken}, "%d", taken)
+			return cmp.Or(flags.report(cmd, map[string]int{"taken_back": taken}, "%d", taken), doubt)
 		})
 	})
 }

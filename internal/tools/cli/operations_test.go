@@ -43,9 +43,9 @@ func outAndTake(s *shell) {
 func rangesAndTop(s *shell) {
 	const scores = `("r", ?int, ?float)`
 	s.ok("out", `("r", 1, -9.5)`, `("r", 2, nan)`, `("r", 3, -11.0)`, `("r", 4, 2.0)`, `("r", 5, -10)`, `("r", 6, -9)`)
-	s.prints(`("r", 3, -11.0)`+"\n"+`("r", 1, -9.5)`, "top", scores, "--field", "2", "--max", "2", "--lowest")
+	s.prints(`("r", 3, -11.0)`+"\n"+`("r", 5, -10)`, "top", scores, "--field", "2", "--max", "2", "--lowest")
 	s.prints(`["r",4,2.0]`, "top", scores, "-n", "1", "--json")
-	s.prints(`("r", 4, 2.0)`, "top", scores, "--by", "1", "-n", "1")
+	s.prints(`("r", 6, -9)`, "top", scores, "--by", "1", "-n", "1")
 	s.fails(2, "only an int or a float", "top", scores, "--by", "0")
 	s.fails(2, "is above", "count", `("r", ?int>5<1, ?float)`)
 	s.sameLines("r,1,-9.5\nr,3,-11.0\nr,5,-10", s.ok("export", `("r", ?int, ?float<-9)`))

@@ -85,7 +85,9 @@ func moveJobs(s *shell) {
 
 func topPointsOutTheOtherKindOfNumber(s *shell) {
 	s.ok("out", `("score", -7.5)`, `("score", -11)`, `("score", -8)`, `("score", -30)`)
-	ranked := s.start("top", `("score", ?float>-20)`, "--lowest")
-	require.Equal(s, `("score", -7.5)`, ranked.exits(0))
-	require.Contains(s, ranked.stderr.String(), `their best is ("score", -11)`)
+	s.prints(`("score", -11)`+"\n"+`("score", -8)`+"\n"+`("score", -7.5)`, "top", `("score", ?float>-20)`, "--lowest")
+	s.ok("out", `("pose", -8.5, 0)`, `("pose", -7.5, 0.5)`)
+	s.prints(`("pose", -8.5, 0)`, "top", `("pose", ?float, ?float)`, "--by", "1", "-n", "1", "--lowest")
+	s.ok("out", `("pose", -9.5, "text")`)
+	require.NotContains(s, s.ok("top", `("pose", ?float, ?float)`, "--by", "1"), "text")
 }

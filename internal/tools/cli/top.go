@@ -2,60 +2,51 @@ package cli
 
 import (
 	"context"
-	"slices"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardline/shardline"
-	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/client/ranking"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
 func newTopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "top PATTERN",
 		Short:   "Print the best waiting matches, best first",
-		Long:    "Print the best waiting matches, best first, without removing them. The servers do the ranking, and skip NaN.",
+		Long:    "Print the best waiting matches, best first, without removing them. The servers do the ranking, and skip NaN. Ints and floats rank together.",
 		Example: `  shardline top '("result", ?int, ?float)' --field 2 --max 10 --lowest`,
 	}
-	var ranking shardline.Ranking
+	var order shardline.Ranking
 	set := cmd.Flags()
-	set.IntVar(&ranking.Field, "field", 0, "the int or float `field` to rank by, counted from 0 (default: the last)")
-	set.IntVar(&ranking.Field, "by", 0, "the same as --field")
-	set.IntVarP(&ranking.Max, "max", "n", 10, "how many to print")
-	set.BoolVar(&ranking.Lowest, "lowest", false, "lower is better")
+	set.IntVar(&order.Field, "field", 0, "the int or float `field` to rank by, counted from 0 (default: the last)")
+	set.IntVar(&order.Field, "by", 0, "the same as --field")
+	set.IntVarP(&order.Max, "max", "n", 10, "how many to print")
+	set.BoolVar(&order.Lowest, "lowest", false, "lower is better")
 	cmd.MarkFlagsMutuallyExclusive("field", "by")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		if !set.Changed("field") && !set.Changed("by") {
-			ranking.Field = len(pattern.Fields) - 1
+			order.Field = len(pattern.Fields) - 1
 		}
-		return flags.withClient(cmd, flags.bounded, func(ctx context.Context, client *shardline.Client) error {
-			best, err := client.Top(ctx, valuesOf(pattern.Encoded), ranking)
+		switch {
+		case order.Field < 0 || order.Field >= len(pattern.Fields):
+			return fmt.Errorf("the pattern has no field %d; fields count from 0", order.Field)
+		case order.Max < 1 || order.Max > limits.BatchTuples:
+			return fmt.Errorf("--max must be from 1 to %d", limits.BatchTuples)
+		}
+		request := wire.Request{Op: wire.OpTop, Pattern: pattern.Encoded, Field: uint32(order.Field), Max: uint32(order.Max), Lowest: order.Lowest}
+		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
+			ctx, cancel := flags.bounded(ctx)
+			defer cancel()
+			best, err := ranking.All(request, func(part wire.Request) (wire.Reply, error) { return space.Call(ctx, part) })
 			if err != nil {
 				return err
 			}
-			noteOtherNumbers(ctx, cmd, client, pattern, ranking)
-			var batch []byte
-			for _, t := range best {
-				batch = append(batch, encodeChecked(t)...)
-			}
-			return flags.printTuples(cmd, batch)
+			return flags.printTuples(cmd, best)
 		})
 	})
-}
-
-// noteOtherNumbers points out scores such as -11 beside -7.5, which the pattern leaves out although they may be the best.
-func noteOtherNumbers(ctx context.Context, cmd *cobra.Command, client *shardline.Client, pattern *tuple.Pattern, ranking shardline.Ranking) {
-	twin := slices.Clone(pattern.Fields)
-	ranked := &twin[ranking.Field]
-	if !ranked.Wild {
-		return
-	}
-	ranked.Kind = map[tuple.Kind]tuple.Kind{tuple.Int: tuple.Float, tuple.Float: tuple.Int}[ranked.Kind]
-	ranking.Max = 1
-	best, _ := client.Top(ctx, valuesOf(tuple.AppendFields(nil, twin)), ranking) // it only serves a note
-	for _, t := range best {
-		cmd.PrintErrf("shardline: tuples with the other kind of number are left out, and their best is %.200s; 'export --top' ranks both kinds\n",
-			notation.Text(encodeChecked(t)))
-	}
 }

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -42,11 +45,17 @@ type Merger struct {
 
 // family is the bags of one rule whose signatures differ only by int against float.
 type family struct {
+	shape string
 	bag   shardline.Pattern // one of them
 	field int               // the rule's
 	// floats has a bit for each field that is known to be a float in some bag. It names the widest bag.
 	floats atomic.Uint64
+	// hasStoredFloat is set once the widest bag has been seen with a float in the rule's field.
+	hasStoredFloat           atomic.Bool
+	intNotices, floatNotices *notices
 }
+
+func (f *family) isFloat() bool { return f.floats.Load()&(1<<f.field) != 0 }
 
 // NewMerger returns a merger that has seen no results.
 func NewMerger(client *shardline.Client, rules Rules) *Merger {
@@ -69,7 +78,7 @@ func (m *Merger) note(results []shardline.Tuple) (families []*family, changed ma
 		shape := shapeOf(fieldsOf(result))
 		f, known := m.families[shape]
 		if !known {
-			f = &family{bag: bagOf(result), field: field}
+			f = &family{shape: shape, bag: bagOf(result), field: field, intNotices: newNotices(shape, false), floatNotices: newNotices(shape, true)}
 			m.families[shape] = f
 		}
 		widened := f.widen(floatsOf(result))
@@ -79,16 +88,22 @@ func (m *Merger) note(results []shardline.Tuple) (families []*family, changed ma
 }
 
 // Widen changes ints to floats in results that are about to be written, where others have floats.
-func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) {
+// The caller must call done once the job's claim has ended.
+func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) (done func()) {
 	families, changed := m.note(results)
-	for f, thorough := range changed {
-		if thorough || f.floats.Load()&(1<<f.field) == 0 {
-			_ = m.merge(ctx, f, thorough) // Settle tries again, and reports
-		}
+	var drops []func()
+	// With one order for all, no two workers wait for each other's notices.
+	for _, f := range slices.SortedFunc(maps.Keys(changed), func(a, b *family) int { return strings.Compare(a.shape, b.shape) }) {
+		drops = append(drops, m.agree(ctx, f, changed[f]))
 	}
 	for i, f := range families {
 		if f != nil {
 			toFloats(results[i], f.floats.Load())
+		}
+	}
+	return func() {
+		for _, drop := range drops {
+			drop()
 		}
 	}
 }
@@ -105,11 +120,29 @@ func (m *Merger) Settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
 	for _, f := range m.known() {
+		f.intNotices.retire(ctx, nil)
+		f.floatNotices.retire(ctx, nil)
 		if err := m.merge(ctx, f, true); err != nil {
 			return fmt.Errorf("the results are written, but %q tuples may be split between ints and floats: %w", f.bag[0], err)
 		}
+		if err := m.checkOverflow(ctx, f); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// checkOverflow returns an error if a shard has parked one of the family's sums.
+func (m *Merger) checkOverflow(ctx context.Context, f *family) error {
+	if name, _ := f.bag[0].(string); m.rules.Add[name] == 0 {
+		return nil
+	}
+	sums := f.pattern(f.floats.Load() &^ (1 << f.field))
+	counts, err := m.client.Count(ctx, sums)
+	if counts.Parked > 0 {
+		return errcode.New(errcode.Overflow, "a sum does not fit a 64-bit int, so its parts are parked; 'shardline parked list' with %s shows them", notation.Text(encode(sums)))
+	}
+	return err
 }
 
 func (m *Merger) known() []*family {

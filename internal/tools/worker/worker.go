@@ -62,6 +62,8 @@ type worker struct {
 	guard  *guard
 	merger *Merger
 	shapes shapes
+	// widened has what to call when a job's claim has ended. Equal jobs differ by their first field's address.
+	widened sync.Map
 
 	mu     sync.Mutex
 	totals Totals
@@ -87,11 +89,15 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 	}
 	observer := shardline.WithObserver(func(report shardline.JobReport) {
 		w.record(report)
+		if report.Outcome != shardline.JobHeldUp {
+			w.endWidening(&report.Job[0])
+		}
 		if report.Outcome == shardline.JobFinished {
 			w.merger.Follow(ending)
 		}
 	})
 	err = client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
+	w.widened.Range(func(job, _ any) bool { w.endWidening(job); return true }) // those that an error left unreported
 	w.compareShapes(ending, client)
 	return w.totals, cmp.Or(err, w.merger.Settle(ending))
 }
@@ -125,8 +131,14 @@ func (w *worker) handle(working, ending context.Context, job shardline.Tuple) (s
 			w.logf(job, "%s", warning)
 		}
 	}
-	w.merger.Widen(ending, results)
+	w.widened.Store(&job[0], w.merger.Widen(ending, results))
 	return w.Rules.Effects(results), nil
+}
+
+func (w *worker) endWidening(job any) {
+	if done, ok := w.widened.LoadAndDelete(job); ok {
+		done.(func())()
+	}
 }
 
 // record counts and logs what became of a job.

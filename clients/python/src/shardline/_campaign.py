@@ -38,6 +38,13 @@ class Options(NamedTuple):
     # The patterns of earlier stages.
     after: list[bytes]
 
+    @property
+    def patience(self) -> float | None:
+        """How long a job may wait for its turn or its reads, lest that use up its maximum age."""
+        if "max_age_ms" not in self.terms:
+            return None
+        return min(float(self.terms["max_age_ms"]) / 4000, _wire.lease_seconds(self.terms))
+
 
 def check_options(
     space: str,

@@ -122,10 +122,22 @@ def _claim_and_read(
     jobs: list[Claimed] = yield call
     if not reads.encoded:
         return jobs
+    # The caller cannot renew detached claims that it has not got yet.
+    terms = call.request["lease"]
+    interval = _wire.lease_seconds(terms) / 3 if terms.get("detached") else math.inf
+    index, renew_at = 0, time.monotonic() + interval
     try:
-        for index, job in enumerate(jobs):
-            found = yield from reads.complete(space, job.fields, job.reads, deadline)
-            jobs[index] = job._replace(reads=found)
+        while index < len(jobs):
+            job = jobs[index]
+            try:
+                until = min(deadline, renew_at)
+                found = yield from reads.complete(space, job.fields, job.reads, until)
+                jobs[index], index = job._replace(reads=found), index + 1
+            except (Timeout, Unavailable):
+                if deadline <= renew_at or time.monotonic() < renew_at:
+                    raise
+                yield from _renew_each(jobs, interval)
+                renew_at = time.monotonic() + interval
     except GeneratorExit:  # nobody is left to run a step
         raise
     except BaseException as error:
@@ -136,6 +148,19 @@ def _claim_and_read(
             raise OutcomeUnknown(f"the claim stands for a retry, but a read: {error}") from error
         raise
     return jobs
+
+
+def _renew_each(jobs: list[Claimed], timeout: float) -> Steps[None]:
+    """A renewal that fails is not reported, since the claim's next use will be refused too."""
+    for job in jobs:
+        call = BaseJob(job)._renew()
+        call.timeout = timeout
+        try:
+            yield call
+        except ClaimLost:
+            continue
+        except ShardlineError:
+            return
 
 
 def granted(reply: Message) -> list[Claimed]:

@@ -143,14 +143,14 @@ class JobLoop:
         claimed_at = time.monotonic()
         who = id(job), job._runner, id(self), job._claimed.is_suspect
         while not neighbours.try_start(*who, regardless=time.monotonic() > gives_way_until):
-            if time.monotonic() > claimed_at + TURN_SECONDS:
+            if time.monotonic() > claimed_at + min(TURN_SECONDS, self.options.patience or math.inf):
                 raise Timeout("the job's turn did not come")
             yield _TURN_POLL_SECONDS
         if job._claimed.is_suspect:
             yield _claims.renew_alone(job._claimed)
         if self.options.reads.encoded:
             job.reads, _ = yield from self.options.reads.await_matches(
-                self.options.space, job.tuple, job._claimed.reads, claimed_at
+                self.options.space, job.tuple, job._claimed.reads, claimed_at, self.options.patience
             )
 
     def _refuse_broken_pool(self, job: BaseJob) -> Steps[None]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 import operator
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -11,12 +12,11 @@ from typing import Any, NamedTuple, TypeVar
 
 from . import _schedule, _wire
 from ._call import Call, Steps, ignore, seconds
-from ._fields import Tuple, decode_tuples, encode_pattern, encode_tuple
-from ._log import warn
+from ._fields import ANY, Tuple, decode_tuples, encode_pattern, encode_tuple
 from ._progress import Progress
 from ._ranges import Range
 from ._wire import Message
-from .errors import Invalid, InvalidField, Timeout, TooLarge, VersionMismatch
+from .errors import Invalid, InvalidField, TooLarge, VersionMismatch
 from .updates import Update
 
 T = TypeVar("T")
@@ -177,24 +177,47 @@ def top(
 def rank(
     space: str, pattern: Fields, field: int | None, limit: int, lowest: bool, timeout: float | None
 ) -> Steps[list[Tuple]]:
-    """Rank the matches, and warn of scores such as -11 beside -7.5, which it leaves out."""
-    call = top(space, pattern, field, limit, lowest)
-    call.timeout = None if timeout is None else seconds("timeout", timeout)
-    best: list[Tuple] = yield call
-    twin, position = list(pattern), call.request["field"]
-    ranked = twin[position]
-    if isinstance(ranked, Range):
-        twin[position] = replace(ranked, kind=_OTHER_NUMBER[ranked.kind])
-    elif isinstance(ranked, type):
-        twin[position] = _OTHER_NUMBER[ranked]
-    else:
-        return best
-    probe = top(space, twin, position, 1, lowest)
-    probe.timeout = call.timeout
-    with suppress(Timeout):  # it only serves a warning
-        for other in (yield probe):
-            warn(f"top leaves out the other kind of number, whose best is {other!r:.200}")
+    """Rank the matches, but refuse if one of the best is left out for having -11 for -11.0."""
+    position = top(space, pattern, field, limit, lowest).request["field"]
+    deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
+
+    def ask(fields: Fields) -> Call[list[Tuple]]:
+        call = top(space, fields, position, limit, lowest)
+        call.timeout = None if timeout is None else max(0.0, deadline - time.monotonic())
+        return call
+
+    def both_kinds(fields: Fields) -> Steps[list[Tuple]]:
+        found: list[Tuple] = []
+        for ranked in kinds:
+            found += yield ask([*fields[:position], ranked, *fields[position + 1 :]])
+        return sorted(found, key=lambda each: each[position], reverse=not lowest)[:limit]
+
+    kinds = _both_kinds(pattern[position])
+    if not kinds:
+        return list((yield ask(pattern)))
+    floats = [i for i, each in enumerate(pattern) if each is float and i != position]
+    best = yield from both_kinds([ANY if i in floats else f for i, f in enumerate(pattern)])
+    if any(type(found[i]) not in _OTHER_NUMBER for found in best for i in floats):
+        best = yield from both_kinds(pattern)
+    wanted = dict.fromkeys(floats, float)
+    if pattern[position] is not ANY:
+        wanted[position] = getattr(kinds[0], "kind", kinds[0])
+    for found in best:
+        if any(type(found[i]) is not kind for i, kind in wanted.items()):
+            raise Invalid(
+                f"{found!r:.200} is among the best, but differs from the pattern by int against "
+                "float; shardline.ANY in that field ranks both"
+            )
     return best
+
+
+def _both_kinds(ranked: object) -> Fields:
+    """Return a pattern's field for each kind of number, its own first, or none if it is fixed."""
+    if isinstance(ranked, Range):
+        return ranked, replace(ranked, kind=_OTHER_NUMBER[ranked.kind])
+    if ranked is int:
+        return int, float
+    return (float, int) if ranked is float or ranked is ANY else ()
 
 
 def requeue(space: str, pattern: Fields) -> Call[int]:

@@ -11,7 +11,7 @@ from typing import Literal
 import msgpack
 
 from . import _operations, _wire
-from ._call import Steps
+from ._call import Call, Steps, T
 from ._fields import Tuple, as_fields, decode_all, encode_pattern
 from ._operations import Fields
 from .errors import Invalid, TooLarge
@@ -57,34 +57,39 @@ class Reads:
         found = []
         for pattern, answer in self._with_patterns(job, answers):
             if answer is False:
-                probe = _operations.probe(space, _wire.RDP, pattern)
-                if deadline < math.inf:
-                    probe.timeout = max(0.0, deadline - time.monotonic())
-                answer = yield probe
+                answer = yield _until(deadline, _operations.probe(space, _wire.RDP, pattern))
             found.append(answer or None)
         return tuple(found)
 
     def await_matches(
-        self, space: str, job: Tuple, answers: Sequence[Answer], read_at: float
+        self,
+        space: str,
+        job: Tuple,
+        answers: Sequence[Answer],
+        read_at: float,
+        timeout: float | None = None,
     ) -> Steps[tuple[tuple[Tuple, ...], float]]:
         """Return a fresh match for every read, waiting as `read` does, and when they were read."""
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
         if not is_fresh(read_at):
             answers, read_at = (), time.monotonic()
-        found = yield from self._read_missing(space, job, answers)
+        found = yield from self._read_missing(space, job, answers, deadline)
         if is_fresh(read_at):
             return found, read_at
         # The others aged while one waited. They are read again only once, or a slow link would
         # never let the job start.
         if len(found) > 1:
-            found = yield from self._read_missing(space, job, ())
+            found = yield from self._read_missing(space, job, (), deadline)
         return found, time.monotonic()
 
     def _read_missing(
-        self, space: str, job: Tuple, answers: Sequence[Answer]
+        self, space: str, job: Tuple, answers: Sequence[Answer], deadline: float
     ) -> Steps[tuple[Tuple, ...]]:
         found: list[Tuple] = []
         for pattern, answer in self._with_patterns(job, answers):
-            found.append(answer or (yield _operations.match(space, _wire.RD, pattern)))
+            found.append(
+                answer or (yield _until(deadline, _operations.match(space, _wire.RD, pattern)))
+            )
         return tuple(found)
 
     def _with_patterns(self, job: Tuple, answers: Sequence[Answer]) -> list[tuple[Fields, Answer]]:
@@ -95,6 +100,12 @@ class Reads:
             )
             for index, template in enumerate(self._templates)
         ]
+
+
+def _until(deadline: float, call: Call[T]) -> Call[T]:
+    if deadline < math.inf:
+        call.timeout = max(0.0, deadline - time.monotonic())
+    return call
 
 
 def decode(encoded: bytes, jobs: int) -> list[tuple[Answer, ...]]:

@@ -152,6 +152,7 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 			row(bag).Removed = removed
 		}
 	}
+	maps.DeleteFunc(rows, func(bag store.BagKey, _ *admin.Bag) bool { return bag.Is(bag.Space(), wire.Waiting, mergeNotices) })
 	l.spend(stepCost * len(rows))
 	return rows, cut
 }
@@ -218,6 +219,8 @@ func (l *leader) isKeyed(bag store.BagKey) bool {
 	placement := tuple.Placement{Keys: space.Keys}
 	return len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
 }
+
+var mergeNotices = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte(wire.MergeNotice)}, {Kind: tuple.String}, {Kind: tuple.Bool}})
 
 // loadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
 var loadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})

@@ -7,19 +7,18 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // overflowRule is what an add does at the end of the 64-bit range. A finish's
-// updates must be unable to fail, so they stop there.
+// updates must be unable to fail, so they park the sum. Before version 3 they stopped there.
 type overflowRule bool
 
 const (
-	refuseOverflow overflowRule = false
-	clampOverflow  overflowRule = true
+	refuseOverflow  overflowRule = false
+	surviveOverflow overflowRule = true
 )
 
 // searchedAtApply is the size of bag up to which an update finds its own match.
@@ -66,14 +65,23 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	switch {
 	case found:
 		current, _ = m.store.Read(bag, seq, seq+1, nil)
+	case sure && len(u.Initial) > 0 && u.Kind == wire.Add && m.hasOverflowed(target):
+		return m.overflow(target, u, u.Initial, rule)
 	case sure && len(u.Initial) > 0:
 		current = bytes.Clone(u.Initial)
 	default:
 		return command.Outcome{}
 	}
 	next, changed, overflowed := m.evaluate(u, current)
-	if overflowed && rule == refuseOverflow {
-		return command.Refuse(errcode.New(errcode.Overflow, "the sum does not fit a 64-bit int"))
+	if overflowed && (rule == refuseOverflow || m.Version() >= wire.Version3) {
+		if rule == surviveOverflow {
+			if found {
+				m.comebacks = m.comebacks[:0]
+				m.remove(bag, command.Span{First: seq, End: seq + 1}, new(command.Outcome))
+			}
+			m.parkPartOfSum(target, current)
+		}
+		return m.overflow(target, u, current, rule)
 	}
 	if found && changed {
 		m.comebacks = m.comebacks[:0]
@@ -102,7 +110,7 @@ func (m *Machine) applyEffect(space uint64, u *wire.Update) {
 		!command.Replaces(u, last.holder) {
 		return
 	}
-	if outcome := m.update(space, u, nil, clampOverflow); !outcome.Changed {
+	if outcome := m.update(space, u, nil, surviveOverflow); !outcome.Changed {
 		*last = unbeaten{space, *u, outcome.Tuples}
 	}
 }

@@ -42,7 +42,7 @@ func TestFinishAndWaitOutlastTheShardOfAResult(t *testing.T) {
 	require.EqualValues(t, 2, c.count(open("result")...).Waiting)
 }
 
-func TestAnAddInAFinishStopsAtTheEndOfTheRange(t *testing.T) {
+func TestAnAddInAFinishThatOverflowsParksItsSum(t *testing.T) {
 	c := start(t, 3)
 	for end, delta := range map[int64]int64{math.MaxInt64: 2, math.MinInt64: -2} {
 		total, initial := shardline.Pattern{"total", delta, shardline.Int}, shardline.Tuple{"total", delta, end - delta/2}
@@ -51,10 +51,21 @@ func TestAnAddInAFinishStopsAtTheEndOfTheRange(t *testing.T) {
 		_, _, err := c.client.Update(c.inTime(), add)
 		require.ErrorIs(t, err, shardline.ErrOverflow)
 
-		c.out("job", 1)
-		claim, err := c.client.Claim(c.inTime(), anyJob)
-		require.NoError(t, err)
-		require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{Updates: []shardline.Update{add}}))
-		require.Equal(t, shardline.Tuple{"total", delta, end}, c.read(total))
+		for range 2 {
+			c.out("job", 1)
+			claim, err := c.client.Claim(c.inTime(), anyJob)
+			require.NoError(t, err)
+			require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{Updates: []shardline.Update{add}}))
+		}
+		_, _, err = c.client.Update(c.inTime(), add)
+		require.ErrorIs(t, err, shardline.ErrOverflow)
+		require.Zero(t, c.count(total...).Waiting)
+		var parts []int64
+		for part, err := range c.client.ScanParked(c.inTime(), total) {
+			require.NoError(t, err)
+			require.Contains(t, part.Error, "64-bit")
+			parts = append(parts, part.Tuple.Int(2))
+		}
+		require.Equal(t, []int64{end - delta/2, delta, delta}, parts)
 	}
 }

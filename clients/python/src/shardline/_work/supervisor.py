@@ -321,7 +321,9 @@ class Supervisor:
     async def _prepare(self, job: Held, read_at: float, timeout: float | None) -> None:
         """Wait for a job's reads, and queue it."""
         claimed, options = job.claimed, self._options
-        steps = options.reads.await_matches(options.space, claimed.fields, claimed.reads, read_at)
+        steps = options.reads.await_matches(
+            options.space, claimed.fields, claimed.reads, read_at, options.patience
+        )
         try:
             found, read_at = await self._tasks.unless_stopping(steps, timeout)
         except ShardlineError as error:
@@ -338,7 +340,7 @@ class Supervisor:
 
     async def _run_alone(self, job: Held) -> None:
         """Start a suspect once the other jobs have ended and their results are stored."""
-        deadline = time.monotonic() + TURN_SECONDS
+        deadline = time.monotonic() + min(TURN_SECONDS, self._options.patience or math.inf)
         while self._active or self._finisher.unstored_bytes or not self._ready:
             if time.monotonic() > deadline or not await self._tasks.sleep(_POLL_SECONDS):
                 await self._finisher.end(job, _wire.RELEASE)

@@ -1,0 +1,52 @@
+"""A slow or missing parameter never loses a claim."""
+
+import threading
+
+import pytest
+
+from shardline import _reads, _wire
+from support import eventually
+
+
+def with_work(space, **options):
+    space.work(lambda job: job.out("result", 1), "job", int, **options)
+
+
+def with_jobs(space, **options):
+    for job in space.jobs("job", int, **options):
+        with job:
+            job.out("result", 1)
+
+
+@pytest.mark.parametrize("run", [with_work, with_jobs])
+def test_a_late_read_costs_a_job_with_a_maximum_age_no_try(space, run):
+    def write_once_the_job_has_gone_back():
+        eventually(lambda: [job for job in space.held("job", int) if job.age > 0.5])
+        eventually(lambda: [job for job in space.held("job", int) if job.age < 0.5])
+        space.out("param", 1)
+
+    space.out("job", 1)
+    writer = threading.Thread(target=write_once_the_job_has_gone_back)
+    writer.start()
+    run(space, reads=[("param", int)], max_age=8, lease=1, tries=1, limit=1)
+    writer.join()
+    assert space.count("result", int).waiting == 1
+
+
+def test_a_detached_claim_is_renewed_while_its_reads_are_made(space, monkeypatch):
+    """The read waits here, as it would for a shard that is down."""
+
+    def write_after_two_leases():
+        eventually(lambda: [job for job in space.held("job", int) if job.age > 4])
+        space.out("param", 1)
+
+    monkeypatch.setattr(_reads, "decode", lambda _, jobs: [()] * jobs)
+    match = _reads._operations.match
+    monkeypatch.setattr(_reads._operations, "probe", lambda s, _, p: match(s, _wire.RD, p))
+    space.out("job", 1)
+    writer = threading.Thread(target=write_after_two_leases)
+    writer.start()
+    job = space.claim("job", int, lease=2, detached=True, reads=[("param", int)], timeout=20)
+    writer.join()
+    job.finish()
+    assert job.reads == (("param", 1),)

@@ -1,0 +1,46 @@
+package machine
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A finish has committed before its adds are applied, so one that overflows cannot be refused. The
+// sum is parked instead, where nobody reads it as the total, and so is each delta from then on.
+
+// overflowNote is the error of the parked parts. Stored notes are compared with it, so it must not change.
+const overflowNote = "the sum does not fit a 64-bit int, so its parts are parked"
+
+// hasOverflowed reports whether an add's sum is parked, so that it must not start anew.
+func (m *Machine) hasOverflowed(target *target) (overflowed bool) {
+	if m.Version() < wire.Version3 {
+		return false
+	}
+	parked, budget := target.bag.In(wire.Parked), math.MaxInt
+	m.store.Find(parked, target.pattern, 0, &budget, func(seq uint64, _ []byte) bool {
+		note, _ := m.noteOn(bucketOf(parked), parked, seq)
+		overflowed = note.Error == overflowNote
+		return !overflowed
+	})
+	return overflowed
+}
+
+// overflow refuses an add that does not fit, or parks its delta in a copy of sum.
+func (m *Machine) overflow(target *target, u *wire.Update, sum []byte, rule overflowRule) command.Outcome {
+	if rule == refuseOverflow {
+		return command.Refuse(errcode.New(errcode.Overflow, "the sum does not fit a 64-bit int"))
+	}
+	part := tuple.Fields(sum, nil)
+	part[u.Field] = tuple.Fields(u.Operand, nil)[0]
+	m.parkPartOfSum(target, tuple.AppendFields(nil, part))
+	return command.Outcome{Status: command.Done, Changed: true}
+}
+
+func (m *Machine) parkPartOfSum(target *target, part []byte) {
+	parked := target.bag.In(wire.Parked)
+	m.putNote(parked, m.insert(parked, 1, part), wire.Note{Error: overflowNote})
+}

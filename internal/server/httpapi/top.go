@@ -1,0 +1,24 @@
+package httpapi
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/client/ranking"
+	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func (o operation) serveTop(ctx context.Context, x *exchange, request *wire.Request, p printer) error {
+	best, err := ranking.Matches(*request, func(part wire.Request) (wire.Reply, error) {
+		d, err := x.callInSpace(ctx, &part)
+		if err != nil {
+			return wire.Reply{}, err
+		}
+		return d.Reply, nil
+	})
+	if err != nil {
+		return err
+	}
+	d := &session.Delivery{Reply: wire.Reply{Tuples: best}}
+	return x.deliver(request, d, func() any { return o.reply(p, request, &d.Reply) })
+}

@@ -1,0 +1,65 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/localcluster"
+	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
+	"github.com/shardline/shardline/internal/tools/worker"
+)
+
+func TestNoSilentWrongAnswers(t *testing.T) {
+	runAll(t, map[string]func(*shell){
+		"first float": firstFloatWaitsForAnIntOnItsWay, "overflow": sumOverflows,
+	})
+}
+
+func firstFloatWaitsForAnIntOnItsWay(s *shell) {
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
+	require.NoError(s, err)
+	defer client.Close()
+	client = client.Space(s.space)
+	rules, whole := worker.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{{"best", int64(-11)}}
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
+	claim, err := client.Claim(s.Context(), shardline.Pattern{"job", 1, "a"}, shardline.WithLease(maxWait))
+	require.NoError(s, err)
+	done := worker.NewMerger(client, rules).Widen(s.Context(), whole)
+
+	other := s.start("work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5)'`))
+	defer other.kill()
+	s.untilPrints(`"claimed":1`, "count", `("`+wire.MergeNotice+`", ?string, true)`, "--json")
+	require.NoError(s, claim.Finish(s.Context(), rules.Effects(whole)))
+	s.counts(jobs, 0, 1, 0)
+	done()
+	s.ok("wait", jobs)
+	s.prints(`("best", -11.0)`, "scan", `("best", ?)`)
+	require.NotContains(s, s.ok("status"), wire.MergeNotice)
+}
+
+func sumOverflows(s *shell) {
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`, `("job", 3, "c")`)
+	work := s.start("work", jobs, "--until-done", "--add", "total:1", "--", s.script(`echo '("total", 4611686018427387904)'`))
+	work.exits(4)
+	require.Contains(s, work.stderr.String(), "64-bit")
+	s.counts(`("total", ?int)`, 0, 0, 3)
+}
+
+func TestHeldByHostDoesNotPassOverWorkersThatNoNodeKnows(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 2}))
+	s.ok("out", `("job", 1, "a")`)
+	work := s.start("work", jobs, "--lease", "1h", "--", s.script("sleep 600"))
+	s.untilPrints(`"tries":1`, "held", jobs, "--json")
+	work.kill()
+	s.cluster.Kill(0)
+	require.NoError(t, s.cluster.Restart(t.Context(), 0))
+	s.untilPrints(`"host":""`, "held", jobs, "--json")
+	asked := s.start("held", jobs, "--host", "some-host", "--take-back")
+	require.Equal(s, "0", asked.exits(4))
+	require.Contains(s, asked.stderr.String(), "left out 1 job")
+	s.prints("1", "held", jobs, "--host", "", "--take-back")
+}
