@@ -6,9 +6,11 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/connfile"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // DefaultAddr is where a development cluster's first node listens.
@@ -16,6 +18,9 @@ const DefaultAddr = "127.0.0.1:7400"
 
 // trustVariable, set to 1, lets a client without TLS use the nodes of this machine's other users.
 const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
+
+// clusterVariable has, in hexadecimal, the cluster of the client on whose behalf this program runs.
+const clusterVariable = "SHARDLINE_CLUSTER"
 
 // Config says how to reach a cluster.
 type Config struct {
@@ -40,6 +45,8 @@ type Config struct {
 	addrsFile string
 	// trustsLocalUsers is from trustVariable.
 	trustsLocalUsers bool
+	// cluster is from clusterVariable. Unless it is 0, no other cluster may serve.
+	cluster uint64
 }
 
 // Resolve fills in what c leaves open: first from SHARDLINE_ADDR and
@@ -63,6 +70,9 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	}
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
+	if c.cluster, err = strconv.ParseUint(cmp.Or(c.getenv(clusterVariable), "0"), 16, 64); err != nil {
+		return c, errcode.New(errcode.Invalid, "%s is not a cluster's number: %v", clusterVariable, err)
+	}
 	if c.TLS == nil {
 		c.TLS, err = file.TLS()
 	}

@@ -66,7 +66,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			switch {
 			case err == nil:
 				return conn, nil
-			case errors.Is(err, errExpired) && !first: // an outage, until the operator renews it
+			case errors.Is(err, errExpired) && (!first || s.config.cluster != 0): // an outage, until the operator renews it
 			case refused(err):
 				refusal = err
 				refusals++

@@ -97,6 +97,7 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 		claims: map[wire.ClaimID]heldClaim{},
 		spaces: map[string]uint64{},
 	}
+	s.cluster, s.bound = config.cluster, config.cluster != 0
 	mathrand.Shuffle(len(s.addrs), func(i, j int) { s.addrs[i], s.addrs[j] = s.addrs[j], s.addrs[i] })
 	if _, ok := ctx.Deadline(); !ok {
 		var cancel context.CancelFunc

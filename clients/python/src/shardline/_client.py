@@ -17,7 +17,7 @@ from .errors import Closed, Invalid
 
 _links: weakref.WeakSet[Link] = weakref.WeakSet()
 _clients: weakref.WeakSet[Client] = weakref.WeakSet()
-_unpickled: dict[Target, Client] = {}
+_unpickled: dict[tuple[Target, int | None], Client] = {}
 _copies: weakref.WeakSet[_Copy] = weakref.WeakSet()
 _lock = threading.RLock()
 # How often this process and those that it came from have forked.
@@ -31,10 +31,16 @@ before_closing: dict[Callable[[], object], Client] = {}
 class Client:
     """What the spaces of one `connect` share. Each process that uses it gets its own link."""
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, cluster: int | None = None) -> None:
         self.target = target
         self.closed = False
+        self._cluster = cluster
         self._link: Link | None = None
+
+    @property
+    def cluster(self) -> int | None:
+        """The number of the cluster that first answered. Other processes keep to it too."""
+        return self._cluster if self._link is None else self._link.cluster
 
     def link(self) -> Link:
         if is_on_link_thread():
@@ -57,7 +63,7 @@ class Client:
             if self.closed:
                 raise Closed("the client is closed")
             if self._link is None:
-                self._link = Link(self.target)
+                self._link = Link(self.target, self._cluster)
                 _links.add(self._link)
                 _clients.add(self)
                 # Not at exit, where it would run before the program's own exit handlers.
@@ -76,14 +82,14 @@ class Client:
             self._link.join()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self.target,)
+        return _unpickle, (self.target, self.cluster)
 
 
 class _Copy(Client):
     """An unpickled client. Copies share one connection, so a pool's tasks need not each connect."""
 
     def __init__(self, shared: Client) -> None:
-        super().__init__(shared.target)
+        super().__init__(shared.target, shared.cluster)
         self._shared = shared
         _copies.add(self)
 
@@ -107,11 +113,11 @@ class _Copy(Client):
             self._shared.close()
 
 
-def _unpickle(target: Target) -> Client:
+def _unpickle(target: Target, cluster: int | None = None) -> Client:
     with _lock:
-        shared = _unpickled.get(target)
+        shared = _unpickled.get((target, cluster))
         if shared is None or shared.closed:
-            shared = _unpickled[target] = Client(target)
+            shared = _unpickled[target, cluster] = Client(target, cluster)
         return _Copy(shared)
 
 
@@ -144,7 +150,7 @@ def _after_fork_in_child() -> None:
     _links.clear()
     before_closing.clear()
     for client in list(_clients):
-        client._link = None
+        client._cluster, client._link = client.cluster, None
     _sigterm.after_fork_in_child()
 
 

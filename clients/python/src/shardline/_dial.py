@@ -89,7 +89,7 @@ def _tls_context(ca: str) -> ssl.SSLContext:
 class Dialer:
     """Opens connections, one at a time, to the nodes of one cluster."""
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, cluster: int | None = None) -> None:
         self.addresses = list(target.addresses)
         # The socket being opened, so that a forked child can close its copy.
         self.socket: socket.socket | None = None
@@ -99,7 +99,8 @@ class Dialer:
         # Every read and write of this dialer's sockets goes inside it.
         self.tls_calls = no_fork if target.ca else contextlib.nullcontext()
         self._checks_owner = not target.ca and os.environ.get(_owner.TRUST_VARIABLE) != "1"
-        self._cluster: int | None = None
+        # The number of the only cluster that may serve, once that is known.
+        self.cluster = cluster
         self._last = ""
         self._preferred: list[str] = []
         self._wait = _LEAST_WAIT
@@ -177,7 +178,7 @@ class Dialer:
         except Exception as error:
             sock.close()
             # A certificate that runs out is an outage, which its renewal will end.
-            is_outage = self._cluster is not None and getattr(error, "verify_code", 0) == _EXPIRED
+            is_outage = self.cluster is not None and getattr(error, "verify_code", 0) == _EXPIRED
             if not is_outage and (reason := getattr(error, "verify_message", None)):
                 message = f"{address}: {reason}; is the connection file this cluster's?"
                 raise errors.Unauthorized(message) from None
@@ -207,17 +208,17 @@ class Dialer:
 
     def _accept(self, welcome: _wire.Message) -> None:
         code, message = welcome.get("code"), welcome.get("message", "")
-        if self._cluster in (None, welcome.get("cluster")) and "addrs" in welcome:
+        if self.cluster in (None, welcome.get("cluster")) and "addrs" in welcome:
             self.learn(welcome["addrs"])
         if code in ("unauthorized", "forbidden", "version"):
             raise errors.from_code(code, message)
         if code:
             raise ConnectionError(message)
-        if self._cluster not in (None, welcome.get("cluster")):
+        if self.cluster not in (None, welcome.get("cluster")):
             raise errors.Invalid(
                 "the nodes now belong to another cluster than this client began with"
             )
-        self._cluster = welcome.get("cluster")
+        self.cluster = welcome.get("cluster")
 
 
 def _read(sock: socket.socket, size: int) -> bytearray:

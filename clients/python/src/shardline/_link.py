@@ -77,9 +77,9 @@ class Link:
     # Set in a child of `space.work`. It runs on the caller's thread, and may wait.
     before_submit: ClassVar[Callable[[Call[Any]], None] | None] = None
 
-    def __init__(self, target: Target) -> None:
+    def __init__(self, target: Target, cluster: int | None) -> None:
         self.pid = os.getpid()
-        self._dialer = self._trial_dialer = Dialer(target)
+        self._dialer = self._trial_dialer = Dialer(target, cluster)
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._inbox: deque[Callable[[], object]] = deque()
@@ -104,6 +104,10 @@ class Link:
         start_thread(partial(_as_link_thread, self._run))
 
     # For any thread, and for signal handlers.
+
+    @property
+    def cluster(self) -> int | None:
+        return self._dialer.cluster
 
     @property
     def cluster_version(self) -> int:

@@ -15,7 +15,7 @@ import tempfile
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from typing import IO
+from typing import IO, ClassVar
 
 from . import _client, errors
 from ._call import seconds
@@ -56,6 +56,9 @@ def _installed_program() -> str | None:
 class Command:
     """One run of the program against a space. Any thread may `stop` it."""
 
+    # Set in a child of `space.work`. It gets the space and the time-out, and may wait.
+    before_run: ClassVar[Callable[[str, float], None] | None] = None
+
     def __init__(self, client: Client, space: str, timeout: float | None) -> None:
         self._client, self._space = client, space
         self._timeout = _NO_TIMEOUT_SECONDS if timeout is None else seconds("timeout", timeout)
@@ -87,6 +90,8 @@ class Command:
         No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
         The files have no names, so a killed process leaves none behind.
         """
+        if Command.before_run is not None:
+            Command.before_run(self._space, self._timeout)
         with ExitStack() as stack:
             output = stack.enter_context(tempfile.TemporaryFile())
             messages = stack.enter_context(tempfile.TemporaryFile())
@@ -126,6 +131,7 @@ class Command:
             "SHARDLINE_ADDR": ",".join(target.addresses),
             "SHARDLINE_SPACE": self._space,
             "SHARDLINE_TOKEN": target.token,
+            "SHARDLINE_CLUSTER": f"{self._client.cluster or 0:x}",
         }
         if not target.ca:
             yield settings

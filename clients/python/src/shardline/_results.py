@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import os
+import threading
 from collections.abc import Iterable
 from typing import Any
 
@@ -16,9 +18,23 @@ _PLAIN_FIELDS, _PLAIN_CHARACTERS = 15, 255
 # The most that a plain tuple takes, with its header and those of its strings.
 _PLAIN_BYTES = 1 + _PLAIN_FIELDS * (2 + _PLAIN_CHARACTERS)
 
+# A job's threads may all add results. One lock serves every job, so jobs can be pickled and forked.
+_lock = threading.RLock()
+
+
+def _after_fork_in_child() -> None:
+    global _lock
+    _lock = threading.RLock()
+
+
+os.register_at_fork(after_in_child=_after_fork_in_child)
+
 
 class Results:
     """Collects tuples and updates, and refuses any that one finish could not carry."""
+
+    # Whether a finish has been asked for, which a later result would miss.
+    _is_sent = False
 
     def __init__(self) -> None:
         self._ended = False
@@ -48,11 +64,12 @@ class Results:
             ):
                 break
         else:
-            plain = self._plain
-            is_open = self._open_in == _client.pid
-            if is_open and len(plain) < self._most_plain and 0 < len(fields) <= _PLAIN_FIELDS:
-                plain.append(fields)
-                return
+            with _lock:
+                plain = self._plain
+                is_open = self._open_in == _client.pid and not self._is_sent
+                if is_open and len(plain) < self._most_plain and 0 < len(fields) <= _PLAIN_FIELDS:
+                    plain.append(fields)
+                    return
         self._add(encode_tuple(fields), 1)
 
     def out_many(self, tuples: Iterable[Fields], *, priority: int = 0, delay: float = 0) -> None:
@@ -66,28 +83,31 @@ class Results:
 
     def update(self, change: Update) -> None:
         """Add an `add`, `set`, `keep_max` or `keep_min` to apply when the job is finished."""
-        self._check_open()
         message = _operations.update_message(change)
         if message["kind"] == _wire.SWAP or "initial" not in message:
             raise Invalid("a job's update must not fail or wait: give it initial=, and use no swap")
-        if len(self._updates) == _wire.MAX_UPDATES:
-            raise TooLarge(f"one finish may have {_wire.MAX_UPDATES} updates")
-        self._updates.append(message)
+        with _lock:
+            self._check_open()
+            if len(self._updates) == _wire.MAX_UPDATES:
+                raise TooLarge(f"one finish may have {_wire.MAX_UPDATES} updates")
+            self._updates.append(message)
 
     @property
     def _tuples(self) -> bytearray:
         """All the tuples, encoded."""
-        if self._plain:
-            plain, self._plain = self._plain, []
-            self._append(encode_checked(plain), len(plain))
-        return self._encoded
+        with _lock:
+            if self._plain:
+                plain, self._plain = self._plain, []
+                self._append(encode_checked(plain), len(plain))
+            return self._encoded
 
     def _add(self, encoded: bytes | bytearray, count: int) -> None:
-        self._check_open()
-        size = len(self._tuples) + len(encoded)
-        if size > MAX_REQUEST_BYTES or self._encoded_count + count > MAX_REQUEST_TUPLES:
-            raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
-        self._append(encoded, count)
+        with _lock:
+            self._check_open()
+            size = len(self._tuples) + len(encoded)
+            if size > MAX_REQUEST_BYTES or self._encoded_count + count > MAX_REQUEST_TUPLES:
+                raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
+            self._append(encoded, count)
 
     def _append(self, encoded: bytes | bytearray, count: int) -> None:
         self._encoded += encoded
@@ -98,15 +118,18 @@ class Results:
         )
 
     def _add_all(self, other: Results) -> None:
-        tuples = other._tuples
-        self._add(tuples, other._encoded_count)
-        for message in other._updates:
-            self.update(Update(message))
+        with _lock:
+            tuples = other._tuples
+            self._add(tuples, other._encoded_count)
+            for message in other._updates:
+                self.update(Update(message))
 
     def _check_open(self) -> None:
         """Raise if a result that is added now would never be written."""
         if self._ended:
             raise ClaimLost("the job has already ended")
+        if self._is_sent:
+            raise Invalid("this job's finish has been sent, so it can take no more results")
         if self._open_in != _client.pid:
             raise Invalid(
                 "this is a copy of the job, and its results would not reach the original; "
@@ -117,7 +140,9 @@ class Results:
         self._ended, self._open_in = True, None
 
     def _put_into(self, request: Message) -> None:
-        if self._tuples:
-            request["tuples"] = bytes(self._tuples)
-        if self._updates:
-            request["updates"] = list(self._updates)
+        with _lock:
+            self._is_sent = True
+            if self._tuples:
+                request["tuples"] = bytes(self._tuples)
+            if self._updates:
+                request["updates"] = list(self._updates)

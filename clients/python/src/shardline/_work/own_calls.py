@@ -61,6 +61,11 @@ class OwnCalls:
         elif any(map(self._could_match, leads)):
             self._await(reports.AWAITS_FINISHES, call.timeout)
 
+    def before_program(self, space: str, timeout: float) -> None:
+        """`load` and `table` run a program, whose requests could match anything."""
+        if space == self._space and os.getpid() == self._pid:
+            self._await(reports.AWAITS_BAG, timeout)
+
     def await_finishes(self, deadline: float) -> None:
         """Wait until the earlier jobs are stored, or until deadline."""
         while self._seat.settled < self._forgotten + len(self._recent):

@@ -1,0 +1,91 @@
+"""A client's copies in other processes, and the programs that it runs, keep to its cluster."""
+
+import multiprocessing
+import subprocess
+from concurrent.futures import ProcessPoolExecutor
+
+import pytest
+
+import shardline
+from proxy import Proxy
+from shardline import _dial
+from support import eventually
+
+
+def write(space):
+    space.out("result", 1, timeout=30)
+
+
+def in_a_fork(space):
+    def send_refusal():
+        try:
+            write(space)
+            refusals.put(None)
+        except shardline.ShardlineError as error:
+            refusals.put(str(error))
+
+    context = multiprocessing.get_context("fork")
+    refusals = context.SimpleQueue()
+    child = context.Process(target=send_refusal)
+    child.start()
+    child.join()
+    if refusal := refusals.get():
+        raise shardline.Invalid(refusal)
+
+
+def in_a_pool(space):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
+        pool.submit(write, space).result()
+
+
+def load(space):
+    space.load([(1,)], "result", timeout=30)
+
+
+def table(space):
+    space.table("result", int, timeout=30)
+
+
+@pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
+def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call):
+    with (
+        shardline.testing.cluster() as first,
+        Proxy(first.nodes[0]) as proxy,
+        shardline.connect(proxy.address) as space,
+    ):
+        call(space)
+        proxy._upstream = _dial._split(shardline_cluster.nodes[0])
+        with pytest.raises(shardline.Invalid, match="began with"):
+            call(space)
+
+
+def test_an_expired_certificate_is_an_outage_for_children_and_programs(program, tmp_path):
+    def is_expired():
+        try:
+            shardline.connect(address, credentials=worker).close()
+        except shardline.Unauthorized:
+            return True
+        return False
+
+    def try_both(job):
+        for call in space.try_read, space.table:
+            with pytest.raises((shardline.Unavailable, shardline.Timeout)):
+                call("result", int, timeout=0.5)
+        job.out("waited")
+
+    folder, worker = tmp_path / "ours", tmp_path / "ours/worker.json"
+    subprocess.run([program, "credentials", "create", folder], check=True)
+    command = [program, "dev", "--nodes=1", "--shards=4", "--port=0", f"--data={tmp_path}/data"]
+    command.append(f"--credentials={folder}/node.json")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
+        try:
+            address = dev.stdout.readline().split()[1]
+            with shardline.connect(address, credentials=worker) as space:
+                renew = [program, "credentials", "renew", folder, "--valid-for=5s"]
+                subprocess.run(renew, check=True)
+                eventually(is_expired)
+                space.out("job", 1)
+                space.work(try_both, "job", int, tries=1, until_done=True)
+                assert space.try_read("waited")
+        finally:
+            dev.terminate()
