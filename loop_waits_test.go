@@ -13,7 +13,7 @@ import (
 )
 
 // A finish waits for a full disk, a handler's read waits for that finish, and only the collector can free the disk.
-func TestACollectorIsNotHeldUpBehindABlockedHandler(t *testing.T) {
+func TestACollectorPassesAHandlerThatWaitsForAFinish(t *testing.T) {
 	s := newSpace(t, nil)
 	require.NoError(t, s.OutMany(s.ctx, append(manyJobs(plenty), sl.Tuple{"score", "earlier"})))
 	remote, _ := s.slow()
@@ -63,8 +63,8 @@ func TestADetachedClaimIsRenewedWhileItsReadsAreMade(t *testing.T) {
 		return s.Work(s.ctx, intJobs, succeed, withParam, sl.Detached(), sl.WithLease(2*time.Second), sl.WithTries(1), sl.UntilDone())
 	})
 	require.Eventually(t, func() bool { // until the claim is well past its first lease
-		for job := range s.Held(s.ctx, intJobs) {
-			return job.Age > 4*time.Second
+		for job, err := range s.Held(s.ctx, intJobs) {
+			return err == nil && job.Age > 4*time.Second
 		}
 		return false
 	}, maxWait, 50*time.Millisecond)

@@ -8,6 +8,6 @@
 
 **Fix.** Handlers that are themselves waiting for those finishes, with their own context, no longer count.
 
-**Tests.** `TestACollectorIsNotHeldUpBehindABlockedHandler`.
+**Tests.** `TestACollectorPassesAHandlerThatWaitsForAFinish`.
 
 **Cost.** Two atomic counts for each call that a handler makes.
