@@ -35,7 +35,9 @@ var largeHaulBytes = threshold.Of(wire.LargeHaulBytes, 16)
 // receipt is a request that does nothing, for a client that has no other use for the slot of a large take.
 type receipt struct{ Request }
 
-func isReceipt(r *wire.Request) bool { return r.Op == wire.OpAcknowledge && r.Name == "" && len(r.Pattern) == 0 }
+func isReceipt(r *wire.Request) bool {
+	return r.Op == wire.OpAcknowledge && r.Name == "" && len(r.Pattern) == 0
+}
 
 func (o *receipt) start() { o.reply(&wire.Reply{}) }
 
