@@ -133,10 +133,10 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	moved := make([]bool, len(s.Groups))
 	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.improve} {
 		for _, g := range order {
-			if moved[g] {
+			group := &s.Groups[g]
+			if moved[g] || !l.haveMajority(group, group.Holds) {
 				continue
 			}
-			group := &s.Groups[g]
 			voters := l.lookUp(group.Voters)
 			place, to := choose(group, voters)
 			if to == nil || to.arriving >= maxArriving {
@@ -155,17 +155,32 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 }
 
 // count adds a group to the nodes' counts. The catalog does not say which voter of
-// a moving group is the new one, so all are counted as receiving.
+// a moving group is the new one, so all are counted as receiving. A move that is likely to wait for
+// the majority of its group takes no place from those that can go on.
 func (l *layout) count(group *catalog.Group) {
+	underWay := group.Moving() && l.haveMajority(group, group.SettledOn)
 	for _, n := range l.lookUp(group.Voters) {
 		n.replicas++
-		if group.Moving() {
+		if underWay {
 			n.arriving++
 		}
 	}
 	for _, n := range l.lookUp(group.Leaving) {
-		n.leaving++
+		if underWay {
+			n.leaving++
+		}
 	}
+}
+
+// haveMajority reports whether enough of the chosen holders of a group are up to be a majority of its voters.
+func (l *layout) haveMajority(group *catalog.Group, chosen func(id uint64) bool) bool {
+	up := 0
+	for _, n := range l.lookUp(group.Holders()) {
+		if n.up && chosen(n.id) {
+			up++
+		}
+	}
+	return up > len(group.Settled.Replicas)/2
 }
 
 func (l *layout) lookUp(ids []uint64) []*node {
