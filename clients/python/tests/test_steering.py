@@ -125,6 +125,17 @@ def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, pro
     assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]
 
 
+def test_cancel_asks_for_the_version_before_it_skips_delayed_jobs(old_space, proxy, space):
+    def tell_of_the_raise(reply):
+        reply["cluster_version"] = _wire.SETTLE_VERSION
+        return True
+
+    space.out("job", 1, delay=3600)
+    proxy.hidden.clear()
+    proxy.on_reply = tell_of_the_raise
+    assert old_space.cancel(*JOB) == 1
+
+
 def test_top_never_leaves_out_a_better_score_of_the_other_kind(either_api):
     space = either_api
     space.out_many([("score", -7.5), ("score", -30), ("pose", -8.5, 0), ("pose", -7.5, 0.5)])

@@ -27,7 +27,7 @@ type Env interface {
 	// Now is monotonic time since the node started. It is read once per turn of
 	// the loop.
 	Now() time.Duration
-	// Wall is calendar time. It may jump, so no answer may depend on it.
+	// Wall is the calendar time at Now. It may jump, so no answer may depend on it.
 	Wall() time.Time
 	// Random is unguessable in a server and seeded in a simulation.
 	Random() uint64

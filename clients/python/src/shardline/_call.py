@@ -40,6 +40,8 @@ class Call(Generic[T]):
     needs_version = 1
 
     # The rest is the engine's.
+    # The node has been asked for the cluster's version since this call began.
+    knows_version = False
     deadline = math.inf
     sent = False
     resent = False

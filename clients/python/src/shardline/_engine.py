@@ -274,11 +274,12 @@ class Engine:
         while self._unsent and self.stream is not None and self._slots_in_use < _wire.MAX_SLOTS:
             call, _ = self._unsent.popitem(last=False)
             request = call.request
-            if request["op"] == _wire.PING:  # a greeting: reaching this point is its answer
+            if request["op"] == _wire.PING and call.space is not None:
+                # A greeting: reaching this point is its answer.
                 self._end(call, {})
                 continue
             if call.needs_version > self.cluster_version:
-                self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+                self._check_version(call)
                 continue
             slot = self._free_slots.pop() if self._free_slots else self._slots_in_use
             self._slots[slot] = call
@@ -293,6 +294,18 @@ class Engine:
             call.sent = True
             self._send(call)
             request.pop("fresh", None)
+
+    def _check_version(self, call: Call[Any]) -> None:
+        """Refuse a call for its version only after a ping. An idle client hears of a raise late."""
+        if call.knows_version:
+            self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+        else:
+            call.knows_version = True
+            self._start_own({"op": _wire.PING}, partial(self._version_heard, call))
+
+    def _version_heard(self, call: Call[Any], _ping: Call[None]) -> None:
+        if not call.ended:
+            self._unsent[call] = None
 
     @property
     def _slots_in_use(self) -> int:

@@ -14,6 +14,9 @@ import (
 // Promote logs a reading, and a new leader goes on from the last one. It adds the time since it
 // applied that entry, or if that is more, the time that its calendar says has passed, which covers
 // restarts. So delays never start again, and a calendar that is wrong cannot hold them up for good.
+//
+// While the shard has timers, the calendar time that is logged never falls behind the shard's clock. Otherwise
+// a node whose calendar is ahead would add its error again each time that it took over.
 
 // promotedPerTick is about how many tuples a node's leaders promote in one tick, together. Its followers
 // apply as many again for each other replica, and other requests wait for all of that.
@@ -26,6 +29,8 @@ type delays struct {
 	// The shard's clock read `start` at `since`.
 	start uint64
 	since time.Duration
+	// leastWall is the least calendar time that may be logged for `since`.
+	leastWall uint64
 	// lookAt is when a timer may be due, and promoting counts the Promotes that are not applied yet.
 	lookAt    time.Duration
 	promoting int
@@ -36,11 +41,17 @@ func (l *leader) wallMillis() uint64 { return uint64(max(l.host.env.Wall().UnixM
 func (l *leader) startShardClock() {
 	last, wall := l.machine.Time(), l.wallMillis()
 	passed := max(uint64((l.now() - l.timeAppliedAt).Milliseconds()), wall-min(wall, last.Wall))
-	l.delays = delays{start: last.Now + passed, since: l.now()}
+	l.delays = delays{start: last.Now + passed, since: l.now(), leastWall: last.Wall + passed}
 }
 
 func (l *leader) shardNow() uint64 {
 	return l.delays.start + uint64((l.now() - l.delays.since).Milliseconds())
+}
+
+func (l *leader) shardTime() command.ShardTime {
+	d, now := &l.delays, l.shardNow()
+	d.leastWall = max(d.leastWall+now-d.start, l.wallMillis()) - (now - d.start)
+	return command.ShardTime{Now: now, Wall: d.leastWall + now - d.start}
 }
 
 // dueSpaces returns the spaces that need a Promote now.
@@ -50,7 +61,11 @@ func (l *leader) dueSpaces() []uint64 {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())
-	spaces := slices.DeleteFunc(l.machine.TimedSpaces(), func(space uint64) bool {
+	timed := l.machine.TimedSpaces()
+	if len(timed) == 0 {
+		d.leastWall = 0
+	}
+	spaces := slices.DeleteFunc(timed, func(space uint64) bool {
 		due := max(l.machine.NextDue(space), now)
 		sleep = min(sleep, due-now)
 		return due > now
@@ -64,7 +79,7 @@ func (h *Host) promoteDue() {
 	var calls []*call
 	for _, l := range h.leaders {
 		for _, space := range l.dueSpaces() {
-			calls = append(calls, l.newCall(&command.Promote{Space: space, At: command.ShardTime{Now: l.shardNow(), Wall: l.wallMillis()}}))
+			calls = append(calls, l.newCall(&command.Promote{Space: space, At: l.shardTime()}))
 		}
 	}
 	for _, c := range calls {

@@ -22,6 +22,22 @@ func (r *rig) waitingJobs() uint64 {
 	return r.do(&command.Count{Query: queryOf(anyJob.pattern())}).Outcome.Count
 }
 
+func TestAFastCalendarBringsADelayForwardOnlyOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(0, 0)
+	r.do(r.request(delayedOut(5*time.Minute, 1, encode("job", 1, 1))))
+	for election := range uint64(20) {
+		r.do(r.request(delayedOut(time.Hour, 1, encode("job", 2, 2)))) // so that this leader logs its clock
+		r.pass(5*env.TickInterval, env.TickInterval)
+		r.replica.Follow()
+		r.skew = time.Minute - r.skew
+		r.replica.Lead(2 + election)
+	}
+	require.Zero(t, r.waitingJobs())
+	r.pass(4*time.Minute, time.Second)
+	require.EqualValues(t, 1, r.waitingJobs())
+}
+
 func TestADelayDoesNotRestartWithANewLeader(t *testing.T) {
 	for name, changeLeader := range map[string]func(*rig){
 		"a restart": func(r *rig) { r.checkpoint(); r.restart() },
