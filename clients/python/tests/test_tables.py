@@ -79,6 +79,56 @@ def test_a_named_pandas_index_is_the_first_column(space):
     assert space.load(frame, "job") == (JOB, 2, 0)
 
 
+def test_a_pandas_index_may_be_named_0(space):
+    frame = pandas.DataFrame([[7, "CCO"]]).set_index(0)
+    assert space.read(*space.load(frame, "job").pattern) == ("job", 7, "CCO")
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pandas.DataFrame({"id": [1], "x": [pandas.Timedelta(seconds=90)]}),
+        pandas.DataFrame({"id": [1], "x": pandas.period_range("2024-01", periods=1, freq="M")}),
+        polars.DataFrame({"id": [1], "x": [90]}).cast({"x": polars.Duration("ms")}),
+        polars.DataFrame({"id": [1], "x": [90]}).cast({"x": polars.Int128}),
+    ],
+)
+def test_columns_that_parquet_stores_as_something_else_are_refused(space, frame):
+    with pytest.raises(shardline.Invalid, match=r'column 2 \("x"\) holds'):
+        space.load(frame, "job")
+    assert space.load(frame, "job", columns=["id"]).pattern == ("job", int)
+
+
+def test_half_floats_and_nulls_keep_their_types(space):
+    frame = pyarrow.table(
+        {
+            "half": numpy.array([-7.25, 2**-24, math.inf], "float16"),
+            "none": pyarrow.nulls(3, pyarrow.float64()),
+            "some": [b"a", None, b"b"],
+        }
+    )
+    rows = space.scan(*space.load(frame, "job").pattern)
+    nan = math.nan
+    assert str([row[1:] for row in rows]) == str(
+        [(-7.25, nan, b"a"), (2**-24, nan, b""), (math.inf, nan, b"b")]
+    )
+
+
+def test_the_header_is_not_given_as_in_pandas(space, tmp_path):
+    (path := tmp_path / "files.csv").write_text("path\na.sdf\n")
+    with pytest.raises(shardline.Invalid, match="header must be True or False"):
+        space.load(path, "job", header=0)
+
+
+def test_a_path_goes_up_from_where_its_link_leads(space, tmp_path):
+    (tmp_path / "scratch/run").mkdir(parents=True)
+    (tmp_path / "link").symlink_to("scratch/run")
+    (tmp_path / "scratch/jobs.csv").write_text("1,CCO\n")
+    (tmp_path / "jobs.csv").write_text("2,CCN\n")
+    space.load(tmp_path / "link/../jobs.csv", "job")
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO")]
+
+
 def test_categories_load_as_text(space):
     frame = polars.DataFrame({"id": [1], "kind": ["x"]}).cast({"kind": polars.Categorical})
     assert space.read(*space.load(frame, "job").pattern) == ("job", 1, "x")

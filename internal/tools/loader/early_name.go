@@ -35,6 +35,11 @@ func (l *load) markEarly(ctx context.Context) (end func() *runMarker) {
 			}
 			known = len(head)
 			table, err := tabular.Open(bytes.NewReader(head), options)
+			if err != nil && options.Header == nil { // later rows may show that the first is data
+				asData := options
+				asData.Header = new(false)
+				table, err = tabular.Open(bytes.NewReader(head), asData)
+			}
 			if err != nil || table.First == "" || len(table.First) > limits.NameBytes || marker != nil && marker.name == table.First {
 				continue
 			}

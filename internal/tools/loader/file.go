@@ -133,7 +133,7 @@ func (l *load) survey(ctx context.Context, f *file, named func() error) error {
 			f.columns, f.places = append(f.columns, &f.schema.Columns[i]), append(f.places, i)
 		}
 	}
-	f.shape = shapeOf(f.columns, l.Number)
+	f.shape = l.shapeOf(f)
 	fields := 1 + len(f.columns)
 	if l.Number {
 		fields++

@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
 // shape is what the files of one name must agree on, so that one pattern finds all their
@@ -23,12 +22,18 @@ type field struct {
 	Name      string     `json:"name,omitempty"`
 	Kind      tuple.Kind `json:"kind"`
 	Molecules bool       `json:"molecules,omitempty"`
+	// Place counts the fields from 1, with the empty columns that were dropped. Plans of 0.2 have 0.
+	Place int `json:"place,omitempty"`
 }
 
-func shapeOf(columns []*tabular.Column, numbered bool) shape {
-	s := shape{Numbered: numbered}
-	for _, c := range columns {
-		s.Fields = append(s.Fields, field{c.Name, c.Kind, c.Molecules})
+func (l *load) shapeOf(f *file) shape {
+	s := shape{Numbered: l.Number}
+	for i, c := range f.columns {
+		place := i + 1
+		if l.Columns == nil {
+			place += c.Index() - f.places[i]
+		}
+		s.Fields = append(s.Fields, field{c.Name, c.Kind, c.Molecules, place})
 	}
 	return s
 }
@@ -62,13 +67,20 @@ func (s shape) lineUp(target shape, name string, picked bool) (order []int, err 
 	byName := !picked && strings.Join(own, "") != "" && strings.Join(wanted, "") != ""
 	for i := range wanted {
 		place := i
-		if byName && own[i] != wanted[i] {
-			place = slices.Index(own, wanted[i])
+		if byName {
+			place = s.placeOf(target.Fields[i].Name, i)
 		}
 		if place < 0 || slices.Contains(order, place) {
 			return nil, fmt.Errorf("has the columns %.40q, and this one has %.40q; if they mean the same, list them in order with --columns", wanted, own)
 		}
 		order = append(order, place)
+	}
+	if !picked && strings.Join(own, "")+strings.Join(wanted, "") == "" {
+		for i, f := range s.Fields {
+			if other := target.Fields[i].Place; other != 0 && other != f.Place {
+				return nil, fmt.Errorf("differs from this one in whether column %d is empty; pick the columns of each with --columns", min(other, f.Place))
+			}
+		}
 	}
 	hasMolecules := func(f field) bool { return f.Molecules }
 	here, there := slices.IndexFunc(s.Fields, hasMolecules), slices.IndexFunc(target.Fields, hasMolecules)
@@ -76,6 +88,22 @@ func (s shape) lineUp(target shape, name string, picked bool) (order []int, err 
 		return nil, fmt.Errorf("has its molecules in column %d, and this one in column %d; put them in order with --columns", there+1, here+1)
 	}
 	return order, nil
+}
+
+// placeOf finds the field of a name, or returns -1. It prefers the exact spelling, and then the usual place.
+func (s shape) placeOf(name string, usual int) int {
+	for _, fits := range []func(field) bool{
+		func(f field) bool { return f.Name == name },
+		func(f field) bool { return strings.EqualFold(f.Name, name) },
+	} {
+		if fits(s.Fields[usual]) {
+			return usual
+		}
+		if place := slices.IndexFunc(s.Fields, fits); place >= 0 {
+			return place
+		}
+	}
+	return -1
 }
 
 func (s shape) differs(target shape, name string) error {

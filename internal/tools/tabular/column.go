@@ -28,6 +28,9 @@ func (c *Column) Accepts(kind tuple.Kind) bool {
 	return kind == c.Kind || !c.given && (kind == tuple.String || kind == tuple.Float && (c.blank || c.Kind == tuple.Int && !c.inexact))
 }
 
+// Index is the column's place in its file, from 0.
+func (c *Column) Index() int { return c.index }
+
 // Given reports whether the user chose the column's type.
 func (c *Column) Given() bool { return c.given }
 
@@ -48,6 +51,8 @@ func (c *Column) field(text []byte) (tuple.Field, error) {
 		text, kind = respell(text, c.decimal)
 	}
 	switch {
+	case kind == tuple.Bytes && len(text) == 0 && !c.given: // a null of Parquet
+		return tuple.Field{Kind: kind}, nil
 	case kind != tuple.String:
 	case c.Kind == tuple.Float && isMissing(text):
 		return tuple.Field{Kind: c.Kind, Bits: math.Float64bits(math.NaN())}, nil
@@ -108,7 +113,8 @@ type tally struct {
 	filled       bool
 	missing      witness
 	withComma    witness
-	withPoint    bool
+	withPoint    witness
+	withNoMark   bool // some number has neither
 	quoted       bool // some cell is in quotes
 	unmarked     bool // some cell has no quotes, or needs them for the delimiter in it
 }
@@ -130,12 +136,14 @@ func (t *tally) see(c cell, line int, delimiter byte) {
 	marked := false // the cell may read differently with a decimal comma
 	if t.comma.kind != tuple.String {
 		if bytes.IndexByte(text, '.') >= 0 {
-			marked, t.withPoint = true, true
+			marked = true
+			t.withPoint.see(line, text)
 		}
 		if bytes.IndexByte(text, ',') >= 0 {
 			marked = true
 			t.withComma.see(line, text)
 		}
+		t.withNoMark = t.withNoMark || !marked && len(text) > 0 && notation.CountDigits(text[len(text)-1:]) == 1
 	}
 	switch {
 	case t.given:
@@ -144,6 +152,7 @@ func (t *tally) see(c cell, line int, delimiter byte) {
 	case c.kind != tuple.Any:
 		t.point.widen(c.kind, line, text)
 		t.comma.kind = tuple.String
+		t.noteRounding(c.kind, text)
 	case isMissing(text):
 		t.missing.see(line, text)
 	default:
@@ -154,16 +163,20 @@ func (t *tally) see(c cell, line int, delimiter byte) {
 func (t *tally) infer(text []byte, line int, marked bool) {
 	kind := classify(text, '.')
 	t.point.widen(kind, line, text)
-	if kind == tuple.Int && len(text) > 15 {
-		plain, _ := respell(text, '.')
-		n, _ := notation.ParsePlain(plain, tuple.Int)
-		t.inexact = t.inexact || !FitsFloat(int64(n.Bits))
-	}
+	t.noteRounding(kind, text)
 	if marked {
 		kind = classify(text, ',')
 	}
 	if t.comma.kind != tuple.String {
 		t.comma.widen(kind, line, text)
+	}
+}
+
+func (t *tally) noteRounding(kind tuple.Kind, text []byte) {
+	if kind == tuple.Int && len(text) > 15 {
+		plain, _ := respell(text, '.')
+		n, _ := notation.ParsePlain(plain, tuple.Int)
+		t.inexact = t.inexact || !FitsFloat(int64(n.Bits))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"compress/bzip2"
 	"errors"
 	"io"
+	"regexp"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
@@ -28,10 +29,15 @@ func decompress(r io.Reader) (io.Reader, error) {
 		return xz.NewReader(bufio.NewReader(&xzEnding{Reader: raw}))
 	case starts("\x28\xb5\x2f\xfd"), starts("\x50\x2a\x4d\x18"): // pzstd starts with the second
 		return zstd.NewReader(raw, zstd.WithDecoderConcurrency(1)) // which starts no goroutine, and so needs no Close
+	case cutMagic.Match(magic):
+		return nil, io.ErrUnexpectedEOF
 	default:
 		return raw, nil
 	}
 }
+
+// cutMagic is all that is left of a compressed file that ends inside the bytes which tell its kind.
+var cutMagic = regexp.MustCompile(`\A(\x1f|\(|BZ(h([1-9](1|1A|1AY|1AY&|1AY&S)?)?)?)\z`)
 
 // xzEnding fails at the end of a file that lacks the xz footer's last bytes. The library
 // takes a file that is cut off between two blocks for a whole one.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -23,7 +24,7 @@ type records struct {
 // next returns the next record that has a filled cell.
 func (r *records) next() ([]cell, error) {
 	for {
-		line, err := r.lines.next()
+		line, err := r.lines.first()
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +119,9 @@ type delimitedRows struct {
 	minWidth, maxWidth int
 	// hashIsData is set if the first column's cells start with #, so that a full row which does is no comment.
 	hashIsData bool
-	notes      NoteRows
+	// marked is set if only the quotes around its first cell tell the header from a row.
+	marked bool
+	notes  NoteRows
 }
 
 func (d *delimitedRows) line() int       { return d.start }
@@ -130,7 +133,7 @@ func (d *delimitedRows) next() ([]cell, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case isComment(row) && (isRemark(row[0].text) && !d.hashIsData || len(row) < d.minWidth):
+		case isComment(row) && d.isOnlyComment(row):
 		case isComment(row) && !d.hashIsData && d.notes != LoadNotes && !repeatsHeader(row, d.header):
 			if d.notes != SkipNotes {
 				return nil, lineError(d.start, "the row starts with #, so it may be commented out; give --notes skip or --notes load")
@@ -140,7 +143,14 @@ func (d *delimitedRows) next() ([]cell, error) {
 		case filledWidth(row) > d.maxWidth:
 			return nil, lineError(d.start, "the row has %d columns, but the table has %d; a cell with %q in it needs quotes",
 				filledWidth(row), d.maxWidth, d.delimiter)
-		case !repeatsHeader(row, d.header):
+		case d.delimiter == '\t' && d.lines.number > d.start && d.notes != LoadNotes && linesAreRows(row):
+			return nil, lineError(d.start, "a quote joins the rows down to line %d into one; give --notes load if that is right, "+
+				"or else put the cell in quotes and double its own", d.lines.number)
+		case len(d.header) == 1 && len(row) == 1 && string(row[0].text) == d.header[0] && !repeatsHeader(row, d.header) && d.notes != LoadNotes:
+			if d.notes != SkipNotes {
+				return nil, lineError(d.start, "%.60q may repeat the header; give --notes skip or --notes load", d.header[0])
+			}
+		case !repeatsHeader(row, d.header), d.marked && !row[0].quoted:
 			return row[:min(len(row), d.maxWidth)], nil
 		}
 	}
@@ -150,14 +160,37 @@ func isComment(row []cell) bool {
 	return len(row[0].text) > 0 && row[0].text[0] == '#' && !row[0].quoted
 }
 
-// isRemark tells "# a remark" from a cell such as #17.
-func isRemark(text []byte) bool {
-	return len(text) == 1 || bytes.HasPrefix(text, []byte("##")) || bytes.IndexByte(text, ' ') >= 0
+// isOnlyComment reports whether a row that starts with # cannot be one of the table's.
+func (d *delimitedRows) isOnlyComment(row []cell) bool {
+	return len(row) < d.minWidth || !d.hashIsData && (isRemark(row) || filledWidth(row) > d.maxWidth && isRemark(row[:1]))
 }
 
-// repeatsHeader finds the headers inside files that were joined end to end.
+// isRemark tells "# a remark, in words" from a row that starts with a cell such as "#17 isomer A", or is commented out.
+func isRemark(row []cell) bool {
+	text := row[0].text
+	switch {
+	case slices.ContainsFunc(row[1:], func(c cell) bool { return isValue(string(c.text)) || len(c.text) > 1 && isMolecule(string(c.text)) }):
+		return false
+	case len(text) == 1 || text[1] == '#' || text[1] == ' ':
+		return true
+	default:
+		return bytes.IndexByte(text, ' ') >= 0 && !hasDigit(string(text[:2])) && filledWidth(row) == 1
+	}
+}
+
+// linesAreRows reports whether each line of a record would be a full row if its quotes were text,
+// as they are for most programs that write tabs.
+func linesAreRows(row []cell) bool {
+	for line := range strings.Lines(strings.Join(sampledRow(row, 0).cells, "\t")) {
+		if strings.Count(line, "\t") != len(row)-1 {
+			return false
+		}
+	}
+	return len(row) > 1
+}
+
+// repeatsHeader finds the headers inside files that were joined end to end. One word alone must be a usual name.
 func repeatsHeader(row []cell, header []string) bool {
-	return len(header) > 1 && slices.EqualFunc(row, header, func(c cell, name string) bool {
-		return string(bytes.TrimPrefix(c.text, []byte("\ufeff"))) == name
-	})
+	return slices.EqualFunc(row, header, func(c cell, name string) bool { return string(c.text) == name }) &&
+		(len(header) > 1 || isKnownName(header[0], nil, 0))
 }

@@ -16,8 +16,8 @@ const (
 // sampled is a record from the head of a file.
 type sampled struct {
 	cells      []string
-	line, last int // its first and last lines
-	quoted     int // how many of its cells are in quotes
+	line, last int   // its first and last lines
+	quoted     []int // the places of its cells that are in quotes
 }
 
 func (s sampled) cell(i int) string {
@@ -29,10 +29,10 @@ func (s sampled) cell(i int) string {
 
 func sampledRow(cells []cell, line int) sampled {
 	row := sampled{line: line, last: line}
-	for _, c := range cells {
+	for i, c := range cells {
 		row.cells = append(row.cells, string(c.text))
 		if c.quoted {
-			row.quoted++
+			row.quoted = append(row.quoted, i)
 		}
 	}
 	return row
@@ -65,7 +65,7 @@ func sampleRecords(s sample, delimiter byte) (rows []sampled) {
 	for cells, err := r.next(); err == nil && len(rows) < sampleRows; cells, err = r.next() {
 		row := sampledRow(cells, r.start)
 		row.last = r.lines.number
-		if len(cells) > 1 || !isComment(cells) || !isRemark(cells[0].text) {
+		if len(cells) > 1 || !isComment(cells) || !isRemark(cells) {
 			rows = append(rows, row)
 		}
 	}
@@ -100,7 +100,7 @@ func findDelimiter(s sample, format Format) byte {
 		_, count := commonWidth(rows)
 		quoted := 0
 		for _, row := range rows {
-			quoted += row.quoted
+			quoted += len(row.quoted)
 		}
 		better := count > most || count == most && count > 0 && quoted > mostQuoted
 		if better && (delimiter == best || count*3 > len(rows) && (format != TSV || count == len(rows))) {
@@ -124,8 +124,19 @@ func mayBeCommas(s sample) bool {
 	width, count := commonWidth(semicolons)
 	commaWidth, commaCount := commonWidth(sampleRecords(s, ','))
 	return commaCount == count && commaWidth > width && slices.ContainsFunc(semicolons, func(row sampled) bool {
-		return row.quoted == 0 && slices.ContainsFunc(row.cells, func(text string) bool { return strings.Contains(text, ",") && !isValue(text) })
+		return len(row.quoted) == 0 && slices.ContainsFunc(row.cells, func(text string) bool { return strings.Contains(text, ",") && !isValue(text) })
 	})
+}
+
+// mayBeSpaces reports whether most rows are one cell, in which a molecule stands beside an id.
+func mayBeSpaces(rows []sampled) bool {
+	width, _ := commonWidth(rows)
+	return width == 1 && share(rows, 0, func(text string) bool {
+		words := strings.Fields(text)
+		return len(words) > 1 && !isMolecule(text) && slices.ContainsFunc(words[:2], func(word string) bool {
+			return len(word) > 2 && isMolecule(word) && closesRings(word) && strings.ContainsAny(word, "Cc")
+		})
+	}) >= 0.5
 }
 
 func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
@@ -138,6 +149,9 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 		if o.Delimiter == ';' && mayBeCommas(s) {
 			return nil, errors.New("cannot tell whether commas or semicolons split the cells; give --delimiter")
 		}
+		if mayBeSpaces(sampleRecords(s, o.Delimiter)) {
+			return nil, errors.New("cannot tell whether spaces split the cells; give --format smi, or --delimiter tab to keep each line whole")
+		}
 	}
 	d := &delimitedRows{records: records{lines: lines, delimiter: o.Delimiter}, minWidth: 1, maxWidth: headBytes, notes: o.Notes}
 	rows := withoutComments(sampleRecords(s, o.Delimiter))
@@ -147,6 +161,9 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	top, header, err := findTop(rows, o.Header)
 	if err != nil {
 		return nil, err
+	}
+	if len(rows) == 1 && len(s.text) == headBytes && !header && o.Header == nil && !slices.ContainsFunc(rows[0].cells, isValue) {
+		return nil, askAboutHeader(rows[0]) // the rows below it are too long to sample
 	}
 	if top > 0 {
 		t.note("skipped what is above line %d as a title", rows[top].line)
@@ -158,7 +175,7 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 		d.minWidth = max(d.minWidth, min(width, d.maxWidth))
 	}
 	if header {
-		lines.skip = rows[0].last
+		lines.skip, d.marked = rows[0].last, isMarkedHeader(rows[0], rows[1:])
 		for i := range rows[0].cells {
 			d.header = append(d.header, rows[0].cell(i))
 		}
@@ -194,54 +211,4 @@ func withoutComments(rows []sampled) []sampled {
 		}
 	}
 	return rows
-}
-
-// findTop returns the table's first row, and whether that is a header. It skips
-// a row only if that cannot be data, so a doubtful one is loaded or refused.
-func findTop(rows []sampled, given *bool) (top int, header bool, err error) {
-	if given != nil && !*given {
-		return 0, false, nil
-	}
-	// A header is the first row that is as full as any, but for the cell above row labels.
-	width, _ := commonWidth(rows)
-	fullest := 0
-	for _, row := range rows {
-		if count, _ := row.filled(); len(row.cells) == width {
-			fullest = max(fullest, count)
-		}
-	}
-	top = slices.IndexFunc(rows, func(row sampled) bool {
-		count, _ := row.filled()
-		return count >= fullest || count == fullest-1 && row.cell(0) == "" && judgeHeader(row, rows[1:]) == isHeader
-	})
-	if top > 0 && top <= titleRows && !slices.ContainsFunc(rows[:top], func(row sampled) bool { return weigh(row, rows[top:]).certain > 0 }) {
-		body := rows[top+1:]
-		verdict := judgeHeader(rows[top], body)
-		if verdict == isHeader || verdict == unsure && given != nil {
-			return top, true, nil
-		}
-		if isTitle(rows[:top], rows[top:]) {
-			_, header, err = findTop(rows[top:], given)
-			return top, header, err
-		}
-	}
-	if given != nil {
-		return 0, true, nil
-	}
-	verdict := judgeHeader(rows[0], rows[1:])
-	if verdict == unsure {
-		return 0, false, askAboutHeader(rows[0])
-	}
-	return 0, verdict == isHeader, nil
-}
-
-// isTitle reports whether rows above a table with no clear header are lone lines of
-// text, set apart by a blank row or by standing over numbers.
-func isTitle(above, table []sampled) bool {
-	for _, row := range above {
-		if _, width := row.filled(); width != 1 || isValue(row.cell(0)) {
-			return false
-		}
-	}
-	return len(table) > 1 && (table[0].line > above[len(above)-1].last+1 || holdsValues(table, 0) || above[0].hashed())
 }

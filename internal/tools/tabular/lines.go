@@ -18,6 +18,8 @@ type lines struct {
 	skip    int    // lines up to this number are ignored
 	// unended is set once a last line without an ending has been met. growing leaves that line out.
 	unended, growing bool
+	// decoded is set behind a decoder, which writes U+FFFD for the bytes that it cannot read.
+	decoded bool
 }
 
 func newLines(r io.Reader, skip int) *lines {
@@ -66,6 +68,9 @@ func (l *lines) next() ([]byte, error) {
 		if !utf8.Valid(line) {
 			return nil, lineError(l.number, "the text is not UTF-8; name its encoding, as in --encoding windows-1252")
 		}
+		if l.decoded && bytes.Contains(line, []byte("\ufffd")) {
+			return nil, lineError(l.number, "some bytes are not text in the file's encoding, so it is damaged or needs another --encoding")
+		}
 		if bytes.IndexByte(line, 0) >= 0 {
 			return nil, lineError(l.number, "there is a NUL byte, so the file is damaged, is not text, or needs --encoding utf-16le")
 		}
@@ -86,10 +91,16 @@ func (l *lines) next() ([]byte, error) {
 	}
 }
 
+// first returns the first line of a row. Files that were joined end to end leave byte-order marks there.
+func (l *lines) first() ([]byte, error) {
+	line, err := l.next()
+	return bytes.TrimPrefix(line, []byte("\ufeff")), err
+}
+
 // filled returns the next line that is not blank.
 func (l *lines) filled() ([]byte, error) {
 	for {
-		if line, err := l.next(); err != nil || len(bytes.TrimSpace(line)) > 0 {
+		if line, err := l.first(); err != nil || len(bytes.TrimSpace(line)) > 0 {
 			return line, err
 		}
 	}

@@ -1,6 +1,8 @@
 package tabular
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 )
@@ -45,6 +47,9 @@ func signatureOf(head []byte) []byte {
 
 // checkIsTable names the kind of a file that is known to be no table.
 func checkIsTable(signature []byte) error {
+	if bytes.HasPrefix(signature, []byte("\xd0\xcf\x11\xe0")) { // which no regexp can spell, since it is not UTF-8
+		return errors.New("this is no table, but an Excel 97 workbook or another Office file; save it as CSV")
+	}
 	for _, kind := range nonTables {
 		if kind.head.Match(signature) {
 			return fmt.Errorf("this is no table, but %s", kind.what)

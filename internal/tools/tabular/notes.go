@@ -39,12 +39,14 @@ type noteFilter struct {
 	// leading holds until the first row of data.
 	leading bool
 	skipped int
+	footer
 }
 
 type columnTraits struct {
 	// holds accepts the cells of a column of numbers or molecules. It is nil for any other.
-	holds  func(text string) bool
-	spaced bool // some cell has a space in it
+	holds     func(text string) bool
+	molecules bool
+	spaced    bool // some cell has a space in it
 }
 
 // withoutNotes wraps rows, given the sampled head of the table without its header.
@@ -62,7 +64,7 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 		if holdsValues(body, i) {
 			traits.holds = isValue
 		} else if holdsMolecules(body, i) {
-			traits.holds, f.molecules = isMolecule, i
+			traits.holds, traits.molecules, f.molecules = isMolecule, true, i
 		}
 		f.traits = append(f.traits, traits)
 	}
@@ -72,7 +74,8 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 	return f
 }
 
-func (f *noteFilter) next() ([]cell, error) {
+// nextUnlabelled returns the next row that does not read as a note.
+func (f *noteFilter) nextUnlabelled() ([]cell, error) {
 	for {
 		row, err := f.rowReader.next()
 		switch {
@@ -82,20 +85,24 @@ func (f *noteFilter) next() ([]cell, error) {
 			f.leading = false
 			return row, nil
 		case bytes.EqualFold(row[0].text, []byte("total")):
-			f.skip()
+			f.skip(f.rowReader.line())
 		case f.table.options.Notes != SkipNotes:
-			return nil, lineError(f.line(), "%.60q looks like a note, units or a sum, and not like the other rows; give --notes skip or --notes load",
-				sampledRow(row, 0).text())
+			return nil, askAboutNote(row, f.rowReader.line())
 		default:
-			f.skip()
+			f.skip(f.rowReader.line())
 		}
 	}
 }
 
-func (f *noteFilter) skip() {
+func askAboutNote(row []cell, line int) error {
+	return lineError(line, "%.60q looks like a note, units or a sum, and not like the other rows; give --notes skip or --notes load",
+		sampledRow(row, line).text())
+}
+
+func (f *noteFilter) skip(line int) {
 	f.skipped++
 	if f.skipped <= reportedNotes {
-		f.table.note("skipped line %d as a note or a row of totals", f.line())
+		f.table.note("skipped line %d as a note or a row of totals", line)
 	}
 }
 
@@ -119,7 +126,7 @@ func (f *noteFilter) isNote(cells []cell) bool {
 		case isMissing([]byte(text)):
 		case traits.holds != nil && (traits.holds(text) || isCensored(text)):
 			return false
-		case traits.holds != nil && (count == 1 && len(f.traits) > 1 || indexOfName(f.headings, text) >= 0):
+		case traits.holds != nil && (count == 1 && len(f.traits) > 1 || containsFold(f.headings, text)):
 			label = true
 		case !traits.spaced && (strings.Count(text, " ") > 1 || strings.Contains(text, ": ") || traits.holds != nil && strings.Contains(text, " ")):
 			label = true

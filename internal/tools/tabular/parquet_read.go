@@ -1,6 +1,7 @@
 package tabular
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -36,28 +38,78 @@ type parquetColumn struct {
 }
 
 // openParquet refuses a wanted column whose values no field can hold. With none named, all are wanted.
-func openParquet(r io.ReaderAt, size int64, wanted []string) (*parquetRows, error) {
+func openParquet(r io.ReaderAt, size int64, wanted []string) (p *parquetRows, err error) {
+	defer recoverDamage(&err)
 	file, err := parquet.OpenFile(r, size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
 	if err != nil {
-		return nil, fmt.Errorf("the Parquet file is damaged or cut short: %w", err)
+		return nil, damaged(err)
 	}
-	p := &parquetRows{total: file.NumRows(), columns: make([]parquetColumn, len(file.Schema().Columns()))}
-	for i, column := range file.Root().Columns() {
-		p.header = append(p.header, column.Name())
-		if wanted != nil && indexOfName(wanted, column.Name()) < 0 && !slices.Contains(wanted, strconv.Itoa(i+1)) {
-			continue
-		}
-		kind := parquetKind(column)
-		if kind == tuple.Any {
-			return nil, fmt.Errorf("column %d (%q) holds lists, dates or other values that a field cannot; pick others with --columns", i+1, column.Name())
-		}
-		p.columns[column.Index()] = parquetColumn{i, kind, strings.HasSuffix(column.Type().String(), ",false)")}
+	p = &parquetRows{columns: make([]parquetColumn, len(file.Schema().Columns()))}
+	if err := p.pickColumns(file, wanted); err != nil {
+		return nil, err
+	}
+	for _, group := range file.RowGroups() {
+		p.total += group.NumRows()
+	}
+	if stated := file.NumRows(); stated != p.total && stated != 0 { // some writers leave it 0
+		return nil, damaged(fmt.Errorf("it should have %d rows, and has %d", stated, p.total))
 	}
 	p.cells = make([]cell, len(p.header))
-	if p.total > 0 {
+	if p.total != 0 {
 		p.reader = parquet.MultiRowGroup(file.RowGroups()...).Rows()
 	}
 	return p, nil
+}
+
+func damaged(cause error) error {
+	return fmt.Errorf("the Parquet file is damaged or cut short: %s", cause.Error()) // unwrapped, an io.EOF would end the rows
+}
+
+// recoverDamage turns a panic, which is how the libraries meet some damage, into an error.
+func recoverDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = damaged(fmt.Errorf("%v", cause))
+	}
+}
+
+func (p *parquetRows) pickColumns(file *parquet.File, wanted []string) error {
+	columns := file.Root().Columns()
+	for _, column := range columns {
+		p.header = append(p.header, column.Name())
+	}
+	picked := make([]bool, len(columns))
+	for _, name := range wanted {
+		i, err := findColumn(name, p.header, len(columns))
+		if err != nil {
+			return err
+		}
+		picked[i] = true
+	}
+	disguised, err := disguisedColumns(file)
+	if err != nil {
+		return damaged(err)
+	}
+	leaves := slices.DeleteFunc(slices.Clone(file.Metadata().Schema[1:]), func(e format.SchemaElement) bool { return !e.Type.Valid })
+	for i, column := range columns {
+		if wanted != nil && !picked[i] {
+			continue
+		}
+		kind := parquetKind(column)
+		if kind == tuple.Any || slices.Contains(disguised, i) {
+			return fmt.Errorf("column %d (%q) holds lists, dates, durations, decimals or other values that a field cannot; "+
+				"convert it, or pick others with --columns", i+1, column.Name())
+		}
+		if _, half := leaves[column.Index()].LogicalType.Value.(*format.Float16Type); half {
+			kind = tuple.Float
+		}
+		p.columns[column.Index()] = parquetColumn{i, kind, strings.HasSuffix(column.Type().String(), ",false)")}
+	}
+	return nil
+}
+
+// kindOf returns the kind that the file declares for a wanted cell of its rows.
+func (p *parquetRows) kindOf(cell int) tuple.Kind {
+	return p.columns[slices.IndexFunc(p.columns, func(c parquetColumn) bool { return c.cell == cell && c.kind != tuple.Any })].kind
 }
 
 func parquetKind(column *parquet.Column) tuple.Kind {
@@ -83,14 +135,15 @@ func parquetKind(column *parquet.Column) tuple.Kind {
 func (p *parquetRows) line() int       { return p.number }
 func (p *parquetRows) names() []string { return p.header }
 
-func (p *parquetRows) next() ([]cell, error) {
+func (p *parquetRows) next() (row []cell, err error) {
+	defer recoverDamage(&err)
 	if int64(p.number) == p.total {
 		return nil, io.EOF
 	}
 	for len(p.ahead) == 0 {
 		n, err := p.reader.ReadRows(p.buffer[:])
 		if err != nil && (n == 0 || !errors.Is(err, io.EOF)) {
-			return nil, err
+			return nil, damaged(err)
 		}
 		p.ahead = p.buffer[:n]
 	}
@@ -136,7 +189,24 @@ func (c parquetColumn) appendText(dst []byte, value parquet.Value) []byte {
 	case parquet.Double:
 		field.Bits = math.Float64bits(value.Double())
 	default:
-		field.Data = value.ByteArray()
+		if field.Data = value.ByteArray(); c.kind == tuple.Float {
+			field.Bits = math.Float64bits(halfFloat(binary.LittleEndian.Uint16(field.Data)))
+		}
 	}
 	return notation.AppendPlain(dst, &field)
+}
+
+// halfFloat returns the value of an IEEE 754 float of 16 bits.
+func halfFloat(bits uint16) float64 {
+	sign, fraction := 1-2*float64(bits>>15), float64(bits&0x3ff)
+	switch exponent := int(bits >> 10 & 0x1f); {
+	case exponent == 0:
+		return sign * math.Ldexp(fraction, -24)
+	case exponent < 0x1f:
+		return sign * math.Ldexp(fraction+0x400, exponent-25)
+	case fraction == 0:
+		return math.Inf(int(sign))
+	default:
+		return math.NaN()
+	}
 }

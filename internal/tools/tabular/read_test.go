@@ -139,7 +139,7 @@ func TestTypesAndLayouts(t *testing.T) {
 		{file: "9223372036854775807,9223372036854775808\n", rows: `(9223372036854775807, "9223372036854775808")`},
 		{file: "1;2,125\n2;3,250\n", rows: `(1, 2.125)(2, 3.25)`},
 		{file: "1;2.125\n2;3.250\n", rows: `(1, 2.125)(2, 3.25)`},
-		{file: "0,5;2.125\n1,5;3.250\n", rows: `(0.5, 2125)(1.5, 3250)`},
+		{file: "0,5;2.125\n1,5;3.250\n", rows: `(0.5, 2125)(1.5, 3250)`, Options: Options{Decimal: ','}},
 		{file: "1\t2,125\n", rows: `(1, 2125)`, Options: Options{Decimal: '.'}},
 		{file: "1,\" a \"\"b\"\"\r\nc\"\r\n2,5\" disk\r\n", rows: `(1, " a \"b\"\r\nc")(2, "5\" disk")`},
 		{file: "smiles,name\nCCO,ethanol\n", rows: `("CCO", "ethanol")`},

@@ -2,7 +2,9 @@ package tabular
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -13,15 +15,16 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// molfileStart is three lines of free text and then the counts line.
-var molfileStart = regexp.MustCompile(`\A(.*\n){3}[ \d]{6}.*V[23]000`)
+// molfileStart is three lines of free text and then the counts line, which has its version or an atom below it.
+var molfileStart = regexp.MustCompile(`\A(.*\n){3}[ \d]{6}.*(V[23]000|\n( *-?\d+\.\d{4}){3} [A-Z*])`)
 
 // sdRows reads each record of an SD file as a row: its whole text, its title, and then
 // those of its data items that the user asked for.
 type sdRows struct {
 	lines   *lines
 	columns []string
-	found   []bool // for each column, whether some record had it
+	picks   []itemPick // of the columns after the first two
+	items   []sdItem
 	start   int
 	text    []byte
 	cells   []cell
@@ -30,12 +33,13 @@ type sdRows struct {
 func openSD(lines *lines, wanted []string) *sdRows {
 	r := &sdRows{lines: lines, columns: []string{"molecule", "name"}}
 	for _, name := range wanted {
-		if _, err := strconv.Atoi(name); err != nil && indexOfName(r.columns, name) < 0 {
-			r.columns = append(r.columns, name)
+		if _, err := strconv.Atoi(name); err != nil && !slices.Contains(r.columns, name) {
+			twin := slices.ContainsFunc(wanted, func(other string) bool {
+				return other != name && strings.EqualFold(other, name) && !slices.Contains(r.columns[:2], other)
+			})
+			r.columns, r.picks = append(r.columns, name), append(r.picks, itemPick{wanted: name, exact: twin})
 		}
 	}
-	r.found = make([]bool, len(r.columns))
-	r.found[0], r.found[1] = true, true
 	return r
 }
 
@@ -43,16 +47,17 @@ func (r *sdRows) line() int       { return r.start }
 func (r *sdRows) names() []string { return r.columns }
 
 func (r *sdRows) next() ([]cell, error) {
-	if err := r.readRecord(); errors.Is(err, io.EOF) && len(r.cells) > 0 && slices.Contains(r.found, false) {
-		return nil, errors.New("no molecule has the data item " + strconv.Quote(r.columns[slices.Index(r.found, false)]))
+	if err := r.readRecord(); errors.Is(err, io.EOF) && len(r.cells) > 0 {
+		return nil, cmp.Or(r.checkFound(), err)
 	} else if err != nil {
 		return nil, err
 	}
 	title, _, _ := bytes.Cut(r.text, []byte("\n"))
 	r.cells = append(r.cells[:0], cell{text: r.text, kind: tuple.String}, cell{text: bytes.TrimSpace(title), kind: tuple.String})
-	if len(r.columns) > len(r.cells) {
-		r.cells = append(r.cells, make([]cell, len(r.columns)-len(r.cells))...)
-		r.readItems()
+	if len(r.picks) > 0 {
+		if err := r.readItems(); err != nil {
+			return nil, err
+		}
 	}
 	return r.cells, nil
 }
@@ -60,7 +65,7 @@ func (r *sdRows) next() ([]cell, error) {
 // readRecord reads up to the next $$$$ line. The last record may lack that, if it is whole.
 func (r *sdRows) readRecord() error {
 	r.text, r.start = r.text[:0], max(r.lines.number, r.lines.skip)+1
-	line, err := r.lines.next()
+	line, err := r.lines.first()
 	for ; err == nil && string(bytes.TrimSpace(line)) != "$$$$"; line, err = r.lines.next() {
 		r.text = append(append(r.text, line...), '\n')
 		if len(r.text) > limits.RowBytes {
@@ -85,19 +90,25 @@ func (r *sdRows) readRecord() error {
 	}
 }
 
-// readItems fills the cells of data items, each of which is a "> <NAME>" line and the lines up to a blank one.
-func (r *sdRows) readItems() {
-	_, items, _ := bytes.Cut(r.text, []byte("\nM  END"))
-	for item := range bytes.SplitSeq(items, []byte("\n\n")) {
-		head, value, _ := bytes.Cut(bytes.TrimSpace(item), []byte("\n"))
-		_, name, _ := bytes.Cut(head, []byte("<"))
-		name, _, _ = bytes.Cut(name, []byte(">"))
-		if i := indexOfName(r.columns, string(name)); i >= 2 {
-			r.cells[i].text, r.found[i] = bytes.TrimSpace(value), true
+// readItems adds the cells of the wanted data items.
+func (r *sdRows) readItems() error {
+	r.items = appendItems(r.items[:0], r.text)
+	for i := range r.picks {
+		value, err := r.picks[i].value(r.items, r.start)
+		if err != nil {
+			return err
 		}
+		r.cells = append(r.cells, cell{text: value})
 	}
+	return nil
 }
 
-func indexOfName(names []string, wanted string) int {
-	return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, wanted) })
+// checkFound refuses a wanted data item that no record had.
+func (r *sdRows) checkFound() error {
+	for _, pick := range r.picks {
+		if pick.spelling == "" {
+			return fmt.Errorf("no molecule has the data item %q; the other columns are molecule and name, in lower case", pick.wanted)
+		}
+	}
+	return nil
 }

@@ -16,6 +16,19 @@ var smilesShape = regexp.MustCompile(
 // isMolecule reports whether text is spelled as SMILES or CXSMILES is. It checks no chemistry.
 func isMolecule(text string) bool { return smilesShape.MatchString(text) }
 
+// closesRings tells a molecule from a name that is spelled like one, such as BB1.
+func closesRings(molecule string) bool {
+	molecule, _, _ = strings.Cut(molecule, " ")
+	open, bracketed := 0, false
+	for _, c := range molecule {
+		bracketed = c == '[' || bracketed && c != ']'
+		if !bracketed && '0' <= c && c <= '9' {
+			open ^= 1 << (c - '0')
+		}
+	}
+	return open == 0
+}
+
 // smilesRows reads a SMILES string and then a name, which may hold spaces. More
 // columns need tabs or a header.
 type smilesRows struct {
@@ -79,8 +92,8 @@ func (r *smilesRows) next() ([]cell, error) {
 		if err != nil {
 			return nil, err
 		}
-		line = bytes.TrimLeft(bytes.TrimPrefix(line, []byte("\ufeff")), " ")
-		if len(line) == 0 || line[0] == '#' {
+		line = bytes.TrimLeft(line, " ")
+		if line[0] == '#' {
 			continue
 		}
 		switch fits := r.split(line); {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -83,19 +82,6 @@ func (s *survey) track(width int) error {
 	return nil
 }
 
-func findColumn(wanted string, names []string, width int) (int, error) {
-	if i := indexOfName(names, wanted); i >= 0 {
-		return i, nil
-	}
-	if number, err := strconv.Atoi(wanted); err == nil && number >= 1 && number <= width {
-		return number - 1, nil
-	}
-	if names == nil {
-		return 0, fmt.Errorf("there is no column %q; the file has no header, so use a number from 1 to %d", wanted, width)
-	}
-	return 0, fmt.Errorf("there is no column %q among %.40q", wanted, names)
-}
-
 // rowOverhead is room in a tuple for the row's name and number.
 const rowOverhead = limits.NameBytes + 16
 
@@ -155,6 +141,9 @@ func (s *survey) schema() (*Schema, error) {
 	if s.count == 0 {
 		return &Schema{Notes: s.notes}, nil
 	}
+	if err := s.checkPicks(); err != nil {
+		return nil, err
+	}
 	if s.options.Columns == nil {
 		s.tallies = slices.DeleteFunc(s.tallies, func(t *tally) bool {
 			return !t.filled && !t.given && t.Name == "" && s.options.Format != JSONLines && !s.quotedAsText(t)
@@ -202,6 +191,15 @@ func (s *survey) settle(t *tally) (err error) {
 		return r.refused
 	}
 	t.Kind, t.blank = cmp.Or(r.kind, tuple.String), r.kind == tuple.Any
+	if p, ok := s.rows.(*parquetRows); ok { // whose nulls have a type
+		switch declared := p.kindOf(t.index); {
+		case declared == tuple.Bytes:
+			t.Kind, t.blank = declared, false
+			return nil
+		case t.blank && (declared == tuple.Int || declared == tuple.Float):
+			t.Kind, r.kind = tuple.Float, tuple.Float
+		}
+	}
 	if t.missing.line != 0 && t.Kind != tuple.String {
 		if r.numeric() && !t.inexact && (s.options.Format != SMILES || r.kind == tuple.Float) {
 			t.Kind = tuple.Float
@@ -220,42 +218,6 @@ func (s *survey) settle(t *tally) (err error) {
 		s.note("%s is string, because line %d holds %q", &t.Column, r.text.line, r.text.text)
 	}
 	return nil
-}
-
-// fixedDecimal is the decimal mark that the options or the format dictate, or 0.
-func (s *survey) fixedDecimal() byte {
-	if o := s.options; o.Decimal == 0 && (o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES) {
-		return '.'
-	}
-	return s.options.Decimal
-}
-
-// decimal picks a column's decimal mark. A column of numbers like 1,234 or 1.234
-// reads both ways, and follows the file's other columns or its delimiter.
-func (s *survey) decimal(t *tally) (byte, error) {
-	switch {
-	case s.fixedDecimal() != 0:
-		return s.fixedDecimal(), nil
-	case !t.point.numeric() || !t.comma.numeric() || !t.withPoint && t.withComma.line == 0:
-		return cmp.Or(t.ownDecimal(), '.'), nil
-	}
-	var proven []byte
-	for _, other := range s.tallies {
-		if mark := other.ownDecimal(); mark != 0 && !slices.Contains(proven, mark) {
-			proven = append(proven, mark)
-		}
-	}
-	switch {
-	case len(proven) == 1:
-		return proven[0], nil
-	case t.withComma.line == 0:
-		return '.', nil
-	case s.options.Delimiter == ';' && !t.withPoint:
-		return ',', nil
-	default:
-		return 0, lineError(t.withComma.line, "%s: the comma in %s may be decimal or mark thousands; give --decimal , or --decimal .",
-			&t.Column, t.withComma.text)
-	}
 }
 
 // ErrChanged says that a file no longer fits its survey.

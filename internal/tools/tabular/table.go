@@ -128,7 +128,7 @@ func Open(r Input, o Options) (t *Table, err error) {
 
 func (t *Table) openText(r io.Reader) (rowReader, error) {
 	o := &t.options
-	text, err := decode(r, o.Encoding)
+	text, decoded, err := decode(r, o.Encoding)
 	if err != nil {
 		return nil, readError(err)
 	}
@@ -138,7 +138,7 @@ func (t *Table) openText(r io.Reader) (rowReader, error) {
 		return nil, readError(err)
 	}
 	sample, lines := sample{head, whole && !o.Growing, o.Skip}, newLines(text, o.Skip)
-	t.lines, lines.growing = lines, o.Growing
+	t.lines, lines.growing, lines.decoded = lines, o.Growing, decoded
 	if signature := signatureOf(head); molfileStart.Match(signature) {
 		o.Format = SD
 	} else if err := checkIsTable(signature); err != nil && o.Delimiter == 0 && o.Skip == 0 {
@@ -182,20 +182,27 @@ func (t *Table) note(format string, args ...any) {
 	t.notes = append(t.notes, fmt.Sprintf(format, args...))
 }
 
-func decode(r io.Reader, encoding string) (*bufio.Reader, error) {
-	r, err := decompress(r)
+// decode returns r as text, and whether a decoder made that. UTF-8 passes as it is, since
+// its decoder would hide bad bytes from the check of each line.
+func decode(r io.Reader, encoding string) (text *bufio.Reader, decoded bool, err error) {
+	if r, err = decompress(r); err != nil {
+		return nil, false, err
+	}
+	named, err := htmlindex.Get(cmp.Or(encoding, "utf-8"))
 	if err != nil {
-		return nil, err
+		return nil, false, fmt.Errorf("unknown encoding %q", encoding)
 	}
 	var decoder transform.Transformer = transform.Nop
-	if encoding != "" {
-		named, err := htmlindex.Get(encoding)
-		if err != nil {
-			return nil, fmt.Errorf("unknown encoding %q", encoding)
-		}
+	if decoded = named != unicode.UTF8; decoded {
 		decoder = named.NewDecoder()
 	}
-	return bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(decoder)), headBytes), nil
+	raw := bufio.NewReader(r)
+	mark, err := raw.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, false, err
+	}
+	decoded = decoded || string(mark) == "\xff\xfe" || string(mark) == "\xfe\xff"
+	return bufio.NewReaderSize(transform.NewReader(raw, unicode.BOMOverride(decoder)), headBytes), decoded, nil
 }
 
 // sample is the head of a file.
@@ -213,6 +220,9 @@ func (s sample) lines() *lines {
 	return newLines(bytes.NewReader(text), s.skip)
 }
 
+// extensionEndsCell is the second half of a CXSMILES string in a CSV file.
+var extensionEndsCell = regexp.MustCompile(`\A\|[^|]*\|[,;]`)
+
 func guessFormat(s sample) Format {
 	lines := s.lines()
 	rows, named := 0, 0
@@ -224,7 +234,8 @@ func guessFormat(s sample) Format {
 		if rows == 0 && (line[0] == '{' || line[0] == '[' && json.Valid(line)) {
 			return JSONLines
 		}
-		if first, _, ok := bytes.Cut(line, []byte(" ")); ok && (isMolecule(string(first)) || bytes.EqualFold(first, []byte("smiles"))) {
+		first, rest, ok := bytes.Cut(line, []byte(" "))
+		if ok && (isMolecule(string(first)) || bytes.EqualFold(first, []byte("smiles"))) && !extensionEndsCell.Match(rest) {
 			named++
 		}
 		rows++

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -31,7 +32,14 @@ func (l Layout) Check(p *tuple.Pattern) error {
 		return fmt.Errorf("there are %d names for the pattern's %d fields", len(l.Names), len(p.Fields))
 	}
 	switch l.Format {
-	case CSV, TSV, JSONLines:
+	case CSV, TSV:
+		return nil
+	case JSONLines:
+		for i, name := range l.Names {
+			if slices.Contains(l.Names[:i], name) {
+				return fmt.Errorf("field %d needs a name of its own, not %q", i, name)
+			}
+		}
 		return nil
 	case Parquet:
 		_, err := l.parquetSchema(p)
@@ -67,6 +75,10 @@ func (l Layout) NewWriter(w io.Writer, p *tuple.Pattern, continued bool) (Writer
 			header[i] = tuple.Field{Kind: tuple.String, Data: []byte(name)}
 		}
 		first.text = first.appendRecord(first.text, header)
+		if name := l.Names[0]; first.text[0] != '"' && string(p.Fields[0].Data) == name {
+			// The rows start with the same word, so only these quotes tell load that this is none of them.
+			first.text = slices.Concat([]byte(`"`+name+`"`), first.text[len(name):])
+		}
 	}
 	if err := first.pack(); err != nil {
 		return nil, err

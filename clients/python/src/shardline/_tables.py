@@ -49,6 +49,9 @@ def load_arguments(
 ) -> list[str]:
     if unknown := layout.keys() - _LAYOUT:
         raise TypeError(f"load() got an unexpected keyword argument {min(unknown)!r}")
+    if not isinstance(header := layout.get("header"), (bool, type(None))):
+        # In pandas, 0 means that the first row is the header. The program would read it as False.
+        raise Invalid(f"header must be True or False, not {header!r}; skip= leaves out lines above")
     types = options["types"]
     flags = {
         "as": None if name is None else check_name("name", name),
@@ -66,7 +69,9 @@ def load_arguments(
 def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
     feed: Feed | None = None
     if isinstance(source, (str, os.PathLike)):
-        path = os.path.abspath(os.path.expanduser(source))
+        # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
+        path = os.path.expanduser(source)
+        path = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
         os.stat(path)  # for Python's own FileNotFoundError
         arguments = [*arguments, path]
     elif hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
@@ -151,7 +156,7 @@ def _write_frame(frame: Any, sink: IO[bytes]) -> None:
 
     try:
         if hasattr(frame, "to_parquet"):  # a pandas index is a column only if it has a name
-            frame = frame.reset_index(drop=not any(frame.index.names))
+            frame = frame.reset_index(drop=all(name is None for name in frame.index.names))
         parquet.write_table(pyarrow.table(frame), sink)
     except pyarrow.ArrowException as error:
         raise Invalid(f"this {type(frame).__name__} is not a table of fields: {error}") from None

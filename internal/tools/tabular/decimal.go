@@ -1,0 +1,73 @@
+package tabular
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+)
+
+// fixedDecimal is the decimal mark that the options or the format dictate, or 0.
+func (s *survey) fixedDecimal() byte {
+	if o := s.options; o.Decimal == 0 && (o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES) {
+		return '.'
+	}
+	return s.options.Decimal
+}
+
+// decimal picks a column's decimal mark. A wrong one makes a number a thousand times too large, or
+// a number of a pair such as 12,15, so the file's columns must agree on it.
+func (s *survey) decimal(t *tally) (byte, error) {
+	semicolons := s.options.Delimiter == ';'
+	switch own := t.ownDecimal(); {
+	case s.fixedDecimal() != 0:
+		return s.fixedDecimal(), nil
+	case own == ',' && !t.given && t.withComma.line == 0:
+		_, notAddress := netip.ParseAddr(t.withPoint.text)
+		if notAddress == nil || s.proves('.') || !semicolons && !s.proves(',') {
+			return 0, askAboutMark(t, t.withPoint, "the points in %s may mark thousands or be text")
+		}
+		return ',', nil
+	case own == ',' && !t.given && t.withPoint.line == 0 && s.proves('.'):
+		return 0, askAboutMark(t, t.withComma, "%s may be text, since other numbers have a decimal point")
+	case !t.point.numeric() || !t.comma.numeric() || t.withPoint.line+t.withComma.line == 0:
+		return cmp.Or(own, '.'), nil
+	}
+	// What is left are numbers like 1,234 or 1.234, which read both ways. Another column's word makes
+	// the mark one of thousands only with more to go on: smaller numbers, or such marks elsewhere.
+	point, comma := s.proves('.'), s.proves(',')
+	grouped := t.withNoMark || slices.ContainsFunc(s.tallies, func(other *tally) bool {
+		return s.ownDecimal(other) != 0 && other.withPoint.line != 0 && other.withComma.line != 0
+	})
+	switch {
+	case t.withComma.line == 0 && (point || !comma):
+		return '.', nil
+	case t.withPoint.line == 0 && !point && (comma || semicolons):
+		return ',', nil
+	case point && !comma && (grouped || !semicolons):
+		return '.', nil
+	case comma && !point && grouped && (semicolons || t.withComma.line != 0):
+		return ',', nil
+	case t.withComma.line == 0:
+		return 0, askAboutMark(t, t.withPoint, "the point in %s may be decimal or mark thousands")
+	default:
+		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
+	}
+}
+
+// proves reports whether some column has fractions that are numbers only with that decimal mark.
+func (s *survey) proves(mark byte) bool {
+	return slices.ContainsFunc(s.tallies, func(t *tally) bool {
+		return s.ownDecimal(t) == mark && (mark == '.' && t.withPoint.line != 0 || mark == ',' && t.withComma.line != 0)
+	})
+}
+
+func (s *survey) ownDecimal(t *tally) byte {
+	if s.quotedAsText(t) {
+		return 0
+	}
+	return t.ownDecimal()
+}
+
+func askAboutMark(t *tally, cell witness, doubt string) error {
+	return lineError(cell.line, "%s: "+doubt+"; give --decimal , or --decimal .", &t.Column, cell.text)
+}

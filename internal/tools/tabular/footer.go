@@ -1,0 +1,106 @@
+package tabular
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+)
+
+// footerRows is the most rows that a footer has.
+const footerRows = 20
+
+// footer holds back rows that have no number or molecule where the others do. They are rows
+// with missing values if a proper row follows them, and may be a footer if the file ends.
+type footer struct {
+	held     []heldRow
+	released int // how many of held are known to be rows
+	current  int // the line of the row that was passed on last
+}
+
+type heldRow struct {
+	cells []cell
+	line  int
+}
+
+func (f *noteFilter) line() int { return f.current }
+
+func (f *noteFilter) next() ([]cell, error) {
+	for f.released == 0 {
+		row, err := f.nextUnlabelled()
+		if errors.Is(err, io.EOF) {
+			return nil, f.end()
+		} else if err != nil {
+			return nil, err
+		}
+		bare := f.isBare(row)
+		if f.current = f.rowReader.line(); !bare && len(f.held) == 0 {
+			return row, nil
+		}
+		row = slices.Clone(row)
+		for i := range row {
+			row[i].text = bytes.Clone(row[i].text)
+		}
+		f.held = append(f.held, heldRow{row, f.current})
+		if f.released = len(f.held); bare {
+			f.released = max(0, len(f.held)-footerRows)
+		}
+	}
+	first := f.held[0]
+	f.held, f.released, f.current = f.held[1:], f.released-1, first.line
+	return first.cells, nil
+}
+
+// end deals with the rows that are still held, and returns io.EOF unless the user has to decide about them.
+func (f *noteFilter) end() error {
+	for _, row := range f.held {
+		if f.table.options.Notes != SkipNotes {
+			return askAboutNote(row.cells, row.line)
+		}
+		f.skip(row.line)
+	}
+	f.held = nil
+	return io.EOF
+}
+
+// isBare reports whether a row has none of the numbers and molecules of the others. Since numbers
+// are often missing, a table without molecules also needs the row to be a lone phrase. A full row
+// of totals counts too.
+func (f *noteFilter) isBare(row []cell) bool {
+	if first := row[0].text; len(row) > 1 && isSummary(first) && bytes.Contains(bytes.ToLower(first), []byte("total")) {
+		return true
+	}
+	molecules, numbers := false, false
+	for i, traits := range f.traits {
+		switch text := cellAt(row, i).text; {
+		case traits.holds == nil:
+		case traits.molecules && hasOnlyAtoms(text), !traits.molecules && bytes.ContainsAny(text, "0123456789") && isNumeric(text):
+			return false
+		default:
+			molecules, numbers = molecules || traits.molecules, true
+		}
+	}
+	return molecules || numbers && filledWidth(row) == 1 && !f.traits[0].spaced && bytes.IndexByte(row[0].text, ' ') >= 0
+}
+
+func isNumeric(text []byte) bool {
+	return text[0] >= '0' && text[0] <= '9' || isValue(string(text)) || isCensored(string(text))
+}
+
+// hasOnlyAtoms is a quick test, which every molecule passes and hardly any word does.
+func hasOnlyAtoms(text []byte) bool {
+	for _, c := range text {
+		if c == '[' || c == '|' {
+			return true
+		}
+		if c >= 'A' && !atomLetters[c] {
+			return false
+		}
+	}
+	return len(text) > 0 && (text[0] >= 'A' || text[0] == '*')
+}
+
+var atomLetters = [256]bool{
+	'B': true, 'C': true, 'N': true, 'O': true, 'P': true, 'S': true, 'F': true, 'I': true, 'l': true, 'r': true,
+	'b': true, 'c': true, 'n': true, 'o': true, 'p': true, 's': true, '\\': true, '~': true,
+}

@@ -1,0 +1,204 @@
+package tabular
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// outcome is a file with the rows that it gives, or with part of its refusal.
+type outcome struct {
+	file, rows, refusal string
+	Options
+}
+
+func checkOutcomes(t *testing.T, outcomes []outcome) {
+	t.Helper()
+	for _, c := range outcomes {
+		if rows, _, err := read(t, c.file, c.Options); c.refusal != "" {
+			assert.ErrorContains(t, err, c.refusal, "%.80q gave %.80s", c.file, rows)
+		} else if assert.NoError(t, err, "%.80q", c.file) {
+			assert.Equal(t, c.rows, rows, "%.80q", c.file)
+		}
+	}
+}
+
+func columns(names ...string) Options { return Options{Columns: names} }
+
+func sdRecord(items string) string { return molfile + items + "$$$$\n" }
+
+const askHeader, askNotes, askDecimal = "give --header or --no-header", "give --notes skip or --notes load", "give --decimal"
+
+func TestANamePicksOnlyItsOwnColumn(t *testing.T) {
+	lower, upper := "> <score>\n-7.5\n\n", "> <SCORE>\n55\n\n"
+	checkOutcomes(t, []outcome{
+		{file: "id,logP,LogP\n1,2,3\n", Options: columns("LogP", "ID"), rows: "(3, 1)"},
+		{file: "id,logP,LogP\n1,2,3\n", Options: columns("logp"), refusal: `may be column 2 ("logP") or column 3 ("LogP")`},
+		{file: "id,x,x\n1,2,3\n", Options: columns("x"), refusal: "give its number"},
+		{file: `{"logP":1}` + "\n" + `{"LogP":2}`, Options: columns("LogP"), refusal: "the first row lacks"},
+		{file: write(t, Layout{Format: Parquet, Names: []string{"x", "X"}}, "(?int, ?int)", "(1, 2)"), Options: columns("X"), rows: "(2)"},
+		{file: sdRecord("> <Name>\ngas\n\n"), Options: columns("name", "Name"), rows: `("methane", "gas")`},
+		{file: sdRecord(lower+upper) + sdRecord(upper), Options: columns("score"), rows: "(-7.5)(nan)"},
+		{file: sdRecord(upper) + sdRecord(lower), Options: columns("score"), refusal: "give both in --columns"},
+		{file: sdRecord(upper) + sdRecord(lower), Options: columns("score", "SCORE"), rows: "(nan, 55.0)(-7.5, nan)"},
+		{file: sdRecord(lower + "> <score>\n1\n\n"), Options: columns("score"), refusal: "two values"},
+	})
+}
+
+func TestBadBytesAreRefusedInEveryEncoding(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("1,CCO\n2,CCCC\n")
+	require.NoError(t, err)
+	checkOutcomes(t, []outcome{
+		{file: "1,caf\xe9\n", Options: Options{Encoding: "UTF8"}, refusal: "line 1: the text is not UTF-8"},
+		{file: "\ufeff1,caf\xe9\n", refusal: "line 1: the text is not UTF-8"},
+		{file: "1,\ufffd\n", Options: Options{Encoding: "utf-8"}, rows: "(1, \"\ufffd\")"},
+		{file: "1,a\x81 \n", Options: Options{Encoding: "shift_jis"}, refusal: "line 1: some bytes are not text"},
+		{file: utf16[:len(utf16)-3], refusal: "line 2: some bytes are not text"},
+		{file: utf16[:len(utf16)-3], Options: Options{Growing: true}, rows: `(1, "CCO")`},
+	})
+}
+
+func TestTheFirstRowIsNotGuessed(t *testing.T) {
+	const scores = "caffeine,6.5\nnaproxen,7.2\n"
+	const pairs = "CCO,CC(=O)Cl\nCCN,CCC(=O)Cl\n"
+	long := `r1,"` + strings.Repeat("atom\n", headBytes/4) + "\",-7.5\n"
+	checkOutcomes(t, []outcome{
+		{file: "aspirin,-\n" + scores, refusal: askHeader},
+		{file: "aspirin,#DIV/0!\n" + scores, refusal: askHeader},
+		{file: "test compound,#VALUE!\n" + scores, refusal: askHeader},
+		{file: "name,error\ncaffeine,0.5\n", rows: `("caffeine", 0.5)`},
+		{file: "#,drug,%\n1,caffeine,5\n", rows: `(1, "caffeine", 5)`},
+
+		{file: "molecule_id,BB1,BB2,score\n1,CCO,CCN,0.5\n", rows: `(1, "CCO", "CCN", 0.5)`},
+		{file: "BB1,BB2\n" + pairs, refusal: askHeader},
+		{file: "reactant1,reactant2\n" + pairs, refusal: askHeader},
+		{file: "reactant1,reactant2\nZ1,Z2\nZ3,Z4\n", refusal: askHeader},
+		{file: "compound.id,canonical.structure\nZ1,CCO\nZ2,CCN\n", refusal: askHeader},
+		{file: "C1CC1,Z1\nCCN,Z2\n", rows: `("C1CC1", "Z1")("CCN", "Z2")`},
+		{file: "lig1\nlig2\nlig3\n", rows: `("lig1")("lig2")("lig3")`},
+
+		{file: "result,molecule,score\nresult,1,-7.5\n", rows: `("result", 1, -7.5)`},
+		{file: "result,n,energy\nresult,1,-7.5\n", refusal: askHeader},
+		{file: "r,name\nr,\"12\"\nr,\"13\"\n", refusal: askHeader},
+		{file: "bag,x1\njob,a1\njob,b2\n", refusal: askHeader},
+		{file: "job,pear\njob,plum\n", rows: `("job", "pear")("job", "plum")`},
+
+		{file: "mol_id,canonical_smiles,mw\n"},
+		{file: "drug,potency\n", refusal: askHeader},
+		{file: "job,CCO\n", rows: `("job", "CCO")`},
+		{file: "job,1,aspirin\n", rows: `("job", 1, "aspirin")`},
+		{file: "ligands/a.sdf\n", rows: `("ligands/a.sdf")`},
+		{file: "task,minimize\ntask,minimize\n", refusal: askHeader},
+		{file: "note,hello\n", refusal: askHeader},
+		{file: "receptor,pose.txt,energy\n" + long, refusal: askHeader},
+	})
+}
+
+func TestAnExportWhoseHeaderLooksLikeItsRowsLoadsAgain(t *testing.T) {
+	const first, second = `("job", "fruit")`, `("job", "plum")`
+	for _, format := range []Format{CSV, TSV} {
+		file := write(t, Layout{Format: format, Names: []string{"job", "fruit"}}, `("job", ?string)`, first, second)
+		checkOutcomes(t, []outcome{{file: file, rows: first + second}})
+	}
+}
+
+func TestRowsAreNotTakenForATitle(t *testing.T) {
+	header := Options{Header: new(true)}
+	checkOutcomes(t, []outcome{
+		{file: "compound,ic50,\nZ1,1.5,\nZ2,n.d.,wrong structure\nZ3,2.5,\n", rows: `("Z1", "1.5", "")("Z2", "n.d.", "wrong structure")("Z3", "2.5", "")`},
+		{file: "id,ligand,\n1,a,\n2,b,wrong file\n3,c,\n", Options: header, rows: `(1, "a", "")(2, "b", "wrong file")(3, "c", "")`},
+		{file: "aspirin,1.5,\nurea,oops,wrong structure\ncaffeine,2.5,\n", refusal: "give --skip 1"},
+		{file: "name\n1,2-dichloroethane\n1,4-dioxane\n", Options: header, refusal: "--delimiter tab"},
+		{file: "binding energy\n-7,5\n-8,25\n", refusal: "--delimiter tab"},
+		{file: "score\n-7,5\n-8,25\n", Options: Options{Delimiter: '\t'}, rows: "(-7.5)(-8.25)"},
+		{file: "Screen 4\n\n1,CCO\n2,CCN\n", Options: header, refusal: "no --header"},
+		{file: "Screen 4,\nsmiles,note\nCCO,\nCCN,\n", rows: `("CCO", "")("CCN", "")`},
+		{file: "Results\n" + clean, Options: header, rows: cleanRows},
+	})
+}
+
+func TestJoinedFilesLoseTheirHeadersAndMarks(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "path\na/1.pdb\npath\nb/2.pdb\n", rows: `("a/1.pdb")("b/2.pdb")`},
+		{file: "pear\nplum\npear\n", Options: Options{Header: new(true)}, refusal: askNotes},
+		{file: "pear\nplum\npear\n", Options: Options{Header: new(true), Notes: LoadNotes}, rows: `("plum")("pear")`},
+		{file: strings.Repeat("\ufeff\"id\",\"smiles\"\n1,\"CCO\"\n", 2), rows: `(1, "CCO")(1, "CCO")`},
+		{file: "\ufeffCCO,1\n\ufeffCCN,2\n", rows: `("CCO", 1)("CCN", 2)`},
+		{file: "\ufeff[1]\n\ufeff[2]\n", rows: "(1)(2)"},
+		{file: strings.Repeat("\ufeff"+sdRecord(""), 2), Options: columns("name"), rows: `("methane")("methane")`},
+	})
+}
+
+func TestADecimalMarkIsNotGuessed(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "-7.523\t12,15\n-9.104\t4,7\n", refusal: askDecimal},
+		{file: "-7.523;12,15\n-9.104;4,7\n", refusal: askDecimal},
+		{file: "-7.523\t12,15\n-9.104\t4,7\n", Options: Options{Decimal: '.'}, rows: `(-7.523, "12,15")(-9.104, "4,7")`},
+		{file: "-7.5\t12,15\n-9.1\t3,10\n", refusal: askDecimal},
+		{file: "-7,523;1.2\n-9,104;1.3\n", refusal: askDecimal},
+		{file: "1\t192.168.100.200\n2\t192.168.100.201\n", refusal: askDecimal},
+		{file: "1;192.168.100.200\n2;192.168.100.201\n", refusal: askDecimal},
+		{file: "1;1.234.567\n2;950\n", rows: "(1, 1234567)(2, 950)"},
+		{file: "0,5;2.125\n1,5;950\n", rows: "(0.5, 2125)(1.5, 950)"},
+		{file: "1.000,5;2.125\n1,5;3.250\n", rows: "(1000.5, 2125)(1.5, 3250)"},
+		{file: "0.5\t2,125\n1.5\t3,250\n", rows: "(0.5, 2125)(1.5, 3250)"},
+		{file: `[{"int":"9007199254740993"}]` + "\n[0.5]\n", rows: `("9007199254740993")("0.5")`},
+	})
+}
+
+func TestNoRowIsDroppedOrMadeUpUnasked(t *testing.T) {
+	const named = "name,smiles\nethanol,CCO\nbenzene,c1ccccc1\n"
+	const namedRows = `("ethanol", "CCO")("benzene", "c1ccccc1")`
+	untagged := strings.Replace(molfile, "999 V2000", "  1", 1)
+	checkOutcomes(t, []outcome{
+		{file: named + "#1 isomer A,CCN\n", refusal: askNotes},
+		{file: named + "# 7,CCN\n", refusal: askNotes},
+		{file: named + "#1 isomer A,CCN\n", Options: Options{Notes: LoadNotes}, rows: namedRows + `("#1 isomer A", "CCN")`},
+		{file: named + "# plates 1, 2, 3\n#the end,\n", rows: namedRows},
+
+		{file: named + "Exported 2024-01-02,\n", refusal: "line 4: "},
+		{file: named + "Exported,today\nby,me\n", Options: Options{Notes: SkipNotes}, rows: namedRows},
+		{file: named + "insulin,\nurea,NC(N)=O\n", rows: namedRows + `("insulin", "")("urea", "NC(N)=O")`},
+		{file: "CCO\nCCN\nAccess denied for this user\n", Options: Options{Format: SMILES}, refusal: askNotes},
+		{file: "name,ic50\nurea,1.5\naspirin,2\nTOTAL,3.5\n", refusal: askNotes},
+		{file: "name,ic50\nurea,1.5\naspirin,\n", rows: `("urea", 1.5)("aspirin", nan)`},
+
+		{file: "1\t\"left\n2\tmiddle\n3\tright\"\n4\tlast\n", refusal: "a quote joins the rows down to line 3"},
+		{file: "1\t\"two\nlines\"\n", rows: `(1, "two\nlines")`},
+		{file: "CCO |r|,Z1,5.5\nCCN |r|,Z2,6.5\n", rows: `("CCO |r|", "Z1", 5.5)("CCN |r|", "Z2", 6.5)`},
+		{file: "id smiles\n1 CCO\n2 CCN\n", refusal: "give --format smi"},
+
+		{file: sdRecord("> <ID>\n2\n \n> <ic50>\n>10\n \n"), Options: columns("ID", "ic50"), rows: `(2, ">10")`},
+		{file: sdRecord("> <text>\none\n\ntwo\n> 7 <ID> (x)\n2\n\n"), Options: columns("text", "ID"), rows: `("one\n\ntwo", 2)`},
+		{file: untagged + "$$$$\n", rows: fmt.Sprintf(`(%q, "methane")`, untagged)},
+
+		{file: "\xd0\xcf\x11\xe0\xa1\xb1\x1a\xe1\x00", refusal: "Excel 97 workbook"},
+		{file: "\x1f", refusal: "cut short"},
+		{file: "BZh91A", refusal: "cut short"},
+	})
+}
+
+func TestJSONKeysMustDiffer(t *testing.T) {
+	require.ErrorContains(t, Layout{Format: JSONLines, Names: []string{"a", "a"}}.Check(pattern(t, "(?, ?)")), "a name of its own")
+}
+
+func TestDamagedParquetIsRefusedOrKeepsItsRowCount(t *testing.T) {
+	type row struct {
+		Name string `parquet:"name,dict"`
+	}
+	var file bytes.Buffer
+	require.NoError(t, parquet.Write(&file, []row{{"CCO"}, {"CCN"}, {"CCC"}, {"CCO"}, {"CCN"}}))
+	for bit := range file.Len() * 8 {
+		broken := bytes.Clone(file.Bytes())
+		broken[bit/8] ^= 1 << (bit % 8)
+		if _, schema, err := read(t, string(broken), Options{}); err == nil {
+			require.EqualValues(t, 5, schema.Rows, "bit %d", bit)
+		}
+	}
+}
