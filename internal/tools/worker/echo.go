@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,18 +22,19 @@ const leastEmbedded = 4
 
 // echo is one way in which a script may print a field of its job.
 type echo struct {
-	printed string
-	field   tuple.Field
+	printed  string
+	field    tuple.Field
+	position int
 }
 
 // plainEchoes returns each field as it was passed, and as the echo of /bin/sh may print it. The longest come first.
 func plainEchoes(job []tuple.Field) (echoes []echo) {
-	for _, field := range job {
-		echoes = append(echoes, echo{string(notation.AppendPlain(nil, &field)), field})
+	for i, field := range job {
+		echoes = append(echoes, echo{string(notation.AppendPlain(nil, &field)), field, i})
 	}
 	for _, e := range echoes {
 		if printed := afterShellEcho(e.printed); printed != e.printed {
-			echoes = append(echoes, echo{printed, e.field})
+			echoes = append(echoes, echo{printed, e.field, e.position})
 		}
 	}
 	return longestFirst(echoes)
@@ -51,7 +51,7 @@ func quotedEchoes(plain []echo, quote byte, output []byte) (echoes []echo) {
 	allEscaped := true
 	for _, e := range echoes {
 		printed := escape(e.field.Data, quote)
-		escaped = append(escaped, echo{printed, e.field})
+		escaped = append(escaped, echo{printed, e.field, e.position})
 		allEscaped = allEscaped && bytes.Contains(output, []byte(printed))
 	}
 	// One field may be another with escapes. Then the script's habit decides.
@@ -125,15 +125,4 @@ func afterShellEcho(text string) string {
 		}
 		return string("\a\b\x1b\f\n\r\t\v\\"[strings.IndexByte(`abefnrtv\`, escape[1])])
 	})
-}
-
-// checkNotCut refuses output that stops where a field has \c, at which such an echo stops printing.
-func checkNotCut(job []tuple.Field, output []byte) error {
-	for i, field := range job {
-		before, _, found := bytes.Cut(field.Data, []byte(`\c`))
-		if found && field.Kind == tuple.String && len(before) > 0 && bytes.HasSuffix(output, []byte(afterShellEcho(string(before)))) {
-			return fmt.Errorf(`its output stops at the \c in field %d, as the echo of /bin/sh does; print the field with printf %%s`, i)
-		}
-	}
-	return nil
 }

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// mostVariedFields bounds the fields in which both types are looked for. Each doubles the counts.
+	// mostVariedFields bounds the fields in which every mix of the two types is counted. Each doubles the counts.
 	mostVariedFields = 6
 	// moveWait is how long a claim waits for a tuple that another worker may have moved first.
 	moveWait = 250 * time.Millisecond
@@ -29,7 +29,7 @@ const (
 
 // Merger keeps the best tuple or the sums of a rule in one bag, although scripts print -11
 // for -11.0 and the two belong to different bags. A field stays an int until some worker
-// prints a float in it, and from then on it is a float for all.
+// prints a float in it, and from then on it is a float for all. An int that a float could round is the exception: see large.go.
 //
 // Fields only ever change from int to float, so workers need no agreement. Each one looks
 // at the other bags after it has written, so of two that write at once, at least one sees
@@ -53,6 +53,8 @@ type family struct {
 	// hasStoredFloat is set once the widest bag has been seen with a float in the rule's field.
 	hasStoredFloat           atomic.Bool
 	intNotices, floatNotices *notices
+	// pinned has the float fields of each narrower bag in which a large int has been met.
+	pinned sync.Map
 }
 
 func (f *family) isFloat() bool { return f.floats.Load()&(1<<f.field) != 0 }
@@ -98,7 +100,7 @@ func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) (done fun
 	}
 	for i, f := range families {
 		if f != nil {
-			toFloats(results[i], f.floats.Load())
+			m.convert(results[i], f.floats.Load())
 		}
 	}
 	return func() {
@@ -122,7 +124,7 @@ func (m *Merger) Settle(ctx context.Context) error {
 	for _, f := range m.known() {
 		f.intNotices.retire(ctx, nil)
 		f.floatNotices.retire(ctx, nil)
-		if err := m.merge(ctx, f, true); err != nil {
+		if err := m.gather(ctx, f); err != nil {
 			return fmt.Errorf("the results are written, but %q tuples may be split between ints and floats: %w", f.bag[0], err)
 		}
 		if err := m.checkOverflow(ctx, f); err != nil {
@@ -137,12 +139,70 @@ func (m *Merger) checkOverflow(ctx context.Context, f *family) error {
 	if name, _ := f.bag[0].(string); m.rules.Add[name] == 0 {
 		return nil
 	}
-	sums := f.pattern(f.floats.Load() &^ (1 << f.field))
-	counts, err := m.client.Count(ctx, sums)
-	if counts.Parked > 0 {
-		return errcode.New(errcode.Overflow, "a sum does not fit a 64-bit int, so its parts are parked; 'shardline parked list' with %s shows them", notation.Text(encode(sums)))
+	for _, floats := range append(f.pinnedBags(), f.floats.Load()) {
+		sums := f.pattern(floats &^ (1 << f.field))
+		counts, err := m.client.Count(ctx, sums)
+		if err != nil {
+			return err
+		}
+		if counts.Parked > 0 {
+			return errcode.New(errcode.Overflow, "a sum does not fit a 64-bit int, so its parts are parked; 'shardline parked list' with %s shows them", notation.Text(encode(sums)))
+		}
 	}
-	return err
+	return nil
+}
+
+// gather merges all the bags of a family, however many fields it has.
+func (m *Merger) gather(ctx context.Context, f *family) error {
+	if err := m.merge(ctx, f, true); err != nil {
+		return err
+	}
+	for isStable := len(f.numberFields()) <= mostVariedFields; !isStable; {
+		bags, err := m.findBags(ctx, f)
+		if err != nil {
+			return err
+		}
+		for _, floats := range bags {
+			f.widen(floats)
+		}
+		// Another worker may have made a wider bag meanwhile, so the search ends only once it finds nothing to move.
+		isStable = true
+		for _, floats := range bags {
+			if floats != f.floats.Load() && !f.isPinned(floats) {
+				isStable = false
+				if err := m.empty(ctx, f, floats); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return m.settlePinned(ctx, f)
+}
+
+// findBags returns the float fields of each of the family's bags that holds a tuple. It settles one field at a time
+// and leaves the later ones open, so its requests grow with the bags that exist. Each of them asks every shard.
+func (m *Merger) findBags(ctx context.Context, f *family) ([]uint64, error) {
+	bags, fields := []uint64{0}, f.numberFields()
+	for n, field := range fields {
+		var found []uint64
+		for _, earlier := range bags {
+			for _, floats := range []uint64{earlier, earlier | 1<<field} {
+				probe := f.pattern(floats)
+				for _, later := range fields[n+1:] {
+					probe[later] = tuple.Any
+				}
+				counts, err := m.client.Count(ctx, probe)
+				if err != nil {
+					return nil, err
+				}
+				if counts.Waiting+counts.Claimed > 0 {
+					found = append(found, floats)
+				}
+			}
+		}
+		bags = found
+	}
+	return bags, nil
 }
 
 func (m *Merger) known() []*family {
@@ -155,41 +215,62 @@ func (m *Merger) known() []*family {
 func (m *Merger) merge(ctx context.Context, f *family, thorough bool) error {
 	widest := f.floats.Load()
 	for _, floats := range f.variants(widest, thorough) {
-		bag := f.pattern(floats)
-		for {
-			counts, err := m.client.Count(ctx, bag)
-			if err != nil {
-				return err
-			}
-			if counts.Waiting+counts.Claimed == 0 {
-				break
-			}
-			f.widen(floats)
-			if f.floats.Load() != widest {
-				return m.merge(ctx, f, true)
-			}
-			if counts.Waiting == 0 { // another worker is moving it, or died while it did
-				pace.Sleep(ctx, moveWait/10)
-			} else if err := m.move(ctx, bag, widest); err != nil {
-				return err
-			}
+		if err := m.empty(ctx, f, floats); err != nil {
+			return err
+		}
+		if f.floats.Load() != widest {
+			return m.merge(ctx, f, true)
 		}
 	}
 	return nil
 }
 
-// move applies the rule anew to the tuples of a bag, with these fields as floats.
-func (m *Merger) move(ctx context.Context, bag shardline.Pattern, floats uint64) error {
+// empty moves the tuples of the bag with these float fields to the widest, unless it turns out to be that one, or pinned.
+func (m *Merger) empty(ctx context.Context, f *family, floats uint64) error {
+	for !f.isPinned(floats) {
+		counts, err := m.client.Count(ctx, f.pattern(floats))
+		if err != nil || counts.Waiting+counts.Claimed == 0 {
+			return err
+		}
+		f.widen(floats)
+		if f.floats.Load() == floats {
+			return nil
+		}
+		if counts.Waiting == 0 { // another worker is moving it, or died while it did
+			pace.Sleep(ctx, moveWait/10)
+		} else if err := m.move(ctx, f, f.pattern(floats)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claimBriefly returns no claim if no match comes at once.
+func (m *Merger) claimBriefly(ctx context.Context, pattern shardline.Pattern) (*shardline.Claim, error) {
 	brief, cancel := context.WithTimeout(ctx, moveWait)
 	defer cancel()
-	claim, err := m.client.Claim(brief, bag)
+	claim, err := m.client.Claim(brief, pattern)
 	if err != nil && brief.Err() != nil {
-		return nil // the caller counts again
+		return nil, ctx.Err()
 	}
+	return claim, err
+}
+
+// move applies the rule anew to matches, with the family's float fields. It may leave some, so the caller looks again.
+func (m *Merger) move(ctx context.Context, f *family, pattern shardline.Pattern) error {
+	claim, err := m.claimBriefly(ctx, pattern)
 	for claim != nil {
-		held := claim
-		toFloats(held.Tuple, floats)
-		claim, err = held.FinishAndTryClaim(ctx, m.rules.Effects([]shardline.Tuple{held.Tuple}))
+		held, widest := claim, f.floats.Load()
+		moved := m.convert(held.Tuple, widest)
+		if floats := floatsOf(held.Tuple); floats != widest {
+			f.pinned.Store(floats, true)
+		}
+		// Even a tuple that stays goes through its rule, since another may have been made in its place.
+		if effects := m.rules.Effects([]shardline.Tuple{held.Tuple}); moved {
+			claim, err = held.FinishAndTryClaim(ctx, effects)
+		} else {
+			claim, err = nil, held.Finish(ctx, effects)
+		}
 		if err != nil {
 			_ = held.Release(ctx) // err says more
 		}
@@ -198,6 +279,15 @@ func (m *Merger) move(ctx context.Context, bag shardline.Pattern, floats uint64)
 		return nil
 	}
 	return err
+}
+
+func (f *family) numberFields() (fields []int) {
+	for i, kind := range f.bag {
+		if kind == tuple.Int || kind == tuple.Float {
+			fields = append(fields, i)
+		}
+	}
+	return fields
 }
 
 // widen adds float fields, and reports whether any was new.
@@ -210,8 +300,8 @@ func (f *family) variants(widest uint64, thorough bool) []uint64 {
 	if thorough {
 		// A field that has been a float is likelier to be split than one that has not.
 		for _, isFloat := range []uint64{1, 0} {
-			for i, kind := range f.bag {
-				if i != f.field && (kind == tuple.Int || kind == tuple.Float) && widest>>i&1 == isFloat {
+			for _, i := range f.numberFields() {
+				if i != f.field && widest>>i&1 == isFloat {
 					varied = append(varied, i)
 				}
 			}

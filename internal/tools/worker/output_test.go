@@ -23,6 +23,9 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 			job := shardline.Tuple{"job", first, second}
 			asJSON, err := json.Marshal([]any{"result", first, second, 1})
 			require.NoError(t, err)
+			w := &worker{}
+			_, err = w.readOutput(fieldsOf(shardline.Tuple{"job", "CCO", "ethanol"}), []byte("result\tCCO\tethanol\t1\n"))
+			require.NoError(t, err)
 			for _, line := range []string{
 				fmt.Sprintf(`("result", "%s", "%s", 1)`, first, second),
 				fmt.Sprintf(`('result', '%s', '%s', 1)`, first, second),
@@ -30,7 +33,7 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 				notation.Text(encode([]any{"result", first, second, 1})),
 				string(asJSON),
 			} {
-				results, err := readOutput(&Config{}, fieldsOf(job), []byte(line+"\n"+line+"\r\n"))
+				results, err := w.readOutput(fieldsOf(job), []byte(line+"\n"+line+"\r\n"))
 				require.NoError(t, err, "%q", line)
 				want := shardline.Tuple{"result", first, second, int64(1)}
 				require.Equal(t, []shardline.Tuple{want, want}, results, "%q", line)
@@ -41,7 +44,7 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 
 func TestARulesFieldIsANumberEvenIfTheJobHasItAsText(t *testing.T) {
 	config := Config{Rules: Rules{KeepMax: map[string]int{"best": 1}}}
-	results, err := readOutput(&config, fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
+	results, err := (&worker{Config: config}).readOutput(fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
 	require.NoError(t, err)
 	require.Equal(t, []shardline.Tuple{{"best", int64(12), "12"}}, results)
 }
@@ -75,7 +78,7 @@ func TestReadOutput(t *testing.T) {
 			require.NoError(t, err)
 			config.Results = append(config.Results, tuple.MustParsePattern(encoded))
 		}
-		results, err := readOutput(&config, job, []byte(test.output))
+		results, err := (&worker{Config: config}).readOutput(job, []byte(test.output))
 		if test.cause != "" {
 			require.ErrorContains(t, err, test.cause, test.output)
 			continue

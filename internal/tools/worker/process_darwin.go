@@ -11,6 +11,12 @@ func processAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Sets
 // environmentOf finds nothing here, so a program outlives a worker that is killed just as it starts it.
 func environmentOf(int) []string { return nil }
 
+func isZombie(pid int) bool {
+	const zombie = 5 // SZOMB in sys/proc.h
+	process, err := unix.SysctlKinfoProc("kern.proc.pid", pid)
+	return err == nil && process.Proc.P_stat == zombie
+}
+
 func processIDs() (pids []int) {
 	processes, _ := unix.SysctlKinfoProcSlice("kern.proc.all") // without it, only a program's own group is stopped
 	for i := range processes {

@@ -17,6 +17,11 @@ func environmentOf(pid int) []string {
 	return strings.Split(string(entries), "\x00")
 }
 
+func isZombie(pid int) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // the process may be gone
+	return strings.Contains(string(status), "\nState:\tZ")
+}
+
 func processIDs() (pids []int) {
 	entries, _ := os.ReadDir("/proc") // without it, only a program's own group is stopped
 	for _, entry := range entries {

@@ -18,15 +18,11 @@ import (
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
-	"github.com/shardline/shardline/internal/sys/pace"
 )
 
 const (
 	// killGrace is the time from SIGTERM to SIGKILL.
 	killGrace = 2 * time.Second
-	// signalSkew is how much later than its programs a worker may get a signal that a
-	// scheduler sends to all of them.
-	signalSkew = 250 * time.Millisecond
 	// drainWait is how long the last error output may take to arrive while a daemon keeps the pipe open.
 	drainWait = 250 * time.Millisecond
 )
@@ -67,12 +63,14 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	cmd.Env = append(slices.Clip(w.Env),
 		fmt.Sprint("SHARDLINE_SLOT=", shardline.SlotOf(ctx)), fmt.Sprint("SHARDLINE_FAILURES=", claim.Failures))
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr, cmd.WaitDelay = stdout, stderr.pipe, processAttributes(), killGrace
-	cmd.Cancel = func() error {
-		if signalSessions(map[int]bool{cmd.Process.Pid: true}, syscall.SIGTERM) > 0 {
-			return nil
+	terminate := sync.OnceValue(func() (killAt time.Time) {
+		if signalSessions(map[int]bool{cmd.Process.Pid: true}, syscall.SIGTERM) == 0 {
+			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) // it may have ended
 		}
-		return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM)
-	}
+		return time.Now().Add(killGrace)
+	})
+	cmd.Cancel = func() error { terminate(); return nil }
+	awaitLateStop := w.stops.begin()
 	err = w.guard.start(cmd)
 	_ = stderr.pipe.Close() // the program has its own copy
 	switch {
@@ -84,21 +82,25 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 		return nil, shardline.Abort(err)
 	}
 	err = cmd.Wait()
-	stopped := ctx.Err() != nil
-	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // the group is usually empty by now
-	if err != nil {                                     // the next try must not meet this one's processes
+	// A program that traps the signal may exit with any code, so what it printed counts only if nobody has stopped it.
+	stop := context.Cause(ctx)
+	if stop == nil {
+		awaitLateStop(working, stoppedBySignal(cmd))
+		stop = context.Cause(working)
+	}
+	if err != nil || stop != nil { // the next try must not meet this one's processes
+		awaitSession(cmd.Process.Pid, terminate())
 		killSessions(map[int]bool{cmd.Process.Pid: true})
 	}
+	_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // the group is usually empty by now
 	w.guard.tell(-cmd.Process.Pid, "")
 	switch {
-	case err != nil && stopped, stdout.overflowed:
-		err = context.Cause(ctx)
+	case stop != nil:
+		err = stop
 	case errors.Is(err, exec.ErrWaitDelay):
 		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
 	case err == nil:
-		results, err = readOutput(&w.Config, fields, stdout.text)
-	case stoppedBySignal(cmd):
-		pace.Sleep(working, signalSkew)
+		results, err = w.readOutput(fields, stdout.text)
 	}
 	tail := stderr.tail()
 	if err != nil {

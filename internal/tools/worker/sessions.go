@@ -48,6 +48,25 @@ func killSessions(leaders map[int]bool) {
 	}
 }
 
+// awaitSession waits until no member of a session runs, or until the deadline.
+func awaitSession(leader int, deadline time.Time) {
+	const poll = 10 * time.Millisecond
+	runs := func(pid int) bool {
+		session, err := unix.Getsid(pid)
+		return err == nil && session == leader && !isZombie(pid)
+	}
+	for time.Now().Before(deadline) {
+		pids := processIDs()
+		member := slices.IndexFunc(pids, runs)
+		if member < 0 {
+			return
+		}
+		for runs(pids[member]) && time.Now().Before(deadline) {
+			time.Sleep(poll)
+		}
+	}
+}
+
 // guard is the worker's end of the pipe to its guard process. It is safe for concurrent use.
 type guard struct {
 	process *exec.Cmd

@@ -58,10 +58,12 @@ type Totals struct {
 type worker struct {
 	Config
 	// path is where the program was found.
-	path   string
-	guard  *guard
-	merger *Merger
-	shapes shapes
+	path    string
+	guard   *guard
+	merger  *Merger
+	shapes  shapes
+	columns columns
+	stops   stopWatch
 	// widened has what to call when a job's claim has ended. Equal jobs differ by their first field's address.
 	widened sync.Map
 
@@ -82,6 +84,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 	}
 	defer guard.stop()
 	w := &worker{Config: c, path: path, guard: guard, merger: NewMerger(client, c.Rules)}
+	defer w.stops.close()
 	ending, cancel := pace.Outlive(ctx, lastCallWait)
 	defer cancel()
 	handle := func(ctx context.Context, job shardline.Tuple) (shardline.Effects, error) {

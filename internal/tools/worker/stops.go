@@ -1,0 +1,109 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"os/exec"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/sys/pace"
+)
+
+// A scheduler signals each of a worker's processes, and may come to the worker last. A script that traps the signal
+// can by then have exited with 0 and half its results. So a job's end waits for the worker's own signal.
+//
+// The whole wait would cripple quick jobs, so theirs is a share of their length. They wait in full once a witness
+// has died: an idle process that such a scheduler signals with the rest.
+
+const (
+	// signalSkew is how much later than its programs a worker may get a signal that a scheduler sends to all of them.
+	signalSkew = 250 * time.Millisecond
+	// lengthPerWait is a job's length divided by its wait, while the witness lives.
+	lengthPerWait = 20
+	// leastWait is the shortest wait that a timer keeps well.
+	leastWait = 2 * time.Millisecond
+)
+
+// stopWatch holds up the ends of jobs that a signal may have caused. It is safe for concurrent use.
+type stopWatch struct {
+	mu      sync.Mutex
+	witness *witness
+	// usual is the length of recent jobs, or 0 before the first has ended. A job that is stopped is shorter.
+	usual time.Duration
+}
+
+// begin comes before a program starts, and its result after the program has ended. That returns early if working ends.
+func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bool)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.witness == nil || s.witness.isDead {
+		s.witness = startWitness()
+	}
+	witness, usual, started := s.witness, s.usual, time.Now()
+	return func(working context.Context, wasSignalled bool) {
+		length := time.Since(started)
+		s.mu.Lock()
+		s.usual = max(length, s.usual-s.usual/4)
+		s.mu.Unlock()
+		wait := min(max(length, usual)/lengthPerWait, signalSkew)
+		if wait >= leastWait {
+			pace.Sleep(working, wait)
+		}
+		if wasSignalled || usual == 0 || s.hasDied(witness) {
+			pace.Sleep(working, signalSkew-wait)
+		}
+	}
+}
+
+func (s *stopWatch) hasDied(w *witness) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.process != nil && !w.isDead && !w.answers() {
+		w.isDead = true
+		w.stop()
+	}
+	return w.isDead
+}
+
+func (s *stopWatch) close() {
+	if w := s.witness; w != nil && w.process != nil && !w.isDead {
+		w.stop()
+	}
+}
+
+// witness is a cat(1). It handles no signal, so it never answers again from the instant that one is sent.
+type witness struct {
+	// process is nil on a machine that has no cat.
+	process *exec.Cmd
+	in      io.Writer
+	out     io.Reader
+	isDead  bool
+}
+
+func startWitness() *witness {
+	process := exec.Command("cat", "-u")
+	process.SysProcAttr = processAttributes()
+	in, inErr := process.StdinPipe()
+	out, outErr := process.StdoutPipe()
+	if inErr != nil || outErr != nil || process.Start() != nil {
+		return &witness{}
+	}
+	return &witness{process: process, in: in, out: out}
+}
+
+func (w *witness) answers() bool {
+	// One that was suspended by itself must not hold up the worker.
+	defer time.AfterFunc(killGrace, func() { _ = w.process.Process.Kill() }).Stop()
+	question := []byte("\n")
+	_, err := w.in.Write(question)
+	if err == nil {
+		_, err = w.out.Read(question)
+	}
+	return err == nil
+}
+
+func (w *witness) stop() {
+	_ = w.process.Process.Kill() // it may be dead
+	_ = w.process.Wait()
+}
