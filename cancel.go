@@ -29,7 +29,7 @@ func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error)
 	}
 	if err != nil && removed > 0 {
 		// The error's own code could promise that nothing changed.
-		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after removing %d tuples: %v", removed, err), ctx.Err())
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after removing %d tuples: %v", removed, errcode.OfLaterStep(err)), ctx.Err())
 	}
 	return removed, err
 }

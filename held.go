@@ -109,7 +109,7 @@ func (c *Client) TakeBack(ctx context.Context, jobs ...HeldJob) (taken int, err 
 		case err == nil:
 			taken += len(request.Groups) - len(reply.Refusals)
 		case taken > 0 && !errors.Is(err, ErrOutcomeUnknown):
-			return taken, errcode.New(errcode.OutcomeUnknown, "%d jobs were taken back before this: %v", taken, err)
+			return taken, errcode.New(errcode.OutcomeUnknown, "%d jobs were taken back before this: %v", taken, errcode.OfLaterStep(err))
 		default:
 			return taken, err
 		}

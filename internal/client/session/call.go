@@ -116,7 +116,12 @@ func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
 	reply, err := c.reply, c.err
 	s.mu.Lock()
 	s.recycle(c)
-	s.mu.Unlock()
+	if len(s.unreleased) > 0 {
+		s.startReleases()
+		s.unlockAndFlushLater()
+	} else {
+		s.mu.Unlock()
+	}
 	return reply, err
 }
 
@@ -305,7 +310,7 @@ func (s *Session) awaitOutcome(c *call, cause error) (ended bool) {
 // TimedOut returns the error of a call that cause ended before it could change anything.
 func TimedOut(cause error) error {
 	if errors.Is(cause, context.Canceled) || errors.Is(cause, context.DeadlineExceeded) {
-		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, "timed out with nothing changed"), cause)
+		return fmt.Errorf("%w: %w", errcode.New(errcode.Timeout, errcode.TimedOutAtClient), cause)
 	}
 	return cause
 }
@@ -314,7 +319,7 @@ func outcomeUnknown(cause error) error {
 	unknown := errcode.New(errcode.OutcomeUnknown, "the request may or may not have taken effect")
 	if known, ok := errors.AsType[*errcode.Error](cause); ok {
 		// The cause's own code would promise that nothing changed.
-		return fmt.Errorf("%w: %s", unknown, known.Message)
+		return fmt.Errorf("%w: %s", unknown, errcode.OfLaterStep(known).Error())
 	}
 	return fmt.Errorf("%w: %w", unknown, cause)
 }

@@ -107,14 +107,31 @@ func (s *Session) letGo(claims []wire.ClaimID) {
 	}
 }
 
+type release struct {
+	space uint64
+	claim wire.ClaimID
+}
+
 func (s *Session) releaseLater(space uint64, claim wire.ClaimID) {
-	if len(s.free) > 0 || len(s.slots) < limits.Slots {
-		s.start(&wire.Request{Op: wire.OpRelease, Space: space, Claim: &claim}, true)
+	s.unreleased = append(s.unreleased, release{space, claim})
+	s.startReleases()
+}
+
+// startReleases gives the free slots to the releases that wait.
+func (s *Session) startReleases() {
+	for len(s.unreleased) > 0 && !s.isShutDown && (len(s.free) > 0 || len(s.slots) < limits.Slots) {
+		next := s.unreleased[0]
+		s.unreleased = s.unreleased[1:]
+		s.start(&wire.Request{Op: wire.OpRelease, Space: next.space, Claim: &next.claim}, true)
 	}
 }
 
+// stalledReleaseWaits is how many times settleWait Close waits for an answer while releases are still unsent.
+const stalledReleaseWaits = 10
+
 // releaseHeld releases the claims of a session that is closing, if it has a connection to do it on.
-func (s *Session) releaseHeld() {
+// It waits for as long as answers keep coming, and reports the releases that it could not even send.
+func (s *Session) releaseHeld() error {
 	s.mu.Lock()
 	for claim, held := range s.claims {
 		if !held.handedOn && held.callers > 0 && s.conn != nil {
@@ -122,5 +139,21 @@ func (s *Session) releaseHeld() {
 		}
 	}
 	s.acknowledgeHauls()
-	s.unlockAndAwaitIdle()
+	for stalls, left := 0, s.outstanding+len(s.unreleased); !s.unlockAndAwaitIdle(); {
+		s.mu.Lock()
+		unsent := len(s.unreleased)
+		if now := s.outstanding + unsent; now < left {
+			stalls, left = 0, now
+			continue
+		}
+		if stalls++; unsent > 0 && stalls < stalledReleaseWaits {
+			continue
+		}
+		s.mu.Unlock()
+		if unsent > 0 {
+			return errcode.New(errcode.OutcomeUnknown, "the cluster stopped answering before %d claims were released; they end with their leases", left)
+		}
+		break
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ func (s *Session) Move(ctx context.Context, request wire.Request) (moved int, er
 	}
 	if err != nil && moved > 0 {
 		// The error's own code could promise that nothing changed.
-		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after moving %d tuples: %v", moved, err), ctx.Err())
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after moving %d tuples: %v", moved, errcode.OfLaterStep(err)), ctx.Err())
 	}
 	return moved, err
 }

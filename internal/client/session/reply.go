@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -32,6 +33,7 @@ func (s *Session) readReplies(conn *connection) error {
 		if s.conn == conn {
 			s.receiving = true
 			s.receive(&reply)
+			s.startReleases()
 		}
 		next := s.afterReply
 		s.receiving, s.afterReply = false, nil
@@ -124,11 +126,21 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 		s.end(c, TimedOut(c.cause))
 	case code == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace():
 		s.end(c, wire.ErrDroppedMeanwhile)
+	case c.sentOn != s.conn && saysNothingOfEarlierCopy(request, code):
+		s.end(c, outcomeUnknown(reply.Err()))
 	case code == errcode.Invalid: // which is all that a node of release 0.1 can say of a range
 		s.end(c, cmp.Or(request.CheckVersion(s.version), reply.Err()))
 	default:
 		s.end(c, reply.Err())
 	}
+}
+
+// saysNothingOfEarlierCopy reports whether a node refuses a change with this code before it looks for a copy that has already run.
+func saysNothingOfEarlierCopy(request *wire.Request, code errcode.Code) bool {
+	if request.Op == wire.OpAdmin {
+		return (code == errcode.Overloaded || code == errcode.Unauthorized) && admin.ChangesCatalog(request.Name)
+	}
+	return code == errcode.Unauthorized && request.Op.Writes() && !cancellable(request.Op)
 }
 
 // handBack ends a call whose caller has left, and hands back what it won. A named take

@@ -58,12 +58,14 @@ type Session struct {
 	// outstanding counts the slots that await a final reply, or the end of a Delivery.
 	outstanding int
 	claims      map[wire.ClaimID]heldClaim
-	spaces      map[string]uint64
-	hint        hint
-	stamps      stamps
-	slack       slack
-	moves       moves
-	outage      outage
+	// unreleased are the releases that wait for a slot.
+	unreleased []release
+	spaces     map[string]uint64
+	hint       hint
+	stamps     stamps
+	slack      slack
+	moves      moves
+	outage     outage
 	// receiving is set while the reader takes in a reply, and afterReply is what it must run next.
 	receiving  bool
 	afterReply func()
@@ -226,9 +228,9 @@ func (s *Session) Close() error {
 	}
 	// The releases come second, so that none overtakes its claim's finish.
 	if s.unlockAndAwaitIdle() || s.undoUndecidedTakes() {
-		s.releaseHeld()
+		err := s.releaseHeld()
 		_ = s.shutDown(ErrClosed) // a lease covers a release that is undecided
-		return nil
+		return err
 	}
 	return s.shutDown(ErrClosed)
 }
@@ -284,4 +286,4 @@ func (s *Session) shutDown(cause error) error {
 }
 
 // idle reports whether no request is outstanding.
-func (s *Session) idle() bool { return s.outstanding == 0 }
+func (s *Session) idle() bool { return s.outstanding == 0 && len(s.unreleased) == 0 }

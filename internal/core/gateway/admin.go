@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -19,10 +20,25 @@ import (
 const inspectTimeout = time.Second
 
 // catalogCommand is an admin command that the catalog runs.
-type catalogCommand struct{ Request }
+type catalogCommand struct {
+	Request
+	// mayHaveRun is set once an earlier step or try may have changed something.
+	mayHaveRun bool
+}
+
+// inDoubt keeps a later step's error from promising that nothing changed.
+func (o *catalogCommand) inDoubt(err error) error {
+	if !o.mayHaveRun {
+		return err
+	}
+	return errcode.New(errcode.OutcomeUnknown, "the command may have taken effect, and is safe to repeat: %v", errcode.OfLaterStep(err))
+}
 
 func (o *catalogCommand) start() {
 	o.ask(o.Name, o.identifiedBody(), func(body []byte, err error) {
+		if errors.Is(err, &errcode.Error{Code: errcode.Overloaded}) { // the catalog itself knows a repeat
+			err = o.inDoubt(err)
+		}
 		if err != nil {
 			o.fail(err)
 		} else {
@@ -44,6 +60,7 @@ func (o *catalogCommand) ask(command string, body []byte, done func([]byte, erro
 		switch {
 		case o.ended:
 		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):
+			o.mayHaveRun = admin.ChangesCatalog(o.Name)
 			o.suggestMove()
 			o.ask(command, body, done)
 		default:

@@ -41,7 +41,7 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 		o.ask(o.Name, body, func(reply []byte, err error) {
 			switch heir, emptied := g.cluster.View().Heir(target.ID, target.Name); {
 			case err != nil:
-				o.fail(err)
+				o.fail(o.inDoubt(err))
 			case emptied && o.Name == admin.DropSpace:
 				o.endSpace(admin.Space{ID: heir, Name: target.Name})
 			default:
@@ -57,8 +57,9 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 	o.ask(admin.PutSetting, note, func(_ []byte, err error) {
 		switch {
 		case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
-			o.fail(err)
+			o.fail(o.inDoubt(err))
 		default:
+			o.mayHaveRun = true
 			g.dropOnShards(target.ID, o.call, forget)
 		}
 	})

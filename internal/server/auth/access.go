@@ -93,6 +93,12 @@ func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 		if err := g.checkName(space.Name); space.Name != "" && err != nil { // a drop may go by the name too
 			return err
 		}
+		// A resend names the ID that its first copy has retired. It can reach only that ID's heir, or the space of its name.
+		if heir, emptied := catalog.Heir(space.ID, ""); emptied {
+			return g.checkID(heir, catalog)
+		} else if space.Name != "" && catalog.WasSpace(space.ID) {
+			return nil
+		}
 		return g.checkID(space.ID, catalog)
 	default:
 		return errcode.New(errcode.Forbidden, "%.64s needs an admin token that is not limited to spaces", r.Name)

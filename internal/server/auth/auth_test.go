@@ -27,6 +27,24 @@ func (settings) SpaceByID(id uint64) (admin.Space, bool) {
 	return admin.Space{ID: id, Name: name}, ok
 }
 
+// Space 1 was 3 before it was emptied, and 2 was 4. Space 5 was dropped.
+func (settings) WasSpace(id uint64) bool { return id >= 3 && id <= 5 }
+
+func (settings) Heir(id uint64, _ string) (uint64, bool) { return id - 2, id == 3 || id == 4 }
+
+func TestALimitedAdminMayRepeatTheEndOfItsOwnSpaceOnly(t *testing.T) {
+	grant := Grant{Name: "lab", Role: Admin, Spaces: []string{"mine"}}
+	for body, allowed := range map[string]bool{
+		`{"id":3,"name":"mine"}`: true, `{"id":5,"name":"mine"}`: true,
+		`{"id":4,"name":"mine"}`: false, `{"id":5,"name":"theirs"}`: false, `{"id":5}`: false, `{"id":6,"name":"mine"}`: false,
+	} {
+		for _, command := range []string{admin.EmptySpace, admin.DropSpace} {
+			err := grant.Check(&wire.Request{Op: wire.OpAdmin, Name: command, Body: []byte(body)}, settings{})
+			require.Equal(t, allowed, err == nil, "%s %s: %v", command, body, err)
+		}
+	}
+}
+
 func (s settings) put(r Record) { s[r.Setting().Key] = r.Setting().Value }
 
 func newFolder(t *testing.T) (Folder, *Node) {

@@ -65,13 +65,25 @@ func (f Folder) Create(addrs, hosts []string, validity time.Duration) error {
 		return err
 	}
 	file := nodeFile{CA: string(authority.certificate), Certificate: string(node.certificate), Key: string(node.key)}
-	return errors.Join(
+	return partlyWritten(
 		f.addFirstToken(&file, Grant{Name: "admin", Role: Admin}, addrs, AdminFile),
 		f.addFirstToken(&file, Grant{Name: "worker", Role: ReadWrite}, addrs, WorkerFile),
 		f.write(AuthorityFile, authority.certificate),
 		f.write(AuthorityKeyFile, authority.key),
 		f.writeNode(file),
 	)
+}
+
+// ErrPartlyWritten marks the error of a change that has written some of a folder's files.
+var ErrPartlyWritten = errors.New("only some of the folder's files were written")
+
+// partlyWritten joins the outcomes of a change's writes.
+func partlyWritten(writes ...error) error {
+	err := errors.Join(writes...)
+	if err != nil && slices.Contains(writes, nil) {
+		return fmt.Errorf("%w: %w", ErrPartlyWritten, err)
+	}
+	return err
 }
 
 func appendHosts(hosts, addrs []string) ([]string, error) {
@@ -122,7 +134,7 @@ func (f Folder) Renew(addrs, moreHosts []string, validity time.Duration) error {
 	if err := f.writeNode(file); err != nil || len(addrs) == 0 {
 		return err
 	}
-	return errors.Join(f.setAddrs(WorkerFile, addrs), f.setAddrs(AdminFile, addrs))
+	return partlyWritten(nil, f.setAddrs(WorkerFile, addrs), f.setAddrs(AdminFile, addrs))
 }
 
 // setAddrs passes over a connection file that has been taken out of the folder.
@@ -149,5 +161,5 @@ func (f Folder) Recover(addrs []string) (string, error) {
 	if err := f.addFirstToken(&file, Grant{Name: name, Role: Admin}, addrs, name+".json"); err != nil {
 		return "", err
 	}
-	return f.Path(name + ".json"), f.writeNode(file)
+	return f.Path(name + ".json"), partlyWritten(nil, f.writeNode(file))
 }

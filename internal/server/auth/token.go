@@ -123,6 +123,8 @@ func Records(settings []admin.Setting) []Record {
 type Catalog interface {
 	Setting(key string) (string, bool)
 	SpaceByID(id uint64) (admin.Space, bool)
+	WasSpace(id uint64) bool
+	Heir(id uint64, name string) (uint64, bool)
 }
 
 // Authenticate returns what token allows, by the catalog's record of its name or by a first

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -54,12 +55,15 @@ func (x *exchange) handBack(request *wire.Request, d *session.Delivery) error {
 	for _, claim := range d.Claims {
 		releases = append(releases, x.session.Start(ctx, wire.Request{Op: wire.OpRelease, Space: request.Space, Claim: &claim}))
 	}
+	var unreleased error
 	for _, await := range releases {
-		_, _ = await()
+		if _, err := await(); err != nil {
+			unreleased = errcode.New(errcode.OutcomeUnknown, "the client hung up, and its claims may last until their leases end")
+		}
 	}
 	err := d.Undo(ctx, 0)
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		slog.Error("could not put back tuples that an HTTP caller did not get", "error", err, "tuples", string(newPrinter(false).appendTuples(nil, d.Tuples)))
 	}
-	return err
+	return cmp.Or(err, unreleased)
 }

@@ -322,3 +322,6 @@ func (s *sampleV2) checkDelays(t *testing.T, client *shardline.Client) {
 	require.NoError(t, err)
 	require.Equal(t, want, counts)
 }
+
+func (listedSettings) WasSpace(uint64) bool               { return false }
+func (listedSettings) Heir(uint64, string) (uint64, bool) { return 0, false }

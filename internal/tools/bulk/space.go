@@ -2,13 +2,14 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -61,19 +62,23 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 			return removed, err
 		}
 	}
-	var takers errgroup.Group
+	var takers sync.WaitGroup
 	var taken atomic.Uint64
-	for range session.PagesInFlight {
-		takers.Go(func() error {
+	errs := make([]error, session.PagesInFlight)
+	for i := range errs {
+		takers.Go(func() {
 			for {
 				reply, err := s.Call(ctx, wire.Request{Op: wire.OpInp, Area: area, Pattern: pattern, Max: limits.BatchTuples, Discard: true})
 				if err != nil || reply.Count == 0 {
-					return err
+					errs[i] = err
+					return
 				}
 				taken.Add(reply.Count)
 			}
 		})
 	}
-	err = takers.Wait()
-	return removed + taken.Load(), err
+	takers.Wait()
+	// Any other error would promise that nothing changed.
+	unknown := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, &errcode.Error{Code: errcode.OutcomeUnknown}) })
+	return removed + taken.Load(), cmp.Or(errs[max(unknown, 0)], cmp.Or(errs...))
 }

@@ -39,13 +39,17 @@ It needs an admin token. Clients pause for a moment at the start. See also "shar
 		case err != nil:
 			return err
 		case flags.json:
-			return printJSON(cmd, map[string]any{
+			err = printJSON(cmd, map[string]any{
 				"dir": dir, "cluster": manifest.Catalog.Cluster, "taken": manifest.Taken,
 				"spaces": len(manifest.Catalog.Spaces), "shards": len(manifest.Shards), "bytes": manifest.Bytes(),
 			})
+		default:
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is a whole backup of %s\n", dir, describeBackup(manifest))
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is a whole backup of %s\n", dir, describeBackup(manifest))
-		return err
+		if *verify {
+			return err
+		}
+		return unprinted(err)
 	}
 	return cmd
 }

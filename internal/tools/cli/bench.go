@@ -188,7 +188,7 @@ func (f *benchFlags) run(cmd *cobra.Command, workload bench.Workload) error {
 	}
 	report["workload"] = cmd.Name()
 	if f.client.json {
-		return cmp.Or(printJSON(cmd, report), err)
+		return afterChange(cmp.Or(printJSON(cmd, report), err))
 	}
-	return cmp.Or(report.Print(cmd.OutOrStdout()), err)
+	return afterChange(cmp.Or(report.Print(cmd.OutOrStdout()), err))
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -49,7 +50,7 @@ func newCredentialsCreateCommand() *cobra.Command {
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		folder := auth.Folder(args[0])
 		if err := folder.Create(*addrs, certificate.hosts, certificate.validity); err != nil {
-			return err
+			return ofFolder(err)
 		}
 		_, err := fmt.Fprintf(cmd.OutOrStdout(), `%s	for every node: shardline serve --credentials FILE
 %s	for workers: export SHARDLINE_CREDENTIALS=FILE
@@ -57,9 +58,16 @@ func newCredentialsCreateCommand() *cobra.Command {
 %s	public: for curl, browsers and Prometheus
 %s	needed only to renew; keep it away from nodes and workers
 `, folder.Path(auth.NodeFile), folder.Path(auth.WorkerFile), folder.Path(auth.AdminFile), folder.Path(auth.AuthorityFile), folder.Path(auth.AuthorityKeyFile))
-		return err
+		return unprinted(err)
 	}
 	return cmd
+}
+
+func ofFolder(err error) error {
+	if errors.Is(err, auth.ErrPartlyWritten) {
+		return afterChange(err)
+	}
+	return err
 }
 
 func printCopyToNodes(cmd *cobra.Command, folder auth.Folder) {
@@ -73,7 +81,7 @@ func newCredentialsRenewCommand() *cobra.Command {
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		folder := auth.Folder(args[0])
 		if err := folder.Renew(*addrs, certificate.hosts, certificate.validity); err != nil {
-			return err
+			return ofFolder(err)
 		}
 		printCopyToNodes(cmd, folder)
 		return nil
@@ -88,11 +96,11 @@ func newCredentialsRecoverCommand() *cobra.Command {
 		folder := auth.Folder(args[0])
 		path, err := folder.Recover(*addrs)
 		if err != nil {
-			return err
+			return ofFolder(err)
 		}
 		printCopyToNodes(cmd, folder)
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), path)
-		return err
+		return unprinted(err)
 	}
 	return cmd
 }

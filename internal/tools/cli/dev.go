@@ -56,6 +56,10 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 			if err := restoreDev(cmd, *restore, options); err != nil {
 				return err
 			}
+			if err := runDev(cmd, options); err != nil {
+				return stoppedPartway(err, "the backup is restored; leave out --restore to start the cluster")
+			}
+			return nil
 		}
 		return runDev(cmd, options)
 	}
@@ -73,7 +77,7 @@ func runDev(cmd *cobra.Command, options localcluster.Options) error {
 	defer cluster.Stop()
 	addrs := cluster.Addrs()
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), "ready", strings.Join(addrs, ",")); err != nil {
-		return err
+		return afterChange(err)
 	}
 	for i, addr := range addrs {
 		go func() {

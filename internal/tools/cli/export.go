@@ -116,7 +116,7 @@ func (f *exportFlags) report(cmd *cobra.Command, flags *clientFlags, count uint6
 	if f.Format == tabular.JSONLines && f.Names == nil && !flags.json {
 		cmd.PrintErrln("shardline: the rows are arrays; --names makes them objects, which pyarrow and Polars need")
 	}
-	return flags.report(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
+	return flags.reportChange(cmd, map[string]uint64{"tuples": count}, "wrote %s to %s", plural(count, "tuple"), f.output)
 }
 
 // isStandardOutput reports whether path is the file that the command prints to, as /dev/stdout is.

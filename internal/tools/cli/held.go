@@ -78,7 +78,7 @@ The workers are not stopped, but their results for these jobs are refused.`,
 			case err != nil:
 				return err
 			}
-			return cmp.Or(flags.report(cmd, map[string]int{"taken_back": taken}, "%d", taken), doubt)
+			return cmp.Or(flags.reportChange(cmd, map[string]int{"taken_back": taken}, "%d", taken), doubt)
 		})
 	})
 }

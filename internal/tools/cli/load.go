@@ -137,7 +137,7 @@ func loadFiles(ctx context.Context, cmd *cobra.Command, flags *clientFlags, spac
 	if err == nil && pattern != nil && !flags.json {
 		err = flags.report(cmd, nil, "%s", notation.Text(pattern))
 	}
-	return cmp.Or(err, heldBack(results))
+	return cmp.Or(unprinted(err), heldBack(results))
 }
 
 // heldBack fails a load that has left out a row which may be whole.
@@ -203,7 +203,9 @@ func abandonLoads(cmd *cobra.Command, flags *clientFlags, name string, paths []s
 	}
 	return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 		found, err := loader.Abandon(ctx, space, name)
-		if err == nil && !found {
+		if err != nil && found {
+			return stoppedPartway(err, "some loads were given up; run it again for the rest")
+		} else if err == nil && !found {
 			cmd.PrintErrf("no load of %q tuples is unfinished\n", name)
 		}
 		return err

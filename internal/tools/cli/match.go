@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -60,10 +59,6 @@ func newTakeCommand(name, short string, op wire.Op) *cobra.Command {
 	})
 }
 
-// signalGrace is how long after a signal further ones are ignored. A closing terminal and
-// timeout(1) each send theirs twice.
-const signalGrace = 5 * time.Second
-
 // holdEndingSignals makes each signal that would end the process cancel the result instead, and
 // a closed pipe an error, so that a take which has won can still print its tuple or put it back.
 func holdEndingSignals(ctx context.Context) context.Context {
@@ -72,9 +67,7 @@ func holdEndingSignals(ctx context.Context) context.Context {
 	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
 		ending = append(ending, syscall.SIGHUP)
 	}
-	ctx, stop := signal.NotifyContext(ctx, ending...)
-	context.AfterFunc(ctx, func() { time.AfterFunc(signalGrace, stop) })
-	return ctx
+	return cancelOnSignal(ctx, ending...)
 }
 
 func newRdCommand() *cobra.Command {

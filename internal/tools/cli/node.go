@@ -66,7 +66,7 @@ func retireCommand(retire func(operator.Operator, string) error, cmd *cobra.Comm
 			} else if err != nil {
 				return err
 			}
-			return flags.report(cmd, struct{}{}, "")
+			return flags.reportChange(cmd, struct{}{}, "")
 		})
 	}
 	return cmd
@@ -117,6 +117,6 @@ func giveConsent(cmd *cobra.Command, flags *clientFlags, command string, consent
 		if err := space.Session.Admin(ctx, command, consent, nil); err != nil {
 			return err
 		}
-		return flags.report(cmd, struct{}{}, "")
+		return flags.reportChange(cmd, struct{}{}, "")
 	}
 }

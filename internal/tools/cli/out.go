@@ -38,7 +38,7 @@ func newOutCommand() *cobra.Command {
 					return err
 				}
 			}
-			return flags.report(cmd, struct{}{}, "")
+			return flags.reportChange(cmd, struct{}{}, "")
 		})
 	}
 	return cmd

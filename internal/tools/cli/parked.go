@@ -58,7 +58,7 @@ func newRequeueCommand() *cobra.Command {
 			case err != nil:
 				return err
 			}
-			return flags.report(cmd, map[string]int{"requeued": moved}, "%d", moved)
+			return flags.reportChange(cmd, map[string]int{"requeued": moved}, "%d", moved)
 		})
 	})
 }

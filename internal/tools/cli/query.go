@@ -109,7 +109,7 @@ func removeCommand(cmd *cobra.Command, area wire.Area) *cobra.Command {
 				counts, _ := space.Call(ctx, wire.Request{Op: wire.OpCount, Pattern: pattern.Encoded}) // it only serves a note
 				noteLeft(cmd, int(counts.Claimed))
 			}
-			return flags.report(cmd, map[string]uint64{"removed": removed}, "%d", removed)
+			return flags.reportChange(cmd, map[string]uint64{"removed": removed}, "%d", removed)
 		})
 	})
 }

@@ -48,7 +48,7 @@ needs --found. Clients are let in once every shard has all its replicas.`,
 			next += fmt.Sprintf(", and at least %s with --join", plural(others, "empty node"))
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n%s is a new cluster's first node; %s\n", describeBackup(&b.Manifest), *dataDir, next)
-		return err
+		return unprinted(err)
 	}
 	return cmd
 }

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,12 +40,19 @@ func (e exitError) Error() string { return fmt.Sprint(e.err) }
 func (e exitError) Unwrap() error { return e.err }
 
 // Main runs the program and returns its exit code. The first SIGINT or SIGTERM
-// cancels the command's context, and the second ends the process.
+// cancels the command's context, and one after signalGrace ends the process.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-	return execute(ctx, newRootCommand())
+	return execute(cancelOnSignal(context.Background(), os.Interrupt, syscall.SIGTERM), newRootCommand())
+}
+
+// signalGrace is how long after a signal further ones are ignored. A closing terminal and
+// timeout(1) each send theirs twice.
+const signalGrace = 5 * time.Second
+
+func cancelOnSignal(ctx context.Context, signals ...os.Signal) context.Context {
+	ctx, stop := signal.NotifyContext(ctx, signals...)
+	context.AfterFunc(ctx, func() { time.AfterFunc(signalGrace, stop) })
+	return ctx
 }
 
 func execute(ctx context.Context, root *cobra.Command) int {
@@ -71,14 +79,6 @@ func execute(ctx context.Context, root *cobra.Command) int {
 
 func noAnswer(err error) bool {
 	return !errcode.From(err).Code.Refusal() || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
-}
-
-// stoppedPartway keeps a command that changed something from exiting as refused.
-func stoppedPartway(err error, advice string) error {
-	if err = fmt.Errorf("stopped partway; the last step: %w\n%s", err, advice); noAnswer(err) {
-		return err
-	}
-	return exitError{exitFailed, err}
 }
 
 func newRootCommand() *cobra.Command {

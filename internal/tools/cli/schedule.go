@@ -69,7 +69,7 @@ Each moves exactly once, so an interrupted move can be run again. Claimed, delay
 			}
 			counts, _ := client.Count(ctx, valuesOf(pattern.Encoded)) // it only serves a note
 			noteLeft(cmd, int(counts.Claimed))
-			return flags.report(cmd, map[string]int{"moved": moved}, "%d", moved)
+			return flags.reportChange(cmd, map[string]int{"moved": moved}, "%d", moved)
 		})
 	})
 }

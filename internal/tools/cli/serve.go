@@ -125,11 +125,14 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
 	node.Log, o.config.Version = log, version()
+	hasStarted := false
 	o.config.Opened = func() error {
 		if err := checkFolders(); err != nil { // Another user may have made a missing folder meanwhile.
 			return err
 		}
-		return saved.save()
+		err := saved.save()
+		hasStarted = err == nil
+		return err
 	}
 	if node.OnlyJoin = os.Getenv(localcluster.MemberEnv) != ""; !node.OnlyJoin {
 		node.FoundAfter = foundAfter
@@ -144,7 +147,11 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 			stop(server.ErrClusterStopping)
 		}()
 	}
-	return server.Run(ctx, o.config)
+	err := server.Run(ctx, o.config)
+	if hasStarted {
+		return afterChange(err)
+	}
+	return err
 }
 
 func (o *serveOptions) logger(out io.Writer) *slog.Logger {

@@ -35,7 +35,7 @@ func newSpaceCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return flags.report(cmd, space, "")
+			return flags.reportChange(cmd, space, "")
 		})
 	}
 	return cmd
@@ -68,7 +68,7 @@ func endSpaceCommand(name, short string, end func(*shardline.Client, context.Con
 			if err := end(client, ctx, args[0]); err != nil {
 				return err
 			}
-			return flags.report(cmd, struct{}{}, "")
+			return flags.reportChange(cmd, struct{}{}, "")
 		})
 	}
 	return cmd

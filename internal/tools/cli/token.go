@@ -118,7 +118,7 @@ func newTokenCreateCommand() *cobra.Command {
 				}
 				return err
 			}
-			return flags.report(cmd, map[string]string{"name": record.Name, "file": path}, "%s", path)
+			return flags.reportChange(cmd, map[string]string{"name": record.Name, "file": path}, "%s", path)
 		})
 	}
 	return cmd
@@ -131,7 +131,10 @@ func writeNewFile(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
 
 func newTokenListCommand() *cobra.Command {
@@ -164,7 +167,7 @@ func newTokenRevokeCommand() *cobra.Command {
 			if err := m.Admin(ctx, admin.PutSetting, auth.Record{Grant: auth.Grant{Name: name}}.Replacing(m.records).Setting(), nil); err != nil {
 				return err
 			}
-			return flags.report(cmd, struct{}{}, "")
+			return flags.reportChange(cmd, struct{}{}, "")
 		})
 	}
 	return cmd

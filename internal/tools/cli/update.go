@@ -50,7 +50,7 @@ or start from --initial; --set then stores its tuple. A swap that finds another 
 				return err
 			}
 			encoded := encodeChecked(t)
-			err = flags.report(cmd, map[string]any{"tuple": jsonTuple(encoded), "changed": changed}, "%s", flags.appendTuple(nil, encoded))
+			err = flags.reportChange(cmd, map[string]any{"tuple": jsonTuple(encoded), "changed": changed}, "%s", flags.appendTuple(nil, encoded))
 			if err == nil && !changed && set.Changed("swap") {
 				return errNoMatch
 			}

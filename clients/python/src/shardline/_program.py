@@ -29,7 +29,7 @@ Feed = Callable[[IO[bytes]], object]
 # The program bounds each request, where a call without a timeout should outlast any outage.
 _NO_TIMEOUT_SECONDS = 366 * 86400.0
 _REFUSAL_SECONDS = 30
-_EXIT_REFUSED = 2
+_EXIT_REFUSED, _EXIT_FAILED = 2, 4
 _ERROR = re.compile(r"^shardline error (\w+): (.*)", re.MULTILINE | re.DOTALL)
 _KINDS = {int: "int", float: "float", str: "string", bytes: "bytes", bool: "bool", object: "any"}
 
@@ -167,7 +167,7 @@ class Command:
         if found is None:
             return errors.OutcomeUnknown(f"the program ended with status {status}: {notes.strip()}")
         error = errors.from_code(found[1], found[2].strip())
-        if status == _EXIT_REFUSED or "stopped partway" not in found[2]:
+        if status == _EXIT_REFUSED or (status != _EXIT_FAILED and "stopped partway" not in found[2]):
             return errors.Closed("the client was closed") if self._is_stopped else error
         unknown = errors.OutcomeUnknown(str(error))
         unknown.__cause__ = error

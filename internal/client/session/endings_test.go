@@ -1,0 +1,78 @@
+package session
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const manyClaims = limits.Slots + 1000
+
+func holdManyClaims(t *testing.T, s *Session, n *node) (claims []wire.ClaimID) {
+	for secret := range uint64(manyClaims) {
+		claims = append(claims, wire.ClaimID{Secret: secret + 1})
+	}
+	done := begin(t.Context(), s, claim)
+	n.reply(n.expect(wire.OpClaim), wire.Reply{Claims: claims})
+	require.NoError(t, (<-done).err)
+	return claims
+}
+
+// answerReleases takes several seconds in all.
+func answerReleases(t *testing.T, n *node) {
+	released := map[wire.ClaimID]bool{}
+	for i := range manyClaims {
+		if i%1000 == 0 {
+			time.Sleep(settleWait / 3)
+		}
+		request := n.expect(wire.OpRelease)
+		released[*request.Claim] = true
+		n.reply(request, wire.Reply{})
+	}
+	require.Len(t, released, manyClaims)
+}
+
+func TestMoreClaimsThanSlotsAreAllReleased(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		s.Abandon(claim.Space, holdManyClaims(t, s, n))
+		answerReleases(t, n)
+		synctest.Wait()
+
+		holdManyClaims(t, s, n)
+		closed := make(chan error, 1)
+		go func() { closed <- s.Close() }()
+		answerReleases(t, n)
+		require.NoError(t, <-closed)
+	})
+}
+
+func TestCloseReportsReleasesThatItCouldNotSend(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		holdManyClaims(t, s, n)
+		requireCode(t, errcode.OutcomeUnknown, s.Close())
+	})
+}
+
+func TestARefusedResendMayHaveRunBefore(t *testing.T) {
+	for code, request := range map[errcode.Code]wire.Request{errcode.Unauthorized: out, errcode.Overloaded: {Op: wire.OpAdmin, Name: admin.EmptySpace}} {
+		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+			done := begin(t.Context(), s, request)
+			n.reply(n.expect(request.Op), wire.Reply{Code: string(code)})
+			requireCode(t, code, (<-done).err)
+
+			done = begin(t.Context(), s, request)
+			n.expect(request.Op)
+			n.crash()
+			n = <-all.accepted
+			n.reply(n.expect(request.Op), wire.Reply{Code: string(code)})
+			requireCode(t, errcode.OutcomeUnknown, (<-done).err)
+		})
+	}
+}

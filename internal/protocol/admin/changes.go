@@ -1,0 +1,8 @@
+package admin
+
+import "slices"
+
+// ChangesCatalog reports whether a command changes the spaces, members or settings.
+func ChangesCatalog(command string) bool {
+	return slices.Contains([]string{CreateSpace, DropSpace, EmptySpace, DrainNode, RemoveNode, PutSetting, DeleteSetting}, command)
+}

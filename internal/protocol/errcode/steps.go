@@ -1,0 +1,19 @@
+package errcode
+
+import "strings"
+
+// The messages of a [Timeout] promise that nothing changed.
+const (
+	TimedOutAtClient = "timed out with nothing changed"
+	TimedOutAtNode   = "timed out; nothing was changed"
+)
+
+var withoutPromise = strings.NewReplacer(TimedOutAtClient, "timed out", TimedOutAtNode, "timed out")
+
+// OfLaterStep returns err as the error of a step that followed a change, so its text no longer says that nothing changed.
+func OfLaterStep(err error) error { return laterStep{err} }
+
+type laterStep struct{ error }
+
+func (e laterStep) Error() string { return withoutPromise.Replace(e.error.Error()) }
+func (e laterStep) Unwrap() error { return e.error }
