@@ -352,6 +352,13 @@ def test_an_out_that_was_sent_twice_may_have_run_in_a_dropped_space(script):
     assert isinstance(call.error, shardline.OutcomeUnknown)
 
 
+def test_an_out_that_was_sent_twice_may_have_run_before_a_revocation(script):
+    call = script.submit(_operations.out("default", ("job", 1), None, 0, 0))
+    script.reconnect()
+    script.reply(script.sent_one(), code="unauthorized")
+    assert isinstance(call.error, shardline.OutcomeUnknown)
+
+
 def test_stamps_follow_a_clock_that_is_set_far_back(script):
     for clock in 10**12, 5000:
         script.reply({"slot": 0, "seq": 0}, stamp=clock)

@@ -354,6 +354,9 @@ class Engine:
             self._undo_undecided(call, reply.get("message", ""))
         elif code == "no_space" and call.resent and request["op"] in _OUTLASTING_THEIR_SPACE:
             self._end(call, errors.OutcomeUnknown(_DROPPED_MEANWHILE))
+        elif code == "unauthorized" and call.resent and request["op"] in _RUN_TO_THE_END:
+            message = "the token was revoked, and the request may have taken effect before that"
+            self._end(call, errors.OutcomeUnknown(message))
         elif "after" in request and self.cluster_version < _wire.SETTLE_VERSION:
             self._end(call, errors.VersionMismatch("after= needs cluster version 2"))
         elif code is None:

@@ -167,7 +167,8 @@ class Command:
         if found is None:
             return errors.OutcomeUnknown(f"the program ended with status {status}: {notes.strip()}")
         error = errors.from_code(found[1], found[2].strip())
-        if status == _EXIT_REFUSED or (status != _EXIT_FAILED and "stopped partway" not in found[2]):
+        has_changed_something = status == _EXIT_FAILED or "stopped partway" in found[2]
+        if status == _EXIT_REFUSED or not has_changed_something:
             return errors.Closed("the client was closed") if self._is_stopped else error
         unknown = errors.OutcomeUnknown(str(error))
         unknown.__cause__ = error

@@ -1,0 +1,17 @@
+# 122. A script with a clean-up trap was stored as done when a scheduler stopped it
+
+**Found by** trying other systems' public bug reports.
+
+**How it showed.** With the worker's signal 20 ms after its programs', 121 to 139 of 160 interrupted jobs were finished with partial results.
+
+**Cause.** The worker waited for its own signal only after an exit by a signal, and accepted exit code 0 even when it was stopping.
+
+**Fix.** Nothing of a program counts once its worker is stopping, and every job's end waits for that signal (`worker/stops.go`). Waiting the whole 250 ms would hold a slot to four jobs a second. Waiting by a job's own length would miss a long job that is stopped early. So the wait is a twentieth of the recent jobs' length, and whole for a worker's first jobs.
+
+Quick jobs are covered by a witness: an idle `cat`, which a scheduler signals with the rest. The worker sends it a byte after each job, and waits in full if it does not answer. The guard could not serve, because a Go program learns of a signal some time after it is sent.
+
+A scheduler that signals a quick script, spares the witness until that script has exited and its short wait is over, and only then signals the worker, is still not noticed.
+
+**Tests.** `cli.TestWorkStops` and `worker.TestAJobsEndWaitsForALateSignal`.
+
+**Cost.** 5% of a slot's time for jobs of 40 ms to 5 s, and 0.25 s for each longer one and for a slot's first. Shorter jobs pay one round trip through a pipe.
