@@ -339,9 +339,10 @@ def script(tmp_path, shardline_cluster, space, monkeypatch):
 
 
 @pytest.mark.parametrize("method", ["spawn", "forkserver"])
-def test_children_need_not_be_forked(script, space, method):
+def test_children_are_forked_unless_the_program_chose_to_spawn(script, space, method):
     ran = subprocess.run([*script, method], capture_output=True, text=True, check=True)
-    assert "define the function in a module" in ran.stdout
+    is_forked = sys.platform == "linux" and method != "spawn"
+    assert ("define the function in a module" in ran.stdout) != is_forked
     assert ran.stderr == ""
     assert results(space) == list(range(50))
 

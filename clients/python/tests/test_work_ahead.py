@@ -158,9 +158,10 @@ def test_a_paused_supervisor_s_child_starts_no_stale_job(space, spawn):
     load(space, 3000)
     worker = spawn("""
         import os, signal, time
+        supervisor = os.getpid()
         def dock(job):
             if job.tuple[1] == 1000:
-                os.kill(os.getppid(), signal.SIGSTOP)
+                os.kill(supervisor, signal.SIGSTOP)
                 time.sleep(2)
                 print("awake")
             job.out("result", job.tuple[1], job.reads[0][1])
@@ -295,9 +296,10 @@ def test_reconnecting_loses_and_repeats_nothing(behind_proxy, proxy, space):
 def test_a_job_that_kills_the_whole_worker_is_parked_alone(space, spawn):
     code = """
         import os, signal, time
+        supervisor = os.getpid()
         def dock(job):
             if job.tuple[1] == 200:
-                os.kill(os.getppid(), signal.SIGKILL)
+                os.kill(supervisor, signal.SIGKILL)
                 time.sleep(600)
             job.out("result", job.tuple[1])
         space.work(dock, "job", int, processes=2, lease=1, tries=2, until_done=True)

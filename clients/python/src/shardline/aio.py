@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextvars
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Mapping, Sequence
 from contextlib import closing, suppress
 from functools import partial
@@ -254,7 +255,8 @@ class Space:
             on_finish,
             stop_event,
         )
-        run = Run(self._client, settings)
+        call_soon = asyncio.get_running_loop().call_soon_threadsafe
+        run = Run(self._client, settings, partial(call_soon, context=contextvars.copy_context()))
         try:
             run.start()
             await asyncio.wrap_future(run.ended)

@@ -8,6 +8,11 @@
 | `finisher`, `endings` | the supervisor | Ends claims, alone or in batches. |
 | `failures` | the supervisor | Ends failed jobs as the judge decides. |
 | `pool` | the supervisor | Starts and watches the children, and says why one died. |
+| `nursery` | both threads | Chooses how children are made. |
+| `template` | a copy of the program | Forks the children, and kills what they leave. |
+| `quiet`, `inheritance` | around a fork | Mend locks, files and random states. |
+| `fresh` | both | Runs the function in a new interpreter, when a fork will not do. |
+| `procfs` | any | Finds a child's programs, and its deadlock. |
 | `bar` | the supervisor | Shows progress. |
 | `queue` | both | Passes jobs to the children, and takes unstarted ones back. |
 | `reports` | both | Passes results to the supervisor. |

@@ -8,27 +8,33 @@ import multiprocessing
 import os
 import signal
 import sys
-import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Any, Protocol
 
 import msgpack
 
 from .. import _blame
-from ..errors import Invalid
-from . import child
-from .child import Task
+from .._log import warn
+from ..errors import WorkerFailing
+from . import child, procfs
+from .child import Ends
+from .nursery import Nursery
 from .queue import JobQueue
 
 _PIPE_BYTES = 1 << 18
-# How long a child gets to write its traceback before it is killed, and to exit when dismissed.
+# How long a child gets to write its traceback before it is killed, and to exit by itself.
 _TRACEBACK_SECONDS, _EXIT_SECONDS = 0.2, 2.0
+# A process that waits for a dead file server may not even die of SIGKILL.
+_DEATH_SECONDS = 10.0
 _EXIT_POLL_SECONDS = 0.002
-# A child that is forked by one loop must not inherit another child's ends of its pipes.
-_starting = threading.Lock()
+# How long no child may become ready while some are starting. A new interpreter has imports to do.
+_FORK_SECONDS, _SPAWN_SECONDS, _STARTS_IN_A_ROW = 30.0, 600.0, 3
+_STALL_SECONDS, _WARN_SECONDS = 2.0, 60.0
+# An order holds two more open files until it is carried out.
+_MOST_ORDERS = 16
 
 
 class Awaited(Protocol):
@@ -39,30 +45,32 @@ class Awaited(Protocol):
 
 
 class Child:
-    def __init__(self, task: Task, queue: JobQueue, seat: int) -> None:
+    def __init__(self, nursery: Nursery, queue: JobQueue, seat: int) -> None:
         self.seat = seat
         self.is_ready = False
         # When the last report of a job came. The present job began no earlier.
         self.reported_at = 0.0
-        # The serial of the job for whose sake the child was killed.
+        # The serial of the job for whose sake the child was killed, and whether it was deadlocked.
         self.overran: int | None = None
+        self.is_deadlocked = False
+        # Whether it was killed for not starting.
+        self.is_late = False
+        self.killed_at: float | None = None
+        # How its main thread was last seen waiting, and since when.
+        self.stall: tuple[list[str] | None, float] = None, 0.0
         self.awaited: deque[Awaited] = deque()
         self._settled = 0
         self._queue = queue
         self._unpacker = msgpack.Unpacker(use_list=False)
-        context = _context()
-        with _starting:
-            self.reports, report_end = context.Pipe(duplex=False)
-            self._tracebacks, traceback_end = context.Pipe(duplex=False)
-            arguments = task, queue.access(seat), report_end, traceback_end
-            self._process = context.Process(target=child.main, args=arguments, name="shardline")
-            with report_end, traceback_end, _taking_signals():
-                self._process.start()
+        self.reports, report_end = multiprocessing.Pipe(duplex=False)
+        self._tracebacks, traceback_end = multiprocessing.Pipe(duplex=False)
         for pipe in self.reports, self._tracebacks:
             os.set_blocking(pipe.fileno(), False)
         if sys.platform == "linux":
             with suppress(PermissionError):  # the user has used up the allowance for large pipes
                 fcntl.fcntl(self.reports, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
+        ends = Ends(queue.access(seat), report_end, traceback_end)
+        self.process, self.template = nursery.start(ends)
 
     @property
     def serial(self) -> int:
@@ -70,9 +78,10 @@ class Child:
         return self._queue.last_taken(self.seat) if self.is_ready else 0
 
     @property
-    def exit_code(self) -> int | None:
-        code: int | None = self._process.exitcode
-        return code
+    def has_ended(self) -> bool:
+        """A child that has been killed runs nothing more, even if it is still there."""
+        is_stuck = self.killed_at is not None and time.monotonic() > self.killed_at + _DEATH_SECONDS
+        return is_stuck or self.process.exitcode is not None
 
     def read(self) -> list[Any] | None:
         """Return the reports that have come, or None if no more can."""
@@ -89,24 +98,26 @@ class Child:
             self._settled += 1
         self._queue.set_settled(self.seat, self._settled)
 
-    def ask_for_traceback(self) -> None:
-        if self.exit_code is None:
-            os.kill(self._process.pid, child.TRACEBACK_SIGNAL)
+    def signal(self, number: int) -> None:
+        if self.process.pid is not None and self.process.exitcode is None:
+            with suppress(ProcessLookupError):
+                os.kill(self.process.pid, number)
 
-    def kill(self) -> None:
-        self._process.kill()
-
-    def bury(self) -> str:
-        """After the child's exit, end the programs that it left, and return its last traceback."""
-        with suppress(ProcessLookupError, PermissionError):
-            os.killpg(self._process.pid, signal.SIGKILL)
+    def bury(self) -> tuple[int, str]:
+        """After the child's end, end the programs that it left. Return its code and traceback."""
+        pid, code = self.process.pid, self.process.exitcode
+        if code is None:
+            warn(f"process {pid} was killed and has not ended, so it is left behind")
+        if pid is not None and self.template is None:
+            procfs.kill_with_programs({pid})
         written = b""
         with suppress(BlockingIOError):
             written = os.read(self._tracebacks.fileno(), _PIPE_BYTES)
-        for closable in self.reports, self._tracebacks, self._process:
-            closable.close()
+        self.reports.close()
+        self._tracebacks.close()
         # The innermost frames come first, and those from the child's loop on say nothing.
-        return written.decode(errors="replace").partition(f'  File "{child.__file__}"')[0].strip()
+        traceback = written.decode(errors="replace").partition(f'  File "{child.__file__}"')[0]
+        return -signal.SIGKILL if code is None else code, traceback.strip()
 
 
 class Pool:
@@ -114,58 +125,159 @@ class Pool:
 
     def __init__(
         self,
-        task: Task,
+        nursery: Nursery,
         queue: JobQueue,
         on_reports: Callable[[Child, list[Any]], None],
         on_death: Callable[[Child, int, str], None],
     ) -> None:
         self.children: set[Child] = set()
-        self._task, self._queue = task, queue
+        self._nursery, self._queue = nursery, queue
         self._on_reports, self._on_death = on_reports, on_death
         self._events = asyncio.get_running_loop()
+        self._empty_seats: deque[int] = deque()
+        # When a child last became ready, or none was starting.
+        self._progress_at = self._stalls_checked_at = time.monotonic()
+        self._late_starts = 0
+        self._is_closing = False
+        self._warned: set[str] = set()
+        nursery.listen(self._bury_and_start)
 
     def start(self, seat: int) -> None:
-        started = Child(self._task, self._queue, seat)
-        self.children.add(started)
-        self._events.add_reader(started.reports.fileno(), self.hear, started)
+        if not self._is_starting:
+            self._progress_at = time.monotonic()
+        self._empty_seats.append(seat)
+        self._fill_seats()
 
     def stop_overrun(self, late: Child, serial: int) -> None:
         late.overran = serial
-        late.ask_for_traceback()
-        self._events.call_later(_TRACEBACK_SECONDS, self._kill, late)
+        late.signal(child.TRACEBACK_SIGNAL)
+        self._events.call_later(_TRACEBACK_SECONDS, self._kill, [late])
+
+    def see_off(self, leaving: Child) -> None:
+        self._events.call_later(_EXIT_SECONDS, self._kill, [leaving])
 
     def reap(self) -> None:
         """Look for exits, since a program that a child has forked may keep its pipe open."""
-        for each in [each for each in self.children if each.exit_code is not None]:
-            self._events.remove_reader(each.reports.fileno())
-            while last_words := each.read():
-                self._on_reports(each, last_words)
-            self.children.remove(each)
-            code = each.exit_code or 0
-            self._on_death(each, code, each.bury())
+        self._nursery.hear()
+        self._bury_and_start()
+
+    def check_for_hangs(self) -> None:
+        now = time.monotonic()
+        if self._is_starting:
+            self._check_starts(now - self._progress_at)
+        if now > self._stalls_checked_at + _STALL_SECONDS:
+            self._stalls_checked_at = now
+            for each in self.children:
+                if each.template and each.template.lacks_threads and each.overran is None:
+                    self._check_stall(each, now)
 
     async def close(self, is_busy: Callable[[Child], bool]) -> None:
         """Kill the children that are in a job, and let the others exit."""
+        self._is_closing = True
         self._queue.dismiss(len(self.children))
         deadline = time.monotonic() + _EXIT_SECONDS
         while self.children:
-            for each in self.children:
-                if is_busy(each) or not each.is_ready or time.monotonic() > deadline:
-                    each.kill()
+            is_late = time.monotonic() > deadline
+            self._kill(
+                each for each in self.children if is_busy(each) or not each.is_ready or is_late
+            )
+            if is_late:
+                self._nursery.close()
             await asyncio.sleep(_EXIT_POLL_SECONDS)
             self.reap()
 
     def hear(self, speaker: Child) -> None:
         heard = speaker.read()
         if heard is not None:
-            self._on_reports(speaker, heard)
+            self._pass_on(speaker, heard)
         else:
             self._events.remove_reader(speaker.reports.fileno())
             self._events.call_later(_EXIT_POLL_SECONDS, self.reap)
 
-    def _kill(self, late: Child) -> None:
-        if late in self.children:
-            late.kill()
+    def _pass_on(self, speaker: Child, heard: list[Any]) -> None:
+        if heard and not speaker.is_ready:
+            self._progress_at, self._late_starts = time.monotonic(), 0
+        self._on_reports(speaker, heard)
+
+    @property
+    def _is_starting(self) -> bool:
+        return bool(self._empty_seats) or not all(each.is_ready for each in self.children)
+
+    def _bury_and_start(self) -> None:
+        for each in [each for each in self.children if each.has_ended]:
+            self._events.remove_reader(each.reports.fileno())
+            while last_words := each.read():
+                self._pass_on(each, last_words)
+            self.children.remove(each)
+            self._on_death(each, *each.bury())
+        self._fill_seats()
+
+    def _fill_seats(self) -> None:
+        orders = sum(each.process.pid is None for each in self.children)
+        while self._empty_seats and orders < _MOST_ORDERS and not self._is_closing:
+            if not self._nursery.can_start():
+                return
+            started = Child(self._nursery, self._queue, self._empty_seats.popleft())
+            orders += started.process.pid is None
+            self.children.add(started)
+            self._events.add_reader(started.reports.fileno(), self.hear, started)
+
+    def _check_starts(self, waited: float) -> None:
+        late = [each for each in self.children if not each.is_ready]
+        limit = _SPAWN_SECONDS if any(each.template is None for each in late) else _FORK_SECONDS
+        if waited < limit:
+            if waited > _WARN_SECONDS:
+                self._warn_once(f"a job's process has not started in {_WARN_SECONDS:g} s")
+            return
+        self._progress_at = time.monotonic()
+        self._late_starts += 1
+        if self._late_starts == _STARTS_IN_A_ROW:
+            raise WorkerFailing(f"a job's process did not start in {_STARTS_IN_A_ROW} tries")
+        warn(f"a job's process has not started in {limit:g} s, so another is tried")
+        for each in late:
+            each.is_late = True
+        self._kill(late)
+        for each in late:
+            if each.template is not None:
+                self._nursery.renew(each.template)
+                if each.process.pid is None:
+                    each.template.close()
+
+    def _check_stall(self, suspect: Child, now: float) -> None:
+        pid, serial = suspect.process.pid, suspect.serial
+        if pid is None or not suspect.is_ready:
+            return
+        mark = procfs.waiting_mark(pid, [pid])
+        if mark is None or self._queue.awaits_cluster(suspect.seat):
+            suspect.stall = None, now
+            return
+        whole = procfs.waiting_mark(pid, procfs.waking_threads(pid))
+        if (whole or mark) != suspect.stall[0]:
+            suspect.stall = whole or mark, now
+        elif whole:
+            suspect.is_deadlocked = True
+            self.stop_overrun(suspect, serial)
+        elif now > suspect.stall[1] + _WARN_SECONDS:
+            self._warn_once(
+                f"a job has waited {_WARN_SECONDS:g} s for another thread. If that is one of the "
+                'program\'s, a forked process lacks it: see `set_start_method("spawn")`'
+            )
+
+    def _warn_once(self, message: str) -> None:
+        if message not in self._warned:
+            self._warned.add(message)
+            warn(message)
+
+    def _kill(self, chosen: Iterable[Child]) -> None:
+        doomed = {
+            each.process.pid: each
+            for each in chosen
+            if each.process.pid and each in self.children and each.killed_at is None
+        }
+        procfs.kill_with_programs(doomed)
+        for each in doomed.values():
+            each.killed_at = time.monotonic()
+            each.signal(signal.SIGKILL)
 
 
 def describe_death(cause: str, traceback: str) -> str:
@@ -178,45 +290,3 @@ def describe_exit(code: int) -> str:
     name = {number.value: number.name for number in signal.Signals}.get(-code, f"signal {-code}")
     hint = ", as happens when memory runs out" if -code == signal.SIGKILL else ""
     return f"the job's process was killed by {name}{hint}"
-
-
-def check_can_start(function: object) -> None:
-    """Refuse here what could only fail once the children start."""
-    if multiprocessing.current_process().daemon:
-        raise Invalid("space.work starts processes, which a pool's worker may not; use space.jobs")
-    if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
-        raise Invalid(
-            "SIGCHLD is ignored, so space.work could not learn how its processes end; "
-            "call signal.signal(signal.SIGCHLD, signal.SIG_DFL) first"
-        )
-    if _context().get_start_method() != "fork":
-        try:
-            multiprocessing.reduction.ForkingPickler.dumps(function)
-        except Exception as error:
-            raise Invalid(
-                f"processes are not forked here, so define the function in a module: {error}"
-            ) from None
-
-
-@contextmanager
-def _taking_signals() -> Iterator[None]:
-    """A new process inherits the mask of this thread, which takes no signals."""
-    mask = signal.pthread_sigmask(signal.SIG_SETMASK, ())
-    try:
-        yield
-    finally:
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-
-
-def _context() -> Any:
-    """Fork where that is safe, so that any function will do, unless the program has chosen."""
-    chosen = multiprocessing.get_start_method(allow_none=True)
-    return multiprocessing.get_context(chosen or ("fork" if sys.platform == "linux" else "spawn"))
-
-
-def _after_fork_in_child() -> None:
-    global _starting
-    _starting = threading.Lock()
-
-
-os.register_at_fork(after_in_child=_after_fork_in_child)

@@ -15,6 +15,7 @@ import os
 import select
 import struct
 import tempfile
+import threading
 import weakref
 from collections.abc import Sequence
 from contextlib import suppress
@@ -24,8 +25,8 @@ from typing import NamedTuple
 # A ticket is a job's serial number, from 1, and where its bytes are in the file.
 _TICKET = struct.Struct("=QII")
 _EXIT_TICKET = bytes(_TICKET.size)
-# The file starts with a seat for each child: its last ticket, and then its settled count.
-_SEAT_WORDS, _SETTLED_WORD, _WORD_BYTES = 8, 2, 8
+# The file starts with each child's seat: its last ticket, its settled count and its unanswered calls.
+_SEAT_WORDS, _SETTLED_WORD, _CALLS_WORD, _WORD_BYTES = 8, 2, 3, 8
 _SEAT_BYTES = _SEAT_WORDS * _WORD_BYTES
 _PIPE_READ_BYTES = 1 << 16
 
@@ -50,7 +51,7 @@ class JobQueue:
 
     def __init__(self, seats: int) -> None:
         self._seats_bytes = seats * _SEAT_BYTES
-        self._file = Connection(_temporary_file())
+        self._file = Connection(temporary_file())
         os.ftruncate(self._file.fileno(), self._seats_bytes)
         memory = mmap.mmap(self._file.fileno(), self._seats_bytes)
         self._words = memoryview(memory).cast("Q")
@@ -63,6 +64,7 @@ class JobQueue:
     def access(self, seat: int) -> Access:
         """Prepare a seat for a new child."""
         self.set_settled(seat, 0)
+        self._words[seat * _SEAT_WORDS + _CALLS_WORD] = 0
         return Access(self._file, self._reader, seat)
 
     def put(self, first_serial: int, jobs: Sequence[bytes]) -> tuple[Extent, int]:
@@ -88,6 +90,9 @@ class JobQueue:
 
     def last_taken(self, seat: int) -> int:
         return self._words[seat * _SEAT_WORDS]
+
+    def awaits_cluster(self, seat: int) -> bool:
+        return self._words[seat * _SEAT_WORDS + _CALLS_WORD] != 0
 
     def has_started(self, serial: int) -> bool:
         return max(self._words[::_SEAT_WORDS]) >= serial
@@ -133,6 +138,7 @@ class Seat:
         seat = memoryview(mmap.mmap(self._file, start + _SEAT_BYTES))[start:]
         self._ticket, self._words = seat[: _TICKET.size], seat.cast("Q")
         self._supervisor_gone = supervisor_gone
+        self._counting = threading.RLock()
         self._poll = select.poll()
         self._poll.register(self._tickets, select.POLLIN)
         self._poll.register(supervisor_gone, select.POLLIN)
@@ -140,6 +146,10 @@ class Seat:
     @property
     def settled(self) -> int:
         return self._words[_SETTLED_WORD]
+
+    def add_unanswered_calls(self, count: int) -> None:
+        with self._counting:
+            self._words[_CALLS_WORD] += count
 
     def take(self) -> tuple[int, bytes] | None:
         """Wait for a job, and return its serial and bytes, or None if the child must exit."""
@@ -154,7 +164,7 @@ class Seat:
                 return (serial, os.pread(self._file, length, offset)) if size and serial else None
 
 
-def _temporary_file() -> int:
+def temporary_file() -> int:
     """Prefer memory, so that a full or slow temporary folder cannot stop a worker."""
     if hasattr(os, "memfd_create"):
         return os.memfd_create("shardline jobs")

@@ -21,7 +21,9 @@ import msgpack
     EXPIRED,  # The job waited too long, and was not started.
     AWAITS_FINISHES,  # The function is about to make a call that could match them.
     AWAITS_BAG,  # The function is about to make a call that could match the loop's jobs.
-) = range(7)
+    NOT_RUN,  # The function only made a generator.
+    LEAVING,  # The child takes no more jobs.
+) = range(9)
 
 
 class Reporter:

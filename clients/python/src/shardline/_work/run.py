@@ -10,6 +10,8 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import suppress
+from multiprocessing.util import Finalize
+from queue import SimpleQueue
 
 from .. import _blame, _client, _operations
 from .._call import seconds
@@ -17,12 +19,14 @@ from .._campaign import Options
 from .._client import Client
 from .._threads import start_thread
 from ..errors import Closed, Invalid
-from . import pool
-from .child import WorkJob
+from .child import MUST_NOT_YIELD, Task, WorkJob
+from .nursery import Nursery, allow_open_files, check_can_start
 from .supervisor import Event, Finish, Settings, Supervisor
 
 _MOST_PROCESSES = 1024
 _PAST_MAX_AGE_SECONDS = 5.0
+# Above those of the queues and managers that jobs may be using.
+_EXIT_PRIORITY = 100
 
 
 def check_settings(
@@ -39,10 +43,10 @@ def check_settings(
     if not callable(function):
         raise Invalid(f"work takes a function first, and then the pattern, not {function!r}")
     if inspect.isgeneratorfunction(function) or inspect.isasyncgenfunction(function):
-        raise Invalid("the function must not yield; give results to job.out")
+        raise Invalid(MUST_NOT_YIELD)
     if not keep_going:
         raise Invalid("work always goes on after a failed job; use space.jobs to stop at one")
-    pool.check_can_start(function)
+    check_can_start(function)
     processes = _operations.positive("processes", processes, _MOST_PROCESSES)
     limit = math.inf if time_limit is None else seconds("time_limit", time_limit)
     if limit == 0:
@@ -66,7 +70,13 @@ def check_settings(
 class Run:
     """The supervisor has a thread of its own, so no signal handler interrupts it half way."""
 
-    def __init__(self, client: Client, settings: Settings) -> None:
+    def __init__(
+        self,
+        client: Client,
+        settings: Settings,
+        on_caller: Callable[[Callable[[], None]], object] | None = None,
+    ) -> None:
+        """on_caller has the caller's thread call a function. Without it, that must `wait`."""
         self.ended: Future[None] = Future()
         self.ended.set_running_or_notify_cancel()
         # The supervisor takes it, unless `stop` comes first.
@@ -76,12 +86,27 @@ class Run:
         self._interruption: str | None = None
         self._thread: int | None = None
         self._stop_supervisor: Callable[[], object] = lambda: None
+        self._errands: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
+        self.ended.add_done_callback(lambda _: self._errands.put(None))
+        options = settings.options
+        task = Task(settings.function, options.space, options.pattern, not settings.most_ahead)
+        self._nursery = Nursery(task, settings.processes, on_caller or self._errands.put)
+        self._at_exit: Finalize[None] | None = None
 
     def start(self) -> None:
         """Wherever this is interrupted, `stop` leaves nothing running."""
         self._client.link()  # only the main thread can take over SIGTERM
         _client.before_closing[self.stop] = self._client
+        # At exit, multiprocessing waits for its processes before this library's handler runs.
+        self._at_exit = Finalize(None, self.stop, exitpriority=_EXIT_PRIORITY)
+        allow_open_files(self._settings.processes)
+        self._nursery.open()
         start_thread(self._run)
+
+    def wait(self) -> None:
+        while errand := self._errands.get():
+            errand()
+        self.ended.result()
 
     def note_cause(self, error: BaseException) -> None:
         """Note what is about to stop the loop. It may be a time limit that a job always meets."""
@@ -92,7 +117,7 @@ class Run:
         """Return once pending finishes are settled and the other jobs are back."""
         self._is_stopped = True
         if self._right_to_begin.acquire(blocking=False):
-            _client.before_closing.pop(self.stop, None)
+            self._clean_up()
             self.ended.set_exception(Closed("the client was closed"))
         with suppress(RuntimeError):  # its event loop has closed
             self._stop_supervisor()
@@ -104,16 +129,26 @@ class Run:
         if not self._right_to_begin.acquire(blocking=False):
             return
         try:
-            asyncio.run(self._supervise())
+            try:
+                asyncio.run(self._supervise())
+            finally:
+                self._nursery.close()
         except BaseException as error:
             self.ended.set_exception(error)
         else:
             self.ended.set_result(None)
         finally:
-            del _client.before_closing[self.stop]
+            self._clean_up()
+
+    def _clean_up(self) -> None:
+        self._nursery.close()
+        _client.before_closing.pop(self.stop, None)
+        if self._at_exit is not None:
+            self._at_exit.cancel()
 
     async def _supervise(self) -> None:
-        supervisor, events = Supervisor(self._client, self._settings), asyncio.get_running_loop()
+        supervisor = Supervisor(self._client, self._settings, self._nursery)
+        events = asyncio.get_running_loop()
         closed = Closed("the client was closed")
         self._stop_supervisor = lambda: events.call_soon_threadsafe(
             supervisor.stop, closed, self._interruption

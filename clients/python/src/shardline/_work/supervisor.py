@@ -27,6 +27,7 @@ from .._schedule import tuples_of
 from ..aio import Space
 from ..errors import (
     DiskFull,
+    Invalid,
     NoSpace,
     OutcomeUnknown,
     Overloaded,
@@ -36,11 +37,12 @@ from ..errors import (
     WorkerFailing,
 )
 from . import endings, pool, reports
-from .child import Task, WorkJob
+from .child import MUST_NOT_YIELD, WorkJob
 from .depth import Depth
 from .failures import Failures
 from .finisher import LOST, Finisher
 from .held import Held
+from .nursery import Nursery
 from .pool import Child, Pool
 from .queue import JobQueue
 from .tasks import Tasks
@@ -58,6 +60,10 @@ _POLL_SECONDS, _TICK_SECONDS, _IDLE_TICK_SECONDS, _BAR_SECONDS = 0.02, 0.1, 1.0,
 # A scheduler signals all of a worker's processes, and a child's turn may come first.
 _SIGTERM_SPREAD_SECONDS = 0.5
 _WIND_DOWN_SECONDS = 12.0
+_DEADLOCK = (
+    "the job's process was deadlocked, as happens if it uses a thread pool or a held lock "
+    "from before it was forked"
+)
 
 
 class Event(Protocol):
@@ -85,7 +91,7 @@ class Settings(NamedTuple):
 
 
 class Supervisor:
-    def __init__(self, client: Client, settings: Settings) -> None:
+    def __init__(self, client: Client, settings: Settings, nursery: Nursery) -> None:
         options, processes = settings.options, settings.processes
         self._settings, self._options = settings, options
         self._tasks = tasks = Tasks(Space(client, options.space), self._advance)
@@ -98,8 +104,8 @@ class Supervisor:
             self._judge, Slots(processes), self._finisher, tasks, self._stand_aside, self._warn
         )
         self._queue = JobQueue(processes)
-        task = Task(settings.function, options.space, options.pattern, not settings.most_ahead)
-        self._pool = Pool(task, self._queue, self._on_reports, self._on_death)
+        self._nursery = nursery
+        self._pool = Pool(nursery, self._queue, self._on_reports, self._on_death)
         self._bar: Bar | None = None
         self._starts_within = min(_LATEST_START_SECONDS, _wire.lease_seconds(options.terms))
 
@@ -163,6 +169,7 @@ class Supervisor:
         idle_tick = max(_TICK_SECONDS, min(_IDLE_TICK_SECONDS, limit))
         while await self._tasks.sleep(_TICK_SECONDS if self._active else idle_tick):
             self._pool.reap()
+            self._pool.check_for_hangs()
             self._note_stop_event()
             for child, serial, began in self._running():
                 if time.monotonic() - began > limit and child.overran is None:
@@ -413,6 +420,9 @@ class Supervisor:
             if kind in (reports.AWAITS_FINISHES, reports.AWAITS_BAG):
                 self._on_own_call(child, could_match_jobs=kind == reports.AWAITS_BAG)
                 continue
+            if kind == reports.LEAVING:
+                self._pool.see_off(child)
+                continue
             child.reported_at = self._last_start = now
             if kind == reports.READY:
                 child.is_ready = True
@@ -429,6 +439,8 @@ class Supervisor:
             elif kind == reports.TROUBLED:
                 self._failures.excuse(job, value)
             else:
+                if kind == reports.NOT_RUN:
+                    self._tasks.stop(Invalid(MUST_NOT_YIELD))
                 self._finisher.hand_back([job])
         self._finisher.finish(finished, self._allowed(min(-self._stock, len(finished))))
         self._tasks.wake()
@@ -500,15 +512,21 @@ class Supervisor:
             job.extent, job.seat = None, child.seat
             job.seconds = time.monotonic() - max(child.reported_at, job.queued_at)
             cause = pool.describe_exit(code)
-            if child.overran is not None:
+            if child.is_deadlocked:
+                cause = _DEADLOCK
+            elif child.overran is not None:
                 cause = f"the job ran past its time limit of {self._settings.time_limit:g} s"
             reason = pool.describe_death(cause, traceback)
-            if code == -signal.SIGTERM:
+            forked_from = child.template if child.is_deadlocked else None
+            if forked_from and self._nursery.note_deadlock(forked_from, traceback):
+                self._started -= 1
+                self._failures.excuse(job, reason)
+            elif code == -signal.SIGTERM:
                 within = _SIGTERM_SPREAD_SECONDS
                 tasks.spawn(self._failures.fail_unless_stopping(job, reason, within))
             else:
                 self._failures.fail(job, reason)
-        if child.is_ready:
+        if child.is_ready or child.is_late:
             tasks.spawn(self._replace(child, delay=_TICK_SECONDS if code and job is None else 0))
         elif not tasks.is_stopping:
             tasks.stop(WorkerFailing(f"before any job, {pool.describe_exit(code)}"))

@@ -1,0 +1,219 @@
+"""Mends what a fork copies or shares wrongly: files, connections, random states and OpenMP."""
+
+from __future__ import annotations
+
+import ctypes
+import fcntl
+import gc
+import io
+import itertools
+import os
+import random
+import socket
+import stat
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple
+
+from . import procfs
+
+_WRITERS = io.BufferedWriter, io.BufferedRandom
+# What a closed, detached or broken stream raises. The program hears of that by itself.
+_STREAM_ERRORS = OSError, ValueError, RuntimeError, AttributeError
+_OMP_PAUSE_SOFT = 1
+
+
+class _Place(NamedTuple):
+    """Where the program stood in a file that it can read."""
+
+    flags: int
+    offset: int
+    file: os.stat_result
+
+
+class Inheritance:
+    """Make it on the thread that will fork, just before that."""
+
+    def __init__(self) -> None:
+        generators = generator_kinds()
+        found = instances(io.TextIOWrapper, *_WRITERS, io.FileIO, *generators)
+        self._generators = [each for each in found if isinstance(each, generators)]
+        self._raw_files = [each for each in found if isinstance(each, io.FileIO)]
+        # A text stream comes before the buffer that it is flushed into.
+        streams: list[Any] = [each for each in found if isinstance(each, io.TextIOWrapper)]
+        streams += [each for each in found if isinstance(each, _WRITERS)]
+        self._writers = [each for each in streams if _writing_end(each)]
+        for writer in self._writers:
+            with suppress(*_STREAM_ERRORS):
+                if writer.seekable():  # a pipe may be full
+                    writer.flush()
+        self._places: dict[int, _Place] = {}
+        self._connections: dict[int, os.stat_result] = {}
+        for fd in procfs.numbers_in("/proc/self/fd"):
+            with suppress(OSError):  # it has just been closed, or has no position
+                self._note(fd)
+        self._old_openmps = _stop_openmp_threads()
+
+    def _note(self, fd: int) -> None:
+        file, flags = os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
+        if stat.S_ISREG(file.st_mode) and flags & os.O_ACCMODE != os.O_WRONLY:
+            self._places[fd] = _Place(flags, os.lseek(fd, 0, os.SEEK_CUR), file)
+        elif stat.S_ISSOCK(file.st_mode):
+            self._connections[fd] = file
+
+    def after_fork(self) -> None:
+        """Free the streams that other threads were using, and drop what the program will write."""
+        gc.freeze()  # collecting the parent's objects would copy their pages, and run finalizers
+        with suppress(*_STREAM_ERRORS):  # a thread may have been waiting for input
+            if type(reader := sys.stdin.buffer) is io.BufferedReader:
+                io.BufferedReader.__init__(reader, reader.raw)
+        for writer in self._writers:
+            with suppress(*_STREAM_ERRORS):
+                if type(writer) is io.BufferedWriter:
+                    io.BufferedWriter.__init__(writer, writer.raw)  # which makes a new lock
+        for writer in self._writers:
+            if (raw := _writing_end(writer)) and not raw.readable():
+                raw.write = len
+                with suppress(*_STREAM_ERRORS):
+                    writer.flush()
+                del raw.write
+
+    def enter_child(self, keeps_connections: bool, keeps_random_states: bool) -> None:
+        for fd, place in self._places.items():
+            if place.flags & os.O_ACCMODE == os.O_RDONLY or place.flags & os.O_APPEND:
+                _reopen(fd, place)
+        for raw in self._raw_files:
+            if not raw.closed and raw.fileno() in self._places and raw.writable():
+                _reopen_at_first_read(raw, self._places[raw.fileno()])
+        if not keeps_connections:
+            for fd, file in self._connections.items():
+                with suppress(OSError):
+                    _hang_up(fd, file)
+        if not keeps_random_states:
+            reseed(self._generators)
+        for library in self._old_openmps:
+            # Inside this region of one thread, others are nested, and start threads of their own.
+            library.GOMP_parallel_start(None, None, 1)
+
+    def flush(self) -> None:
+        """A child ends without closing the program's files, and may crash in its next job."""
+        for writer in self._writers:
+            try:
+                writer.flush()
+            except _STREAM_ERRORS:
+                continue
+
+
+def drop_green_threads() -> None:
+    """A fork copies gevent's greenlets, which would go on with the program's work."""
+    if gevent := sys.modules.get("gevent"):
+        hub, current = gevent.get_hub(), gevent.getcurrent()
+        if current.parent is not None:  # the hub must return here as it ends
+            current.parent = hub.parent
+        hub.parent = current
+        hub.destroy(destroy_loop=True)
+
+
+def generator_kinds() -> tuple[type, ...]:
+    numpy = sys.modules.get("numpy.random")
+    return random.Random, *((numpy.RandomState, numpy.BitGenerator) if numpy else ())
+
+
+def instances(*bases: type) -> list[Any]:
+    kinds = list(bases)
+    for kind in kinds:
+        kinds += type.__subclasses__(kind)
+    # All of this runs inside the call of `list`, so no other thread finds its objects held.
+    objects, again = itertools.tee(
+        itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()]))
+    )
+    is_wanted = frozenset(map(id, kinds)).__contains__
+    return list(itertools.compress(objects, map(is_wanted, map(id, map(type, again)))))
+
+
+def _writing_end(stream: Any) -> Any:
+    """Return the descriptor's own object, if the stream writes straight to one."""
+    with suppress(*_STREAM_ERRORS):
+        buffer = stream.buffer if isinstance(stream, io.TextIOWrapper) else stream
+        if type(buffer) in _WRITERS and type(buffer.raw) is io.FileIO and not buffer.closed:
+            return buffer.raw
+    return None
+
+
+def _reopen(fd: int, place: _Place) -> None:
+    """Give this process its own position in the file."""
+    with suppress(OSError):  # it has been closed, or only another user could open it
+        if os.path.samestat(os.fstat(fd), place.file):
+            own = os.open(f"/proc/self/fd/{fd}", place.flags & (os.O_ACCMODE | os.O_APPEND))
+            os.lseek(own, place.offset, os.SEEK_SET)
+            os.dup2(own, fd, os.get_inheritable(fd))
+            os.close(own)
+
+
+def _reopen_at_first_read(raw: io.FileIO, place: _Place) -> None:
+    """Children that only write must go on sharing a position, or they would overwrite lines."""
+
+    def guard(name: str) -> Callable[..., object]:
+        def call(*arguments: int) -> object:
+            if name != "seek" or arguments[1:] in ((), (os.SEEK_SET,)):
+                for each in names:
+                    vars(raw).pop(each, None)
+                _reopen(raw.fileno(), place)
+            return getattr(type(raw), name)(raw, *arguments)
+
+        return call
+
+    names = "seek", "read", "readall", "readinto"
+    vars(raw).update({name: guard(name) for name in names})
+
+
+def _hang_up(fd: int, file: os.stat_result) -> None:
+    """Make a TCP connection look closed here, where it could get another process's replies."""
+    is_standard = any(os.path.samestat(os.fstat(each), file) for each in range(3))
+    if is_standard or not os.path.samestat(os.fstat(fd), file):
+        return
+    was_blocking = os.get_blocking(fd)
+    with socket.socket(fileno=os.dup(fd)) as shared:
+        os.set_blocking(fd, was_blocking)  # a default time-out has changed that for everybody
+        if shared.proto != socket.IPPROTO_TCP:
+            return
+        shared.getpeername()  # which raises for a listener
+    near, far = socket.socketpair()
+    with near, far:
+        os.dup2(near.fileno(), fd, os.get_inheritable(fd))
+
+
+def reseed(generators: list[Any]) -> None:
+    for each in generators:
+        with suppress(TypeError, NotImplementedError):  # a kind of the program's own
+            if isinstance(each, random.Random):
+                each.seed()
+            elif hasattr(each, "get_state"):  # it keeps a spare normal deviate
+                each.set_state(each.get_state(legacy=False) | {"has_gauss": 0})
+            else:
+                each.state = type(each)().state
+    if rdkit := sys.modules.get("rdkit.rdBase"):
+        rdkit.SeedRandomNumberGenerator(random.getrandbits(31))
+    if chem := sys.modules.get("rdkit.Chem"):  # only this seeds the generator behind conformers
+        chem.MolToRandomSmilesVect(chem.Mol(), 0, randomSeed=random.randrange(1, 1 << 31))
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.seed()
+
+
+def _stop_openmp_threads() -> list[ctypes.CDLL]:
+    """GNU OpenMP would wait in a child for this thread's helpers. Return those too old to stop."""
+    old = []
+    for library in _loaded("libgomp"):
+        if hasattr(library, "omp_pause_resource_all"):
+            library.omp_pause_resource_all(_OMP_PAUSE_SOFT)
+        else:
+            old.append(library)
+    return old
+
+
+def _loaded(name: str) -> Iterator[ctypes.CDLL]:
+    mappings = procfs.read("/proc/self/maps").splitlines()
+    for path in {line.split(maxsplit=5)[-1] for line in mappings if f"/{name}" in line}:
+        with suppress(OSError):  # it has been deleted
+            yield ctypes.CDLL(path, os.RTLD_NOLOAD)
