@@ -25,7 +25,7 @@ from typing import NamedTuple
 # A ticket is a job's serial number, from 1, and where its bytes are in the file.
 _TICKET = struct.Struct("=QII")
 _EXIT_TICKET = bytes(_TICKET.size)
-# The file starts with each child's seat: its last ticket, its settled count and its unanswered calls.
+# The file starts with each child's seat: its last ticket, settled count and unanswered calls.
 _SEAT_WORDS, _SETTLED_WORD, _CALLS_WORD, _WORD_BYTES = 8, 2, 3, 8
 _SEAT_BYTES = _SEAT_WORDS * _WORD_BYTES
 _PIPE_READ_BYTES = 1 << 16

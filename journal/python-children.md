@@ -1,0 +1,63 @@
+# How `space.work` makes its children
+
+A function must give the same results under `space.work` as in a plain loop. Up to 0.2 each child was forked from the supervisor's thread, whenever one was
+needed. It had that thread's stack and settings, shared the program's file positions and random states, and copied whatever lock another thread held just then.
+
+## Options
+
+Only the last was built. The others were weighed on paper, or are what the cases ran against.
+
+| Option | Why not |
+|---|---|
+| Go on forking from the supervisor, with a larger stack and a copy of the context variables | Thread-local values stay lost, as NumPy 1's error state and SQLite's connections are. Every replacement is another chance to copy a held lock: children hung after 15 to 117 of them. |
+| Always `spawn` | No lambdas or notebooks, and variables that the main block sets silently have their defaults. |
+| Always a new interpreter, with the function pickled by value | An `SDMolSupplier`, a loaded library or a lock cannot be pickled. Each child would hold its own copy of a large model, and libraries' settings are lost. |
+| Fork a server at `import shardline` | It is too early to see the program's variables. |
+| Fork every child from the caller's thread | The stack is right, but each replacement meets the other threads again, and a blocked event loop starts none. |
+| Fork one template from the caller's thread, and let it fork the children | Chosen. |
+
+The template has one thread and runs none of the program's code. So only one fork is made beside other threads, and every child starts alike.
+It also outlives a killed supervisor, and kills the children's programs.
+
+## Making that one fork safe
+
+- **Native locks.** The forking thread keeps the interpreter lock, and reads `/proc` through `ctypes.PyDLL` until every other thread sleeps, for up to 1 s.
+  A thread in OpenSSL soon leaves it, and then waits for the interpreter. Beside two threads that connect without a pause, 0 of 18,720 children hung; before, one did after 64 to 4,448.
+- **Streams.** That wait makes it likelier that a printing thread holds its buffer's lock. So the template gives each buffered writer a new lock, and drops its unwritten bytes.
+- **Files, connections and generators** are found in `/proc/self/fd` and by one pass of the collector's objects. Each child mends its own.
+- **Whatever is left** shows as a deadlock: every thread of a child is in a private `futex` wait with no time limit, and none has run between two looks. The job goes back
+  at no cost, and the caller's thread forks a new template. From the fourth template on, the job is blamed.
+- **Polars** cannot work after a fork at all. Choosing a new interpreter whenever it is loaded would change programs that only load their jobs with it. So that happens only
+  after a deadlock inside Polars. The program's own modules travel by value, since importing them again would silently restore their defaults.
+
+## Random numbers
+
+A generator cannot both repeat a plain loop and differ between children. A lone child goes on from the program's state, as in 0.2, and every other is seeded from the system.
+The program's state never advances, so a second call of `work` would repeat the first, and its child is seeded too. Sending states back was rejected, since a crash sends none.
+The functions of the `random` module are left to Python, which seeds them in every fork. Restoring them would let a child draw the same request IDs as its parent.
+
+## What went wrong
+
+- Forking from the caller's thread would have broken OpenMP, which keeps its helpers by thread, and so had worked by accident. They are now stopped before the fork. The
+  old `libgomp` of many wheels cannot do that, so its children run inside a region of one thread, where later regions start their own.
+- `rdBase.SeedRandomNumberGenerator` does not reach the generator behind `EmbedMolecule`: three children still made one conformer.
+- The first deadlock check spared only the connection's thread, and missed every child that had called the space. The library's threads now carry a name.
+- A gevent program's greenlets ran on in the template, which now drops the hub.
+- Giving every readable file its own position would make children overwrite each other's lines in a log that was opened with `w+`. Such a file is reopened only at its first read.
+
+## Cost
+
+These are from one run on a busy machine, with NumPy and RDKit loaded.
+
+| | 0.2 | Now |
+|---|--:|--:|
+| `work` with one job, median of 7 | 30 ms | 79 ms |
+| The same with 3 million lists in the program | 82 ms | 1.2 s |
+
+A loop has one more process. A child's death costs a scan of `/proc`. After each job a child flushes the program's open files.
+
+## Not covered
+
+A file that native code opened for both reading and writing keeps one position, as do pipes and Unix sockets. Generators inside other native libraries are copied.
+Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
+The lines that seed PyTorch and those for macOS were not run.
