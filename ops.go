@@ -121,29 +121,28 @@ type Counts struct {
 	Delayed int64 `json:"delayed"`
 }
 
-// Count counts the matches. A count over several shards is not one instant.
+// Count counts the matches. Each shard is counted at one instant, but not all at the same one.
 func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
 	reply, err := c.match(ctx, &wire.Request{Op: wire.OpCount}, p, nil)
 	return Counts{int64(reply.Count), int64(reply.Claimed), int64(reply.Parked), int64(reply.Delayed)}, err
 }
 
-// Requeue puts the parked jobs that match back in the bag with a clean record, and
-// returns how many it moved. If it fails after moving some, the error is [ErrOutcomeUnknown].
+// Requeue puts back every match that is parked when it begins, with a clean record, and returns how many it
+// moved. It ends even if workers park them again at once. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
-	// Counting first ends the loop even if workers park the jobs again at once.
 	counts, err := c.Count(ctx, p)
-	moved := 0
-	for parked := int(counts.Parked); err == nil && moved < parked; {
-		var reply wire.Reply
-		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Max: uint32(min(parked-moved, limits.BatchClaims))}, p, nil)
-		if reply.Count == 0 {
+	moved, reply := 0, wire.Reply{}
+	// Below cluster version 3 there is no cursor, and only the count can end the loop.
+	for err == nil && (len(reply.Cursor) > 0 || moved < int(counts.Parked)) {
+		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor}, p, nil)
+		moved += int(reply.Count)
+		if reply.Walked || reply.Count == 0 && len(reply.Cursor) == 0 {
 			break
 		}
-		moved += int(reply.Count)
 	}
 	if err != nil && moved > 0 {
 		// The error's own code could promise that nothing changed.
-		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after putting back %d jobs: %v", moved, err), ctx.Err())
+		err = errors.Join(errcode.New(errcode.OutcomeUnknown, "stopped after putting back %d jobs: %v", moved, errcode.OfLaterStep(err)), ctx.Err())
 	}
 	return moved, err
 }

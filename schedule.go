@@ -129,5 +129,5 @@ func (c *Client) Move(ctx context.Context, p Pattern, opts ...Option) (int, erro
 			return 0, err
 		}
 	}
-	return c.session.Move(ctx, request)
+	return c.session.Move(ctx, request, func() {})
 }

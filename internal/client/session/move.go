@@ -13,7 +13,7 @@ const movedAtOnce = 16384
 
 // Move repeats an OpMove until it finds no match, and counts what it moved. request names its
 // spaces. If it fails after moving some, the error is an OutcomeUnknown.
-func (s *Session) Move(ctx context.Context, request wire.Request) (moved int, err error) {
+func (s *Session) Move(ctx context.Context, request wire.Request, afterBatch func()) (moved int, err error) {
 	request.Op, request.Max = wire.OpMove, movedAtOnce
 	err = s.Require(ctx, wire.Version2)
 	for err == nil {
@@ -22,6 +22,7 @@ func (s *Session) Move(ctx context.Context, request wire.Request) (moved int, er
 			break
 		}
 		moved += int(reply.Count)
+		afterBatch()
 	}
 	if err != nil && moved > 0 {
 		// The error's own code could promise that nothing changed.

@@ -117,6 +117,9 @@ func (r *Request) digestOf(a *arguments) uint64 {
 		fixed = binary.BigEndian.AppendUint64(fixed, r.Claim.Secret)
 	}
 	fixed = append(fixed, a.move...)
+	if r.Walk {
+		fixed = append(fixed, r.Cursor...)
+	}
 	if r.DelayMillis > 0 {
 		fixed = binary.BigEndian.AppendUint64(fixed, r.DelayMillis)
 	}

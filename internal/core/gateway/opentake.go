@@ -206,7 +206,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 		}
 	}
 	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
-	if a.Stock == 0 || !filled || t.Name != "" {
+	if a.Stock == 0 || !filled || t.Name != "" || targetOf(t.Request.Request) != t.Space { // each such batch needs a check of its targets
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

@@ -86,6 +86,10 @@ type Request struct {
 	*route
 	// move is set for an OpMove.
 	move *command.Move
+	// askedArea is the client's Area, which an open take replaces with the one that it takes from.
+	askedArea wire.Area
+	// steps are a move's, from cluster version 3 on.
+	steps *moveSteps
 	// digest covers a named request's arguments. If a shard refuses it, the request runs again with each of otherDigests.
 	digest       uint64
 	otherDigests []uint64

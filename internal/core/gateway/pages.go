@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// count pages through many candidate shards at once.
+// count asks many candidate shards at once. Only leaders of earlier releases answer in pages.
 type count struct{ readOnly }
 
 func (o *count) start() {
@@ -57,16 +57,21 @@ func (o *count) askShards() {
 // that shard's own cursor.
 type scan struct{ readOnly }
 
-func (o *scan) check(*preparer) error {
+// shardBytes is the size of the shard in a client's cursor.
+const shardBytes = 4
+
+func (o *scan) check(*preparer) error { return o.checkCursor(o.Area) }
+
+func (r *Request) checkCursor(area wire.Area) error {
 	switch {
-	case len(o.Cursor) == 0:
+	case len(r.Cursor) == 0:
 		return nil
-	case len(o.Cursor) < 4 || o.cursorIndex() < 0:
+	case len(r.Cursor) < shardBytes || r.cursorIndex() < 0:
 		return command.ErrCursor
-	case len(o.Cursor) == 4:
+	case len(r.Cursor) == shardBytes:
 		return nil
 	}
-	if at, ok := command.ReadCursor(o.Cursor[4:]); !ok || at.Area.Whole() != o.Area || !o.pattern.Admits(at.Signature) {
+	if at, ok := command.ReadCursor(r.Cursor[shardBytes:]); !ok || at.Area.Whole() != area || !r.pattern.Admits(at.Signature) {
 		return command.ErrCursor
 	}
 	return nil
@@ -84,12 +89,12 @@ func (o *scan) findPage() {
 	if len(o.Cursor) == 0 {
 		o.scanFrom(0, nil)
 	} else {
-		o.scanFrom(o.cursorIndex(), o.Cursor[4:])
+		o.scanFrom(o.cursorIndex(), o.Cursor[shardBytes:])
 	}
 }
 
 // cursorIndex is the place of the cursor's shard among the candidates, or -1.
-func (o *scan) cursorIndex() int { return slices.Index(o.shards, binary.BigEndian.Uint32(o.Cursor)) }
+func (r *Request) cursorIndex() int { return slices.Index(r.shards, binary.BigEndian.Uint32(r.Cursor)) }
 
 func (o *scan) scanFrom(index int, cursor []byte) {
 	at, _ := command.ReadCursor(cursor)

@@ -62,7 +62,7 @@ func Refuse(r *wire.Request, cause error) *Request { return bind(&refusal{cause:
 
 func bind(o operation, from *wire.Request) *Request {
 	r := o.request()
-	r.Request, r.operation = from, o
+	r.Request, r.operation, r.askedArea = from, o, from.Area
 	return r
 }
 
@@ -88,6 +88,8 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 	switch {
 	case recallsMove(from):
 		r = bind(new(moveRecall), from)
+	case p.walksParked(from):
+		r = bind(new(requeueStep), from)
 	case isReceipt(from):
 		r = bind(new(receipt), from)
 	default:
@@ -106,6 +108,7 @@ func (p *preparer) prepare(from *wire.Request, placement tuple.Placement) (r *Re
 		}
 	}
 	r.setDigests(p.view)
+	p.addMoveSteps(r)
 	return r, r.operation.check(p)
 }
 

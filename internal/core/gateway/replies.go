@@ -82,7 +82,7 @@ func (r *Request) holdIfAbandoned(shard uint32, outcome *command.Outcome) {
 	}
 }
 
-const timedOut = "timed out; nothing was changed"
+const timedOut = errcode.TimedOutAtNode
 
 func (r *Request) timeOut() { r.reply(&wire.Reply{Code: string(errcode.Timeout), Message: timedOut}) }
 
@@ -99,10 +99,12 @@ func (r *Request) replyAfter(notice *commitNotice, reply *wire.Reply) {
 	switch {
 	case r.ended:
 	case len(r.otherDigests) > 0 && reply.Code == string(errcode.IDMismatch):
+		r.Area = r.askedArea
 		again := Prepare(r.Request, r.gateway.cluster.View())
 		again.digest, again.otherDigests = r.otherDigests[0], r.otherDigests[1:]
 		r.end()
 		r.client.run(again)
+	case r.steps != nil && r.steps.holdsBack(reply):
 	case len(reply.Claims) > 0 && len(r.Reads) > 0 && !r.Cancel:
 		r.end()
 		r.client.run(newClaimReads(r, reply, notice))

@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -30,13 +29,13 @@ func (o *top) askShards() {
 	pending := len(o.shards)
 	var shards *fanOut
 	answered := func(a *command.Answer) {
-		if a.Outcome.Status != command.Done || len(o.shards) == 1 {
+		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 || len(o.shards) == 1 {
 			o.conclude(0, &a.Outcome)
 			return
 		}
 		offerInOrder(best, a.Outcome.Tuples)
 		pending--
-		if pending == 0 || best.Bytes() > limits.TopBytes {
+		if pending == 0 {
 			o.conclude(0, new(command.BestOutcome(best)))
 		} else {
 			shards.advance()

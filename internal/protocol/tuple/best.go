@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"container/heap"
 	"slices"
+
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // Ranking asks for the Most tuples whose Field, a number, is highest or else Lowest.
@@ -14,6 +16,9 @@ type Ranking struct {
 }
 
 // Best keeps the best of the tuples that it is offered. Among equals, the first to be offered wins.
+//
+// If they are over limits.TopBytes, it keeps only the best few that are over it too. The others cannot be in an answer
+// that fits, since these are all better. So after the last offer, Bytes is over the limit just if the answer would be.
 type Best struct {
 	Ranking
 	kept    worstFirst
@@ -46,8 +51,11 @@ func (b *Best) Offer(t []byte) bool {
 		b.bytes, b.kept[0] = b.bytes-len(b.kept[0].tuple), entry
 		heap.Fix(&b.kept, 0)
 	}
+	for b.bytes-len(b.kept[0].tuple) > limits.TopBytes {
+		b.bytes -= len(heap.Pop(&b.kept).(ranked).tuple)
+	}
 	switch worst := b.Rank(b.kept[0].rank); {
-	case len(b.kept) < b.Most:
+	case len(b.kept) < b.Most && b.bytes <= limits.TopBytes:
 	case b.Lowest:
 		b.wanted = b.wanted.Below(worst)
 	default:
@@ -87,11 +95,17 @@ func (a ranked) compare(b ranked) int {
 	return cmp.Compare(a.arrival, b.arrival)
 }
 
-// worstFirst is a heap that never shrinks.
+// worstFirst is a heap.
 type worstFirst []ranked
 
 func (h *worstFirst) Len() int           { return len(*h) }
 func (h *worstFirst) Less(i, j int) bool { return (*h)[i].compare((*h)[j]) > 0 }
 func (h *worstFirst) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *worstFirst) Push(entry any)     { *h = append(*h, entry.(ranked)) }
-func (h *worstFirst) Pop() any           { panic("tuple: the best are never popped") }
+
+func (h *worstFirst) Pop() any {
+	last := len(*h) - 1
+	entry := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return entry
+}

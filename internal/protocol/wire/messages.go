@@ -73,7 +73,7 @@ const (
 	OpCount                     // Pattern → Count (waiting), Claimed, Parked, Delayed
 	OpScan                      // Pattern, Max, Cursor, Split → Tuples, Count, Notes, Cursor (empty at the end), Later
 	OpWait                      // Pattern
-	OpRequeue                   // Pattern, Max → Count parked jobs put back; 0 is "none"
+	OpRequeue                   // Pattern, Max, Walk, Cursor → Count parked jobs put back, Cursor, Walked; without Walk, 0 is "none"
 	OpAdmin                     // Name, Body → Body. See package admin.
 	OpAcknowledge               // a named OpIn's or OpInp's Name, Pattern, Max and Area. Its shard forgets its tuples, and refuses retries.
 	OpSettle                    // Shard, Groups, Tuples, Updates → Refusals, ParkedGroups; with Pattern, also as an OpClaim that never waits
@@ -152,6 +152,9 @@ type Request struct {
 	Lowest bool   `msg:"lowest,omitempty"`
 	// Split lets a scan's reply have Later.
 	Split bool `msg:"split,omitempty"`
+	// Walk makes an OpRequeue go on from Cursor, and pass over the jobs that are parked again behind it. The reply
+	// has the next Cursor, or Walked. Below cluster version 3 it is ignored, and the reply has neither.
+	Walk bool `msg:"walk,omitempty"`
 	// Alone, in an OpRenew, clears the claim's Lease.Shared. Version 1 ignores it.
 	Alone bool `msg:"alone,omitempty"`
 	// ToSpace and ToPriority are where an OpMove puts its matches. One that is absent stays as it is.
@@ -327,6 +330,8 @@ type Reply struct {
 	// Later are the cursors of further parts of a scan, which follow Cursor's part in this order.
 	// Each part is scanned to its own end, and several may be at once.
 	Later [][]byte `msg:"later,omitempty"`
+	// Walked ends a requeue that has Walk.
+	Walked bool `msg:"walked,omitempty"`
 	// TakenBack may come with the code "claim_lost". See EndTakeBack.
 	TakenBack bool `msg:"taken_back,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.

@@ -1092,8 +1092,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1191,21 +1191,25 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.TakenBack == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Held == nil {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Redirect == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1407,11 +1411,16 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+			// string "walked"
+			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Walked)
+		}
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
@@ -1423,7 +1432,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
@@ -1431,7 +1440,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Addrs[za0007])
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
@@ -1791,6 +1800,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "walked":
+			z.Walked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Walked")
+				return
+			}
 		case "taken_back":
 			z.TakenBack, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1879,7 +1894,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0005 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0005])
 	}
-	s += 11 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
+	s += 7 + msgp.BoolSize + 11 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
 	for za0006 := range z.Held {
 		s += z.Held[za0006].Msgsize()
 	}
@@ -1895,8 +1910,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(33)
-	var zb0001Mask uint64 /* 33 bits */
+	zb0001Len := uint32(34)
+	var zb0001Mask uint64 /* 34 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -1978,45 +1993,49 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Alone == false {
+	if z.Walk == false {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.ToSpace == 0 {
+	if z.Alone == false {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ToPriority == nil {
+	if z.ToSpace == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Interrupted == false {
+	if z.ToPriority == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.DelayMillis == 0 {
+	if z.Interrupted == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Attempt == nil {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Offers == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Cancel == false {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x200000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2170,16 +2189,21 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Split)
 		}
 		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+			// string "walk"
+			o = append(o, 0xa4, 0x77, 0x61, 0x6c, 0x6b)
+			o = msgp.AppendBool(o, z.Walk)
+		}
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "alone"
 			o = append(o, 0xa5, 0x61, 0x6c, 0x6f, 0x6e, 0x65)
 			o = msgp.AppendBool(o, z.Alone)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "to_space"
 			o = append(o, 0xa8, 0x74, 0x6f, 0x5f, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.ToSpace)
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "to_priority"
 			o = append(o, 0xab, 0x74, 0x6f, 0x5f, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			if z.ToPriority == nil {
@@ -2188,17 +2212,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint8(o, *z.ToPriority)
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "interrupted"
 			o = append(o, 0xab, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -2211,22 +2235,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
@@ -2470,6 +2494,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Split")
 				return
 			}
+		case "walk":
+			z.Walk, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Walk")
+				return
+			}
 		case "alone":
 			z.Alone, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2606,7 +2636,7 @@ func (z *Request) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 12
+	s += 6 + z.After.Msgsize() + 6 + msgp.Uint32Size + 7 + msgp.BoolSize + 6 + msgp.BoolSize + 5 + msgp.BoolSize + 6 + msgp.BoolSize + 9 + msgp.Uint64Size + 12
 	if z.ToPriority == nil {
 		s += msgp.NilSize
 	} else {

@@ -25,6 +25,12 @@ func readCursor(m *members, r *wire.Request) {
 	}
 }
 
+// readWalk lets a requeue that has a cursor walk the parked jobs. The first is the empty string.
+func readWalk(m *members, r *wire.Request) {
+	r.Walk = m.raw("cursor") != nil
+	readCursor(m, r)
+}
+
 // pinCursor adds the space to a reply's cursor, once no node is of a release that would refuse that.
 func (x *exchange) pinCursor(request *wire.Request, reply *wire.Reply) {
 	if len(reply.Cursor) > 0 && x.session.ClusterVersion() >= wire.Version3 {

@@ -138,6 +138,7 @@ var statuses = map[errcode.Code]int{
 	errcode.Exists:         http.StatusConflict,
 	errcode.IDMismatch:     http.StatusConflict,
 	errcode.ClaimLost:      http.StatusConflict,
+	errcode.ScanLost:       http.StatusConflict,
 	errcode.Overflow:       http.StatusConflict,
 	errcode.DiskFull:       http.StatusTooManyRequests, // not 507: every refusal is a 4xx
 	errcode.Overloaded:     http.StatusTooManyRequests,

@@ -416,6 +416,7 @@ paths:
               properties:
                 pattern: {$ref: "#/components/schemas/Pattern"}
                 max: {$ref: "#/components/schemas/Max"}
+                cursor: {type: string, nullable: true, description: Empty at first and then from the previous reply. It passes over jobs that are parked again.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}
@@ -729,6 +730,7 @@ components:
       required: [requeued]
       properties:
         requeued: {type: integer}
+        cursor: {type: string, nullable: true, description: Only if the request had one. Null at the end.}
     Removed:
       type: object
       additionalProperties: false
@@ -862,5 +864,5 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid, too_large, no_space, exists, id_mismatch, claim_lost, overflow, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
+        code: {type: string, enum: [invalid, too_large, no_space, exists, id_mismatch, claim_lost, scan_lost, overflow, disk_full, overloaded, unauthorized, forbidden, version, timeout, unavailable, outcome_unknown]}
         message: {type: string}

@@ -49,7 +49,7 @@ var operations = map[string]operation{
 	"held":      {wire.OpHeld, readers{readPattern, readMax, defaultMax(defaultPage), readCursor, ignoreID}, printer.replyHeld},
 	"take_back": {wire.OpSettle, readers{readTakenBack, readID}, printer.replyEmpty},
 	"parked":    {wire.OpScan, readers{inParked, readPattern, readMax, defaultMax(defaultPage), readCursor}, printer.replyParked},
-	"requeue":   {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyRequeued},
+	"requeue":   {wire.OpRequeue, readers{readPattern, readMax, defaultMax(limits.BatchTuples), readWalk, readID}, printer.replyRequeued},
 	"move":      {wire.OpMove, readers{readPattern, readTarget, readMax, defaultMax(limits.BatchTuples), readID}, printer.replyMoved},
 	"cancel":    {wire.OpInp, readers{inDelayed, readPattern, readMax, defaultMax(limits.BatchTuples)}, printer.replyCancelled},
 	"wait":      {wire.OpWait, readers{readPattern, readStages, ignoreID}, printer.replyEmpty},

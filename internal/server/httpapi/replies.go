@@ -73,8 +73,16 @@ func (p printer) replyParked(request *wire.Request, reply *wire.Reply) json.RawM
 	return append(p.appendJobs(append(beginPage(reply), `"jobs":[`...), request, reply), "]}"...)
 }
 
-func (printer) replyRequeued(_ *wire.Request, reply *wire.Reply) json.RawMessage {
-	return fmt.Appendf(nil, `{"requeued":%d}`, reply.Count)
+func (printer) replyRequeued(request *wire.Request, reply *wire.Reply) json.RawMessage {
+	opening := []byte("{")
+	switch {
+	case !request.Walk:
+	case len(reply.Cursor) == 0 && !reply.Walked && reply.Count > 0: // below cluster version 3, only "none" ends it
+		opening = []byte(`{"cursor":"",`)
+	default:
+		opening = beginPage(reply)
+	}
+	return fmt.Appendf(opening, `"requeued":%d}`, reply.Count)
 }
 
 // begin starts a body with room for the reply's tuples, whose JSON is seldom over half as long again.

@@ -27,6 +27,8 @@ type Space struct {
 	ID      uint64
 	// MaxWait bounds each request, where the whole job has no bound.
 	MaxWait time.Duration
+	// AfterBatch, if set, follows each batch that RemoveAll has removed. Several calls may run at once.
+	AfterBatch func()
 }
 
 // Call runs a request on the space, and waits out overload.
@@ -73,7 +75,9 @@ func (s Space) RemoveAll(ctx context.Context, area wire.Area, pattern []byte) (r
 					errs[i] = err
 					return
 				}
-				taken.Add(reply.Count)
+				if taken.Add(reply.Count); s.AfterBatch != nil {
+					s.AfterBatch()
+				}
 			}
 		})
 	}

@@ -4,9 +4,13 @@ package exporter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
+	"github.com/google/renameio/v2"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
@@ -43,6 +47,7 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	}
 	consume := writer.WriteBatch
 	if e.Ranking != nil {
+		e.Ranking.best, e.Ranking.cutoff = nil, nil
 		consume = e.Ranking.offer
 	}
 	for _, bag := range e.bags() {
@@ -68,14 +73,23 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	return count, writer.Close()
 }
 
-// WriteFile is Write to a file that appears only once it is whole.
+// scanTries is how often an export to a file may lose its place before it fails.
+const scanTries = 5
+
+// WriteFile is Write to a file that appears only once it is whole. If its scan is lost, it starts again.
 func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err error) {
 	if HasUnfinishedDrain(path) {
 		return 0, fmt.Errorf("%s holds an unfinished drain; finish it by running that command again", path)
 	}
-	err = replaceFile(path, func(w io.Writer) error {
-		count, err = e.Write(ctx, w)
-		return err
-	})
-	return count, err
+	for tries := 1; ; tries++ {
+		var canRepeat bool
+		err = replaceFile(path, func(w io.Writer) error {
+			_, canRepeat = w.(*renameio.PendingFile)
+			count, err = e.Write(ctx, w)
+			return err
+		})
+		if !canRepeat || tries == scanTries || !errors.Is(err, &errcode.Error{Code: errcode.ScanLost}) {
+			return count, err
+		}
+	}
 }

@@ -198,9 +198,15 @@ func (s *simulation) finishCampaign(t *world.Task, c *client) {
 			count := c.do(t, wire.Request{Op: wire.OpCount, Space: s.space, Pattern: jobs})
 			s.Failf("the campaign did not end: %d jobs waiting, %d claimed; %s", count.Count, count.Claimed, s.openCalls())
 		}
-		reply := c.do(t, wire.Request{Op: wire.OpRequeue, Space: s.space, Pattern: jobs, Max: 100})
-		s.counts["jobs requeued"] += int(reply.Count)
-		requeued = reply.Count > 0
+		requeued = false
+		for request := (wire.Request{Op: wire.OpRequeue, Space: s.space, Pattern: jobs, Max: 100, Walk: true}); ; {
+			reply := c.do(t, request)
+			s.counts["jobs requeued"] += int(reply.Count)
+			requeued, request.Cursor = requeued || reply.Count > 0, reply.Cursor
+			if len(reply.Cursor) == 0 {
+				break
+			}
+		}
 	}
 	s.jobs.over = true
 }

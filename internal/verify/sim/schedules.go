@@ -39,6 +39,7 @@ func (s *simulation) startSchedules(t *world.Task, c *client) {
 		world.Pick(s.World, s.serveInOrder, s.awaitDelayed, s.moveAwayAndBack)(t, c)
 		t.Sleep(0, 300*time.Millisecond)
 	})
+	s.startSteady(t, c)
 }
 
 func (s *simulation) somePriority() uint8 { return world.Pick[uint8](s.World, 0, 1, 5, 9) }
@@ -109,8 +110,7 @@ func (s *simulation) awaitDelayed(t *world.Task, c *client) {
 	schedule, began := wire.Schedule{Priority: s.somePriority(), DelayMillis: uint64(delay.Milliseconds())}, s.Now()
 	s.insistOnAll(t, c, []wire.Request{{Op: wire.OpOut, Space: s.space, Tuples: schedule.Before(encode("urgent", 0, schedule.Priority, true))}})
 	wait := c.start(wire.Request{Op: wire.OpWait, Space: s.space, Pattern: anyUrgent}, delay/2).wait(t)
-	// Only a count of a whole bag is of one instant. Another may see a tuple both before and after it falls due.
-	count := c.do(t, wire.Request{Op: wire.OpCount, Space: s.space, Pattern: encode("urgent", tuple.Int, tuple.Int, tuple.Bool)})
+	count := c.do(t, wire.Request{Op: wire.OpCount, Space: s.space, Pattern: anyUrgent})
 	s.require(wait.Code != "" && count.Count+count.Claimed == 1 && count.Claimed == count.Delayed, "a delayed tuple was overlooked", func() string {
 		return fmt.Sprintf("the wait ended with %q, and the count is %d, %d and %d", wait.Code, count.Count, count.Claimed, count.Delayed)
 	})

@@ -101,7 +101,7 @@ func (s *simulation) play(t *world.Task) {
 	s.space, s.pace = 1, world.Pick(s.World, 20*time.Millisecond, 60*time.Millisecond, 200*time.Millisecond)
 	operator := s.newClient()
 	if s.shape.keyed {
-		keys := map[string]int{"job": 1, "result": 1, "a": 1}
+		keys := map[string]int{"job": 1, "result": 1, "a": 1, "steady": 1}
 		s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: keys}).ID
 	}
 	s.startBag()

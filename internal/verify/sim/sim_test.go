@@ -28,7 +28,8 @@ func TestSimulation(t *testing.T) {
 	playSeeds(t, sim.Run,
 		"snapshots", "new identities", "offers accepted", "nones", "code: claim_lost", "code: disk_full",
 		"ranges", "tuples ranked", "reads checked", "groups refused: claim_lost", "groups refused: invalid",
-		"rounds of priorities", "delays awaited", "tuples moved", "tuples put back by an undo")
+		"rounds of priorities", "delays awaited", "tuples moved", "scans beside steering", "counts beside steering", "tops beside steering",
+		"tuples put back by an undo")
 }
 
 func TestLoopsThatWorkAhead(t *testing.T) {

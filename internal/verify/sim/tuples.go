@@ -48,20 +48,27 @@ func (c *client) scan(t *world.Task, pattern ...any) [][]any {
 	return c.scanArea(t, wire.Waiting, pattern...)
 }
 
-func (c *client) scanArea(t *world.Task, area wire.Area, pattern ...any) (tuples [][]any) {
-	request := wire.Request{Op: wire.OpScan, Space: c.s.space, Area: area, Pattern: encode(pattern...), Max: 50, Split: true}
+func (c *client) scanArea(t *world.Task, area wire.Area, pattern ...any) [][]any {
+	tuples, last := c.scanPages(t, wire.Request{Op: wire.OpScan, Space: c.s.space, Area: area, Pattern: encode(pattern...), Max: 50, Split: true})
+	if last.Code != "" {
+		c.s.unexpected("a scan", last)
+	}
+	return tuples
+}
+
+// scanPages goes on to the scan's end or its first refusal, and also returns the last reply.
+func (c *client) scanPages(t *world.Task, request wire.Request) (tuples [][]any, reply *wire.Reply) {
 	for rest := [][]byte{nil}; len(rest) > 0; {
 		request.Cursor = rest[0]
-		reply := c.do(t, request)
-		if reply.Code != "" {
-			c.s.unexpected("a scan", reply)
+		if reply = c.do(t, request); reply.Code != "" {
+			break
 		}
 		tuples, rest = append(tuples, decodeAll(reply.Tuples)...), rest[1:]
 		if len(reply.Cursor) > 0 {
 			rest = slices.Concat([][]byte{reply.Cursor}, reply.Later, rest)
 		}
 	}
-	return tuples
+	return tuples, reply
 }
 
 // newName returns a request ID that has not been used.

@@ -199,7 +199,7 @@ def rank(
     best = yield from both_kinds([ANY if i in floats else f for i, f in enumerate(pattern)])
     if any(type(found[i]) not in _OTHER_NUMBER for found in best for i in floats):
         best = yield from both_kinds(pattern)
-    wanted = dict.fromkeys(floats, float)
+    wanted: dict[int, object] = dict.fromkeys(floats, float)
     if pattern[position] is not ANY:
         wanted[position] = getattr(kinds[0], "kind", kinds[0])
     for found in best:

@@ -19,7 +19,7 @@ from ._log import warn
 from ._operations import Fields, Loaded, check_name
 from ._program import Command as Command
 from ._program import Feed, field_to_json, kind_name, pattern_from_json, pattern_to_json
-from .errors import Invalid, InvalidField, ShardlineError
+from .errors import Invalid, InvalidField, ScanLost, ShardlineError
 
 if TYPE_CHECKING:
     import pyarrow
@@ -38,6 +38,7 @@ _ARGUMENTS = {
 _FLAG = re.compile(rf"(?<!\S)--({'|'.join(_ARGUMENTS)})\b(?: (skip|load|job|csv)\b)?")
 _ROWS_AT_ONCE = 4096
 _GZIP_BITS = 31
+_SCAN_TRIES = 5
 
 
 def load_arguments(
@@ -108,8 +109,15 @@ def table(command: Command, pattern: Fields, names: Sequence[str] | None) -> pya
         isinstance(names, str) or {len(names), len(set(names))} != {len(pattern)}
     ):
         raise Invalid(f"names needs {len(pattern)} different names, one for each field")
-    with command.run(["export", "--format=parquet", pattern_to_json(pattern)]) as (output, notes):
-        found = parquet.ParquetFile(output).read()
+    arguments = ["export", "--format=parquet", pattern_to_json(pattern)]
+    for tries in range(1, _SCAN_TRIES + 1):
+        try:
+            with command.run(arguments) as (output, notes):
+                found = parquet.ParquetFile(output).read()
+            break
+        except ScanLost:
+            if tries == _SCAN_TRIES:
+                raise
     for note in notes:
         if not note.startswith("shardline: rows have no priority"):  # which matters only to a file
             warn(note.removeprefix("shardline: "))

@@ -55,6 +55,12 @@ class ClaimLost(Refused):
     """Whether the cluster knows that someone took the job back."""
 
 
+class ScanLost(Refused):
+    """The scan cannot go on without missing or repeating tuples. Start it again."""
+
+    code = "scan_lost"
+
+
 class Overflow(Refused):
     """An add would leave the 64-bit range."""
 

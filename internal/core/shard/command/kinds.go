@@ -41,6 +41,10 @@ const (
 	KindTop         Kind = 75
 	KindHeld        Kind = 76
 	KindUrgency     Kind = 80
+	KindRoom        Kind = 90
+	KindArrivals    Kind = 91
+	KindTurn        Kind = 92
+	KindRequeue     Kind = 93
 )
 
 // makers make an empty command of each kind.
@@ -79,6 +83,10 @@ var makers = [128]func() Command{
 	KindInspect:     func() Command { return new(Inspect) },
 	KindBagVersions: func() Command { return new(BagVersions) },
 	KindHeld:        func() Command { return new(Held) },
+	KindRoom:        func() Command { return new(Room) },
+	KindArrivals:    func() Command { return new(Arrivals) },
+	KindTurn:        func() Command { return new(Turn) },
+	KindRequeue:     func() Command { return new(Requeue) },
 	KindTop:         func() Command { return new(Top) },
 }
 
@@ -103,6 +111,10 @@ func (*Version) Kind() Kind     { return KindVersion }
 func (*Settle) Kind() Kind      { return KindSettle }
 func (*Elapse) Kind() Kind      { return KindElapse }
 func (*Spill) Kind() Kind       { return KindSpill }
+func (*Room) Kind() Kind        { return KindRoom }
+func (*Arrivals) Kind() Kind    { return KindArrivals }
+func (*Turn) Kind() Kind        { return KindTurn }
+func (*Requeue) Kind() Kind     { return KindRequeue }
 func (*Promote) Kind() Kind     { return KindPromote }
 func (*Undo) Kind() Kind        { return KindUndo }
 func (*Urgency) Kind() Kind     { return KindUrgency }

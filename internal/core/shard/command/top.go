@@ -11,11 +11,14 @@ func (c *Top) Ranking() tuple.Ranking {
 	return tuple.Ranking{Field: int(c.Field), Most: int(c.Max), Lowest: c.Lowest}
 }
 
-// BestOutcome returns the outcome of a Top, on one shard or on all.
+// BestOutcome returns the outcome of a Top, on one shard or on all. A refusal for size has tuples too: the best
+// few that are over the limit. Better ones from other shards may yet take their place.
 func BestOutcome(best *tuple.Best) Outcome {
+	outcome := Outcome{Status: Done}
 	if best.Bytes() > limits.TopBytes {
-		return Refuse(errcode.New(errcode.TooLarge, "the best %d tuples are over the limit of %d bytes; ask for fewer", best.Most, limits.TopBytes))
+		outcome = Refuse(errcode.New(errcode.TooLarge, "the best %d tuples are over the limit of %d bytes; ask for fewer", best.Most, limits.TopBytes))
 	}
 	batch, count := best.Batch()
-	return Outcome{Status: Done, Tuples: batch, Count: uint64(count)}
+	outcome.Tuples, outcome.Count = batch, uint64(count)
+	return outcome
 }

@@ -108,7 +108,7 @@ var bulkBytes, farTuples = threshold.Of[uint32](16<<10, 64), threshold.Of[uint64
 func (l *leader) mayNeedDisk(c *call) bool {
 	switch p := c.Pick; {
 	case p == nil || len(p.Spans) == 0:
-	case len(p.More) > 0:
+	case len(p.More) > 0 || c.requeueing != nil:
 		return true
 	case c.Kind == command.KindUpdate:
 		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag.At(p.Priority)).Tail {

@@ -1,54 +1,51 @@
 package leader
 
 import (
-	"cmp"
-	"math"
-
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
-	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// Counts and scans go a page at a time, so that neither holds up the shard. A page may wait for
+// Long reads go a page at a time, so that none holds up the shard. A page may wait for
 // its turn: it has passed its read barrier, and any later state answers it as well.
 
 // pageBudget is about how many tuples one page may examine.
 var pageBudget = threshold.Of(32768, 32)
 
-// tallyCost is the budget that counting one run of bags uses up.
-var tallyCost = threshold.Of(8192, 8)
-
-// A split scan is given at most mostParts cursors at a time, of partsBytes together.
-var mostParts, partsBytes = threshold.Of(64, 3), 64 << 10
-
 // pager walks the bags of a query from a cursor.
 type pager struct {
 	query
+	// asked is the query's pattern as it came, since a top narrows that.
+	asked *tuple.Pattern
 	shard *store.Shard
-	at    lead
+	// view is nil except in a scan.
+	view *view
+	at   lead
 	// until is command.Cursor.Until.
 	until uint64
 	// passed says that there is nothing more in at.bag, and ended that no bag follows it.
 	passed, ended bool
-	budget        int
-	reader        store.Reader
+	// budget is what the present step has left, and stepBudget what each step of a walk gets.
+	budget, stepBudget int
+	reader             store.Reader
 }
 
 func (l *leader) newPager(c *call, from []byte) *pager {
-	p := &pager{shard: l.store, budget: pageBudget}
+	p := &pager{shard: l.store, budget: pageBudget, stepBudget: pageBudget}
 	if len(from) == 0 {
 		p.start(l.newQuery(c.Space, c.Area, c.Pattern))
 		return p
 	}
 	cursor, _ := command.ReadCursor(from)
-	p.query = l.newQuery(c.Space, cursor.Area.Whole(), c.Pattern)
-	p.at, p.until = lead{bag: store.NewBagKey(c.Space, cursor.Area, cursor.Signature), from: cursor.From}, cursor.Until
+	p.start(l.newQuery(c.Space, cursor.Area.Whole(), c.Pattern))
+	p.at, p.until, p.passed = lead{bag: store.NewBagKey(c.Space, cursor.Area, cursor.Signature), from: cursor.From}, cursor.Until, false
 	return p
 }
 
-func (p *pager) start(q query) { p.query, p.at, p.passed, p.ended = q, lead{}, true, false }
+func (p *pager) start(q query) {
+	p.query, p.asked, p.at, p.passed, p.ended = q, q.pattern, lead{}, true, false
+}
 
 // more moves on to the next bag if it is time to, and reports whether to look there now.
 func (p *pager) more() bool {
@@ -57,7 +54,11 @@ func (p *pager) more() bool {
 	}
 	if p.passed && !p.ended && !p.reader.Waiting() {
 		bag, ok := p.nextBag(&p.reader, p.shard, p.at.bag)
-		p.at, p.passed, p.ended = lead{bag: bag}, p.reader.Waiting(), !ok
+		if kept := p.view.keptBagAfter(p.at.bag); kept != "" && (!ok || walksLater(bag, kept)) {
+			p.at, p.passed = lead{bag: kept}, false
+		} else {
+			p.at, p.passed, p.ended = lead{bag: bag}, p.reader.Waiting(), !ok
+		}
 		if !p.passed && p.bag == "" { // the few bags of one signature are counted at one instant
 			p.budget -= bagCost
 		}
@@ -113,46 +114,11 @@ func (p *pager) cursor() []byte {
 }
 
 func (p *pager) cursorOf(from, until uint64) []byte {
-	return command.Cursor{Area: p.area.At(p.at.bag.Priority()), Signature: p.at.bag.Signature(), From: from, Until: until}.Encode()
-}
-
-// count counts the delayed matches, the waiting ones and the parked ones, in the order in which
-// tuples move, so that none is missed for falling due. The last page adds the claims.
-func (l *leader) count(c *call, cursor []byte) {
-	p := l.newPager(c, cursor)
-	queue, isFirst := l.queueSearch, len(cursor) == 0
-	if p.bag != "" && !p.pattern.Selective() {
-		queue = l.atOnce // a whole bag needs no search
+	cursor := command.Cursor{Area: p.area.At(p.at.bag.Priority()), Signature: p.at.bag.Signature(), From: from, Until: until}
+	if p.view != nil {
+		cursor.View, cursor.Replacements = p.view.name.id, p.view.replacements
 	}
-	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
-	l.fillPage(c, p, queue, func() {
-		if isFirst && c.Area == wire.Waiting && l.machine.HasDelayed(c.Space) {
-			p.start(l.newQuery(c.Space, wire.Delayed, c.Pattern))
-		}
-		isFirst = false
-		if p.area == wire.Delayed {
-			answer.Delayed += p.count()
-			if p.ended && c.Area == wire.Waiting {
-				p.start(l.newQuery(c.Space, wire.Waiting, c.Pattern))
-			}
-		}
-		if p.area != wire.Parked && p.area != wire.Delayed {
-			answer.Outcome.Count += p.count()
-			if p.ended && p.area == wire.Waiting {
-				p.start(l.newQuery(c.Space, wire.Parked, c.Pattern))
-			}
-		}
-		if p.area == wire.Parked {
-			answer.Parked += p.count()
-		}
-	}, func() {
-		answer.Cursor = p.cursor()
-		if p.ended && c.Area == wire.Waiting {
-			answer.Claimed = uint64(l.machine.ClaimedMatches(c.Space, p.pattern))
-			l.addPast(&answer, c.Space, p.pattern)
-		}
-		l.answerPage(c, &answer)
-	})
+	return cursor.Encode()
 }
 
 // answerPage refuses a page whose space was dropped while it waited.
@@ -165,89 +131,4 @@ func (l *leader) answerPage(c *call, answer *command.Answer) {
 	} else {
 		c.ticket.Answer(answer)
 	}
-}
-
-func (p *pager) count() (count uint64) {
-	for p.more() {
-		switch {
-		case p.pattern.Selective():
-			p.find(func(uint64, []byte) bool { count++; return true })
-		case !p.pattern.Fields[0].Wild:
-			// This does not wait, so that all the areas are counted at one instant.
-			count, p.passed = count+p.shard.Bag(p.at.bag).Live, true
-		default:
-			if live, last := p.reader.Tally(p.shard, p.at.bag, p.pattern); !p.reader.Waiting() {
-				count, p.at.bag, p.passed, p.budget = count+live, last, true, p.budget-tallyCost
-			}
-		}
-	}
-	return count
-}
-
-func (l *leader) scan(c *call, scan *command.Scan) {
-	// Gateways of earlier releases pass a client's cursor on without a full check.
-	if _, ok := command.ReadCursor(scan.Cursor); !ok && len(scan.Cursor) > 0 {
-		c.answer(command.Refuse(command.ErrCursor))
-		return
-	}
-	p := l.newPager(c, scan.Cursor)
-	page := command.Outcome{Status: command.Done}
-	queue := l.queueSearch
-	if int(scan.Max) >= command.LargeBatch {
-		queue = l.queueCopy
-	}
-	var first lead
-	l.fillPage(c, p, queue, func() {
-		for p.more() && page.Count < uint64(scan.Max) && len(page.Tuples) < limits.BatchBytes {
-			at, wasEmpty := p.at, page.Count == 0
-			if !wasEmpty && at.bag.Priority() != page.Priority { // a page has one priority
-				break
-			}
-			if seq := p.copyNext(&page, uint64(scan.Max)); wasEmpty && page.Count > 0 {
-				first, page.Priority = lead{bag: at.bag, from: cmp.Or(at.from, seq)}, at.bag.Priority()
-			}
-		}
-	}, func() {
-		answer := command.Answer{Outcome: page, Cursor: p.cursor()}
-		if scan.Split && !p.ended && first.bag == p.at.bag {
-			parts := p.split(p.at.from-first.from, min(mostParts, partsBytes/len(answer.Cursor)))
-			answer.Cursor, answer.Later = parts[0], parts[1:]
-		}
-		l.answerPage(c, &answer)
-	})
-}
-
-// split cuts the rest of the scan into parts that should each fill most of a page, given how
-// many of the bag's numbers the last page covered. The last part has all that the others leave.
-func (p *pager) split(covered uint64, most int) (cursors [][]byte) {
-	from, stride := p.at.from, max(covered-covered/8, 1)
-	end := cmp.Or(p.until, p.shard.Bag(p.at.bag).Tail)
-	for ; len(cursors)+1 < most && from < end && stride < end-from; from += stride {
-		cursors = append(cursors, p.cursorOf(from, from+stride))
-	}
-	return append(cursors, p.cursorOf(from, p.until))
-}
-
-// copyNext moves past some of the current bag's matches, and adds them to a page of up to `most`.
-// It returns the number of the first.
-func (p *pager) copyNext(page *command.Outcome, most uint64) (first uint64) {
-	bag, until := p.at.bag, cmp.Or(p.until, math.MaxUint64)
-	if p.pattern.Selective() {
-		p.find(func(seq uint64, match []byte) bool {
-			if seq >= until {
-				return false
-			}
-			first = cmp.Or(first, seq)
-			p.machine.CopyMatch(bag, seq, match, page)
-			return page.Count < most && len(page.Tuples) < limits.BatchBytes
-		})
-		return first
-	}
-	first, end, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(most-page.Count, until-p.at.from)), limits.BatchBytes-len(page.Tuples))
-	if count == 0 {
-		p.passed = !p.reader.Waiting()
-	} else if p.at.from = end; first < until {
-		p.machine.Copy(bag, command.Span{First: first, End: min(end, until)}, page)
-	}
-	return first
 }

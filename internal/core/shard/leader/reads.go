@@ -52,6 +52,10 @@ func (l *leader) serveUnlogged(c *call) {
 		l.scan(c, asked)
 	case *command.Top:
 		l.top(c, asked)
+	case *command.Room:
+		l.answerRoom(c)
+	case *command.Arrivals:
+		l.awaitArrivals(c)
 	case *command.Held:
 		l.queueHeld(c)
 	}

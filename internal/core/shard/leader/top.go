@@ -3,7 +3,6 @@ package leader
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -11,6 +10,9 @@ import (
 // still be among the best. The store says where to cut a band so that it touches few blocks, and the
 // cuts change only how long the answer takes: every value is in one band, and each band is searched
 // oldest first. The work is done a page at a time, like a scan's, but stays with the leader.
+//
+// It ranks only the tuples that were there at its first step. One that is replaced before the search has reached it
+// is offered at that moment. So each tuple that stays is offered once.
 
 // offerCost is the budget that keeping a tuple among the best uses up.
 const offerCost = 16
@@ -21,8 +23,8 @@ const bestPerBlock, bandGrowth = 64, 4
 
 type topSearch struct {
 	*pager
-	asked *tuple.Pattern
 	best  *tuple.Best
+	tails tails
 
 	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
 	bag        store.BagKey
@@ -34,25 +36,43 @@ type topSearch struct {
 }
 
 func (l *leader) top(c *call, asked *command.Top) {
-	p, ranking := l.newPager(c, nil), asked.Ranking()
-	l.searchTop(c, &topSearch{pager: p, asked: p.pattern, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind)})
+	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
+		p, ranking := l.newPager(c, nil), asked.Ranking()
+		p.stepBudget = stepBudget
+		return &topSearch{pager: p, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: tails{horizon: l.store.Horizon()}}, p
+	})
 }
 
-func (l *leader) searchTop(c *call, t *topSearch) {
-	t.budget = stepBudget
-	l.fillPage(c, t.pager, l.queueSearch, t.search, func() {
-		if t.ended || t.isTooLarge() {
-			l.answerPage(c, &command.Answer{Outcome: command.BestOutcome(t.best)})
-		} else {
-			l.searchTop(c, t)
+func (t *topSearch) step() (ended bool) {
+	t.search()
+	return t.ended
+}
+
+func (t *topSearch) answer() *command.Answer {
+	return &command.Answer{Outcome: command.BestOutcome(t.best)}
+}
+
+func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
+	if bag.Area() == t.area && !t.hasLeft(bag) {
+		t.tails.note(bag, first)
+	}
+}
+
+// removing offers the replaced matches that the search has yet to reach.
+func (t *topSearch) removing(bag store.BagKey, span command.Span, areReplaced bool) {
+	if !areReplaced || bag.Area() != t.area || t.hasLeft(bag) {
+		return
+	}
+	span.End = min(span.End, t.tails.of(bag))
+	t.eachMatchIn(bag, span, func(seq uint64, match []byte) {
+		if value := tuple.OrdinalAt(match, t.best.Field); bag != t.bag || t.rest.Has(value) || t.band.Has(value) && seq >= t.at.from {
+			t.best.Offer(match)
 		}
 	})
 }
 
-func (t *topSearch) isTooLarge() bool { return t.best.Bytes() > limits.TopBytes }
-
 func (t *topSearch) search() {
-	for t.narrow(); !t.isTooLarge() && t.more(); t.narrow() {
+	for t.narrow(); t.more(); t.narrow() {
 		if t.at.bag != t.bag {
 			isLarge := t.best.Field > 0 && t.reader.IsLarge(t.shard, t.at.bag)
 			if t.reader.Waiting() {
@@ -62,17 +82,21 @@ func (t *topSearch) search() {
 		}
 		t.narrow()
 		t.at.from, t.passed = t.reader.Find(t.shard, t.bag, t.inBand, t.at.from, &t.budget, t.offer)
+		t.passed = t.passed || t.at.from >= t.tails.of(t.bag)
 		if t.passed && !t.rest.Intersect(t.best.Wanted()).IsEmpty() {
 			t.nextBand()
 		}
 	}
 }
 
-func (t *topSearch) offer(_ uint64, match []byte) bool {
+func (t *topSearch) offer(seq uint64, match []byte) bool {
+	if seq >= t.tails.of(t.bag) {
+		return false
+	}
 	if t.best.Offer(match) {
 		t.budget -= offerCost
 	}
-	return t.budget > 0 && !t.isTooLarge()
+	return t.budget > 0
 }
 
 // beginBag starts a large bag with an empty band. That finds nothing, but has the store learn where the values are.

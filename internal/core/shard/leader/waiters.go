@@ -236,6 +236,7 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 		clear(l.written)
 	}
 	l.written[bag.At(0)] += uint64(count)
+	l.tellInserted(bag, first, count)
 	if bag.Area() == wire.Delayed {
 		l.noteDelayed(bag, first, batch)
 	}

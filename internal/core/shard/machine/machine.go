@@ -23,6 +23,8 @@ type Machine struct {
 	// OnInsert, if set, sees every tuple that appears, however it does. The batch is
 	// valid during the call only.
 	OnInsert func(bag store.BagKey, first uint64, count int, batch []byte)
+	// OnRemove, if set, sees every span just before its tuples leave, and whether they are replaced. It must not change the shard.
+	OnRemove func(bag store.BagKey, span command.Span, areReplaced bool)
 	// OnFail, if set, sees every failed try. The reason is valid during the call only.
 	OnFail func(bag store.BagKey, reason string)
 	// OnTime, if set, is called when a Promote is applied.
@@ -56,6 +58,8 @@ type Machine struct {
 	prefetched  uint64
 	unbeaten    unbeaten
 	searchHints searchHints
+	// isReplacing is set while the tuples that are removed are to be replaced. See replacements.go.
+	isReplacing bool
 	// comebacks are those of the latest haul.
 	comebacks []comeback
 	settling  settling
@@ -289,6 +293,7 @@ func (m *Machine) drop(space uint64) {
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)
+	m.dropReplacements(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)
 }

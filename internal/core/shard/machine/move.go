@@ -63,3 +63,18 @@ func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) m
 	}
 	return runs
 }
+
+// MovedTo returns, for each shard, the last batch in its outbox that a move has sent to a space.
+func (m *Machine) MovedTo(space uint64) (receipts []command.Receipt) {
+	for _, shard := range m.Destinations() {
+		box := m.outboxes[shard]
+		for i := range slices.Backward(box.messages) {
+			// The message of a finish has its jobs.
+			if posted := &box.messages[i]; posted.Message.Space == space && len(posted.Jobs) == 0 && len(posted.Bags) == 0 {
+				receipts = append(receipts, command.Receipt{Shard: shard, Position: box.delivered + uint64(i) + 1})
+				break
+			}
+		}
+	}
+	return receipts
+}

@@ -40,6 +40,8 @@ type ledger struct {
 	spilled []generation
 	// priorities has a bit for each priority above 0 that a bucket's signatures have had.
 	priorities map[bagBucket]uint64
+	// replacements counts those of each bucket's signatures or shapes.
+	replacements map[bagBucket]uint64
 	// delayed and timers count each space's delayed tuples and their timers.
 	delayed, timers map[uint64]uint64
 	time            command.ShardTime
@@ -58,6 +60,7 @@ func (m *Machine) Save() {
 	}
 	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
 	record.Noted, record.Priorities = listBuckets(m.ledger.noted), listBuckets(m.ledger.priorities)
+	record.Replacements = listBuckets(m.ledger.replacements)
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
@@ -121,6 +124,7 @@ func (m *Machine) loadLedger() {
 		delayed:    map[uint64]uint64{},
 		timers:     map[uint64]uint64{},
 	}
+	m.ledger.replacements = mapBuckets(record.Replacements)
 	m.loadMarks(record.Marks)
 	m.returned.load(record.Returned)
 	for _, delays := range record.Delays {

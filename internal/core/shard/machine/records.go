@@ -103,6 +103,8 @@ type ledgerRecord struct {
 	Priorities []bucketValue      `msg:"p,omitempty"`
 	Delays     []delayCounter     `msg:"l,omitempty"`
 	Time       *command.ShardTime `msg:"c,omitempty"`
+	// Replacements is empty before version 3.
+	Replacements []bucketValue `msg:"u,omitempty"`
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.

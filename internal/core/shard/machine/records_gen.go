@@ -523,8 +523,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -557,6 +557,10 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Time == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.Replacements == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -702,6 +706,18 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Time")
 					return
 				}
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "u"
+			o = append(o, 0xa1, 0x75)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacements)))
+			for za0013 := range z.Replacements {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Replacements[za0013].Space)
+				o = msgp.AppendUint16(o, z.Replacements[za0013].Hash)
+				o = msgp.AppendUint64(o, z.Replacements[za0013].Value)
 			}
 		}
 	}
@@ -1132,6 +1148,45 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "u":
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replacements")
+				return
+			}
+			if cap(z.Replacements) >= int(zb0023) {
+				z.Replacements = (z.Replacements)[:zb0023]
+			} else {
+				z.Replacements = make([]bucketValue, zb0023)
+			}
+			for za0013 := range z.Replacements {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacements", za0013)
+					return
+				}
+				if zb0024 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0024}
+					return
+				}
+				z.Replacements[za0013].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacements", za0013, "Space")
+					return
+				}
+				z.Replacements[za0013].Hash, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacements", za0013, "Hash")
+					return
+				}
+				z.Replacements[za0013].Value, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacements", za0013, "Value")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1172,6 +1227,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Replacements) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size))
 	return
 }
 

@@ -60,7 +60,9 @@ func join(haul, part *command.Outcome) {
 
 func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outcome {
 	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
+	m.isReplacing = c.Move != nil && c.Move.Space == c.Space
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
+	m.isReplacing = false
 	switch {
 	case haul.Count == 0:
 	case c.Move != nil:
@@ -126,6 +128,7 @@ func (m *Machine) firstMatch(bag store.BagKey, pattern *tuple.Pattern, from uint
 
 // remove moves a span's tuples, and the notes on them, to haul. A large take's tuples go to m.hauls.current.
 func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outcome) {
+	m.removing(bag, span)
 	m.unbeaten.update.Pattern = nil
 	m.visitNotes(bag, span, haul, func(seq uint64) { m.deleteNote(bag, seq) })
 	var count int

@@ -76,17 +76,15 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	if overflowed && (rule == refuseOverflow || m.Version() >= wire.Version3) {
 		if rule == surviveOverflow {
 			if found {
-				m.comebacks = m.comebacks[:0]
-				m.remove(bag, command.Span{First: seq, End: seq + 1}, new(command.Outcome))
+				m.removeReplaced(bag, seq, nil)
 			}
 			m.parkPartOfSum(target, current)
 		}
 		return m.overflow(target, u, current, rule)
 	}
 	if found && changed {
-		m.comebacks = m.comebacks[:0]
 		// The old tuple lands in current, which next no longer shares.
-		m.remove(bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: current[:0]})
+		m.removeReplaced(bag, seq, current[:0])
 	}
 	if changed || !found {
 		m.insert(bag, 1, next)

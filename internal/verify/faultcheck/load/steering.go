@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline"
@@ -179,12 +180,17 @@ func (c *client) outScheduled(tuples []shardline.Tuple, s schedule) {
 	})
 }
 
-// A move or cancel makes request after request, and each may find only one tuple. So its end is
-// owed only after timePerTuple for each.
-const timePerTuple = 250 * time.Millisecond
+// insistInSteps is insist for a request that is many, one after another. Each is owed at once.
+func (c *client) insistInSteps(op string, argument any, do func(ctx context.Context, step func()) (any, error)) {
+	for {
+		if _, err := c.try(0, op, argument, c.inSteps(op, argument, do)); err == nil {
+			return
+		}
+	}
+}
 
-// move runs a move of at most this many tuples to its end. An HTTP caller sees each batch, so each is owed at once.
-func (c *client) move(p shardline.Pattern, to destination, most int) (moved int) {
+// move runs a move to its end.
+func (c *client) move(p shardline.Pattern, to destination) (moved int) {
 	if d, ok := c.door.(httpDoor); ok {
 		for n := -1; n != 0; {
 			c.insist("move", []any{p, to}, func(ctx context.Context) (_ any, err error) {
@@ -195,22 +201,39 @@ func (c *client) move(p shardline.Pattern, to destination, most int) (moved int)
 		}
 		return moved
 	}
-	c.insistAfter(time.Duration(most)*timePerTuple, "move", []any{p, to}, func(ctx context.Context) (any, error) {
-		n, err := c.door.move(ctx, p, to)
+	c.insistInSteps("move", []any{p, to}, func(ctx context.Context, step func()) (_ any, err error) {
+		var request wire.Request
+		if to.priority != samePriority {
+			request.ToPriority = new(uint8(to.priority))
+		}
+		request.Space, request.Pattern, err = c.encode(ctx, withRanges(p))
+		if err == nil && to.space != "" {
+			request.ToSpace, err = c.run.session.SpaceID(ctx, to.space)
+		}
+		if err != nil {
+			return nil, err
+		}
+		n, err := c.run.session.Move(ctx, request, step)
 		moved += n
 		return n, err
 	})
 	return moved
 }
 
-// cancel runs the code of `shardline cancel`, on at most this many tuples.
-func (c *client) cancel(p shardline.Pattern, most int) (removed int) {
-	c.insistAfter(time.Duration(most)*timePerTuple, "cancel", p, func(ctx context.Context) (any, error) {
+// cancel runs the code of `shardline cancel`.
+func (c *client) cancel(p shardline.Pattern) (removed int) {
+	c.insistInSteps("cancel", p, func(ctx context.Context, step func()) (any, error) {
 		space, pattern, err := c.encode(ctx, withRanges(p))
 		if err != nil {
 			return nil, err
 		}
-		n, err := bulk.Space{Session: c.run.session, ID: space, MaxWait: time.Hour}.RemoveAll(ctx, wire.Waiting, pattern)
+		var stepping sync.Mutex
+		remover := bulk.Space{Session: c.run.session, ID: space, MaxWait: time.Hour, AfterBatch: func() {
+			stepping.Lock()
+			defer stepping.Unlock()
+			step()
+		}}
+		n, err := remover.RemoveAll(ctx, wire.Waiting, pattern)
 		removed += int(n)
 		return n, err
 	})

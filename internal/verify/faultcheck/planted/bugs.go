@@ -36,6 +36,7 @@ var Bugs = slices.Concat(
 	storeBugs,
 	undoBugs,
 	versionBugs,
+	viewBugs,
 	waitBugs,
 	walBugs,
 )

@@ -42,12 +42,12 @@ var leaderBugs = []Bug{
 	},
 	{
 		Name:   "scan-parts-overlap",
-		edits:  []edit{{"internal/core/shard/leader/pages.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+stride+1)"}},
+		edits:  []edit{{"internal/core/shard/leader/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+stride+1)"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Once},
 	},
 	{
 		Name:   "scan-parts-leave-a-gap",
-		edits:  []edit{{"internal/core/shard/leader/pages.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
+		edits:  []edit{{"internal/core/shard/leader/scan.go", "p.cursorOf(from, from+stride)", "p.cursorOf(from, from+max(stride-1, 1))"}},
 		faults: "", flags: []string{"--workloads=scans"}, breaks: []verdict.Promise{verdict.Durable},
 	},
 	{

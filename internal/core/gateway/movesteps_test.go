@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// answerNext answers the next call, which must have this type.
+func answerNext[C command.Command](r *rig, outcome command.Outcome) C {
+	r.t.Helper()
+	c, call := expectCall[C](r)
+	r.expectNoCall()
+	call.answer(command.Answer{Outcome: outcome})
+	return c
+}
+
+var doneOutcome = command.Outcome{Status: command.Done}
+
+func startMove(t *testing.T) (*rig, *worker) {
+	r := newRig(t, wire.Version3)
+	r.view = topology.NewView(&catalog.State{Shards: 64, Spaces: []catalog.Space{{ID: 1, Name: "default"}, {ID: 2, Name: "new"}}, ClusterVersion: wire.Version3})
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
+	return r, w
+}
+
+func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		r, w := startMove(t)
+		answerNext[*command.Turn](r, doneOutcome)
+		answerNext[*command.Room](r, doneOutcome)
+		answerNext[*command.Take](r, command.Outcome{Status: command.None})
+		r.endTurn()
+		require.Len(t, r.calls, 2)
+		w.expectNoReply()
+		for _, call := range r.calls {
+			if turn, ok := call.command.(*command.Turn); ok {
+				require.True(t, turn.Ends)
+			} else if require.Equal(t, &command.Arrivals{Space: 2}, call.command); arrives {
+				call.answer(status(command.Done))
+				require.Empty(t, w.expectReply().Code)
+			} else {
+				w.cancel()
+				require.EqualValues(t, errcode.Timeout, w.expectReply().Code)
+			}
+		}
+	}
+}
+
+func TestAMoveToAFullShardIsRefusedUnlessAnEarlierCopyHasWon(t *testing.T) {
+	for code, closed := range map[errcode.Code]command.Outcome{errcode.DiskFull: {Status: command.Cancelled}, "": {Status: command.Done, Count: 5}} {
+		r, w := startMove(t)
+		answerNext[*command.Turn](r, doneOutcome)
+		answerNext[*command.Room](r, command.Refuse(errcode.New(errcode.DiskFull, "full")))
+		answerNext[*command.Close](r, closed)
+		reply := w.expectReply()
+		require.EqualValues(t, code, reply.Code)
+		require.Equal(t, closed.Count, reply.Count)
+	}
+}
+
+func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
+	r, _ := startMove(t)
+	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
+	r.pass(2 * turnPoll)
+	expectCall[*command.Turn](r)
+	r.expectNoCall()
+	r.pass(turnTimeout)
+	expectCall[*command.Room](r)
+}
+
+func TestARequeueWalksEveryCandidateShard(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w, request := r.connect(1), wire.Request{Op: wire.OpRequeue, Pattern: encode(tuple.Int), Walk: true}
+	for shard := range r.placement.Shards {
+		w.send(request)
+		_, call := expectCall[*command.Requeue](r)
+		require.Equal(t, shard, call.shard)
+		call.answer(status(command.None))
+		reply := w.expectReply()
+		require.Equal(t, shard == r.placement.Shards-1, reply.Walked)
+		request.Cursor = reply.Cursor
+	}
+}
+
+func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
+	for most, code := range map[uint32]errcode.Code{5: "", 9: "", 10: errcode.TooLarge} {
+		r := newRig(t, wire.Version3)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpTop, Pattern: encode(tuple.Int, tuple.Bytes), Max: most})
+		for shard := range int(r.placement.Shards) {
+			asked, call := expectCall[*command.Top](r)
+			best := tuple.NewBest(asked.Ranking(), tuple.Int)
+			for i := range 5 {
+				switch shard {
+				case 0:
+					best.Offer(encode(i, make([]byte, 1_000_000)))
+				case 1:
+					best.Offer(encode(10+i, []byte{}))
+				}
+			}
+			call.answer(command.Answer{Outcome: command.BestOutcome(best)})
+		}
+		reply := w.expectReply()
+		if require.EqualValues(t, code, reply.Code); code == "" {
+			require.EqualValues(t, most, reply.Count)
+		}
+	}
+}
+
+func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
+	answerNext[*command.Turn](r, doneOutcome)
+	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
+	answerNext[*command.Turn](r, doneOutcome)
+	require.NotEqual(t, first.Digest, answerNext[*command.Home](r, doneOutcome).Digest)
+}

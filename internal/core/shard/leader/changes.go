@@ -1,0 +1,195 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+)
+
+// A read that takes several steps walks bags that change meanwhile, and a tuple may cross from the part that it
+// has passed to the part that it has not, or back. So it is told of each change, and makes up for it: see
+// count.go, top.go and views.go.
+
+// observer is a read that is under way.
+type observer interface {
+	// inserted follows an insert of count tuples, which are numbered from first.
+	inserted(bag store.BagKey, first uint64, count int)
+	// removing comes just before a span's tuples leave. They are replaced if the same command stores them again, perhaps changed.
+	removing(bag store.BagKey, span command.Span, areReplaced bool)
+}
+
+// observers are filed under the plain bag of their pattern, or under "" if that has several.
+type observers struct {
+	byBag map[store.BagKey][]observation
+	// walks counts the counts and tops among them, and waitingWalks starts those that found no room.
+	walks        int
+	waitingWalks []func()
+}
+
+type observation struct {
+	observer
+	query query
+}
+
+// mostWalks bounds the counts and tops that observe one shard, since each makes its writes dearer.
+var mostWalks = threshold.Of(64, 2)
+
+func (q *query) plainBag() store.BagKey {
+	if q.bag == "" {
+		return ""
+	}
+	return q.bag.Plain()
+}
+
+func (s *observers) add(o observer, q query) {
+	if s.byBag == nil {
+		s.byBag = map[store.BagKey][]observation{}
+	}
+	s.byBag[q.plainBag()] = append(s.byBag[q.plainBag()], observation{o, q})
+}
+
+func (s *observers) remove(o observer, q query) {
+	key := q.plainBag()
+	s.byBag[key] = slices.DeleteFunc(s.byBag[key], func(other observation) bool { return other.observer == o })
+	if len(s.byBag[key]) == 0 {
+		delete(s.byBag, key)
+	}
+}
+
+// each visits the observers whose pattern admits a bag, in whatever area that is.
+func (s *observers) each(bag store.BagKey, visit func(observer)) {
+	if len(s.byBag) == 0 {
+		return
+	}
+	for _, o := range s.byBag[bag.Plain()] {
+		visit(o.observer)
+	}
+	if open := s.byBag[""]; len(open) > 0 {
+		space, signature := bag.Space(), bag.Signature()
+		for i := range open {
+			if o := &open[i]; o.query.space == space && o.query.pattern.Admits(signature) {
+				visit(o.observer)
+			}
+		}
+	}
+}
+
+func (l *leader) tellInserted(bag store.BagKey, first uint64, count int) {
+	l.observers.each(bag, func(o observer) { o.inserted(bag, first, count) })
+}
+
+func (l *leader) tellRemoving(bag store.BagKey, span command.Span, areReplaced bool) {
+	l.observers.each(bag, func(o observer) { o.removing(bag, span, areReplaced) })
+	l.limitViews()
+}
+
+// walk is a count or a top, which stays with its leader until it ends. An election starts it again.
+type walk interface {
+	observer
+	// step does a bounded part of the work, and reports whether that was the last.
+	step() (ended bool)
+	answer() *command.Answer
+}
+
+// runWalk answers c with the walk that begin makes in its turn in the queue. Only one that outlasts its first step has to observe.
+func (l *leader) runWalk(c *call, queue func(step func()), begin func() (walk, *pager)) {
+	c.ticket.Await(c)
+	queue(func() {
+		w, p := begin()
+		switch s := &l.observers; {
+		case l.stepWalk(c, w, p):
+			l.startWaitingWalk()
+		case s.walks >= mostWalks:
+			s.waitingWalks = append(s.waitingWalks, func() { l.runWalk(c, l.queueSearch, begin) })
+		default:
+			s.walks++
+			s.add(w, p.query)
+			l.continueWalk(c, w, p)
+		}
+	})
+}
+
+// stepWalk reports whether it has answered c.
+func (l *leader) stepWalk(c *call, w walk, p *pager) bool {
+	if c.withdrawn {
+		c.answer(command.Outcome{Status: command.Cancelled})
+		return true
+	}
+	budget := p.stepBudget
+	p.budget = budget
+	ended := w.step()
+	l.spend(budget - p.budget)
+	if ended {
+		l.answerPage(c, w.answer())
+	}
+	return ended
+}
+
+func (l *leader) continueWalk(c *call, w walk, p *pager) {
+	step := func() {
+		if !l.stepWalk(c, w, p) {
+			l.continueWalk(c, w, p)
+			return
+		}
+		l.observers.walks--
+		l.observers.remove(w, p.query)
+		l.startWaitingWalk()
+	}
+	if p.reader.Waiting() {
+		p.reader.Then(func() { l.resume(step) })
+	} else {
+		l.queueSearch(step)
+	}
+}
+
+func (l *leader) startWaitingWalk() {
+	if s := &l.observers; len(s.waitingWalks) > 0 && s.walks < mostWalks {
+		start := s.waitingWalks[0]
+		s.waitingWalks = dropFirst(s.waitingWalks)
+		start()
+	}
+}
+
+// eachMatchIn visits the matches among a span's tuples.
+func (p *pager) eachMatchIn(bag store.BagKey, span command.Span, visit func(seq uint64, match []byte)) {
+	isSelective := p.asked.Selective()
+	p.shard.Visit(bag, span.First, span.End, func(seq uint64, t []byte) {
+		if !isSelective || p.asked.Matches(t) {
+			visit(seq, t)
+		}
+	})
+}
+
+// hasLeft reports whether the pager is through with a bag of its area.
+func (p *pager) hasLeft(bag store.BagKey) bool {
+	return p.ended || p.at.bag != "" && (walksLater(p.at.bag, bag) || p.passed && bag == p.at.bag)
+}
+
+// tails tell the tuples that a shard had at one instant from those that came later.
+type tails struct {
+	// horizon is the store's at that instant. byBag has the tail of each bag that has gone on below it since.
+	horizon uint64
+	byBag   map[store.BagKey]uint64
+}
+
+// of returns the number from which a bag's tuples are later ones.
+func (t *tails) of(bag store.BagKey) uint64 {
+	if tail, ok := t.byBag[bag]; ok {
+		return tail
+	}
+	return t.horizon
+}
+
+// note takes in an insert, and reports whether that cost memory.
+func (t *tails) note(bag store.BagKey, first uint64) bool {
+	if first >= t.of(bag) {
+		return false
+	}
+	if t.byBag == nil {
+		t.byBag = map[store.BagKey]uint64{}
+	}
+	t.byBag[bag] = first
+	return true
+}

@@ -1,0 +1,142 @@
+package leader
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A count keeps its sums true of all that it has passed, by adding what is stored there and subtracting what is
+// removed. When it has passed everything it adds the claims, so its answer is that of the shard at that instant.
+
+// tallyCost is the budget that counting one run of bags uses up.
+var tallyCost = threshold.Of(8192, 8)
+
+type counting struct {
+	*pager
+	leader *leader
+	// areas are counted in this order, and the pager is in the one at index `stage`.
+	areas []wire.Area
+	stage int
+	sums  [wire.Timers]uint64
+	// A search of the bag `searched` stops at tail. Later tuples count as passed, so writers cannot keep it from ending.
+	searched store.BagKey
+	tail     uint64
+}
+
+var areasOfJobs = []wire.Area{wire.Delayed, wire.Waiting, wire.Parked}
+
+// count has a cursor only if a leader of an earlier release has answered the first page.
+func (l *leader) count(c *call, cursor []byte) {
+	queue := l.queueSearch
+	if q := l.newQuery(c.Space, c.Area, c.Pattern); q.bag != "" && !q.pattern.Selective() {
+		queue = l.atOnce // a whole bag needs no search
+	}
+	l.runWalk(c, queue, func() (walk, *pager) {
+		n := &counting{pager: l.newPager(c, cursor), leader: l, areas: []wire.Area{c.Area}}
+		if c.Area == wire.Waiting {
+			n.areas = areasOfJobs
+			if len(cursor) == 0 && l.machine.HasDelayed(c.Space) {
+				n.enter(wire.Delayed)
+			}
+			n.stage = n.stageOf(n.area)
+		}
+		return n, n.pager
+	})
+}
+
+// stageOf returns the index of an area, or the number of areas if it is not counted.
+func (n *counting) stageOf(area wire.Area) (stage int) {
+	for stage < len(n.areas) && n.areas[stage] != area {
+		stage++
+	}
+	return stage
+}
+
+func (n *counting) enter(area wire.Area) { n.start(n.leader.newQuery(n.space, area, n.asked.Encoded)) }
+
+func (n *counting) step() (ended bool) {
+	for {
+		for n.more() {
+			n.sums[n.area] += n.countSome()
+		}
+		if !n.ended || n.stage+1 >= len(n.areas) {
+			return n.ended
+		}
+		n.stage++
+		n.enter(n.areas[n.stage])
+	}
+}
+
+func (n *counting) countSome() (count uint64) {
+	switch bag := n.at.bag; {
+	case n.pattern.Selective():
+		return n.search()
+	case !n.pattern.Fields[0].Wild:
+		// This does not wait, so that a whole bag is counted in one step.
+		count, n.passed = n.shard.Bag(bag).Live, true
+	default:
+		if live, last := n.reader.Tally(n.shard, bag, n.pattern); !n.reader.Waiting() {
+			count, n.at.bag, n.passed, n.budget = live, last, true, n.budget-tallyCost
+		}
+	}
+	return count
+}
+
+func (n *counting) search() (count uint64) {
+	if n.searched != n.at.bag {
+		n.searched, n.tail = n.at.bag, math.MaxUint64
+	}
+	n.find(func(seq uint64, _ []byte) bool {
+		if seq < n.tail {
+			count++
+		}
+		return seq < n.tail
+	})
+	if n.tail == math.MaxUint64 && !n.passed && !n.reader.Waiting() { // the bag is in memory now
+		n.tail = n.shard.Bag(n.at.bag).Tail
+	}
+	n.passed = n.passed || n.at.from >= n.tail
+	return count
+}
+
+// passedIn counts the matches of a span that the count has passed.
+func (n *counting) passedIn(bag store.BagKey, span command.Span) (count uint64) {
+	stage := n.stageOf(bag.Area())
+	isLeft := stage < n.stage || stage == n.stage && n.hasLeft(bag)
+	if isLeft || bag == n.at.bag {
+		n.eachMatchIn(bag, span, func(seq uint64, _ []byte) {
+			if isLeft || seq < n.at.from || bag == n.searched && seq >= n.tail {
+				count++
+			}
+		})
+	}
+	return count
+}
+
+func (n *counting) inserted(bag store.BagKey, first uint64, count int) {
+	if passed := n.passedIn(bag, command.Span{First: first, End: first + uint64(count)}); passed > 0 {
+		n.sums[bag.Area()] += passed
+	}
+}
+
+func (n *counting) removing(bag store.BagKey, span command.Span, _ bool) {
+	if passed := n.passedIn(bag, span); passed > 0 {
+		n.sums[bag.Area()] -= min(passed, n.sums[bag.Area()]) // it lacks what an earlier leader's page has counted
+	}
+}
+
+func (n *counting) answer() *command.Answer {
+	answer := &command.Answer{
+		Outcome: command.Outcome{Status: command.Done, Count: n.sums[wire.Waiting] + n.sums[wire.Loading]},
+		Delayed: n.sums[wire.Delayed], Parked: n.sums[wire.Parked],
+	}
+	if len(n.areas) > 1 {
+		answer.Claimed = uint64(n.machine.ClaimedMatches(n.space, n.asked))
+		n.leader.addPast(answer, n.space, n.asked)
+	}
+	return answer
+}

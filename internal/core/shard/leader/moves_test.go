@@ -1,0 +1,99 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestArrivalsWaitsForTheBatchesOfEarlierMoves(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(50, 0)
+	r.far.down = true
+	to := &command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "job", Field: 1}}}
+	r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, IfNone: command.Probe, Move: to}))
+	r.checkpoint()
+	r.restart()
+	require.Equal(t, command.Done, r.do(&command.Arrivals{Space: 8}).Outcome.Status)
+	arrivals := r.do(&command.Arrivals{Space: 9})
+	r.pass(time.Second, env.TickInterval)
+	require.Equal(t, command.Undecided, arrivals.Outcome.Status)
+	r.far.down = false
+	r.pass(time.Second, env.TickInterval)
+	require.Equal(t, command.Done, arrivals.Outcome.Status)
+
+	require.Equal(t, command.Done, r.do(&command.Room{Space: 9}).Outcome.Status)
+	r.diskFull = true
+	require.EqualValues(t, errcode.DiskFull, r.do(&command.Room{Space: 9}).Outcome.Code)
+}
+
+func TestRivalMovesTakeTurns(t *testing.T) {
+	r := newRig(t, 1)
+	low, high := encode("job", tuple.Where(tuple.Int).Lt(5)), encode("job", tuple.Where(tuple.Int).Ge(5))
+	all := encode(tuple.Any, tuple.Int)
+	within := func(pattern []byte, priority uint8) command.Turn {
+		return command.Turn{From: 1, To: 1, Pattern: pattern, Priority: &priority}
+	}
+	mayGo := func(turn command.Turn) bool { return r.do(&turn).Outcome.Status == command.Done }
+	first, rival := within(low, 3), within(all, 5)
+	require.True(t, mayGo(first))
+	require.True(t, mayGo(within(encode("job", 2), 3)), "it has the same target")
+	require.True(t, mayGo(within(high, 4)), "it has other matches")
+	require.True(t, mayGo(command.Turn{From: 2, To: 3, Pattern: all}), "it has other spaces")
+	require.False(t, mayGo(command.Turn{From: 3, To: 2, Pattern: low}))
+	for range 5 {
+		require.False(t, mayGo(rival))
+		r.now += time.Second
+		require.True(t, mayGo(first))
+	}
+	first.Ends = true
+	r.do(&first)
+	require.True(t, mayGo(rival))
+	require.False(t, mayGo(within(low, 3)))
+	r.now += 4 * time.Second
+	require.True(t, mayGo(within(low, 3)), "a silent move has kept its turn")
+}
+
+func TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain(t *testing.T) {
+	for seed := range uint64(8) {
+		r := newRig(t, seed)
+		var jobs, requeued []item
+		for serial := range int64(60) {
+			jobs = append(jobs, item{steeredTags[serial%3], serial % 4, serial}.with(uint8(serial % 2)))
+		}
+		pattern := [][]byte{anyItem, encode(tuple.String, tuple.Where(tuple.Int).Ge(0), tuple.Int)}[seed%2]
+		parkAll := func() (parked []item) {
+			for {
+				claimed := r.do(r.request(&command.Take{Pattern: anyItem, Max: 1, IfNone: command.Probe, Lease: &wire.Lease{Tries: 1}}))
+				if claimed.Outcome.Count == 0 {
+					return parked
+				}
+				parked = append(parked, itemsOf(claimed)...)
+				r.do(r.request(settleOne(wire.EndFail, claimed.Outcome.Secret)))
+			}
+		}
+		r.do(r.request(outOf(jobs...)))
+		parkAll()
+		var cursor []byte
+		for total, isFirst := 0, true; isFirst || len(cursor) > 0; isFirst = false {
+			request := r.request(&command.Requeue{Pattern: pattern, Cursor: cursor, Max: 7})
+			answer := r.do(request)
+			if r.random.IntN(2) == 0 { // the answer is lost
+				r.restart()
+				answer = r.do(request)
+			}
+			total, cursor = total+int(answer.Outcome.Count), answer.Cursor
+			requeued = append(requeued, parkAll()...)
+			require.Len(t, requeued, total)
+			require.LessOrEqual(t, total, 2*len(jobs))
+		}
+		require.Subset(t, requeued, jobs)
+	}
+}

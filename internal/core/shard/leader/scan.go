@@ -1,0 +1,187 @@
+package leader
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A split scan is given at most mostParts cursors at a time, of partsBytes together.
+var mostParts, partsBytes = threshold.Of(64, 3), 64 << 10
+
+// scanPage is one page of a scan while it is being filled.
+type scanPage struct {
+	*pager
+	page command.Outcome
+	most uint64
+	// first is where the page begins.
+	first lead
+}
+
+func (l *leader) scan(c *call, scan *command.Scan) {
+	// Gateways of earlier releases pass a client's cursor on without a full check.
+	at, ok := command.ReadCursor(scan.Cursor)
+	if !ok && len(scan.Cursor) > 0 {
+		c.answer(command.Refuse(command.ErrCursor))
+		return
+	}
+	p := &scanPage{pager: l.newPager(c, scan.Cursor), page: command.Outcome{Status: command.Done}, most: uint64(scan.Max)}
+	if l.logVersion() >= wire.Version3 { // earlier gateways would refuse a view's cursor
+		if p.view = l.viewAt(c, at); p.view == nil {
+			c.answer(command.Refuse(command.ErrScanLost))
+			return
+		}
+		p.view.noteUnserved(scan.Cursor, true)
+	}
+	queue := l.queueSearch
+	if int(scan.Max) >= command.LargeBatch {
+		queue = l.queueCopy
+	}
+	l.fillPage(c, p.pager, queue, p.fill, func() {
+		if p.view != nil && !p.view.isValid() {
+			c.answer(command.Refuse(command.ErrScanLost))
+			return
+		}
+		answer := command.Answer{Outcome: p.page, Cursor: p.cursor()}
+		if scan.Split && !p.ended && p.first.bag == p.at.bag {
+			parts := p.split(p.at.from-p.first.from, min(mostParts, partsBytes/len(answer.Cursor)))
+			answer.Cursor, answer.Later = parts[0], parts[1:]
+		}
+		if p.view != nil {
+			l.noteServed(p.view, scan.Cursor, &answer)
+		}
+		l.answerPage(c, &answer)
+	})
+}
+
+func (l *leader) noteServed(v *view, cursor []byte, answer *command.Answer) {
+	v.noteUnserved(cursor, false)
+	v.noteUnserved(answer.Cursor, len(answer.Cursor) > 0)
+	for _, later := range answer.Later {
+		v.noteUnserved(later, true)
+	}
+	if len(cursor) == 0 && len(answer.Cursor) == 0 { // no cursor names it
+		l.dropView(v)
+	}
+}
+
+func (p *scanPage) hasRoom() bool {
+	return p.page.Count < p.most && len(p.page.Tuples) < limits.BatchBytes
+}
+
+func (p *scanPage) fill() {
+	for p.more() && p.hasRoom() {
+		at, wasEmpty := p.at, p.page.Count == 0
+		if !wasEmpty && at.bag.Priority() != p.page.Priority { // a page has one priority
+			break
+		}
+		if p.pattern.Selective() {
+			p.copyMatches()
+		} else {
+			p.copySpan()
+		}
+		if wasEmpty && p.page.Count > 0 {
+			p.first, p.page.Priority = lead{bag: at.bag, from: cmp.Or(at.from, p.first.from)}, at.bag.Priority()
+		}
+	}
+}
+
+// split cuts the rest of the scan into parts that should each fill most of a page, given how
+// many of the bag's numbers the last page covered. The last part has all that the others leave.
+func (p *scanPage) split(covered uint64, most int) (cursors [][]byte) {
+	from, stride := p.at.from, max(covered-covered/8, 1)
+	end := min(cmp.Or(p.until, p.shard.Bag(p.at.bag).Tail), p.end())
+	for ; len(cursors)+1 < most && from < end && stride < end-from; from += stride {
+		cursors = append(cursors, p.cursorOf(from, from+stride))
+	}
+	return append(cursors, p.cursorOf(from, p.until))
+}
+
+// end is the number at which the page leaves the current bag.
+func (p *scanPage) end() uint64 {
+	until := cmp.Or(p.until, math.MaxUint64)
+	if p.view == nil {
+		return until
+	}
+	return min(until, p.view.tails.of(p.at.bag))
+}
+
+// advance moves past the numbers from first to end, whose matches have been added to the page.
+func (p *scanPage) advance(first, end uint64) {
+	p.first.from, p.at.from = cmp.Or(p.first.from, first), end
+}
+
+// copyMatches moves past some of the current bag's matches, and adds them to the page.
+func (p *scanPage) copyMatches() {
+	bag, end := p.at.bag, p.end()
+	next, done := p.reader.Find(p.shard, bag, p.pattern, p.at.from, &p.budget, func(seq uint64, match []byte) bool {
+		if p.copyKept(min(seq, end)); seq >= end || !p.hasRoom() {
+			return false
+		}
+		p.machine.CopyMatch(bag, seq, match, &p.page)
+		p.advance(seq, seq+1)
+		return p.hasRoom()
+	})
+	if done {
+		p.copyKept(end)
+	} else {
+		p.copyKept(min(next, end))
+	}
+	if p.hasRoom() {
+		p.at.from, p.passed = max(p.at.from, next), done || next >= end
+	}
+}
+
+// copySpan is copyMatches for a pattern that matches the whole bag.
+func (p *scanPage) copySpan() {
+	bag, end := p.at.bag, p.end()
+	run, until := p.view.keptFrom(bag, p.at.from), end
+	if run != nil {
+		until = min(end, run.first)
+	}
+	if p.at.from < until {
+		first, past, count, _ := p.reader.Span(p.shard, bag, p.at.from, int(min(p.most-p.page.Count, until-p.at.from)), limits.BatchBytes-len(p.page.Tuples))
+		if count > 0 && first < until {
+			p.machine.Copy(bag, command.Span{First: first, End: min(past, until)}, &p.page)
+			p.advance(first, min(past, until))
+			return
+		}
+		if p.reader.Waiting() {
+			return
+		}
+	}
+	if p.passed = until == end || p.at.from >= end; !p.passed {
+		p.copyKept(min(end, run.end()))
+	}
+}
+
+// copyKept adds the view's copies from the current place up to a number, while the page has room.
+func (p *scanPage) copyKept(end uint64) {
+	for p.at.from < end && p.hasRoom() {
+		run := p.view.keptFrom(p.at.bag, p.at.from)
+		if run == nil || run.first >= end {
+			return
+		}
+		tuples, notes := run.Tuples, run.Notes
+		for seq := run.first; seq < min(run.end(), end) && p.hasRoom(); seq++ {
+			var kept []byte
+			kept, tuples = tuple.Cut(tuples)
+			if len(notes) > 0 && uint64(notes[0].Index) == seq-run.first {
+				if note := notes[0]; seq >= p.at.from {
+					note.Index = uint32(p.page.Count)
+					p.page.Notes = append(p.page.Notes, note)
+				}
+				notes = notes[1:]
+			}
+			if seq >= p.at.from {
+				p.page.Tuples, p.page.Count = append(p.page.Tuples, kept...), p.page.Count+1
+				p.advance(seq, seq+1)
+			}
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package planted
+
+var besideSteering = goTest{"./internal/verify/sim", "TestSimulation", "a read beside steering has missed or repeated a tuple"}
+
+// viewBugs are in reads beside steering, and in the steps around a move or a requeue.
+var viewBugs = []Bug{
+	{
+		Name:  "scan-misses-replaced-tuples",
+		edits: []edit{{"internal/core/shard/leader/views.go", "if !areReplaced ||", "if true ||"}},
+		test:  besideSteering,
+	},
+	{
+		Name:  "scan-shows-later-tuples",
+		edits: []edit{{"internal/core/shard/leader/scan.go", "return min(until, p.view.tails.of(p.at.bag))", "return until"}},
+		test:  besideSteering,
+	},
+	{
+		Name:  "scan-goes-on-without-its-view",
+		edits: []edit{{"internal/core/shard/leader/views.go", "if at.View != 0 && (", "if false && ("}},
+		test:  besideSteering,
+	},
+	{
+		Name:  "count-keeps-what-has-left",
+		edits: []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}},
+		test:  goTest{leaderTests, "TestCountAndTopBesideSteeringSeeEachTupleOnce", "Not equal"},
+	},
+	{
+		Name:  "top-misses-replaced-tuples",
+		edits: []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}},
+		test:  goTest{leaderTests, "TestCountAndTopBesideSteeringSeeEachTupleOnce", "a top has missed"},
+	},
+	{
+		Name:  "move-finds-none-before-its-tuples-arrive",
+		edits: []edit{{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""}},
+		test:  goTest{leaderTests, "TestArrivalsWaitsForTheBatchesOfEarlierMoves", "Not equal"},
+	},
+	{
+		Name:  "requeue-chases-jobs-that-are-parked-again",
+		edits: []edit{{"internal/core/shard/leader/requeue.go", "r.tail = r.shard.Bag(r.at.bag).Tail", "r.tail = math.MaxUint64"}},
+		test:  goTest{leaderTests, "TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain", "is not less than"},
+	},
+}
