@@ -261,9 +261,9 @@ func (c endsWhen) Err() error {
 
 func TestARequeueThatStopsPartwayDoesNotSayThatNothingChanged(t *testing.T) {
 	s := newSpace(t, nil)
-	all := sl.Pattern{sl.String, sl.Int}
-	for _, name := range []string{"a", "b"} { // one request moves jobs of one bag
-		s.out(name, 1)
+	all := sl.Pattern{sl.String, sl.Any}
+	for _, field := range []any{1, 1.5} { // one request moves jobs with the same types
+		s.out("job", field)
 		_, err := s.claim(all, sl.WithTries(1)).Fail(s.ctx, "poison")
 		require.NoError(t, err)
 	}
