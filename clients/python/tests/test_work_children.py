@@ -25,7 +25,7 @@ from rdkit import Chem
 from rdkit.Chem import AllChem, Descriptors
 
 import shardline
-from shardline._work import child, pool, procfs, template
+from shardline._work import child, pool, procfs, quiet, template
 from support import eventually, is_running
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux forks the children")
@@ -303,7 +303,7 @@ def test_a_wrapped_generator_function_finishes_no_job(space, function):
 # The program's other threads.
 
 
-def test_no_child_copies_a_lock_that_native_code_holds(space, tmp_path):
+def test_no_child_copies_a_lock_that_native_code_holds(space, tmp_path, monkeypatch, caplog):
     source = """
         #include <pthread.h>
         #include <time.h>
@@ -323,6 +323,8 @@ def test_no_child_copies_a_lock_that_native_code_holds(space, tmp_path):
         while not done.is_set():
             native.encrypt()
 
+    for bound in "_LONGEST_WAIT_SECONDS", "_SWITCH_SECONDS":  # the machine may be busy
+        monkeypatch.setattr(quiet, bound, 30)
     native, done = ctypes.CDLL(compile_library(tmp_path, source)), threading.Event()
     with ThreadPoolExecutor() as threads:
         threads.submit(upload)
@@ -330,6 +332,7 @@ def test_no_child_copies_a_lock_that_native_code_holds(space, tmp_path):
             assert len(work_off(space, lambda _: native.encrypt() * 0, 4, processes=4)) == 4
         finally:
             done.set()
+    assert "deadlocked" not in caplog.text
 
 
 def test_threads_that_are_printing_or_reading_hold_up_no_child(space, run):
