@@ -10,8 +10,10 @@
 
 Quick jobs are covered by a witness: an idle `cat`, which a scheduler signals with the rest. The worker sends it a byte after each job, and waits in full if it does not answer. The guard could not serve, because a Go program learns of a signal some time after it is sent.
 
+With 20 ms jobs and the newest processes signalled first, 10 results of 16 stops were still cut, because the signaller was preempted before it came to the witness. So the wait is at least 25 ms, or the job's length if that is less. Then none was cut in 32 stops.
+
 A scheduler that signals a quick script, spares the witness until that script has exited and its short wait is over, and only then signals the worker, is still not noticed.
 
 **Tests.** `cli.TestWorkStops` and `worker.TestAJobsEndWaitsForALateSignal`.
 
-**Cost.** 5% of a slot's time for jobs of 40 ms to 5 s, and 0.25 s for each longer one and for a slot's first. Shorter jobs pay one round trip through a pipe.
+**Cost.** A slot idles after each job: as long again for jobs of 2 to 25 ms, 25 ms for jobs up to 0.5 s, 5% up to 5 s, and 0.25 s for longer ones and for its first. The 20 ms jobs above ran at about half their rate.

@@ -21,6 +21,8 @@ const (
 	signalSkew = 250 * time.Millisecond
 	// lengthPerWait is a job's length divided by its wait, while the witness lives.
 	lengthPerWait = 20
+	// witnessSkew is how much later than a program the witness may get that signal. No job waits longer for it than it takes.
+	witnessSkew = 25 * time.Millisecond
 	// leastWait is the shortest wait that a timer keeps well.
 	leastWait = 2 * time.Millisecond
 )
@@ -46,7 +48,8 @@ func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bo
 		s.mu.Lock()
 		s.usual = max(length, s.usual-s.usual/4)
 		s.mu.Unlock()
-		wait := min(max(length, usual)/lengthPerWait, signalSkew)
+		length = max(length, usual)
+		wait := min(max(length/lengthPerWait, min(length, witnessSkew)), signalSkew)
 		if wait >= leastWait {
 			pace.Sleep(working, wait)
 		}
