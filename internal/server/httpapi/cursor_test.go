@@ -36,3 +36,25 @@ func TestAListingStaysInTheSpaceThatItBeganIn(t *testing.T) {
 		a.refused("POST", inDefault+"scan", page(cursor), http.StatusNotFound, "no_space", "emptied")
 	}
 }
+
+func TestARequeueWithACursorPassesOverJobsThatAreParkedAgain(t *testing.T) {
+	a := startNode(t)
+	park := func() {
+		claimed := decode[job](t, a.ok("claim", `{`+anyJob+`,"tries":1}`))
+		a.expect("fail", `{"claim":"`+claimed.Claim+`","error":"broken"}`, `{"parked":true}`)
+	}
+	a.ok("out", `{"tuples":[["job",1],["job",2]]}`)
+	park()
+	park()
+	total := 0
+	for cursor := new(""); cursor != nil && total <= 2; {
+		step := decode[struct {
+			Cursor   *string
+			Requeued int
+		}](t, a.ok("requeue", `{`+anyJob+`,"max":1,"cursor":"`+*cursor+`"}`))
+		if cursor, total = step.Cursor, total+step.Requeued; step.Requeued > 0 {
+			park()
+		}
+	}
+	require.Equal(t, 2, total)
+}

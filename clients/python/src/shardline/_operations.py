@@ -220,11 +220,25 @@ def _both_kinds(ranked: object) -> Fields:
     return (float, int) if ranked is float or ranked is ANY else ()
 
 
-def requeue(space: str, pattern: Fields) -> Call[int]:
-    """Put back one batch of parked jobs."""
-    request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern)}
+def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
+    """Put back the jobs that are parked now, and pass over those that are parked again."""
+    counting = count(space, pattern)
+    counting.timeout = None if timeout is None else seconds("timeout", timeout)
+    parked = (yield counting).parked
+    request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern), "walk": True}
     request["max"] = _wire.MAX_BATCH_TUPLES
-    return new_call(space, request, lambda reply: int(reply.get("count", 0)))
+    cursor = b""
+    with Progress("jobs were put back") as moved:
+        # Below cluster version 3 there is no cursor, and only the count can end the loop.
+        while cursor or moved.count < parked:
+            call = new_call(space, request | {"cursor": cursor}, dict)
+            call.timeout = counting.timeout
+            reply = yield call
+            batch, cursor = reply.get("count", 0), reply.get("cursor", b"")
+            moved.count += batch
+            if reply.get("walked") or not (batch or cursor):
+                break
+    return moved.count
 
 
 def move(

@@ -317,15 +317,7 @@ class Space:
                     yield found
 
     async def requeue(self, *pattern: object, timeout: float | None = None) -> int:
-        # Workers may park them again meanwhile, so stop at the number parked now.
-        parked = (await self.count(*pattern, timeout=timeout)).parked
-        with Progress("jobs were put back") as moved:
-            while moved.count < parked:
-                batch = await self._run(_operations.requeue(self.name, pattern), timeout)
-                if batch == 0:
-                    break
-                moved.count += batch
-        return moved.count
+        return await self._drive(_operations.requeue(self.name, pattern, timeout))
 
     async def move(
         self,

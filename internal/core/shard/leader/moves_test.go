@@ -66,7 +66,7 @@ func TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain(t *testing.T
 		r := newRig(t, seed)
 		var jobs, requeued []item
 		for serial := range int64(60) {
-			jobs = append(jobs, item{steeredTags[serial%3], serial % 4, serial}.with(uint8(serial % 2)))
+			jobs = append(jobs, item{steeredTags[serial%3], serial % 4, serial}.with(uint8(serial%2)))
 		}
 		pattern := [][]byte{anyItem, encode(tuple.String, tuple.Where(tuple.Int).Ge(0), tuple.Int)}[seed%2]
 		parkAll := func() (parked []item) {

@@ -1,0 +1,31 @@
+"""A requeue beside workers that park its jobs again."""
+
+import pytest
+
+import shardline
+from shardline import _operations
+
+
+def test_a_requeue_puts_back_each_job_once(space: shardline.Space) -> None:
+    pattern = ("job", shardline.ANY)
+    jobs = [("job", 1), ("job", 1.5), ("job", "one")]
+
+    def park_all() -> list[object]:
+        parked: list[object] = []
+        while space.count(*pattern).waiting:
+            job = space.claim(*pattern, tries=1)
+            job.fail("poison")
+            parked.append(job.tuple)
+        return parked
+
+    space.out_many(jobs)
+    park_all()
+    requeued: list[object] = []
+    steps = _operations.requeue(space.name, pattern, None)
+    reply = None
+    with pytest.raises(StopIteration) as end:  # noqa: PT012
+        while len(requeued) <= len(jobs):
+            reply = space._run(steps.send(reply))  # type: ignore[arg-type]
+            requeued += park_all()
+    assert sorted(requeued, key=repr) == sorted(jobs, key=repr)
+    assert end.value.value == len(jobs)
