@@ -210,6 +210,9 @@ func (c *Cluster) vouch(body []byte) error {
 		c.host.ReviveLost()
 	}
 	c.host.Vouch()
+	if c.settler != nil {
+		c.settler.vouch(consent.AcceptLoss)
+	}
 	return nil
 }
 

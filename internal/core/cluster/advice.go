@@ -59,6 +59,11 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	} else if catalogIsLost(state, members) {
 		say("If most of the catalog's disks are gone for good, `shardline node rebuild-catalog` starts it again from the other nodes' copies, and first says what that risks.")
 	}
+	for _, m := range members {
+		if m.condition != nil && m.Unsettled != "" {
+			say("The folder of %s was copied or moved, so it takes no part yet, and cannot see the other nodes: %s.", m.Addr, m.Unsettled)
+		}
+	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
 		"if it is gone for good, add another node and run `shardline node remove ADDR`.")

@@ -55,6 +55,8 @@ type Cluster struct {
 	state  *catalog.State
 	view   atomic.Pointer[topology.View]
 	seeker *seeker
+	// settler is set while the node may be a copy that does not know its branch.
+	settler *settler
 	// catalogReplica is the local replica of the catalog, if there is one.
 	catalogReplica *catalogReplica
 
@@ -91,7 +93,7 @@ func (p Packet) Payload() []byte { return p[headroom:] }
 // SendPacket hands p to another node's App, best effort.
 func (c *Cluster) SendPacket(to NodeID, p Packet) {
 	c.stirredAt = c.awake
-	envelope{kindApp, c.me.Cluster, c.me.ID, to}.appendTo(p[:0])
+	envelope{kindApp, c.me.branchID(), c.me.ID, to}.appendTo(p[:0])
 	c.transmit(to, env.Fast, p)
 }
 
@@ -105,7 +107,7 @@ type message interface {
 
 // seal starts a message that has room for a body of this size.
 func (c *Cluster) seal(k kind, to NodeID, size int) []byte {
-	return envelope{k, c.me.Cluster, c.me.ID, to}.appendTo(make([]byte, 0, headroom+size))
+	return envelope{k, c.me.branchID(), c.me.ID, to}.appendTo(make([]byte, 0, headroom+size))
 }
 
 // post sends to a member, which may be this node.
@@ -134,8 +136,9 @@ func (c *Cluster) Receive(fromAddr string, msg []byte) {
 	case c.err != nil:
 	case !ok || uint32(msg[0]) > c.supports():
 		c.noteStranger(fromAddr, "it speaks another version of the protocol between nodes")
-	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.Cluster:
-		c.noteStranger(fromAddr, "it belongs to another cluster")
+	case c.receiveBranching(fromAddr, e, body):
+	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.branchID():
+		c.noteStranger(fromAddr, "it belongs to another cluster, or to a copy of this one")
 		if e.kind != kindStranger {
 			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0)[stampBytes:])
 		}
@@ -197,7 +200,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
 	case kindBackupReply:
 		decode(c, body, c.onBackupReply)
-	case kindHello, kindReferral, kindStranger, kindRefused:
+	case kindHello, kindReferral, kindStranger, kindRefused, kindInquiry, kindTestimony:
 	}
 }
 
@@ -220,7 +223,7 @@ const QuietTicks = 5
 // Quiet reports whether the node has had nothing but upkeep to do for a while.
 func (c *Cluster) Quiet() bool {
 	const lull = time.Second
-	return c.state != nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
+	return c.state != nil && c.settler == nil && c.awake-c.stirredAt > lull && len(c.asks.open) == 0 && len(c.leaders.sought) == 0
 }
 
 // Tick is called every env.TickInterval.
@@ -238,6 +241,9 @@ func (c *Cluster) Tick() {
 	if c.state == nil {
 		c.seeker.tick()
 		return
+	}
+	if c.settler != nil {
+		c.settler.tick()
 	}
 	c.tickPeers()
 	c.tickReplicas()

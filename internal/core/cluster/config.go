@@ -30,6 +30,8 @@ type Config struct {
 	Zone string
 	// MemoryDir is a folder on the Env's Memory. Nodes may share it.
 	MemoryDir string
+	// PlaceOf, which may be nil, returns a text that a copy of a folder does not share, or "".
+	PlaceOf func(dir string) string
 	// Join holds addresses of members.
 	Join []string
 	// Found lets an empty node found a cluster of Shards shards with Replicas

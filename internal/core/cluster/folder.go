@@ -52,6 +52,13 @@ type identity struct {
 	Former NodeID `json:"former,omitempty"`
 	// Separated is set in a copy of a cluster that has become one of its own.
 	Separated bool `json:"separated,omitempty"`
+	// Branch is nil in the history that the cluster was founded with. Copy is set until a
+	// node that may be a copy has settled. See branch.go.
+	Branch *branch    `json:"branch,omitempty"`
+	Copy   *copyState `json:"copy,omitempty"`
+	// Place and Boot are those of the data and the machine at the last start.
+	Place string `json:"place,omitempty"`
+	Boot  uint64 `json:"boot,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
 	Condemned string `json:"condemned,omitempty"`
 	// Marked is the cluster version that a program must support to use the folder. It is

@@ -162,7 +162,7 @@ func (s *seeker) receive(fromAddr string, e envelope, body []byte) {
 			switch state, err := decodeState(m.State); {
 			case err != nil:
 			case state.Member(uint64(s.c.me.ID)) != nil:
-				s.enter(state, false)
+				s.enter(state, e.cluster, false)
 			case state.FormerMember(uint64(s.c.me.ID)) != nil:
 				s.c.condemn(errForgotten) // the folder is from before this ID joined, and it has left since
 			}
@@ -271,18 +271,22 @@ func (s *seeker) found() {
 	voters := placement.Initial(members, s.c.config.Shards+1, s.c.config.Replicas)
 	state := catalog.New(max(s.c.env.Random(), 1), members, voters)
 	state.ClusterVersion = s.foundingVersion()
-	s.enter(state, true)
+	s.enter(state, state.Cluster, true)
 }
 
 // enter saves a first catalog, and only then acts on it or shows it to anyone.
-func (s *seeker) enter(state *catalog.State, founded bool) {
+func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 	c, me := s.c, s.c.me
 	me.Joined, me.Former, me.Newcomer = true, 0, state.Version > 1 && !me.GatewayOnly
 	me.remember(state)
+	if branchID != me.branchID() {
+		me.Branch, me.Marked = &branch{ID: branchID}, max(me.Marked, wire.Version3)
+	}
 	s.saving = true
 	var err error
 	c.env.Go(func() {
 		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil {
+			me.Place = c.place()
 			err = c.folder.writeIdentity(me)
 		}
 	}, func() {

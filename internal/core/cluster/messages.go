@@ -40,13 +40,15 @@ const (
 	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
 	kindTiming                      // timing
 	kindSuccession                  // succession
+	kindInquiry                     // inquiry
+	kindTestimony                   // testimony
 )
 
 // envelope starts every message, so that none is taken for another cluster's or
 // for one to an earlier owner of the address.
 type envelope struct {
 	kind    kind
-	cluster uint64 // zero from a node that is in none
+	cluster uint64 // the ID of its branch, or zero from a node that is in none
 	from    NodeID
 	to      NodeID // zero for whoever has the address
 }
@@ -232,6 +234,8 @@ type condition struct {
 	LedGroups []ledGroup
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
+	// Unsettled says why a node that may be a copy is waiting, if it is.
+	Unsettled string
 	// Sickness is why the node is slow, if it is.
 	Sickness string
 	// Supports is as in hello.

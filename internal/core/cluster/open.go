@@ -82,6 +82,9 @@ func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster,
 	if state != nil {
 		c.adopt(state)
 		c.copy.saved = state.Version
+		if c.me.Copy != nil {
+			c.settler = newSettler(c)
+		}
 	} else {
 		c.seeker = newSeeker(c)
 	}
@@ -161,6 +164,7 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 	if state != nil && (me.Joined || damage != nil) {
 		me.remember(state)
 	}
+	formerAddr := me.Addr
 	if err = me.takeFlags(&c.config); err != nil {
 		return nil, err
 	}
@@ -169,6 +173,7 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 			return nil, err
 		}
 	}
+	c.notePlace(&me, formerAddr)
 	c.me = me
 	if !me.Joined {
 		state = nil

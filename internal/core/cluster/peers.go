@@ -61,6 +61,8 @@ type peer struct {
 	vouched bool
 	// rival is the last start that was ignored in its favour.
 	rival consensus.Start
+	// rivalNonce is the last unsettled copy that was told that this peer runs.
+	rivalNonce uint64
 
 	watched, down bool
 	boot          uint64

@@ -101,7 +101,7 @@ func (r *replica) Fetch(entries [][]byte, ready func()) bool {
 }
 
 func (o owner) Send(to NodeID, lane env.Lane, msg []byte) {
-	envelope{kindRaft, o.c.me.Cluster, o.c.me.ID, to}.appendTo(msg[:0])
+	envelope{kindRaft, o.c.me.branchID(), o.c.me.ID, to}.appendTo(msg[:0])
 	o.c.transmit(to, lane, msg)
 }
 

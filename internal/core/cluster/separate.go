@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,33 +12,76 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Starts tell one copied node from its original (stamp.go). Copies of all nodes vouch for each
-// other instead, and make a second history whose terms and indexes are the original's. Raft must never
-// see both, so whoever knows that a whole cluster was copied gives the copies another cluster ID.
+// Copies of all nodes become a branch by themselves (branch.go). Whoever knows that they are copies, and not a
+// cluster that has moved, also gives them another cluster ID, which keeps the original's clients away.
 
-// Separate makes the stopped node in dir a member of the cluster id, with the same peers and data.
-// It blocks, and does nothing to a folder that has never been in a cluster. It is safe to repeat.
-func Separate(disk vfs.FS, dir string, id uint64) (err error) {
-	if held, err := HoldsNode(disk, dir); !held {
+// Separate makes the stopped nodes in dirs a cluster with this ID and the same data, unless some node elsewhere
+// holds replicas of theirs. It blocks, and skips folders that have never been in a cluster. It is safe to repeat.
+func Separate(disk vfs.FS, dirs []string, id uint64) error {
+	inside := map[uint64]bool{}
+	newest := &catalog.State{}
+	err := editNodes(disk, dirs, func(f *folder, me *identity) error {
+		inside[uint64(me.ID)], inside[uint64(me.Former)] = true, true
+		if state, err := f.readCatalog(); err == nil && state.Version > newest.Version {
+			newest = state
+		}
+		return nil
+	})
+	usesOutsider := func(g catalog.Group) bool {
+		return slices.ContainsFunc(g.Holders(), func(node uint64) bool { return !inside[node] })
+	}
+	if err != nil || slices.ContainsFunc(newest.Groups, usesOutsider) {
 		return err
 	}
+	return editNodes(disk, dirs, func(f *folder, me *identity) error {
+		state, err := f.readCatalog()
+		if err == nil {
+			state.Cluster = id
+			err = f.writeCatalog(wire.Append(nil, state))
+		}
+		if err != nil && !lost(err) {
+			return err
+		}
+		me.Cluster, me.Separated, me.Branch, me.Copy, me.Place = id, true, nil, nil, ""
+		return f.writeIdentity(*me)
+	})
+}
+
+// SuspectCopies makes those of the stopped nodes in dirs that have never recorded their place start as
+// copies do. If they start together, they become a branch, whether they are copies or originals.
+func SuspectCopies(disk vfs.FS, dirs []string, nonce uint64) error {
+	return editNodes(disk, dirs, func(f *folder, me *identity) error {
+		if !me.Joined || me.Place != "" || me.Marked >= wire.Version3 {
+			return nil
+		}
+		me.Copy = &copyState{Nonce: nonce}
+		return f.writeIdentity(*me)
+	})
+}
+
+// editNodes calls edit for each folder that has been in a cluster, while it is locked.
+func editNodes(disk vfs.FS, dirs []string, edit func(*folder, *identity) error) error {
+	for _, dir := range dirs {
+		held, err := HoldsNode(disk, dir)
+		if held {
+			err = editNode(disk, dir, edit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func editNode(disk vfs.FS, dir string, edit func(*folder, *identity) error) (err error) {
 	f, err := lockFolder(disk, dir)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, f.lock.Close()) }()
-	state, err := f.readCatalog()
-	if err == nil {
-		state.Cluster = id
-		err = f.writeCatalog(wire.Append(nil, state))
-	}
-	if err != nil && !lost(err) {
-		return err
-	}
 	me, err := f.readIdentity()
 	if err == nil && me.Cluster != 0 {
-		me.Cluster, me.Separated = id, true
-		return f.writeIdentity(me)
+		return edit(f, &me)
 	} else if lost(err) {
 		return nil
 	}

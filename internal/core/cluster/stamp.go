@@ -46,6 +46,9 @@ func (c *Cluster) stamps() bool { return c.peers.heardStamp || c.version() >= wi
 
 // sendAt sends a sealed message to addr. It stamps it for the node to, which may be zero.
 func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
+	if c.settler != nil {
+		return
+	}
 	if !c.stamps() {
 		c.env.Send(addr, lane, msg[stampBytes:])
 		return
@@ -78,7 +81,7 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 	if c.keepsPlace(p, addr, s) {
 		if s.from > latest && s.from != p.rival {
 			p.rival = s.from
-			c.log.Warn("ignoring a copy of a running node's data folder; stop one of the two", "node", p.addr, "copy", addr)
+			c.warnOfCopy(p, addr)
 		}
 		return false
 	}
@@ -93,6 +96,10 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 	p.addr, p.start, p.vouched = addr, s.from, s.vouched
 	p.heard, p.closed = max(c.awake, 1), false
 	return true
+}
+
+func (c *Cluster) warnOfCopy(p *peer, addr string) {
+	c.log.Warn("ignoring a copy of a running node's data folder; stop one of the two", "node", p.addr, "copy", addr)
 }
 
 // keepsPlace reports whether the process last heard as p goes before one at another address.

@@ -96,6 +96,9 @@ func (c *Cluster) condition(id uint64) *condition {
 		Damaged: len(c.host.Damaged()), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
 	}
+	if c.settler != nil {
+		m.Unsettled = c.settler.staysObstacle()
+	}
 	if c.awake-c.peers.strangerAt <= strangerMemory {
 		m.Stranger = c.peers.stranger
 	}

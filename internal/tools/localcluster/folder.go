@@ -74,7 +74,10 @@ func (o *Options) separateCopy() error {
 	path, last := filepath.Join(o.Dir, placeName), here
 	text, err := os.ReadFile(path)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist): // Releases before 0.3 left no sign by which to tell a copy.
+		if err := o.markNodes(cluster.SuspectCopies); err != nil {
+			return err
+		}
 	case err != nil:
 		return err
 	case json.Unmarshal(text, &last) != nil:
@@ -82,7 +85,7 @@ func (o *Options) separateCopy() error {
 	case last == here:
 		return nil
 	case here.isCopyOf(last):
-		if err := o.separateNodes(); err != nil {
+		if err := o.markNodes(cluster.Separate); err != nil {
 			return err
 		}
 	}
@@ -93,19 +96,17 @@ func (o *Options) separateCopy() error {
 	return durable.SyncDir(vfs.Default, o.Dir)
 }
 
-func (o *Options) separateNodes() error {
+// markNodes calls mark with the nodes' folders and a random number other than zero.
+func (o *Options) markNodes(mark func(disk vfs.FS, dirs []string, random uint64) error) error {
 	entries, err := os.ReadDir(o.Dir)
 	if err != nil {
 		return err
 	}
-	id := max(rand.Uint64(), 1)
+	var dirs []string
 	for _, entry := range entries {
-		if !nodeFolderName.MatchString(entry.Name()) {
-			continue
-		}
-		if err := cluster.Separate(vfs.Default, filepath.Join(o.Dir, entry.Name()), id); err != nil {
-			return err
+		if nodeFolderName.MatchString(entry.Name()) {
+			dirs = append(dirs, filepath.Join(o.Dir, entry.Name()))
 		}
 	}
-	return nil
+	return mark(vfs.Default, dirs, max(rand.Uint64(), 1))
 }

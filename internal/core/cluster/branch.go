@@ -1,0 +1,165 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/core/wal"
+)
+
+// Starts tell one copied node from its original (stamp.go). But copies of all of a group's voters would
+// vouch for each other, and write a second history under the original's terms and indexes. No node can
+// tell such copies from a cluster that has moved, so both become a new branch of the cluster. A branch keeps
+// the cluster's ID for clients, and has its own in envelopes. Nodes of two branches are strangers.
+//
+// A node that may be a copy neither sends nor hears anything but inquiries and their answers until it has
+// settled (settle.go). So it has no history of its own yet, and can safely do either of these:
+//
+//   - It stays in its branch, if nodes that are no copies say that its original is silent. A copied folder needs
+//     half of each of its groups to say so, since the originals of the rest could go on without them.
+//   - It founds a new branch with the other copies, if they are all the nodes that hold replicas.
+//
+// A folder that holds replicas, and is where it was, never changes its branch. So an original loses nothing.
+
+// keptAncestors bounds branch.Ancestors.
+const keptAncestors = 256
+
+var errOtherBranch = fmt.Errorf("the cluster has gone on from copies of its folders, and %w", errForgotten)
+
+// copyState is in the identity of a node that may be a copy, until it has settled.
+type copyState struct {
+	// Nonce tells this copy from other copies of the node.
+	Nonce uint64 `json:"nonce"`
+	// Strict is set if the folder is known to be a copy. Otherwise it may be the same disk on another machine.
+	Strict bool `json:"strict,omitempty"`
+}
+
+// branchID is what envelopes have for the cluster.
+func (me *identity) branchID() uint64 {
+	if me.Branch != nil {
+		return me.Branch.ID
+	}
+	return me.Cluster
+}
+
+// notePlace records where the node runs now, and whether that makes it a copy. A disk that was cloned
+// block by block keeps its place, but needs another machine and address to run beside its original.
+func (c *Cluster) notePlace(me *identity, formerAddr string) {
+	place, boot := c.place(), c.bootID()
+	copied := me.Place != "" && place != "" && me.Place != place
+	cloned := formerAddr != "" && formerAddr != me.Addr && (boot == 0 || boot != me.Boot)
+	switch {
+	case !me.Joined:
+		me.Copy = nil
+	case copied || cloned && me.Copy == nil:
+		me.Copy = &copyState{Nonce: max(c.env.Random(), 1), Strict: copied}
+	}
+	me.Place, me.Boot = place, boot
+}
+
+// place blocks.
+func (c *Cluster) place() string {
+	if c.config.PlaceOf == nil {
+		return ""
+	}
+	return c.config.PlaceOf(c.folder.path(dataName))
+}
+
+// bootID tells one run of one machine from all others. It is zero if the system has none.
+func (c *Cluster) bootID() uint64 {
+	file, err := c.env.Memory().Open(wal.BootIDPath)
+	if err != nil {
+		return 0
+	}
+	id, err := io.ReadAll(file)
+	if errors.Join(err, file.Close()) != nil {
+		return 0
+	}
+	return xxhash.Sum64(id)
+}
+
+// receiveBranching handles what passes between branches, and all that an unsettled copy gets.
+// It reports whether the message needs nothing more.
+func (c *Cluster) receiveBranching(addr string, e envelope, body []byte) bool {
+	switch {
+	case c.state == nil:
+		return e.kind == kindInquiry || e.kind == kindTestimony
+	case e.kind == kindInquiry:
+		decode(c, body, func(m *inquiry) { c.onInquiry(addr, e, m) })
+	case e.kind == kindTestimony:
+		decode(c, body, func(m *testimony) { c.onTestimony(addr, e, m) })
+	case c.settler != nil:
+		c.settler.noteCaller(addr, e)
+	default:
+		if e.kind != kindHello && e.cluster != 0 && e.cluster != c.me.branchID() && c.mayFollow(addr) {
+			c.postAt(addr, kindInquiry, &inquiry{Cluster: c.me.Cluster})
+		}
+		return false
+	}
+	return true
+}
+
+// mayFollow reports whether this node has nothing to lose, and the node at addr has taken its cluster's place.
+func (c *Cluster) mayFollow(addr string) bool {
+	return c.state.Holding(uint64(c.me.ID)) == 0 && len(c.peers.watched) == 0 && c.awake-c.copy.freshAt > rejoinPatience &&
+		(c.state.MemberAt(addr) != nil || slices.Contains(c.me.Join, addr))
+}
+
+func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
+	answer := &testimony{Nonce: m.Nonce, Dialed: m.Dialed}
+	switch {
+	case m.Cluster != c.me.Cluster:
+		c.noteStranger(addr, "it belongs to another cluster")
+		return
+	case c.settler != nil:
+		if e.cluster == c.me.branchID() && e.from != c.me.ID && m.Nonce != 0 {
+			c.settler.hearCopy(addr, e.from, m)
+		}
+		return
+	case e.cluster != c.me.branchID():
+		answer.Branch = cmp.Or(c.me.Branch, &branch{ID: c.me.Cluster})
+		if member := c.state.Member(uint64(e.from)); member != nil {
+			answer.Listed = member.Addr
+		}
+	default:
+		answer.Holds, answer.OriginalRuns = c.state.Holding(uint64(c.me.ID)) > 0, c.runsElsewhere(e.from, addr, m.Nonce)
+		if m.Version < c.state.Version {
+			answer.State = c.encodedState()
+		}
+	}
+	c.postAt(addr, kindTestimony, answer)
+}
+
+// runsElsewhere reports whether a process other than the copy at addr is in use as this node.
+func (c *Cluster) runsElsewhere(id NodeID, addr string, nonce uint64) bool {
+	if id == c.me.ID {
+		return addr != c.me.Addr
+	}
+	p := c.peer(id)
+	runs := p.addr != addr && c.lately(p)
+	if runs && p.rivalNonce != nonce {
+		p.rivalNonce = nonce
+		c.warnOfCopy(p, addr)
+	}
+	return runs
+}
+
+func (c *Cluster) onTestimony(addr string, e envelope, m *testimony) {
+	switch {
+	case c.settler != nil && m.Nonce == c.me.Copy.Nonce:
+		c.settler.hearWitness(addr, e.from, m)
+	case c.settler == nil && m.Nonce == 0 && m.Branch != nil && m.Branch.ID != c.me.branchID() && c.mayFollow(addr):
+		c.rejoin(m.Branch)
+	}
+}
+
+// rejoin gives up this node's data, which may be of another history, to join b as an empty node.
+func (c *Cluster) rejoin(b *branch) {
+	c.me.Branch = b
+	c.condemn(errOtherBranch)
+}

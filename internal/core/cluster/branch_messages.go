@@ -1,0 +1,48 @@
+package cluster
+
+//go:generate go tool msgp -io=false -tests=false -unexported
+
+// inquiry comes from a node that does not know which branch it belongs to; see branch.go.
+type inquiry struct {
+	// Cluster is the ID that all branches share. The envelope has the sender's branch.
+	Cluster uint64
+	// Nonce is that of the sender's copyState. It is zero from a node that is no copy and holds no replicas.
+	Nonce uint64
+	// Version is that of the sender's catalog, by which it Holds replicas or not.
+	Version uint64
+	Holds   bool
+	// Strict is as in copyState. Vouched and AcceptLoss are an operator's word.
+	Strict, Vouched, AcceptLoss bool
+	// Chair is the address of the copy that the sender expects to found a branch.
+	Chair string
+	// Dialed is the address that the inquiry was sent to.
+	Dialed string
+}
+
+// testimony answers an inquiry, from a node that knows its branch.
+type testimony struct {
+	// Nonce and Dialed repeat the inquiry's.
+	Nonce  uint64
+	Dialed string
+	// These three are for an inquirer of the same branch. State is the sender's catalog, if that is newer.
+	Holds, OriginalRuns bool
+	State               []byte
+	// These two are for one of another branch. Listed is the inquirer's address in the sender's catalog.
+	Branch *branch
+	Listed string
+}
+
+// branch is one history of a cluster. It is also stored in the identity.
+type branch struct {
+	// ID stands for the cluster's ID in envelopes.
+	ID uint64 `json:"id"`
+	// Ancestors are the IDs that the history had before, latest first.
+	Ancestors []uint64 `json:"ancestors,omitempty"`
+	// Founders are the copies that it began with.
+	Founders []founder `json:"founders,omitempty"`
+}
+
+type founder struct {
+	Node  uint64 `json:"node"`
+	Nonce uint64 `json:"nonce"`
+}

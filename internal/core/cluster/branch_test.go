@@ -1,0 +1,165 @@
+package cluster_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/admin"
+)
+
+// placed founds a cluster of one shard whose folders know their place, and counts once.
+func placed(t *testing.T, nodes int) (*rig, []*testNode) {
+	r := found(t, nodes, cluster.Config{Shards: 1, PlaceOf: func(string) string { return "the first disk" }})
+	r.count(0)
+	return r, slices.Clone(r.nodes)
+}
+
+// copies puts each node's folder on a new machine that is off. They are to join each other. A clone keeps its place.
+func (r *rig) copies(clone bool, nodes ...*testNode) (copies []*testNode) {
+	var join []string
+	for i := range nodes {
+		join = append(join, addr(len(r.nodes)+i))
+	}
+	for _, n := range nodes {
+		twin := r.add(func(c *cluster.Config) {
+			if c.Join, c.PlaceOf = join, n.config.PlaceOf; !clone {
+				place := c.Addr
+				c.PlaceOf = func(string) string { return place }
+			}
+		})
+		twin.PowerOff()
+		twin.Disk.Restore(n.Disk.Backup())
+		copies = append(copies, twin)
+	}
+	return copies
+}
+
+func (r *rig) start(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.Start()
+	}
+}
+
+func (r *rig) kill(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.Kill()
+	}
+	r.Run(2 * time.Second)
+}
+
+func TestOriginalKeepsItsHistoryBesideUsedCopies(t *testing.T) {
+	for name, clone := range map[string]bool{"copied folders": false, "cloned disks": true} {
+		t.Run(name, func(t *testing.T) {
+			r, originals := placed(t, 3)
+			r.kill(originals...)
+			copies := r.copies(clone, originals...)
+			for range 3 {
+				r.start(copies...)
+				r.whole(10 * time.Second)
+				r.count(0)
+				r.kill(copies...)
+			}
+			// The copy has the later terms, and the only process of the third node.
+			copies[2].config.Join = []string{originals[0].Addr()}
+			r.start(copies[2], originals[0])
+			r.leaderless(copies[2], originals[0])
+			r.start(originals[1])
+			r.Run(3 * time.Second)
+			assert.EqualValues(t, 2, r.count(0))
+			r.kill(r.running()...)
+			r.start(copies...)
+			r.whole(10 * time.Second)
+			assert.EqualValues(t, 5, r.count(0))
+		})
+	}
+}
+
+func TestCopiesBesideTheirRunningOriginalsBecomeABranch(t *testing.T) {
+	r, originals := placed(t, 3)
+	copies := r.copies(false, originals...)
+	for _, n := range copies {
+		n.Start()
+		r.Run(2 * time.Second)
+	}
+	r.kill(originals...)
+	r.whole(10 * time.Second)
+	r.count(0)
+	r.start(originals...)
+	r.Run(5 * time.Second)
+	r.kill(copies...)
+	r.whole(10 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestCopiedMajorityCannotTakeOverThroughTheThirdNode(t *testing.T) {
+	r, originals := placed(t, 3)
+	r.kill(originals[2])
+	copies := r.copies(false, originals[:2]...)
+	r.count(0)
+	r.kill(originals[:2]...)
+	r.start(originals[2], copies[0], copies[1])
+	r.leaderless(r.running()...)
+	r.start(originals[:2]...)
+	r.Run(3 * time.Second)
+	assert.EqualValues(t, 3, r.count(0))
+}
+
+func TestMoveWithoutOneNodeGoesOnOnceVouchedFor(t *testing.T) {
+	r, originals := placed(t, 3)
+	r.kill(originals...)
+	moved := r.copies(false, originals...)
+	r.start(moved[:2]...)
+	r.leaderless(moved[:2]...)
+	for _, n := range moved[:2] {
+		require.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
+	}
+	r.Run(3 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+	r.start(moved[2])
+	r.whole(10 * time.Second)
+	assert.Equal(t, originals[2].Self(), moved[2].Self(), "the late folder was set aside")
+}
+
+func TestMovedClusterTakesInGatewaysNewNodesAndOldDisks(t *testing.T) {
+	r, originals := placed(t, 3)
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(5 * time.Second)
+	r.Run(time.Second)
+	r.kill(originals...)
+	moved := r.copies(false, originals...)
+	gateway.Kill()
+	gateway.config.Join = moved[0].config.Join
+	r.start(append(moved, gateway)...)
+	r.whole(20 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+	r.kill(moved[0])
+	restored := r.copies(false, originals[0])[0]
+	restored.config.Join = moved[0].config.Join
+	restored.Start()
+	r.within(10*time.Second, "the old disk has rejoined", func() bool { return restored.Life() != nil && restored.Ready() })
+	require.NoError(t, r.admin(moved[1], admin.RemoveNode, admin.NodeRef{Addr: moved[0].Addr()}, nil))
+	r.whole(30 * time.Second)
+	assert.EqualValues(t, 2, restored.counters[0].value)
+}
+
+func TestFoldersThatMoveOneByOneStayInTheirBranch(t *testing.T) {
+	r, originals := placed(t, 3)
+	var moved []*testNode
+	for _, n := range originals {
+		r.kill(n)
+		moved = append(moved, r.copies(false, n)...)
+		moved[len(moved)-1].Start()
+		r.whole(10 * time.Second)
+		r.count(0)
+	}
+	r.kill(moved[0])
+	originals[0].config.Join = []string{moved[1].Addr()}
+	originals[0].Start()
+	r.whole(20 * time.Second)
+	assert.EqualValues(t, 5, r.count(0))
+}

@@ -1,0 +1,323 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+const (
+	inquiryGap = 100 * time.Millisecond
+	// What a node has said counts for testimonyLife.
+	testimonyLife = time.Second
+	// copiesGather is how long a copy waits for others that were started with it.
+	copiesGather = 500 * time.Millisecond
+	// olderProgramPatience is how long a member may ignore inquiries before it is taken to run an earlier release.
+	olderProgramPatience = 1500 * time.Millisecond
+	// rejoinPatience is how long a node looks for its own branch before it gives its data up for another.
+	rejoinPatience = 3 * time.Second
+)
+
+// settler is a node that may be a copy, while it finds out which branch it belongs to; see branch.go.
+type settler struct {
+	c *Cluster
+	// state is the newest catalog that a witness had. The node's own may list voters that have left.
+	state *catalog.State
+	// copies are the other unsettled nodes, and witnesses the settled ones, that have been heard in this branch.
+	copies    map[NodeID]heardCopy
+	witnesses map[NodeID]witness
+	// leads are further addresses to ask, with when each was last come across.
+	leads map[string]time.Duration
+	// ignoredSince holds when each member that has never answered an inquiry first sent something else.
+	ignoredSince map[NodeID]time.Duration
+	// originalAt is when the original was last said to run, or zero.
+	originalAt          time.Duration
+	vouched, acceptLoss bool
+	// decided is the identity to go on with, until that has been saved.
+	decided *identity
+
+	nextInquiry, nextNote time.Duration
+}
+
+type heardCopy struct {
+	inquiry
+	id    NodeID
+	addr  string
+	heard time.Duration
+}
+
+type witness struct {
+	holds bool
+	heard time.Duration
+}
+
+func newSettler(c *Cluster) *settler {
+	return &settler{
+		c: c, state: c.state, copies: map[NodeID]heardCopy{}, witnesses: map[NodeID]witness{},
+		leads: map[string]time.Duration{}, ignoredSince: map[NodeID]time.Duration{}, nextNote: waitingNoteGap,
+	}
+}
+
+func (s *settler) recent(at time.Duration) bool { return s.c.awake-at < testimonyLife }
+
+func (s *settler) originalRuns() bool { return s.originalAt != 0 && s.recent(s.originalAt) }
+
+func (s *settler) noteCaller(addr string, e envelope) {
+	s.leads[addr] = s.c.awake
+	if _, known := s.ignoredSince[e.from]; !known && e.cluster == s.c.me.branchID() && e.kind != kindHello {
+		s.ignoredSince[e.from] = s.c.awake
+	}
+}
+
+func (s *settler) hearCopy(addr string, id NodeID, m *inquiry) {
+	s.copies[id] = heardCopy{*m, id, addr, s.c.awake}
+	s.leads[addr], s.leads[m.Chair] = s.c.awake, s.c.awake
+}
+
+func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
+	if m.Branch != nil {
+		s.hearOtherBranch(addr, m)
+		return
+	}
+	s.witnesses[id] = witness{m.Holds, s.c.awake}
+	if m.OriginalRuns {
+		s.originalAt = max(s.c.awake, 1)
+	}
+	if state, err := decodeState(m.State); err == nil && state.Version > s.state.Version {
+		s.state = state
+	}
+}
+
+// hearOtherBranch follows a branch that has grown out of this node's, if this copy is one of its founders or
+// was meant for it. Of any earlier history than that branch's last, this folder may have more than the branch took over.
+func (s *settler) hearOtherBranch(addr string, m *testimony) {
+	c, b := s.c, m.Branch
+	distance := slices.Index(b.Ancestors, c.me.branchID())
+	meant := m.Listed == c.me.Addr || slices.Contains(c.me.Join, m.Dialed) || slices.Contains(c.me.Join, addr)
+	switch {
+	case s.decided != nil:
+	case distance == 0 && slices.Contains(b.Founders, founder{uint64(c.me.ID), c.me.Copy.Nonce}):
+		s.decide(b)
+	case distance < 0 || !meant:
+		c.noteStranger(addr, "it belongs to a copy of this cluster, or to the original")
+	case len(s.witnesses) > 0 && s.staysObstacle() == "":
+	case distance == 0 && !slices.ContainsFunc(b.Founders, func(f founder) bool { return NodeID(f.Node) == c.me.ID }):
+		s.decide(b)
+	case len(s.witnesses) == 0 && c.awake > rejoinPatience && c.me.Replicas >= defaultReplicas:
+		c.rejoin(b)
+	}
+}
+
+func (s *settler) tick() {
+	c := s.c
+	if s.decided != nil {
+		s.save()
+		return
+	}
+	if c.awake >= s.nextInquiry {
+		s.nextInquiry = c.awake + inquiryGap
+		s.inquire()
+	}
+	if founders := s.founders(); founders != nil {
+		ancestors := []uint64{c.me.branchID()}
+		if old := c.me.Branch; old != nil {
+			ancestors = append(ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
+		}
+		s.decide(&branch{ID: max(c.env.Random(), 1), Ancestors: ancestors, Founders: founders})
+	} else if obstacle := s.staysObstacle(); obstacle == "" {
+		s.decide(c.me.Branch)
+	} else if c.awake >= s.nextNote {
+		s.nextNote = c.awake * 2
+		c.log.Warn("this node's folder was copied or moved, and it waits to learn where it belongs", "reason", obstacle)
+	}
+}
+
+// self is what this node tells other copies.
+func (s *settler) self() heardCopy {
+	c := s.c
+	return heardCopy{inquiry{
+		Cluster: c.me.Cluster, Nonce: c.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(c.me.ID)) > 0,
+		Strict: c.me.Copy.Strict || s.originalAt != 0, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
+	}, c.me.ID, c.me.Addr, c.awake}
+}
+
+// present returns this copy and those that were heard lately. The first is the chair, which alone may found
+// a branch: it holds replicas, and has the newest catalog of those that do.
+func (s *settler) present() []heardCopy {
+	present := []heardCopy{s.self()}
+	for _, other := range s.copies {
+		if s.recent(other.heard) {
+			present = append(present, other)
+		}
+	}
+	rank := func(h heardCopy) uint64 {
+		if !h.Holds {
+			return 0
+		}
+		return h.Version
+	}
+	slices.SortFunc(present, func(a, b heardCopy) int { return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(a.id, b.id)) })
+	return present
+}
+
+// inquire asks the node's peers and the chair, so that the traffic does not grow with the square of the cluster.
+func (s *settler) inquire() {
+	c, m := s.c, s.self().inquiry
+	m.Chair = s.present()[0].addr
+	maps.DeleteFunc(s.leads, func(_ string, at time.Duration) bool { return !s.recent(at) })
+	addrs := slices.Concat(c.me.Join, c.me.Known, []string{m.Chair}, slices.Collect(maps.Keys(s.leads)))
+	for _, group := range s.state.Groups {
+		if group.Holds(uint64(c.me.ID)) {
+			for _, id := range group.Holders() {
+				addrs = append(addrs, s.state.Member(id).Addr)
+			}
+		}
+	}
+	slices.Sort(addrs)
+	for _, m.Dialed = range slices.Compact(addrs) {
+		if m.Dialed != c.me.Addr && m.Dialed != "" {
+			c.postAt(m.Dialed, kindInquiry, &m)
+		}
+	}
+}
+
+// founders returns those of a new branch, if this node is to found one now. On an
+// operator's word, most of the nodes that hold replicas stand for all.
+func (s *settler) founders() (founders []founder) {
+	present := s.present()
+	if present[0].id != s.c.me.ID || !present[0].Holds {
+		return nil
+	}
+	var vouched, acceptLoss bool
+	here := map[uint64]bool{}
+	for _, other := range present {
+		founders, here[uint64(other.id)] = append(founders, founder{uint64(other.id), other.Nonce}), true
+		vouched, acceptLoss = vouched || other.Vouched, acceptLoss || other.AcceptLoss
+	}
+	holders, missing := map[uint64]bool{}, 0
+	for _, group := range s.state.Groups {
+		for _, id := range group.Holders() {
+			if !holders[id] && !here[id] {
+				missing++
+			}
+			holders[id] = true
+		}
+	}
+	if missing == 0 || vouched && (acceptLoss || 2*missing < len(holders)) {
+		return founders
+	}
+	return nil
+}
+
+// sponsors returns the nodes that were heard lately, are no copies, and have no copy that is waiting with this one.
+func (s *settler) sponsors() map[uint64]bool {
+	sponsors, holds := map[uint64]bool{}, s.self().Holds
+	for id, w := range s.witnesses {
+		if other, copied := s.copies[id]; s.recent(w.heard) && (w.holds || !holds) && (!copied || !s.recent(other.heard)) {
+			sponsors[uint64(id)] = true
+		}
+	}
+	return sponsors
+}
+
+// staysObstacle says why the node cannot go on in the branch that it is in.
+func (s *settler) staysObstacle() string {
+	const remedy = "; start the other nodes, with --join if they have moved too, or run `shardline node vouch` for this one if they are gone for good"
+	sponsors := s.sponsors()
+	switch {
+	case s.originalRuns():
+		return "its original is running; stop one of the two"
+	case s.c.awake < copiesGather:
+		return "other copies may yet start"
+	case s.meetsOlderProgram():
+		return ""
+	case len(sponsors) == 0:
+		return "some nodes that hold replicas do not answer" + remedy
+	case !s.self().Strict:
+		return ""
+	}
+	for number, group := range s.state.Groups {
+		var settled []uint64
+		for _, replica := range group.Settled.Replicas {
+			settled = append(settled, replica.Node)
+		}
+		if group.Holds(uint64(s.c.me.ID)) && !backedBy(sponsors, group.Voters) && !backedBy(sponsors, settled) {
+			return fmt.Sprintf("most replicas of group %d are copies or do not answer%s", number, remedy)
+		}
+	}
+	return ""
+}
+
+// backedBy reports whether the voters that are not sponsors are too few to go on by themselves. A sole voter has nobody to ask.
+func backedBy(sponsors map[uint64]bool, voters []uint64) bool {
+	others := len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return sponsors[id] }))
+	return len(voters) == 1 || 2*others <= len(voters)
+}
+
+// meetsOlderProgram reports whether the cluster is being upgraded. Starts alone must then tell copies apart.
+func (s *settler) meetsOlderProgram() bool {
+	for id, since := range s.ignoredSince {
+		if _, answers := s.witnesses[id]; !answers && s.c.me.Marked < wire.Version3 && s.c.awake-since > olderProgramPatience {
+			return true
+		}
+	}
+	return false
+}
+
+// vouch takes an operator's word that the missing nodes are gone. If the node's branch is in reach, or no
+// folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes.
+func (s *settler) vouch(acceptLoss bool) {
+	strict := slices.ContainsFunc(s.present(), func(other heardCopy) bool { return other.Strict })
+	if s.decided == nil && !s.originalRuns() && (len(s.sponsors()) > 0 || !strict) {
+		s.decide(s.c.me.Branch)
+	}
+	s.vouched, s.acceptLoss = s.decided == nil, s.acceptLoss || acceptLoss
+}
+
+func (s *settler) decide(b *branch) {
+	me := s.c.me
+	if b != me.Branch {
+		me.Marked = max(me.Marked, wire.Version3) // An older program would take the folder back to the first branch.
+	}
+	me.Branch, me.Copy = b, nil
+	s.decided = &me
+	s.save()
+}
+
+// save ends the wait once the decision is on disk.
+func (s *settler) save() {
+	c, me := s.c, *s.decided
+	if c.copy.saving || c.awake < c.copy.nextSave {
+		return
+	}
+	c.copy.saving = true
+	var err error
+	c.env.Go(func() { err = c.folder.writeIdentity(me) }, func() {
+		c.copy.saving = false
+		if err != nil && me.Branch != c.me.Branch { // Only a new branch must be on disk: a copy that stays would decide so again.
+			c.copy.nextSave = c.awake + saveRetryGap
+			c.log.Warn("cannot save the node's identity", "error", err)
+			return
+		}
+		if me.Branch != c.me.Branch {
+			c.log.Info("the nodes have all moved or been copied, and from now on ignore the folders that were left behind", "branch", clusterName(me.branchID()))
+		}
+		c.me.Branch, c.me.Copy, c.me.Marked, c.settler = me.Branch, nil, max(c.me.Marked, me.Marked), nil
+		c.findPeers(s)
+	})
+}
+
+// findPeers tells the node where the other copies are, which the catalog does not know yet.
+func (c *Cluster) findPeers(s *settler) {
+	for id, other := range s.copies {
+		if p := c.peer(id); s.recent(other.heard) && c.me.Branch != nil && slices.Contains(c.me.Branch.Founders, founder{uint64(id), other.Nonce}) {
+			p.addr = other.addr
+		}
+	}
+	c.peers.nextHeartbeat = c.awake
+}
