@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/wal"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Starts tell one copied node from its original (stamp.go). But copies of all of a group's voters would
@@ -24,7 +25,7 @@ import (
 //     half of each of its groups to say so, since the originals of the rest could go on without them.
 //   - It founds a new branch with the other copies, if they are all the nodes that hold replicas.
 //
-// A folder that holds replicas, and is where it was, never changes its branch. So an original loses nothing.
+// A folder that is where it was never leaves its branch while that needs it. So an original loses nothing.
 
 // keptAncestors bounds branch.Ancestors.
 const keptAncestors = 256
@@ -52,7 +53,7 @@ func (me *identity) branchID() uint64 {
 func (c *Cluster) notePlace(me *identity, formerAddr string) {
 	place, boot := c.place(), c.bootID()
 	copied := me.Place != "" && place != "" && me.Place != place
-	cloned := formerAddr != "" && formerAddr != me.Addr && (boot == 0 || boot != me.Boot)
+	cloned := formerAddr != "" && formerAddr != me.Addr && boot != me.Boot
 	switch {
 	case !me.Joined:
 		me.Copy = nil
@@ -97,17 +98,24 @@ func (c *Cluster) receiveBranching(addr string, e envelope, body []byte) bool {
 		c.settler.noteCaller(addr, e)
 	default:
 		if e.kind != kindHello && e.cluster != 0 && e.cluster != c.me.branchID() && c.mayFollow(addr) {
-			c.postAt(addr, kindInquiry, &inquiry{Cluster: c.me.Cluster})
+			c.postAt(addr, kindInquiry, &inquiry{Cluster: c.me.Cluster, Version: c.state.Version, Holds: !c.holdsNothing()})
 		}
 		return false
 	}
 	return true
 }
 
-// mayFollow reports whether this node has nothing to lose, and the node at addr has taken its cluster's place.
+// mayFollow reports whether this node's branch is silent, and the node at addr has taken its place.
 func (c *Cluster) mayFollow(addr string) bool {
-	return c.state.Holding(uint64(c.me.ID)) == 0 && len(c.peers.watched) == 0 && c.awake-c.copy.freshAt > rejoinPatience &&
-		(c.state.MemberAt(addr) != nil || slices.Contains(c.me.Join, addr))
+	return c.awake-c.copy.freshAt > rejoinPatience && (c.state.MemberAt(addr) != nil || slices.Contains(c.me.Join, addr))
+}
+
+func (c *Cluster) holdsNothing() bool {
+	return c.state.Holding(uint64(c.me.ID)) == 0 && c.host.Stats().Replicas == 0
+}
+
+func (b *branch) hasFounder(id NodeID) bool {
+	return slices.ContainsFunc(b.Founders, func(f founder) bool { return NodeID(f.Node) == id })
 }
 
 func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
@@ -125,6 +133,9 @@ func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
 		answer.Branch = cmp.Or(c.me.Branch, &branch{ID: c.me.Cluster})
 		if member := c.state.Member(uint64(e.from)); member != nil {
 			answer.Listed = member.Addr
+		}
+		if !m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version {
+			answer.State = c.encodedState()
 		}
 	default:
 		answer.Holds, answer.OriginalRuns = c.state.Holding(uint64(c.me.ID)) > 0, c.runsElsewhere(e.from, addr, m.Nonce)
@@ -150,12 +161,40 @@ func (c *Cluster) runsElsewhere(id NodeID, addr string, nonce uint64) bool {
 }
 
 func (c *Cluster) onTestimony(addr string, e envelope, m *testimony) {
+	b := m.Branch
 	switch {
 	case c.settler != nil && m.Nonce == c.me.Copy.Nonce:
 		c.settler.hearWitness(addr, e.from, m)
-	case c.settler == nil && m.Nonce == 0 && m.Branch != nil && m.Branch.ID != c.me.branchID() && c.mayFollow(addr):
-		c.rejoin(m.Branch)
+	case c.settler != nil || m.Nonce != 0 || b == nil || b.ID == c.me.branchID() || !c.mayFollow(addr):
+	case c.holdsNothing():
+		c.follow(m)
+	case slices.Index(b.Ancestors, c.me.branchID()) == 0 && !b.hasFounder(c.me.ID) && c.state.Version <= b.Version:
+		c.follow(m) // This node was away, and its replicas had been rebuilt on others before the branch began.
 	}
+}
+
+// follow restarts a node that has no history to lose in the witness's branch, with that one's catalog.
+func (c *Cluster) follow(m *testimony) {
+	me := c.me
+	me.Branch, me.Copy, me.Marked = m.Branch, nil, max(me.Marked, wire.Version3)
+	state, err := decodeState(m.State)
+	switch {
+	case err != nil || c.copy.saving:
+		return
+	case state.Member(uint64(me.ID)) == nil && state.FormerMember(uint64(me.ID)) == nil:
+		c.rejoin(m.Branch)
+		return
+	}
+	c.copy.saving = true
+	c.env.Go(func() {
+		if err = c.folder.writeCatalog(m.State); err == nil {
+			err = c.folder.writeIdentity(me)
+		}
+	}, func() {
+		if c.err = err; err == nil {
+			c.err = fmt.Errorf("%w to follow its cluster, whose other nodes have all moved", ErrRestart)
+		}
+	})
 }
 
 // rejoin gives up this node's data, which may be of another history, to join b as an empty node.

@@ -6,7 +6,7 @@ package cluster
 type inquiry struct {
 	// Cluster is the ID that all branches share. The envelope has the sender's branch.
 	Cluster uint64
-	// Nonce is that of the sender's copyState. It is zero from a node that is no copy and holds no replicas.
+	// Nonce is that of the sender's copyState. It is zero from a node that is no copy.
 	Nonce uint64
 	// Version is that of the sender's catalog, by which it Holds replicas or not.
 	Version uint64
@@ -24,9 +24,10 @@ type testimony struct {
 	// Nonce and Dialed repeat the inquiry's.
 	Nonce  uint64
 	Dialed string
-	// These three are for an inquirer of the same branch. State is the sender's catalog, if that is newer.
+	// State is the sender's catalog, unless the inquirer has it or cannot use it.
+	State []byte
+	// These two are for an inquirer of the same branch.
 	Holds, OriginalRuns bool
-	State               []byte
 	// These two are for one of another branch. Listed is the inquirer's address in the sender's catalog.
 	Branch *branch
 	Listed string
@@ -38,6 +39,8 @@ type branch struct {
 	ID uint64 `json:"id"`
 	// Ancestors are the IDs that the history had before, latest first.
 	Ancestors []uint64 `json:"ancestors,omitempty"`
+	// Version is that of the catalog that it began with, if all that held replicas by then were founders.
+	Version uint64 `json:"version,omitempty"`
 	// Founders are the copies that it began with.
 	Founders []founder `json:"founders,omitempty"`
 }

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *branch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "ID"
-	o = append(o, 0x83, 0xa2, 0x49, 0x44)
+	o = append(o, 0x84, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "Ancestors"
 	o = append(o, 0xa9, 0x41, 0x6e, 0x63, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x73)
@@ -19,6 +19,9 @@ func (z *branch) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Ancestors {
 		o = msgp.AppendUint64(o, z.Ancestors[za0001])
 	}
+	// string "Version"
+	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
 	// string "Founders"
 	o = append(o, 0xa8, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Founders)))
@@ -76,6 +79,12 @@ func (z *branch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Ancestors", za0001)
 					return
 				}
+			}
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
 			}
 		case "Founders":
 			var zb0003 uint32
@@ -139,7 +148,7 @@ func (z *branch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *branch) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint64Size)) + 9 + msgp.ArrayHeaderSize + (len(z.Founders) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + 3 + msgp.Uint64Size + 10 + msgp.ArrayHeaderSize + (len(z.Ancestors) * (msgp.Uint64Size)) + 8 + msgp.Uint64Size + 9 + msgp.ArrayHeaderSize + (len(z.Founders) * (12 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -338,15 +347,15 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Dialed"
 	o = append(o, 0xa6, 0x44, 0x69, 0x61, 0x6c, 0x65, 0x64)
 	o = msgp.AppendString(o, z.Dialed)
+	// string "State"
+	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
+	o = msgp.AppendBytes(o, z.State)
 	// string "Holds"
 	o = append(o, 0xa5, 0x48, 0x6f, 0x6c, 0x64, 0x73)
 	o = msgp.AppendBool(o, z.Holds)
 	// string "OriginalRuns"
 	o = append(o, 0xac, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x61, 0x6c, 0x52, 0x75, 0x6e, 0x73)
 	o = msgp.AppendBool(o, z.OriginalRuns)
-	// string "State"
-	o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x74, 0x65)
-	o = msgp.AppendBytes(o, z.State)
 	// string "Branch"
 	o = append(o, 0xa6, 0x42, 0x72, 0x61, 0x6e, 0x63, 0x68)
 	if z.Branch == nil {
@@ -394,6 +403,12 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Dialed")
 				return
 			}
+		case "State":
+			z.State, bts, err = msgp.ReadBytesBytes(bts, z.State)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
 		case "Holds":
 			z.Holds, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -404,12 +419,6 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.OriginalRuns, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OriginalRuns")
-				return
-			}
-		case "State":
-			z.State, bts, err = msgp.ReadBytesBytes(bts, z.State)
-			if err != nil {
-				err = msgp.WrapError(err, "State")
 				return
 			}
 		case "Branch":
@@ -449,7 +458,7 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *testimony) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BoolSize + 13 + msgp.BoolSize + 6 + msgp.BytesPrefixSize + len(z.State) + 7
+	s = 1 + 6 + msgp.Uint64Size + 7 + msgp.StringPrefixSize + len(z.Dialed) + 6 + msgp.BytesPrefixSize + len(z.State) + 6 + msgp.BoolSize + 13 + msgp.BoolSize + 7
 	if z.Branch == nil {
 		s += msgp.NilSize
 	} else {

@@ -34,6 +34,7 @@ func (r *rig) copies(clone bool, nodes ...*testNode) (copies []*testNode) {
 		})
 		twin.PowerOff()
 		twin.Disk.Restore(n.Disk.Backup())
+		twin.CopyMemory(n.Machine, r.base.MemoryDir)
 		copies = append(copies, twin)
 	}
 	return copies
@@ -134,8 +135,10 @@ func TestMovedClusterTakesInGatewaysNewNodesAndOldDisks(t *testing.T) {
 	moved := r.copies(false, originals...)
 	gateway.Kill()
 	gateway.config.Join = moved[0].config.Join
+	id := gateway.Self()
 	r.start(append(moved, gateway)...)
 	r.whole(20 * time.Second)
+	assert.Equal(t, id, gateway.Self())
 	assert.EqualValues(t, 2, r.count(0))
 	r.kill(moved[0])
 	restored := r.copies(false, originals[0])[0]
@@ -162,4 +165,21 @@ func TestFoldersThatMoveOneByOneStayInTheirBranch(t *testing.T) {
 	originals[0].Start()
 	r.whole(20 * time.Second)
 	assert.EqualValues(t, 5, r.count(0))
+}
+
+func TestNodeThatWasAwayForAWholeMoveComesBack(t *testing.T) {
+	r := found(t, 4, cluster.Config{Shards: 4, RebuildAfter: time.Second, PlaceOf: func(string) string { return "the first disk" }})
+	r.count(0)
+	away, others := r.nodes[3], slices.Clone(r.nodes[:3])
+	r.kill(away)
+	r.whole(20 * time.Second)
+	r.Run(3 * time.Second)
+	r.kill(others...)
+	moved := r.copies(false, others...)
+	r.start(moved...)
+	r.whole(10 * time.Second)
+	away.config.Join = moved[0].config.Join
+	away.Start()
+	r.whole(30 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
 }

@@ -106,8 +106,10 @@ func (s *settler) hearOtherBranch(addr string, m *testimony) {
 	case distance < 0 || !meant:
 		c.noteStranger(addr, "it belongs to a copy of this cluster, or to the original")
 	case len(s.witnesses) > 0 && s.staysObstacle() == "":
-	case distance == 0 && !slices.ContainsFunc(b.Founders, func(f founder) bool { return NodeID(f.Node) == c.me.ID }):
+	case distance == 0 && !b.hasFounder(c.me.ID):
 		s.decide(b)
+	case c.holdsNothing():
+		c.follow(m)
 	case len(s.witnesses) == 0 && c.awake > rejoinPatience && c.me.Replicas >= defaultReplicas:
 		c.rejoin(b)
 	}
@@ -123,12 +125,8 @@ func (s *settler) tick() {
 		s.nextInquiry = c.awake + inquiryGap
 		s.inquire()
 	}
-	if founders := s.founders(); founders != nil {
-		ancestors := []uint64{c.me.branchID()}
-		if old := c.me.Branch; old != nil {
-			ancestors = append(ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
-		}
-		s.decide(&branch{ID: max(c.env.Random(), 1), Ancestors: ancestors, Founders: founders})
+	if b := s.newBranch(); b != nil {
+		s.decide(b)
 	} else if obstacle := s.staysObstacle(); obstacle == "" {
 		s.decide(c.me.Branch)
 	} else if c.awake >= s.nextNote {
@@ -186,13 +184,14 @@ func (s *settler) inquire() {
 	}
 }
 
-// founders returns those of a new branch, if this node is to found one now. On an
+// newBranch returns one if this node is to found it now. On an
 // operator's word, most of the nodes that hold replicas stand for all.
-func (s *settler) founders() (founders []founder) {
+func (s *settler) newBranch() *branch {
 	present := s.present()
 	if present[0].id != s.c.me.ID || !present[0].Holds {
 		return nil
 	}
+	var founders []founder
 	var vouched, acceptLoss bool
 	here := map[uint64]bool{}
 	for _, other := range present {
@@ -202,16 +201,26 @@ func (s *settler) founders() (founders []founder) {
 	holders, missing := map[uint64]bool{}, 0
 	for _, group := range s.state.Groups {
 		for _, id := range group.Holders() {
+			if s.state.Member(id).State == catalog.Replaced { // Its folder was lost.
+				continue
+			}
 			if !holders[id] && !here[id] {
 				missing++
 			}
 			holders[id] = true
 		}
 	}
-	if missing == 0 || vouched && (acceptLoss || 2*missing < len(holders)) {
-		return founders
+	if enough := missing == 0 || vouched && (acceptLoss || 2*missing < len(holders)); !enough {
+		return nil
 	}
-	return nil
+	b := &branch{ID: max(s.c.env.Random(), 1), Ancestors: []uint64{s.c.me.branchID()}, Founders: founders}
+	if old := s.c.me.Branch; old != nil {
+		b.Ancestors = append(b.Ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
+	}
+	if missing == 0 {
+		b.Version = s.state.Version
+	}
+	return b
 }
 
 // sponsors returns the nodes that were heard lately, are no copies, and have no copy that is waiting with this one.
