@@ -19,6 +19,8 @@ const (
 	copiesGather = 500 * time.Millisecond
 	// olderProgramPatience is how long a member may ignore inquiries before it is taken to run an earlier release.
 	olderProgramPatience = 1500 * time.Millisecond
+	// originalEcho is how long after a move the peers may still say that the former process runs.
+	originalEcho = 2 * addressLoyalty
 	// rejoinPatience is how long a node looks for its own branch before it gives its data up for another.
 	rejoinPatience = 3 * time.Second
 )
@@ -140,7 +142,7 @@ func (s *settler) self() heardCopy {
 	c := s.c
 	return heardCopy{inquiry{
 		Cluster: c.me.Cluster, Nonce: c.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(c.me.ID)) > 0,
-		Strict: c.me.Copy.Strict || s.originalAt != 0, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
+		Strict: c.me.Copy.Strict || s.originalAt > originalEcho, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
 	}, c.me.ID, c.me.Addr, c.awake}
 }
 
