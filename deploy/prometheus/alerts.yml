@@ -54,7 +54,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps winning elections. Look for a slow disk, a busy machine or a lossy network."
       - alert: ShardlineSlowWrites
-        expr: histogram_quantile(0.99, sum by (instance, le) (rate(shardline_request_duration_seconds_bucket{op=~"out|finish"}[5m]))) > 0.25
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(shardline_request_duration_seconds_bucket{op=~"out|finish|settle"}[5m]))) > 0.25
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -12,4 +12,5 @@ scrape_configs:
       # With `--space none` it can read no tuples, and gets no metrics of spaces or bags.
       credentials_file: /etc/prometheus/shardline-token
     static_configs:
-      - targets: ["a:7400", "b:7400", "c:7400"]
+      # List every node: a bag's metrics come only from the nodes that lead its shards.
+      - targets: ["a:7400", "b:7400", "c:7400", "d:7400"]

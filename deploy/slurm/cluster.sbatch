@@ -32,13 +32,61 @@ addrs=$(cat "$dir"/addrs/* | paste -sd,)
 if [[ -e $dir/credentials/node.json ]]; then
   shardline credentials renew "$dir/credentials" --addr "$addrs"
 else
-  shardline credentials create "$dir/credentials" --addr "$addrs"
+  # The folder appears whole or not at all, even if this job is killed.
+  rm -rf "$dir/credentials.new"
+  shardline credentials create "$dir/credentials.new" --addr "$addrs" >/dev/null
+  mv -T "$dir/credentials.new" "$dir/credentials"
 fi
 exec 9>&-
 
-flags=(--data "$dir/node$server" --listen "$addr" --join "$addrs" --credentials "$dir/credentials/node.json")
-# Server 0 founds the cluster only while no other server has joined one. If it loses its folder later, it joins them.
-if ((server == 0)) && ! compgen -G "$dir/node[1-9]*/data/catalog" >/dev/null; then
-  flags+=(--found)
+# Only the server that founds the cluster takes --shards and --replicas.
+flags=(--data "$dir/node$server" --listen "$addr" --credentials "$dir/credentials/node.json")
+founding=(--found)
+shift
+while (($#)); do
+  case $1 in
+    --shards | --replicas) founding+=("$1" "${2:?$1 needs a number}"); shift ;;
+    --shards=* | --replicas=*) founding+=("$1") ;;
+    *) flags+=("$1") ;;
+  esac
+  shift
+done
+exec >>"$dir/node$server.log" 2>&1
+
+joined() { [[ -e $dir/node$server/data/catalog ]]; }
+
+# Prints the addresses of the servers that run now, which are those that hold their locks.
+running() {
+  for file in "$dir"/addrs/*; do
+    flock --nonblock --shared "$dir/node${file##*/}.lock" true || cat "$file"
+  done | paste -sd,
+}
+
+if joined; then
+  exec shardline serve "${flags[@]}" --join "$(running)"
 fi
-exec shardline serve "${flags[@]}" "${@:2}" >>"$dir/node$server.log" 2>&1
+
+# An empty server must know where the others are now, so it starts again whenever that changes, until
+# it has joined. Its standard input ends with this script.
+stopping=
+trap 'stopping=1; kill "${pid-}" 2>/dev/null || true' TERM INT
+while [[ -z $stopping ]]; do
+  peers=$(running)
+  more=(--join "$peers")
+  # Server 0 founds the cluster only while no other server has joined one. If it loses its folder later, it joins them.
+  if ((server == 0)) && ! compgen -G "$dir/node[1-9]*/data/catalog" >/dev/null; then
+    more+=("${founding[@]}")
+  fi
+  coproc { exec shardline serve "${flags[@]}" "${more[@]}" --exit-with-stdin; }
+  pid=$!
+  while kill -0 "$pid" 2>/dev/null && ! joined && [[ $(running) == "$peers" ]]; do
+    sleep 0.5 8>&- || true
+  done
+  again=
+  if [[ -n $stopping ]] || ! joined; then
+    kill "$pid" 2>/dev/null && again=1
+  fi
+  # A signal ends a wait early, and the server still has to hand its work over.
+  until status=0; wait "$pid" || status=$?; ! kill -0 "$pid" 2>/dev/null; do :; done
+  [[ -n $again ]] || exit "$status"
+done

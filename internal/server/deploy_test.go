@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,6 +94,55 @@ func TestSlurmScriptsOutliveARequeueAndANewAllocation(t *testing.T) {
 	output, err := batch("workers.sbatch", dir, `("job", ?int)`, "double").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, `("result", 42)`, f.mustRun("inp", `("result", ?int)`, credentials))
+}
+
+func TestSlurmServersFoundOrJoinInAnyOrderAfterAFailedJob(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs more than one loopback address")
+	}
+	t.Parallel()
+	f, dir := newFixture(t), t.TempDir()
+	_, port, err := net.SplitHostPort(f.freeAddr())
+	require.NoError(t, err)
+	firstPort, err := strconv.Atoi(port)
+	require.NoError(t, err)
+	batch := func(server, host int, flags ...string) *exec.Cmd {
+		command := exec.CommandContext(f.ctx, "bash", append([]string{"../../deploy/slurm/cluster.sbatch", dir, "--memory-dir", t.TempDir()}, flags...)...)
+		command.Env = []string{
+			"PATH=" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "SHARDLINE_PORT=" + port,
+			fmt.Sprint("SLURM_ARRAY_TASK_ID=", server), fmt.Sprint("SLURMD_NODENAME=127.0.0.", host+server),
+		}
+		return command
+	}
+	credentials := "--credentials=" + filepath.Join(dir, "credentials", "admin.json")
+	runJob := func(host int) {
+		var servers []*exec.Cmd
+		for _, server := range []int{1, 2, 0, 3} {
+			servers = append(servers, f.background(batch(server, host, "--shards", "4")))
+			f.eventually(func() bool { return listening(fmt.Sprintf("127.0.0.%d:%d", host+server, firstPort+server)) })
+		}
+		f.eventually(func() bool {
+			output, _ := f.command("status", "--timeout", "1s", credentials).Output()
+			return strings.HasPrefix(string(output), "4 of 4 nodes are up, and 4 of 4")
+		})
+		f.mustRun("backup", filepath.Join(dir, fmt.Sprint("backup", host)), credentials)
+		for _, server := range servers {
+			require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+		}
+		for _, server := range servers {
+			require.NoError(t, server.Wait())
+		}
+	}
+
+	for server := range 4 {
+		require.Error(t, batch(server, 10, "--mistyped").Run())
+	}
+	runJob(20)
+	for server := range 4 {
+		require.NoError(t, os.RemoveAll(filepath.Join(dir, fmt.Sprint("node", server))))
+	}
+	f.mustRun("restore", filepath.Join(dir, "backup20"), "--data", filepath.Join(dir, "node0"))
+	runJob(30)
 }
 
 func TestANodeWhoseOwnNameMapsToLoopbackListensForOtherMachines(t *testing.T) {

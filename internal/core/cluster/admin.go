@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -178,6 +179,9 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 			reply(nil, err)
 			return
 		}
+		if c.version() < wire.Version3 {
+			change.Given = nil
+		}
 		if !change.GoesByName() || c.version() < wire.Version2 {
 			change.Request = 0
 		} else if change.Request == 0 {
@@ -236,7 +240,7 @@ func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) 
 	}
 	var fields struct {
 		admin.Space
-		admin.Setting
+		admin.SettingChange
 		admin.NodeRef
 		Request uint64 `json:"request"`
 	}
@@ -252,6 +256,14 @@ func parseChange(command string, body []byte) (*catalog.Change, *errcode.Error) 
 		change.Space = &catalog.Space{ID: fields.ID}
 	case catalog.PutSetting, catalog.DeleteSetting:
 		change.Setting = (*catalog.Setting)(&fields.Setting)
+		size := 0
+		for _, given := range fields.Given {
+			change.Given = append(change.Given, catalog.Setting(given))
+			size += catalog.Setting(given).Msgsize()
+		}
+		if size > 4*limits.SettingBytes {
+			return nil, errcode.New(errcode.TooLarge, "the given settings of %s take %d bytes, which is too many", command, size)
+		}
 		return change, change.Setting.Check()
 	default:
 		const longestAddr = 300

@@ -25,12 +25,15 @@ var stepTimeout = map[backupStep]time.Duration{
 // backups is this node's orders to holders, and its work as a holder.
 type backups struct {
 	orders []*openOrder
+	// detours hold the nodes through which holders are reached that left an order unanswered.
+	detours map[NodeID]NodeID
 	holder
 }
 
 type openOrder struct {
-	id       uint64
-	to       NodeID
+	id uint64
+	// to is the holder, and via the node that the order was sent to.
+	to, via  NodeID
 	deadline time.Duration
 	done     func(*backupReply, error)
 }
@@ -68,18 +71,48 @@ func (c *Cluster) backupCommand(command string, body []byte, done func(reply []b
 
 func (c *Cluster) notify(nodes []NodeID, backup uint64, step backupStep) {
 	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
-		c.post(node, kindBackupOrder, &backupOrder{Backup: backup, Step: step})
+		c.sendOrder(node, backupOrder{Backup: backup, Step: step})
 	}
 }
 
 // order calls done once, later, with a reply that is never nil.
 func (c *Cluster) order(to NodeID, m backupOrder, done func(*backupReply, error)) {
 	m.ID = c.env.Random() | 1
-	c.backups.orders = append(c.backups.orders, &openOrder{m.ID, to, c.awake + stepTimeout[m.Step], done})
-	c.post(to, kindBackupOrder, &m)
+	c.backups.orders = append(c.backups.orders, &openOrder{m.ID, to, c.sendOrder(to, m), c.awake + stepTimeout[m.Step], done})
+}
+
+// sendOrder goes through another node if the holder is out of this one's reach. It returns where it sent m.
+func (c *Cluster) sendOrder(to NodeID, m backupOrder) (via NodeID) {
+	if via = c.backups.detours[to]; via == 0 && c.isDown(to) {
+		via = c.takeDetour(to)
+	}
+	if via == 0 {
+		via = to
+	} else {
+		m.Origin, m.Holder = uint64(c.me.ID), uint64(to)
+	}
+	c.post(via, kindBackupOrder, &m)
+	return via
+}
+
+// takeDetour chooses the node through which orders go to a holder from now on, or zero for none.
+func (c *Cluster) takeDetour(to NodeID) NodeID {
+	via := c.Neighbour()
+	if via == to || to == c.me.ID || c.version() < wire.Version3 {
+		via = 0
+	}
+	if c.backups.detours == nil {
+		c.backups.detours = map[NodeID]NodeID{}
+	}
+	c.backups.detours[to] = via
+	return via
 }
 
 func (c *Cluster) onBackupReply(m *backupReply) {
+	if origin := NodeID(m.Origin); origin != 0 && origin != c.me.ID {
+		c.sendBackupReply(origin, m)
+		return
+	}
 	for _, o := range c.takeOrders(func(o *openOrder) bool { return o.id == m.ID }) {
 		if m.Failure == "" {
 			o.done(m, nil)
@@ -90,7 +123,12 @@ func (c *Cluster) onBackupReply(m *backupReply) {
 }
 
 func (c *Cluster) tickBackups() {
-	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.isDown(o.to) }) {
+	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.isDown(o.via) }) {
+		if o.via == o.to {
+			c.takeDetour(o.to)
+		} else {
+			delete(c.backups.detours, o.to)
+		}
 		o.done(&backupReply{}, errcode.New(errcode.Unavailable, "%s does not answer %s", c.addrOf(o.to), c.me.Addr))
 	}
 	c.dropPins(func(p *pin) bool { return c.awake-p.usedAt > limits.BackupIdle })

@@ -46,16 +46,16 @@ type pinnedShard struct {
 }
 
 func (c *Cluster) onBackupOrder(from NodeID, m *backupOrder) {
+	if holder := NodeID(m.Holder); holder != 0 && holder != c.me.ID {
+		c.post(holder, kindBackupOrder, m)
+		return
+	}
 	reply := func(r *backupReply, err error) {
-		r.ID = m.ID
+		r.ID, r.Origin = m.ID, m.Origin
 		if err != nil {
 			r.Failure = err.Error()
 		}
-		lane := env.Fast
-		if len(r.Chunk) > 0 {
-			lane = env.Bulk
-		}
-		c.transmit(from, lane, wire.Append(c.seal(kindBackupReply, from, r.Msgsize()), r))
+		c.sendBackupReply(from, r)
 	}
 	h := &c.backups.holder
 	var pinned *pin
@@ -88,6 +88,14 @@ func (c *Cluster) onBackupOrder(from NodeID, m *backupOrder) {
 	default:
 		reply(&backupReply{}, errNoBackup)
 	}
+}
+
+func (c *Cluster) sendBackupReply(to NodeID, r *backupReply) {
+	lane := env.Fast
+	if len(r.Chunk) > 0 {
+		lane = env.Bulk
+	}
+	c.transmit(to, lane, wire.Append(c.seal(kindBackupReply, to, r.Msgsize()), r))
 }
 
 func (c *Cluster) prepareCut(backup uint64, done func(error)) {

@@ -23,10 +23,14 @@ type backupOrder struct {
 	Freeze uint64
 	Shard  uint32
 	Number uint64
+	// Origin and Holder are set, from cluster version 3 on, if the order and its reply go through another node.
+	Origin, Holder uint64
 }
 
 type backupReply struct {
 	ID uint64
+	// Origin repeats the order's.
+	Origin uint64
 	// Failure is empty after a success.
 	Failure string
 	Shards  []uint32

@@ -9,9 +9,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *backupOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
+	// map header, size 8
 	// string "ID"
-	o = append(o, 0x86, 0xa2, 0x49, 0x44)
+	o = append(o, 0x88, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "Backup"
 	o = append(o, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
@@ -28,6 +28,12 @@ func (z *backupOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Number"
 	o = append(o, 0xa6, 0x4e, 0x75, 0x6d, 0x62, 0x65, 0x72)
 	o = msgp.AppendUint64(o, z.Number)
+	// string "Origin"
+	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+	o = msgp.AppendUint64(o, z.Origin)
+	// string "Holder"
+	o = append(o, 0xa6, 0x48, 0x6f, 0x6c, 0x64, 0x65, 0x72)
+	o = msgp.AppendUint64(o, z.Holder)
 	return
 }
 
@@ -89,6 +95,18 @@ func (z *backupOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Number")
 				return
 			}
+		case "Origin":
+			z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
+				return
+			}
+		case "Holder":
+			z.Holder, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holder")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -103,17 +121,20 @@ func (z *backupOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *backupOrder) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 5 + msgp.Uint8Size + 7 + msgp.Uint64Size + 6 + msgp.Uint32Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *backupReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "ID"
-	o = append(o, 0x85, 0xa2, 0x49, 0x44)
+	o = append(o, 0x86, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
+	// string "Origin"
+	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+	o = msgp.AppendUint64(o, z.Origin)
 	// string "Failure"
 	o = append(o, 0xa7, 0x46, 0x61, 0x69, 0x6c, 0x75, 0x72, 0x65)
 	o = msgp.AppendString(o, z.Failure)
@@ -154,6 +175,12 @@ func (z *backupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.ID, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ID")
+				return
+			}
+		case "Origin":
+			z.Origin, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Origin")
 				return
 			}
 		case "Failure":
@@ -207,7 +234,7 @@ func (z *backupReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *backupReply) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + 7 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Chunk)
+	s = 1 + 3 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.StringPrefixSize + len(z.Failure) + 7 + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size)) + 7 + msgp.Uint64Size + 6 + msgp.BytesPrefixSize + len(z.Chunk)
 	return
 }
 

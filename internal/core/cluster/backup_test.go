@@ -191,3 +191,20 @@ func TestARestoredClusterWaitsForItsReplicasThroughPowerCuts(t *testing.T) {
 		require.EqualValues(t, 2, r.count(shard))
 	}
 }
+
+func TestABackupGoesRoundACutLink(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 6})
+	r.count(0)
+	asker, holder := r.nodes[0], r.nodes[1]
+	r.Net.Split([]*world.Machine{asker.Machine}, []*world.Machine{holder.Machine})
+	r.Run(3 * time.Second)
+	require.Positive(t, holder.Stats().Leaders)
+	var backup admin.Backup
+	for try := 0; r.admin(asker, admin.BeginBackup, latestReader, &backup) != nil; try++ {
+		require.Less(t, try, 10)
+		r.Run(500 * time.Millisecond)
+	}
+	require.Contains(t, backup.Pin.Holders, uint64(holder.Self()))
+	_, counts := r.readBackup(asker, backup)
+	require.Equal(t, []uint64{1, 0, 0, 0, 0, 0}, counts)
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/consensus"
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -71,7 +72,7 @@ func (c *Cluster) planRebuild(conditions map[NodeID]*condition, consent admin.Co
 		silent := name(members, func(m surveyed) bool { return m.condition == nil })
 		return nil, errcode.New(errcode.Invalid, "this would start the catalog again from the newest copy on the nodes that answer. "+
 			"Changes that only the others know would be lost: a new space would vanish with its tuples, a revoked token would work again, "+
-			"and a new node would join afresh. Not answering: [%s]. Start those that still have their disks, and then repeat this with --accept-loss", silent)
+			"and nodes that run an older program would need upgrading. Not answering: [%s]. Start those that still have their disks, and then repeat this with --accept-loss", silent)
 	}
 	return placement.Initial(able, 1, min(len(able), c.state.Replicas))[0], nil
 }
@@ -119,6 +120,24 @@ func (c *Cluster) followRebuild() {
 	c.host.Prune(c.state.OwnGroup(), consensus.Membership{Index: base, Members: []consensus.Member{{ID: base + 1}}})
 	if c.copy.saved > base {
 		c.foundGroup(c.state.OwnGroup(), base)
+	}
+}
+
+// leftOutOfRebuild reports whether state was rebuilt from a copy that is older than this node's joining.
+// The node may hold most replicas of some shard, so it must not start afresh as a forgotten one does.
+func (c *Cluster) leftOutOfRebuild(state *catalog.State) bool {
+	id := uint64(c.me.ID)
+	listed := c.state.Member(id)
+	return catalog.Base(state.Version) > c.state.Version && state.Member(id) == nil && state.FormerMember(id) == nil &&
+		listed != nil && listed.State < catalog.Removed
+}
+
+// askToStay has the rebuilt catalog take this node in under its own ID. It is repeated with each piece of news.
+func (c *Cluster) askToStay(state *catalog.State) {
+	member := c.me.member()
+	join := &ask{ID: c.boot, Version: state.Version, Change: &catalog.Change{Kind: catalog.Join, Member: &member}}
+	for _, id := range state.Groups[state.OwnGroup()].Holders() {
+		c.sendAt(state.Member(id).Addr, NodeID(id), env.Fast, wire.Append(c.seal(kindAsk, NodeID(id), join.Msgsize()), join))
 	}
 }
 

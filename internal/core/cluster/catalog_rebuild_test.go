@@ -172,3 +172,30 @@ func TestStatusSaysToRestoreAgainIfTheFirstNodeIsLost(t *testing.T) {
 	assert.Contains(t, advice, "restore again")
 	assert.NotContains(t, advice, "rebuild-catalog")
 }
+
+func TestARebuildFromAnOldCopyKeepsTheShardsOfLaterNodes(t *testing.T) {
+	r := found(t, 4, cluster.Config{Shards: 1, RebuildAfter: 10 * time.Second})
+	r.count(0)
+	first, behind := slices.Clone(r.nodes[:3]), r.nodes[3]
+	r.Run(3 * time.Second)
+	r.kill(behind)
+	later := []*testNode{r.add(nil), r.add(nil), r.add(nil)}
+	r.whole(time.Minute)
+	for _, n := range first {
+		require.NoError(t, r.admin(n, admin.DrainNode, admin.NodeRef{Addr: n.Addr()}, nil))
+	}
+	r.within(time.Minute, "the later nodes have the shard", func() bool {
+		_, most := spread(first, replicas)
+		return most == 0
+	})
+	r.whole(10 * time.Second)
+	r.kill(slices.Concat(first, later)...)
+	behind.Start()
+	r.Run(3 * time.Second)
+	require.NoError(t, r.admin(behind, admin.RebuildCatalog, acceptLoss, nil))
+	r.start(later...)
+	r.Run(20 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+	r.whole(3 * time.Minute)
+	assert.EqualValues(t, 3, r.count(0))
+}

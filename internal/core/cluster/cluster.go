@@ -176,6 +176,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *pull) {
 			if !c.missedRebuild(from, m.Version) {
 				c.offerNews(from, m.Version)
+				c.notePeerVersion(from, m.Version)
 			}
 		})
 	case kindNews:

@@ -28,7 +28,8 @@ const (
 
 var (
 	errForgotten = errors.New("another node has taken this one's place in the cluster")
-	errRemoved   = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
+	// ErrRemoved is the Err of a node that has left its cluster for good.
+	ErrRemoved = errors.New("this node was removed from its cluster; to add it again, start it from an empty folder")
 )
 
 // catalogCopy keeps Cluster.state current, in memory and on disk. News comes from the
@@ -84,6 +85,10 @@ func (c *Cluster) adopt(state *catalog.State) {
 // advance adopts state if it is news. entries are the last of those that made it.
 func (c *Cluster) advance(state *catalog.State, entries [][]byte) {
 	if state.Version <= c.state.Version || c.err != nil {
+		return
+	}
+	if c.leftOutOfRebuild(state) {
+		c.askToStay(state)
 		return
 	}
 	if state.Version != c.state.Version+uint64(len(entries)) {
@@ -187,7 +192,7 @@ func (c *Cluster) outOfTouch() bool {
 
 func (c *Cluster) tickNews() {
 	if c.copy.leaveAt != 0 && c.awake >= c.copy.leaveAt {
-		c.err = errRemoved
+		c.err = ErrRemoved
 		return
 	}
 	c.saveCopy()

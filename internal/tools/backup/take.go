@@ -39,6 +39,8 @@ const (
 // Caller is a connection to a cluster. *session.Session is one.
 type Caller interface {
 	Call(context.Context, *wire.Request) (wire.Reply, error)
+	// Leave makes later calls go to another node, if there is one.
+	Leave()
 }
 
 // Taker takes backups of one cluster.
@@ -122,6 +124,9 @@ func (t *Taker) insist(ctx context.Context, command string, request any, maxWait
 		reply, err := t.call(ctx, command, request, t.MaxWait)
 		if err == nil || !retry(err) || time.Now().After(giveUp) {
 			return reply, err
+		}
+		if errcode.From(err).Code != errcode.Overloaded { // It may be only this node that is cut off.
+			t.Cluster.Leave()
 		}
 		if !pace.Sleep(ctx, retryPause) {
 			return nil, ctx.Err()

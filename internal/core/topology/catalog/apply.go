@@ -64,11 +64,22 @@ func (s *State) apply(c *Change) (result Result) {
 	case Raise:
 		s.ClusterVersion = max(s.ClusterVersion, c.ClusterVersion)
 	case PutSetting:
-		result.Err = s.putSetting(*c.Setting)
+		if result.Err = s.require(c.Given); result.Err == nil {
+			result.Err = s.putSetting(*c.Setting)
+		}
 	case DeleteSetting:
 		s.deleteSetting(c.Setting.Key)
 	}
 	return result
+}
+
+func (s *State) require(given []Setting) *errcode.Error {
+	for _, setting := range given {
+		if value, _ := s.Setting(setting.Key); value != setting.Value {
+			return errcode.New(errcode.Exists, "another command has just changed %.100q", setting.Key)
+		}
+	}
+	return nil
 }
 
 func (g *Group) retarget(voters []uint64) {

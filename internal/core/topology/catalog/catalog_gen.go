@@ -10,8 +10,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -45,9 +45,13 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.ClusterVersion == 0 {
+	if z.Given == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -140,6 +144,20 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "given"
+			o = append(o, 0xa5, 0x67, 0x69, 0x76, 0x65, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Given)))
+			for za0003 := range z.Given {
+				// map header, size 2
+				// string "Key"
+				o = append(o, 0x82, 0xa3, 0x4b, 0x65, 0x79)
+				o = msgp.AppendString(o, z.Given[za0003].Key)
+				// string "Value"
+				o = append(o, 0xa5, 0x56, 0x61, 0x6c, 0x75, 0x65)
+				o = msgp.AppendString(o, z.Given[za0003].Value)
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -353,6 +371,54 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "given":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given")
+				return
+			}
+			if cap(z.Given) >= int(zb0008) {
+				z.Given = (z.Given)[:zb0008]
+			} else {
+				z.Given = make([]Setting, zb0008)
+			}
+			for za0003 := range z.Given {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Given", za0003)
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Given", za0003)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Key":
+						z.Given[za0003].Key, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Given", za0003, "Key")
+							return
+						}
+					case "Value":
+						z.Given[za0003].Value, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Given", za0003, "Value")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Given", za0003)
+							return
+						}
+					}
+				}
+			}
 		case "version":
 			z.ClusterVersion, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
@@ -396,6 +462,10 @@ func (z *Change) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Setting.Key) + 6 + msgp.StringPrefixSize + len(z.Setting.Value)
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0003 := range z.Given {
+		s += 1 + 4 + msgp.StringPrefixSize + len(z.Given[za0003].Key) + 6 + msgp.StringPrefixSize + len(z.Given[za0003].Value)
 	}
 	s += 8 + msgp.Uint32Size
 	return

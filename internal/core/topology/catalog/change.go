@@ -41,6 +41,8 @@ type Change struct {
 	// Request, unless it is zero, makes a change that goes by a name take effect once. It needs version 2.
 	Request uint64   `msg:"r,omitempty"`
 	Setting *Setting `msg:"setting,omitempty"`
+	// Given must all hold for a PutSetting, with no Value for an absent setting. It needs version 3.
+	Given []Setting `msg:"given,omitempty"`
 
 	ClusterVersion uint32 `msg:"version,omitempty"`
 }

@@ -44,6 +44,8 @@ const (
 
 func lineageKey(id uint64) string { return lineagePrefix + strconv.FormatUint(id, 10) }
 
+func dropKey(id uint64) string { return admin.DropPrefix + strconv.FormatUint(id, 10) }
+
 func (s *State) lineage(id uint64) (earlier []uint64) {
 	value, _ := s.Setting(lineageKey(id))
 	_ = json.Unmarshal([]byte(value), &earlier) // a space that was never emptied has none
@@ -64,6 +66,9 @@ func (s *State) LineageChanges(c *Change) []Change {
 	changes := []Change{{Kind: DeleteSetting, Setting: &Setting{Key: lineageKey(c.Space.ID)}}}
 	if c.Kind == DropSpace {
 		return changes
+	}
+	if note, _ := s.Setting(dropKey(c.Space.ID)); note == admin.DropSpace { // The drop goes on, under the new ID.
+		changes = append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: dropKey(s.LastSpace + 1), Value: note}})
 	}
 	earlier := append(s.lineage(c.Space.ID), c.Space.ID)
 	if len(earlier) > lineageLength {

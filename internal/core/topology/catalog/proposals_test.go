@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/shardline/shardline/internal/protocol/admin"
 )
 
 func TestAPlanFromBeforeADrainGivesTheNodeNothing(t *testing.T) {
@@ -36,4 +38,23 @@ func TestARepeatedRequestChangesNothingAndEndsAsTheFirstDid(t *testing.T) {
 	assert.Len(t, state.Spaces, 1)
 	create.Request = 30
 	assert.NotZero(t, apply(create).Space.ID)
+}
+
+func TestAChangeIsRefusedIfWhatItWasGivenHasChanged(t *testing.T) {
+	revoke := func(name, by string) Change {
+		return Change{Kind: PutSetting, Setting: &Setting{Key: name, Value: "revoked"}, Given: []Setting{{Key: name}, {Key: by}}}
+	}
+	s, results := apply(t, three(), revoke("ada", "bo"), revoke("bo", "ada"))
+	assert.Nil(t, results[0].Err)
+	assert.NotNil(t, results[1].Err)
+	assert.Equal(t, []Setting{{Key: "ada", Value: "revoked"}}, s.Settings)
+}
+
+func TestADropThatHasBegunOutlivesAnEmpty(t *testing.T) {
+	s, results := apply(t, three(), Change{Kind: CreateSpace, Space: &Space{Name: "screen"}})
+	s, _ = apply(t, s, Change{Kind: PutSetting, Setting: &Setting{Key: dropKey(results[0].Space.ID), Value: admin.DropSpace}})
+	empty := Change{Kind: EmptySpace, Space: &Space{ID: results[0].Space.ID}}
+	s, results = apply(t, s, append([]Change{empty}, s.LineageChanges(&empty)...)...)
+	note, _ := s.Setting(dropKey(results[0].Space.ID))
+	assert.Equal(t, admin.DropSpace, note)
 }
