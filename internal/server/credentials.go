@@ -24,11 +24,8 @@ type credentials struct{ atomic.Pointer[auth.Node] }
 
 func (c *credentials) required() bool { return c.Load() != nil }
 
-func (c *credentials) amendSetting(setting admin.Setting) admin.Setting {
-	if !c.required() {
-		return setting
-	}
-	return c.Load().NarrowRecord(setting)
+func amendSetting(setting admin.Setting) admin.Setting {
+	return auth.DateRecord(setting, time.Now())
 }
 
 func watchCredentials(ctx context.Context, path string, log *slog.Logger) (*credentials, error) {

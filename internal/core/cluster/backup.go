@@ -22,9 +22,14 @@ var stepTimeout = map[backupStep]time.Duration{
 	stepPrepare: 5 * time.Second, stepFreeze: 300 * time.Millisecond, stepCapture: 20 * time.Second, stepRead: 10 * time.Second,
 }
 
+// leaderSeekTime is how long a try looks for leaders. A node learns of one beyond a cut link only while it looks.
+const leaderSeekTime = 500 * time.Millisecond
+
 // backups is this node's orders to holders, and its work as a holder.
 type backups struct {
 	orders []*openOrder
+	// seeking are the tries that have yet to learn of some shard's leader.
+	seeking []*cutting
 	// detours hold the nodes through which holders are reached that left an order unanswered.
 	detours map[NodeID]NodeID
 	holder
@@ -50,12 +55,12 @@ func (c *Cluster) backupCommand(command string, body []byte, done func(reply []b
 		Holders []NodeID `json:"holders"`
 	}
 	switch {
-	case len(c.backups.orders) >= limits.Nodes:
+	case len(c.backups.orders)+len(c.backups.seeking) >= limits.Nodes:
 		done(nil, errBusy)
 	case len(body) > 0 && json.Unmarshal(body, &fields) != nil || len(fields.Holders) > limits.Shards:
 		done(nil, errcode.New(errcode.Invalid, "the body of %s is malformed", command))
 	case command == admin.BeginBackup:
-		(&cutting{c: c, id: c.env.Random() | 1, supports: wire.OrVersion1(fields.Supports), done: done}).start()
+		(&cutting{c: c, id: c.env.Random() | 1, supports: wire.OrVersion1(fields.Supports), done: done, seekUntil: c.awake + leaderSeekTime}).start()
 	case command == admin.ReadBackup:
 		read := backupOrder{Backup: fields.ID, Step: stepRead, Shard: fields.Shard, Number: fields.Number}
 		c.order(NodeID(fields.Holder), read, func(m *backupReply, err error) { done(m.Chunk, err) })
@@ -123,6 +128,11 @@ func (c *Cluster) onBackupReply(m *backupReply) {
 }
 
 func (c *Cluster) tickBackups() {
+	seeking := c.backups.seeking
+	c.backups.seeking = nil
+	for _, k := range seeking {
+		k.start()
+	}
 	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.isDown(o.via) }) {
 		if o.via == o.to {
 			c.takeDetour(o.to)
@@ -155,7 +165,8 @@ type cutting struct {
 	done func(reply []byte, err error) // nil once called
 	// supports is the client's. An older one would label the backup with its own format, which
 	// an older program would then restore without the parts that it does not know.
-	supports uint32
+	supports  uint32
+	seekUntil time.Duration
 
 	nodes []NodeID
 	// freezes are the nodes' backupReply.Freeze.
@@ -169,7 +180,7 @@ func (k *cutting) start() {
 		node, ok := k.c.Leader(shard)
 		leaders[node] = true
 		if !ok {
-			k.lackLeader(shard)
+			k.seekLeaders(shard)
 			return
 		}
 	}
@@ -181,6 +192,19 @@ func (k *cutting) start() {
 			k.round(stepFreeze, k.noteFrozen, k.capture)
 		})
 	})
+}
+
+func (k *cutting) seekLeaders(lacking uint32) {
+	if k.c.awake >= k.seekUntil {
+		k.lackLeader(lacking)
+		return
+	}
+	for shard := range k.c.state.Shards {
+		if _, known := k.c.Leader(shard); !known || k.c.isDown(k.c.leaders.groups[shard].node) {
+			k.c.Refresh(shard)
+		}
+	}
+	k.c.backups.seeking = append(k.c.backups.seeking, k)
 }
 
 // noteFrozen may hear of one shard from two nodes. The deposed one then fails its capture.

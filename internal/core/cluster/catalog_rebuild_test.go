@@ -196,6 +196,6 @@ func TestARebuildFromAnOldCopyKeepsTheShardsOfLaterNodes(t *testing.T) {
 	r.start(later...)
 	r.Run(20 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
-	r.whole(3 * time.Minute)
+	r.whole(time.Minute)
 	assert.EqualValues(t, 3, r.count(0))
 }

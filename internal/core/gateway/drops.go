@@ -53,10 +53,14 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 		forget()
 		return
 	}
-	note, _ := json.Marshal(admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: o.Name}) // plain data
+	change := admin.SettingChange{Setting: admin.Setting{Key: admin.DropPrefix + strconv.FormatUint(target.ID, 10), Value: o.Name}}
+	if o.Name == admin.EmptySpace { // It must not replace the note of a drop.
+		change.Given = []admin.Setting{{Key: change.Key}}
+	}
+	note, _ := json.Marshal(change) // plain data
 	o.ask(admin.PutSetting, note, func(_ []byte, err error) {
 		switch {
-		case err != nil && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
+		case err != nil && errcode.From(err).Code != errcode.Exists && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
 			o.fail(o.inDoubt(err))
 		default:
 			o.mayHaveRun = true

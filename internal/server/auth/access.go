@@ -72,6 +72,9 @@ func (g *Grant) checkID(id uint64, catalog Catalog) error {
 // checkAdmin leaves commands that it does not know to operators.
 func (g *Grant) checkAdmin(r *wire.Request, catalog Catalog) error {
 	if g.Operator() {
+		if r.Name == admin.PutSetting {
+			r.Body = dateChange(r.Body)
+		}
 		return nil
 	}
 	switch r.Name {

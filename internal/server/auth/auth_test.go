@@ -205,14 +205,31 @@ func TestALimitedAdminsCommandGoesOnAsItWasChecked(t *testing.T) {
 	}
 }
 
-func TestANarrowedRevocationSparesLaterCredentials(t *testing.T) {
-	oldFolder, old := newFolder(t)
-	laterFolder, later := newFolder(t)
-	narrowed := old.NarrowRecord(Record{Grant: Grant{Name: "worker"}}.Setting())
-	require.Equal(t, narrowed, later.NarrowRecord(narrowed))
-	catalog := settings{narrowed.Key: narrowed.Value}
-	_, err := old.Authenticate(tokenIn(t, oldFolder.Path(WorkerFile)), catalog)
-	require.ErrorContains(t, err, "revoked")
-	_, err = later.Authenticate(tokenIn(t, laterFolder.Path(WorkerFile)), catalog)
-	require.NoError(t, err)
+func TestADatedRevocationEndsEarlierCredentialsAndSparesLaterOnes(t *testing.T) {
+	undated := Record{Grant: Grant{Name: "worker"}}.Setting()
+	for name, date := range map[string]func() admin.Setting{
+		"afterwards": func() admin.Setting { return DateRecord(undated, time.Now()) },
+		"as it arrives": func() (arrived admin.Setting) {
+			request := wire.Request{Op: wire.OpAdmin, Name: admin.PutSetting, Body: encode(undated)}
+			require.NoError(t, (&Grant{Role: Admin}).Check(&request, settings{}))
+			require.NoError(t, json.Unmarshal(request.Body, &arrived))
+			return arrived
+		},
+	} {
+		revokedFolder, revoked := newFolder(t)
+		otherFolder, other := newFolder(t)
+		dated := date()
+		laterFolder, later := newFolder(t)
+		require.Equal(t, dated, DateRecord(dated, time.Now()))
+		catalog := settings{dated.Key: dated.Value}
+		_, err := later.Authenticate(tokenIn(t, laterFolder.Path(WorkerFile)), catalog)
+		require.NoError(t, err, name)
+
+		logged := Records([]admin.Setting{dated})
+		catalog.put(Record{Grant: Grant{Name: "worker"}}.Replacing(append(logged, later.validFirstTokens(logged)...)))
+		for folder, node := range map[Folder]*Node{revokedFolder: revoked, otherFolder: other, laterFolder: later} {
+			_, err := node.Authenticate(tokenIn(t, folder.Path(WorkerFile)), catalog)
+			require.ErrorContains(t, err, "revoked", name)
+		}
+	}
 }

@@ -66,8 +66,8 @@ func (f Folder) Create(addrs, hosts []string, validity time.Duration) error {
 	}
 	file := nodeFile{CA: string(authority.certificate), Certificate: string(node.certificate), Key: string(node.key)}
 	return partlyWritten(
-		f.addFirstToken(&file, Grant{Name: "admin", Role: Admin}, addrs, AdminFile),
-		f.addFirstToken(&file, Grant{Name: "worker", Role: ReadWrite}, addrs, WorkerFile),
+		f.addFirstToken(&file, Grant{Name: adminName, Role: Admin}, addrs, AdminFile),
+		f.addFirstToken(&file, Grant{Name: workerName, Role: ReadWrite}, addrs, WorkerFile),
 		f.write(AuthorityFile, authority.certificate),
 		f.write(AuthorityKeyFile, authority.key),
 		f.writeNode(file),
@@ -102,6 +102,7 @@ func (f Folder) addFirstToken(file *nodeFile, grant Grant, addrs []string, fileN
 	if err != nil {
 		return err
 	}
+	record.Made = time.Now().UnixNano()
 	file.Tokens = append(file.Tokens, record)
 	return f.write(fileName, (&connfile.File{Addrs: addrs, CA: file.CA, Token: token}).Encode())
 }

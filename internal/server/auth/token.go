@@ -41,16 +41,22 @@ type Record struct {
 	Grant
 	Hash string `json:"hash,omitempty"`
 	// Hides are the hashes of the first tokens that this record has ended. New credentials
-	// bring first tokens with the same names, and those stay valid. A record that lists none
-	// hides every first token of its name.
+	// bring first tokens with the same names, and those stay valid.
 	Hides []string `json:"hides,omitempty"`
+	// HidesUntil also ends the first tokens of its name that were Made by then, in Unix
+	// nanoseconds. A record with neither this nor Hides ends them all. See dating.go.
+	HidesUntil int64 `json:"hides_until,omitempty"`
+	// Made is when a first token was made. Releases before 0.3 left it out.
+	Made int64 `json:"made,omitempty"`
 	// First is set only in a list of tokens, on those that come from the nodes' credentials.
 	First bool `json:"first,omitempty"`
 }
 
 func (r Record) hides(first Record) bool {
-	return r.Name == first.Name && (len(r.Hides) == 0 || slices.Contains(r.Hides, first.Hash))
+	return r.Name == first.Name && (r.hidesAll() || slices.Contains(r.Hides, first.Hash) || r.HidesUntil != 0 && first.Made <= r.HidesUntil)
 }
+
+func (r Record) hidesAll() bool { return len(r.Hides) == 0 && r.HidesUntil == 0 }
 
 // Replacing returns r as the successor of all the listed records that have its name.
 func (r Record) Replacing(listed []Record) Record {
@@ -60,7 +66,7 @@ func (r Record) Replacing(listed []Record) Record {
 		case old.First:
 			r.Hides = append(r.Hides, old.Hash)
 		default:
-			r.Hides = append(r.Hides, old.Hides...)
+			r.Hides, r.HidesUntil = append(r.Hides, old.Hides...), old.HidesUntil
 		}
 	}
 	return r
@@ -171,18 +177,4 @@ func (g *Grant) ClientID(chosen uint64) uint64 {
 	}
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, chosen), g.Name...))
 	return max(1, binary.BigEndian.Uint64(sum[:]))
-}
-
-// NarrowRecord makes a token's record that lists no first tokens list this node's, so that it spares
-// those of later credentials. Release 0.1 wrote such records. Any other setting is returned as it is.
-func (n *Node) NarrowRecord(setting admin.Setting) admin.Setting {
-	records := Records([]admin.Setting{setting})
-	if len(records) == 0 || len(records[0].Hides) > 0 {
-		return setting
-	}
-	record := records[0].Replacing(n.validFirstTokens(nil))
-	if len(record.Hides) == 0 {
-		return setting
-	}
-	return record.Setting()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/server/auth"
 )
 
 // Restore makes dataDir the data folder of a new cluster's first node. With zero replicas,
@@ -15,6 +16,10 @@ import (
 func (b *Backup) Restore(ctx context.Context, dataDir string, replicas int, progress func(bytes int)) error {
 	seed := cluster.Seed{Catalog: b.Catalog}
 	seed.Catalog.Replicas = cmp.Or(replicas, b.Catalog.Replicas)
+	seed.Catalog.Settings = nil
+	for _, setting := range b.Catalog.Settings {
+		seed.Catalog.Settings = append(seed.Catalog.Settings, auth.DateRecord(setting, b.Taken))
+	}
 	for shard := range b.Shards {
 		seed.Shards = append(seed.Shards, b.chunks(ctx, shard, progress))
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/server"
 	"github.com/shardline/shardline/internal/tools/localcluster"
@@ -148,6 +149,10 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 		}()
 	}
 	err := server.Run(ctx, o.config)
+	if errors.Is(err, cluster.ErrRemoved) { // After a failure a supervisor would start it again, and it would rejoin once wiped.
+		log.Warn(err.Error())
+		return nil
+	}
 	if hasStarted {
 		return afterChange(err)
 	}

@@ -11,11 +11,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/connfile"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/server/auth"
+	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
 func newTokenCommand() *cobra.Command {
@@ -24,11 +25,14 @@ func newTokenCommand() *cobra.Command {
 
 // tokenManager is an operator's connection, and the tokens that are valid now.
 type tokenManager struct {
-	*shardline.Client
+	*session.Session
 	file   *connfile.File
 	grants []auth.Grant
 	// records include those of revoked tokens.
 	records []auth.Record
+	// settings are what the records came from, and own is the name of the operator's token.
+	settings []admin.Setting
+	own      string
 }
 
 func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *tokenManager) error) error {
@@ -43,20 +47,61 @@ func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *t
 	if file.CA == "" {
 		return fmt.Errorf("%s is for a cluster without credentials, which checks no tokens", path)
 	}
-	return f.withClient(cmd, f.bounded, func(ctx context.Context, client *shardline.Client) error {
-		var settings []admin.Setting
-		if err := client.Admin(ctx, admin.ListSettings, nil, &settings); err != nil {
-			return err
-		}
-		m := &tokenManager{Client: client, file: file, grants: []auth.Grant{}, records: auth.Records(settings)}
-		for _, record := range m.records {
-			if !record.Revoked() {
-				m.grants = append(m.grants, record.Grant)
+	own, _, _ := strings.Cut(cmp.Or(f.token, os.Getenv("SHARDLINE_TOKEN"), file.Token), ".")
+	return f.withSession(cmd, func(ctx context.Context, space bulk.Space) error {
+		ctx, cancel := f.bounded(ctx)
+		defer cancel()
+		for {
+			m := &tokenManager{Session: space.Session, file: file, grants: []auth.Grant{}, own: own}
+			if err := m.list(ctx); err != nil {
+				return err
+			}
+			if err := do(ctx, m); !errors.Is(err, errTokensChanged) {
+				return err
 			}
 		}
-		slices.SortFunc(m.grants, func(a, b auth.Grant) int { return cmp.Compare(a.Name, b.Name) })
-		return do(ctx, m)
 	})
+}
+
+var errTokensChanged = errors.New("another command changed the tokens first")
+
+// list turns to other nodes while the catalog is silent, since it may be only this node that is cut off.
+func (m *tokenManager) list(ctx context.Context) error {
+	const mostNodes = 4
+	err := m.Admin(ctx, admin.ListSettings, nil, &m.settings)
+	for tried := 1; tried < mostNodes && ctx.Err() == nil && errors.Is(err, &errcode.Error{Code: errcode.Timeout}); tried++ {
+		m.Leave()
+		if again := m.Admin(ctx, admin.ListSettings, nil, &m.settings); again == nil || ctx.Err() == nil {
+			err = again
+		}
+	}
+	m.records = auth.Records(m.settings)
+	for _, record := range m.records {
+		if !record.Revoked() {
+			m.grants = append(m.grants, record.Grant)
+		}
+	}
+	slices.SortFunc(m.grants, func(a, b auth.Grant) int { return cmp.Compare(a.Name, b.Name) })
+	return err
+}
+
+// put stores record, unless that token or the operator's own has changed since they were listed.
+func (m *tokenManager) put(ctx context.Context, record auth.Record) error {
+	change := admin.SettingChange{Setting: record.Replacing(m.records).Setting()}
+	for _, name := range []string{record.Name, m.own} {
+		given := admin.Setting{Key: admin.TokenPrefix + name}
+		for _, listed := range m.settings {
+			if listed.Key == given.Key && !auth.Records([]admin.Setting{listed})[0].First {
+				given = listed
+			}
+		}
+		change.Given = append(change.Given, given)
+	}
+	err := m.Admin(ctx, admin.PutSetting, change, nil)
+	if errors.Is(err, &errcode.Error{Code: errcode.Exists}) {
+		return errors.Join(err, errTokensChanged)
+	}
+	return err
 }
 
 func (m *tokenManager) has(name string) bool {
@@ -108,11 +153,12 @@ func newTokenCreateCommand() *cobra.Command {
 				return errcode.New(errcode.Exists, "a token named %q exists; revoke it, or choose another name", record.Name)
 			}
 			// The file comes first, so that there is never a token that nobody holds.
-			m.file.Token, m.file.Addrs = token, m.currentAddrs(ctx)
-			if err := writeNewFile(path, m.file.Encode()); err != nil {
+			file := *m.file
+			file.Token, file.Addrs = token, m.currentAddrs(ctx)
+			if err := writeNewFile(path, file.Encode()); err != nil {
 				return err
 			}
-			if err := m.Admin(ctx, admin.PutSetting, record.Replacing(m.records).Setting(), nil); err != nil {
+			if err := m.put(ctx, record); err != nil {
 				if errcode.From(err).Code.Refusal() {
 					err = errors.Join(err, os.Remove(path))
 				}
@@ -158,13 +204,13 @@ func newTokenRevokeCommand() *cobra.Command {
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		name := args[0]
 		return flags.withTokens(cmd, func(ctx context.Context, m *tokenManager) error {
-			switch own := cmp.Or(flags.token, os.Getenv("SHARDLINE_TOKEN"), m.file.Token); {
+			switch {
 			case !m.has(name):
 				return errcode.New(errcode.Invalid, "no valid token is named %q", name)
-			case strings.HasPrefix(own, name+"."):
+			case name == m.own:
 				return errcode.New(errcode.Invalid, "a token cannot revoke itself, so that one admin always remains; use another admin token")
 			}
-			if err := m.Admin(ctx, admin.PutSetting, auth.Record{Grant: auth.Grant{Name: name}}.Replacing(m.records).Setting(), nil); err != nil {
+			if err := m.put(ctx, auth.Record{Grant: auth.Grant{Name: name}}); err != nil {
 				return err
 			}
 			return flags.reportChange(cmd, struct{}{}, "")

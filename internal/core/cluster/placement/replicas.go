@@ -134,7 +134,10 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	for _, choose := range []func(*catalog.Group, []*node) (int, *node){l.repair, l.improve} {
 		for _, g := range order {
 			group := &s.Groups[g]
-			if moved[g] || !l.haveMajority(group, group.Holds) {
+			// A catalog that was rebuilt from an old copy may not know where a group has gone.
+			leader := l.byID[shards[g].Leader]
+			elsewhere := leader != nil && leader.up && !group.SettledOn(leader.id) && catalog.Base(s.Version) != 0
+			if moved[g] || !elsewhere && !l.haveMajority(group, group.Holds) {
 				continue
 			}
 			voters := l.lookUp(group.Voters)
