@@ -107,7 +107,7 @@ func (c *Cluster) receiveBranching(addr string, e envelope, body []byte) bool {
 
 // mayFollow reports whether this node's branch is silent, and the node at addr has taken its place.
 func (c *Cluster) mayFollow(addr string) bool {
-	return c.awake-c.copy.freshAt > rejoinPatience && (c.state.MemberAt(addr) != nil || slices.Contains(c.me.Join, addr))
+	return c.awake-max(c.copy.freshAt, c.joinedAt) > rejoinPatience && (c.state.MemberAt(addr) != nil || slices.Contains(c.me.Join, addr))
 }
 
 func (c *Cluster) holdsNothing() bool {
@@ -134,7 +134,8 @@ func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
 		if member := c.state.Member(uint64(e.from)); member != nil {
 			answer.Listed = member.Addr
 		}
-		if !m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version {
+		// A node that was left behind itself must not draw others away.
+		if !c.outOfTouch() && (!m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version) {
 			answer.State = c.encodedState()
 		}
 	default:

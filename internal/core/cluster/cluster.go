@@ -55,6 +55,8 @@ type Cluster struct {
 	state  *catalog.State
 	view   atomic.Pointer[topology.View]
 	seeker *seeker
+	// joinedAt is when the seeker ended, or zero.
+	joinedAt time.Duration
 	// settler is set while the node may be a copy that does not know its branch.
 	settler *settler
 	// catalogReplica is the local replica of the catalog, if there is one.

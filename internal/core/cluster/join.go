@@ -294,7 +294,7 @@ func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 			c.err = fmt.Errorf("saving the catalog: %w", err)
 			return
 		}
-		c.me, c.seeker, c.copy.saved = me, nil, state.Version
+		c.me, c.seeker, c.joinedAt, c.copy.saved = me, nil, c.awake, state.Version
 		c.adopt(state)
 		c.log.Info("joined the cluster", "cluster", clusterName(state.Cluster), "nodes", len(state.Members), "founder", founded)
 		for _, member := range state.Members {

@@ -19,8 +19,6 @@ const (
 	copiesGather = 500 * time.Millisecond
 	// olderProgramPatience is how long a member may ignore inquiries before it is taken to run an earlier release.
 	olderProgramPatience = 1500 * time.Millisecond
-	// originalEcho is how long after a move the peers may still say that the former process runs.
-	originalEcho = 2 * addressLoyalty
 	// rejoinPatience is how long a node looks for its own branch before it gives its data up for another.
 	rejoinPatience = 3 * time.Second
 )
@@ -38,7 +36,9 @@ type settler struct {
 	// ignoredSince holds when each member that has never answered an inquiry first sent something else.
 	ignoredSince map[NodeID]time.Duration
 	// originalAt is when the original was last said to run, or zero.
-	originalAt          time.Duration
+	originalAt time.Duration
+	// metOriginal is set once it has answered itself, which proves that this is no move.
+	metOriginal         bool
 	vouched, acceptLoss bool
 	// decided is the identity to go on with, until that has been saved.
 	decided *identity
@@ -88,7 +88,7 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 	}
 	s.witnesses[id] = witness{m.Holds, s.c.awake}
 	if m.OriginalRuns {
-		s.originalAt = max(s.c.awake, 1)
+		s.originalAt, s.metOriginal = max(s.c.awake, 1), s.metOriginal || id == s.c.me.ID
 	}
 	if state, err := decodeState(m.State); err == nil && state.Version > s.state.Version {
 		s.state = state
@@ -142,7 +142,7 @@ func (s *settler) self() heardCopy {
 	c := s.c
 	return heardCopy{inquiry{
 		Cluster: c.me.Cluster, Nonce: c.me.Copy.Nonce, Version: s.state.Version, Holds: s.state.Holding(uint64(c.me.ID)) > 0,
-		Strict: c.me.Copy.Strict || s.originalAt > originalEcho, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
+		Strict: c.me.Copy.Strict || s.metOriginal, Vouched: s.vouched, AcceptLoss: s.acceptLoss,
 	}, c.me.ID, c.me.Addr, c.awake}
 }
 
