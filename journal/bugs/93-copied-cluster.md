@@ -6,17 +6,11 @@
 
 **Cause.** Starts tell one copied node from its original. Three copies vouch for each other, and write a second history under the original's cluster ID, terms and indexes.
 
-**Fix.** `dev` records its folder's inode and path. In a copy it gives all nodes a new cluster ID before any starts, and mirrors of their own, so the two clusters are strangers to each other and to each other's clients.
-The catalog's log keeps the old ID, which each node replaces as it adopts a version. Any node also refuses to start while another process holds its mirror, which stops a copy that `serve` starts beside its original.
+**Fix.** Copies of all nodes become a [branch](../branches.md), whose nodes never hear the original's. A copied majority waits. `dev` also records its folder's place, and gives a copy a new cluster ID and mirrors of its own,
+which keeps the original's clients away. A `dev` folder of an earlier release has no such record, so it becomes a branch at its first start, copy or not. Any node refuses to start while another process holds its mirror.
 
-**Not covered.** Copies of a majority that `serve` starts on other machines, or with another `--memory-dir`, are exactly what moving all nodes at once looks like. These were considered, and not built:
+The first fix had only `dev`'s cluster ID and the mirror's lock, and left [191](191-serve-copy.md).
 
-| Idea | Why not |
-|---|---|
-| A new cluster ID whenever all addresses change | Under Slurm they change with every job, and workers follow by the ID. |
-| Copies agree on a new ID among themselves | A copy cannot know whether the others are coming. Started one by one, they still take over from an original that restarts. |
-| Copies do not vouch for copies | Moving all nodes then needs `node vouch`, and whoever gives it for a rehearsal has the same two histories. |
+**Tests.** `cluster/branch_test.go`, and `cli.TestDataFolders`, in "a copied cluster" and "a copy of a running node".
 
-**Tests.** `cli.TestDataFolders`, in "a copied cluster" and "a copy of a running node".
-
-**Cost.** A `dev` folder that moves to another file system also becomes a new cluster, with the same tuples. `identity` has the optional key `separated`, and `dev` writes `shardline-place.json`.
+**Cost.** See [branches](../branches.md), which also lists the copies that still cannot be told from a move.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // placed founds a cluster of one shard whose folders know their place, and counts once.
@@ -182,4 +183,36 @@ func TestNodeThatWasAwayForAWholeMoveComesBack(t *testing.T) {
 	away.Start()
 	r.whole(30 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestFoldersOfAnOlderReleaseBecomeABranchOnceSuspected(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2})
+	originals := slices.Clone(r.nodes)
+	r.count(0)
+	r.kill(originals...)
+	copies := r.copies(true, originals...)
+	for i, n := range copies {
+		n.config.Supports, n.config.Addr = wire.LatestVersion, ""
+		require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1))
+		originals[i].config.Supports = wire.LatestVersion
+		n.Disk, originals[i].Disk = originals[i].Disk, n.Disk
+	}
+	// The copies run at the originals' own addresses, so nothing else gives them away.
+	r.start(originals...)
+	r.whole(10 * time.Second)
+	r.count(0)
+	r.kill(originals...)
+	for i, n := range copies[:2] {
+		n.Disk, originals[i].Disk = originals[i].Disk, n.Disk
+	}
+	r.start(originals...)
+	r.leaderless(originals...)
+}
+
+func TestNodesAreNotSeparatedFromOthersThatHoldTheirReplicas(t *testing.T) {
+	r, nodes := placed(t, 3)
+	r.kill(nodes[0])
+	require.NoError(t, cluster.Separate(nodes[0].Disk.FS(), []string{r.base.Dir}, 7))
+	nodes[0].Start()
+	r.whole(10 * time.Second)
 }

@@ -1,0 +1,47 @@
+# Branches: copies of a whole cluster
+
+## The problem
+
+Copies of all of a group's voters vouch for each other, and write a second history under the original's terms and indexes. From inside, that is exactly a cluster that has moved to new machines, which must go on working.
+
+## The design
+
+Nobody needs to know which it is. Both get a new ID in envelopes, and keep the cluster ID that clients follow. After a move, no node of the old branch is left to mind.
+
+A node suspects that it is a copy if its `data` folder has another inode or time of birth, or if both its address and its machine's boot ID are new. It then stays silent, and so has no history of its own, until it
+has joined nodes that are no copies, or until all the nodes that hold replicas are such copies and their chair founds a branch.
+
+## What else was considered
+
+| Idea | Why not |
+|---|---|
+| A new cluster ID whenever all addresses change | Under Slurm they change with every job, and workers follow by the ID. |
+| A random mark in each term, to see that two logs differ | It cannot say which is the original. One that was stopped while the copies ran is a mere prefix, and would catch up with the rehearsal. |
+| Each pair of nodes compares the folders that they have worked with | An old disk after a move of one node at a time looks like a fork, and a node that joined a copy carries its claims to the original. |
+| A copied majority branches, and takes the third node along | The copies then steal a node of the original, and in a larger cluster, shards. |
+
+## What the simulation found
+
+It was run once with every change of address counted as a change of machine, for 150 seeds.
+
+- A peer says for a second that a silent node runs, and late messages stretch that. Only the original's own answer now proves a copy.
+- A gateway that was left behind gave up its identity to follow. It now only replaces its catalog.
+- A node that had just joined followed one that was left behind. Only a node that hears its catalog's leader is followed now.
+- A replaced member, whose folder is lost, kept a whole move from ever being complete.
+
+Two seeds still do not mend in that build, by design. In one a holder is lost while all others move, which needs `node vouch` as after reboots. In the other a folder from before a whole move comes back where it was.
+
+## Cost
+
+Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` and `boot`, and nodes have two more kinds of message. A folder in a branch is marked with version 3.
+
+- A copied or moved node waits half a second before it takes part.
+- A whole move serves only once all nodes with replicas are up. Before, the shards whose replicas were all there served.
+- A copied folder needs `node vouch` if most of one of its groups are copies or down, as when two of three folders are copied at once.
+- A folder that a whole move left behind is ignored, where it used to catch up. It cannot be told from the original of a rehearsal.
+
+## What is still not told apart
+
+- Block-level clones that keep their addresses, in a network of their own. They look like a reboot.
+- Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
+- Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
