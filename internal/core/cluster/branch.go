@@ -51,7 +51,7 @@ func (me *identity) branchID() uint64 {
 // notePlace records where the node runs now, and whether that makes it a copy. A disk that was cloned
 // block by block keeps its place, but needs another machine and address to run beside its original.
 func (c *Cluster) notePlace(me *identity, formerAddr string) {
-	place, boot := c.place(), c.bootID()
+	place, boot := c.place(dataName), c.bootID()
 	copied := me.Place != "" && place != "" && me.Place != place
 	cloned := formerAddr != "" && formerAddr != me.Addr && boot != me.Boot
 	switch {
@@ -60,15 +60,15 @@ func (c *Cluster) notePlace(me *identity, formerAddr string) {
 	case copied || cloned && me.Copy == nil:
 		me.Copy = &copyState{Nonce: max(c.env.Random(), 1), Strict: copied}
 	}
-	me.Place, me.Boot = place, boot
+	me.Place, me.LogPlace, me.Boot = place, c.place(dataName, logName), boot
 }
 
-// place blocks.
-func (c *Cluster) place() string {
+// place tells a subfolder from its copies, or is empty. It blocks.
+func (c *Cluster) place(names ...string) string {
 	if c.config.PlaceOf == nil {
 		return ""
 	}
-	return c.config.PlaceOf(c.folder.path(dataName))
+	return c.config.PlaceOf(c.folder.path(names...))
 }
 
 // bootID tells one run of one machine from all others. It is zero if the system has none.

@@ -216,3 +216,20 @@ func TestNodesAreNotSeparatedFromOthersThatHoldTheirReplicas(t *testing.T) {
 	nodes[0].Start()
 	r.whole(10 * time.Second)
 }
+
+func TestAnEmptyLogFolderIsRepairedOnlyIfItIsTheSameFolder(t *testing.T) {
+	r, nodes := placed(t, 3)
+	n, mounted := nodes[0], nodes[0].config.PlaceOf
+	r.kill(n)
+	for _, path := range n.Disk.Files("/node/data/log") {
+		n.Disk.Delete(path)
+	}
+	n.config.PlaceOf = func(string) string { return "the mount point" }
+	n.Start()
+	r.Run(time.Second)
+	require.ErrorContains(t, n.err, "mount its disk")
+	n.config.PlaceOf = mounted
+	n.Start()
+	r.whole(20 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}

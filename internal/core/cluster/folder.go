@@ -56,9 +56,10 @@ type identity struct {
 	// node that may be a copy has settled. See branch.go.
 	Branch *branch    `json:"branch,omitempty"`
 	Copy   *copyState `json:"copy,omitempty"`
-	// Place and Boot are those of the data and the machine at the last start.
-	Place string `json:"place,omitempty"`
-	Boot  uint64 `json:"boot,omitempty"`
+	// Place, LogPlace and Boot are those of the data, its log and the machine at the last start.
+	Place    string `json:"place,omitempty"`
+	LogPlace string `json:"log_place,omitempty"`
+	Boot     uint64 `json:"boot,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
 	Condemned string `json:"condemned,omitempty"`
 	// Marked is the cluster version that a program must support to use the folder. It is

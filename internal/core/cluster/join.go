@@ -286,7 +286,7 @@ func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 	var err error
 	c.env.Go(func() {
 		if err = c.folder.writeCatalog(wire.Append(nil, state)); err == nil {
-			me.Place = c.place()
+			me.Place, me.LogPlace = c.place(dataName), c.place(dataName, logName)
 			err = c.folder.writeIdentity(me)
 		}
 	}, func() {

@@ -154,7 +154,8 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 		me.ID, me.Former, me.Joined = me.Former, 0, true
 	}
 	if me.Joined {
-		if err := cmp.Or(c.refuseRunningOriginal(me), c.folder.refuseMissingDisk()); err != nil {
+		sameLog := me.LogPlace != "" && me.LogPlace == c.place(dataName, logName)
+		if err := cmp.Or(c.refuseRunningOriginal(me), c.folder.refuseMissingDisk(sameLog)); err != nil {
 			return nil, err
 		}
 		if _, err := c.folder.fs.Stat(c.folder.path(dataName, logName)); damage == nil && errors.Is(err, fs.ErrNotExist) {

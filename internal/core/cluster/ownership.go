@@ -120,7 +120,8 @@ func (f *folder) requireOnlyOwnData(need string) error {
 
 // refuseMissingDisk fails if a member's subfolder looks like a disk that is not mounted: a link
 // that leads nowhere, or an empty folder. Damage looks different, and the node may not repair this.
-func (f *folder) refuseMissingDisk() error {
+// If sameLog is set, the log's folder is the very one that was in use, so its files are lost and not out of sight.
+func (f *folder) refuseMissingDisk(sameLog bool) error {
 	for _, path := range [][]string{{dataName}, {dataName, logName}, {dataName, storeName}} {
 		parent, name := path[:len(path)-1], path[len(path)-1]
 		listed, err := f.contents(parent...)
@@ -130,7 +131,7 @@ func (f *folder) refuseMissingDisk() error {
 			continue
 		}
 		found, err := f.exists(path...)
-		if found && name != storeName { // An empty store costs no identity, and a crash can leave one.
+		if found && name != storeName && (name != logName || !sameLog) { // An empty store costs no identity, and a crash can leave one.
 			listed, err = f.contents(path...)
 			found = len(listed) > 0
 		}

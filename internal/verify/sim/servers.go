@@ -106,8 +106,9 @@ func (v *server) open(e env.Env) (world.Process, error) {
 	s := v.s
 	config := node.Config{
 		Dir: dataDir, MemoryDir: memoryDir, Addr: v.Addr(), GatewayOnly: v.gatewayOnly,
-		Join:  []string{world.Anyone}, // the others may all have moved by the time they are needed
-		Found: v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
+		PlaceOf: func(dir string) string { return dir }, // Simulated disks are copied block by block.
+		Join:    []string{world.Anyone},                 // the others may all have moved by the time they are needed
+		Found:   v == s.servers[0], Shards: s.shape.shards, Replicas: s.shape.replicas,
 		MemoryBytes: 16 << 20, LogBytes: s.shape.logBytes, RebuildAfter: s.shape.rebuildAfter, Log: s.Logger(v.Addr()),
 	}
 	if s.supports != nil {
