@@ -55,8 +55,11 @@ var steeringBugs = []Bug{
 		flags: []string{"--workloads=moves"}, breaks: outOfOrder,
 	},
 	{
-		Name:   "move-ends-before-its-tuples-arrive-under-load",
-		edits:  []edit{{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"}},
+		Name: "move-ends-before-its-tuples-arrive-under-load",
+		edits: []edit{
+			{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
+			{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+		},
 		faults: "slow-node,failovers", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
 	},
 	{
