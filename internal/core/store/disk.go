@@ -105,6 +105,9 @@ func (d *disk) openPebble(dir string) (err error) {
 			err = errors.Join(classify(cmp.Or(d.err(), err)), d.options.Lock.Close())
 		}
 	}()
+	if !d.options.ReadOnly {
+		_ = d.fs.Remove(d.ballastPath()) // Usually there is none.
+	}
 	d.db, err = pebble.Open(dir, d.options)
 	return err
 }

@@ -12,7 +12,8 @@
 // indexes are local, and change only how long an answer takes.
 //
 // Pebble's files are checked for damage in the background (scrub.go), and compacted where
-// much has been deleted (sweep.go). room.go says what the store gives up as its disk fills.
+// much has been deleted (sweep.go). room.go says what the store gives up as its disk fills, and
+// purge.go how it frees a disk that has no room for a compaction.
 //
 // A Shard's own methods wait for the disk. To keep the loop free, search through a
 // Reader, and fetch the Needs of changes before making them.

@@ -39,7 +39,10 @@ type Engine struct {
 	writes     []write // the first is running
 	destroying map[uint32]int
 	sweeps     sweeps
+	purges     purges
 	room       room
+	owed       owed
+	ballast    ballast
 	scrubber   scrubber
 	fetches    fetches
 	sequential sequentialBags
@@ -88,6 +91,7 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 	return &Engine{
 		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},
+		purges:     purges{elsewhere: true},
 		fetches:    fetches{values: map[string][]byte{}},
 		sequential: sequentialBags{period: firstPeriod},
 	}, nil
@@ -148,6 +152,7 @@ func (e *Engine) Destroy(group uint32, done func(error)) {
 	e.destroying[group]++
 	e.enqueueEdits(append([]edit{{key: groupKey(kindShard, group)}}, edits...), func(err error) {
 		e.sweepLater(edits, soon)
+		e.freeRoomIfShort()
 		e.destroying[group]--
 		if e.destroying[group] == 0 {
 			delete(e.destroying, group)
@@ -171,7 +176,8 @@ func (e *Engine) Tick() {
 		e.expireIndexes()
 		e.expireExtents()
 		e.retryDeletions()
-		e.sweep()
+		e.layBallast()
+		e.freeRoom()
 		if len(e.writes) == 0 {
 			e.refreshView()
 		}
@@ -179,6 +185,7 @@ func (e *Engine) Tick() {
 	if e.ticks%scrubTicks == 0 {
 		e.scrub()
 	}
+	e.limitWaitForRoom()
 	e.buildIndexes()
 	e.evict()
 }

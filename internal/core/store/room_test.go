@@ -81,7 +81,7 @@ func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestCompactionsLeaveTheLastOfTheDiskToCheckpoints(t *testing.T) {
 	fs := &fillingFS{FS: vfs.NewMem()}
-	fs.freeMiB.Store(50)
+	fs.freeMiB.Store(15)
 	r := newRig(t, fs, "store", newTuning(64<<20))
 	for _, key := range []string{"a", "b"} {
 		r.shard.Put(1, key, appendResults(nil, 1, 300_000))
@@ -91,6 +91,6 @@ func TestCompactionsLeaveTheLastOfTheDiskToCheckpoints(t *testing.T) {
 	compact := func() error { return r.engine.disk.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false) }
 	require.ErrorIs(t, compact(), syscall.ENOSPC)
 	require.NoError(t, r.engine.Err())
-	fs.freeMiB.Store(100)
+	fs.freeMiB.Store(20)
 	require.NoError(t, compact())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -115,6 +116,8 @@ type Importer struct {
 	key    []byte
 	pieces []byte // the start of the next value
 	whole  bool
+	// unchecked is what has come since CheckRoom last looked.
+	unchecked int
 }
 
 var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order")
@@ -140,6 +143,7 @@ func (im *Importer) write(chunk []byte) error {
 		return errBadChunk
 	}
 	im.chunks++
+	im.unchecked += len(chunk)
 	if im.chunks == 1 {
 		s, err := decodeShard(nil, im.home.group, d.bytes())
 		if err != nil {
@@ -197,6 +201,29 @@ func (im *Importer) deleteAfter() {
 	im.tables.add(edit{key: prefixEnd(im.home.key(im.kind)), end: prefixEnd(groupKey(im.kind, im.home.group))})
 }
 
+// CheckRoom is for between chunks. crowded says that the disk is short of room, and that destroying the group's
+// old state would free much. It fails if the snapshot is about to take the last of the disk.
+func (im *Importer) CheckRoom() (crowded bool, err error) {
+	if im.unchecked < roomCheckBytes || im.whole {
+		return false, nil
+	}
+	im.unchecked = 0
+	d := im.tables.disk
+	room := d.measureRoom()
+	if !room.short() {
+		return false, nil
+	}
+	var oldBytes uint64
+	for _, old := range im.home.earlierGenerations() {
+		size, _ := d.db.EstimateDiskUsage(old.key, old.end) // a table that cannot be read counts as empty
+		oldBytes += size
+	}
+	if room.keptForLog() {
+		err = fmt.Errorf("a snapshot would use up the disk's reserve: %w", syscall.ENOSPC)
+	}
+	return oldBytes >= room.reserve/16, err
+}
+
 // Abort deletes what was received.
 func (im *Importer) Abort() {
 	im.tables.discard()
@@ -223,6 +250,7 @@ func (e *Engine) Install(im *Importer, done func(*Shard, error)) {
 		if old := e.shards[group]; old != nil {
 			old.kill()
 		}
+		e.sweepLater(im.home.earlierGenerations(), soon)
 		done(e.Shard(group))
 	}})
 }
