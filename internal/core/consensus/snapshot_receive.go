@@ -19,6 +19,9 @@ type snapshotReceive struct {
 	next             uint64
 	silent           int
 	writing, aborted bool
+	// crowded says that the replica's old state takes room that this one needs; see room.go.
+	crowded     bool
+	pausedUntil int
 }
 
 func (h *Host) receiveOf(group uint32) *snapshotReceive {
@@ -114,13 +117,21 @@ func (h *Host) receiveChunk(from NodeID, m *message) {
 
 func (h *Host) writeChunk(s *snapshotReceive) {
 	chunk := s.window[0]
-	if s.writing || chunk == nil {
+	if s.writing || chunk == nil || h.awaitsRoom(s) {
 		return
 	}
-	var err error
+	var (
+		crowded bool
+		err     error
+	)
 	s.writing = true
-	h.env.Go(func() { err = s.importer.Write(chunk.body) }, func() {
-		s.writing = false
+	h.env.Go(func() {
+		if err = s.importer.Write(chunk.body); err == nil {
+			crowded, err = s.importer.CheckRoom()
+		}
+	}, func() {
+		s.writing, s.crowded = false, crowded && !s.aborted
+		h.makeRoomFor(s)
 		if err != nil {
 			h.cannotStore(s.group, err)
 		}

@@ -247,6 +247,9 @@ func (h *Host) tickSnapshots() {
 		s.silent++
 		if s.silent >= abandonTicks || h.unreachable[s.from] {
 			h.abortReceive(s.group)
+		} else {
+			h.makeRoomFor(s)
+			h.writeChunk(s)
 		}
 	}
 }

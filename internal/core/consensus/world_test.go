@@ -239,6 +239,8 @@ type node struct {
 	frozen, stuck bool
 	// storeFull is a full disk on which the log still has files to reuse.
 	full, storeFull, noFiles atomic.Bool
+	// freeBytes, unless it is zero, is the free space that the disk reports.
+	freeBytes atomic.Uint64
 	// held are the events that wait for a thaw, or for the disk.
 	held []func()
 }
@@ -386,7 +388,7 @@ func (n *node) Send(string, env.Lane, []byte) { panic("the Host sends through it
 func (n *node) Memory() vfs.FS                { return n.memory }
 
 func (n *node) Disk() vfs.FS {
-	return errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(smallDisk{n.disk, n}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 		switch dir := n.disk.PathDir(op.Path); {
 		case writes && dir == "log" && n.full.Load(),
