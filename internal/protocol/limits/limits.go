@@ -71,9 +71,9 @@ const (
 	SpaceClaims = 10_000
 )
 
-// Request records. A shard remembers a library request for RecordAge, or for
-// CrowdedRecordAge while its disk is nearly full and it holds more than CrowdedRecords, or
-// CrowdedRecordBytes of answers. A later retry is refused with "outcome unknown". Named IDs never expire.
+// Request records. A shard remembers a library request for RecordAge. A later retry is refused with
+// "outcome unknown". Named IDs never expire. While a shard holds more than CrowdedRecords, or
+// CrowdedRecordBytes of answers, it moves those older than CrowdedRecordAge to its disk.
 const (
 	RecordAge          = 24 * time.Hour
 	CrowdedRecordAge   = 10 * time.Minute

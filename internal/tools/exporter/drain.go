@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -265,8 +266,24 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		startTake()
 	}
 	saved, acknowledged := time.Now(), d.startAcknowledging(ctx)
+	save := func() error {
+		if err := errors.Join(acknowledged(), d.save()); err != nil {
+			return err
+		}
+		saved, acknowledged = time.Now(), d.startAcknowledging(ctx)
+		return nil
+	}
 	for nones := 0; len(takes) > 0; {
 		reply, err := takes[0]()
+		if refusal, _ := errors.AsType[*errcode.Error](err); refusal != nil && refusal.Code == errcode.DiskFull {
+			// The last of a disk has room for only a few takes that are not acknowledged.
+			if err = save(); err == nil {
+				err = acknowledged()
+			}
+			if err == nil {
+				reply, err = d.Space.Call(ctx, d.request(wire.OpInp, d.state.Take))
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -293,10 +310,9 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 			d.state.Idle = true
 		}
 		if len(takes) == 0 || time.Since(saved) > saveEvery {
-			if err := errors.Join(acknowledged(), d.save()); err != nil {
+			if err := save(); err != nil {
 				return err
 			}
-			saved, acknowledged = time.Now(), d.startAcknowledging(ctx)
 		}
 	}
 	return acknowledged()

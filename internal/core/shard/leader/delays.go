@@ -54,10 +54,10 @@ func (l *leader) shardTime() command.ShardTime {
 	return command.ShardTime{Now: now, Wall: d.leastWall + now - d.start}
 }
 
-// dueSpaces returns the spaces that need a Promote now.
+// dueSpaces returns the spaces that need a Promote now. A Promote copies tuples, so it waits while the disk has no room for that.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	if d.promoting > 0 || l.now() < d.lookAt {
+	if d.promoting > 0 || l.now() < d.lookAt || l.store.OutOfRoom() {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())

@@ -9,8 +9,8 @@ import (
 )
 
 // A request's record may hold the only copy of what a take has won, so other clients' traffic must not
-// shorten its life. A crowded shard moves its idle records to the store, and forgets them early only
-// if there is no room for them there.
+// shorten its life, and neither must a full disk. A crowded shard moves its idle records to the store. It forgets
+// them early only in a cluster of version 1, which cannot do that, and then only if they fill the memory.
 
 type forgetting struct {
 	dueAt time.Duration
@@ -49,7 +49,7 @@ func (l *leader) forgetRecords() {
 		if l.machine.Forgets(before) {
 			l.keepBlockedTakers(before)
 		}
-	case l.host.diskFull(l.shard) || !canSpill && l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
+	case !canSpill && l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
 		before = idleBefore
 		l.keepBlockedTakers(idleBefore)
 	default:

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -80,27 +79,12 @@ func TestTheDaysForWhichAClusterWasDownDoNotCount(t *testing.T) {
 	require.EqualValues(t, errcode.OutcomeUnknown, r.do(take).Outcome.Code)
 }
 
-func TestLargeAnswersAreNotRememberedForADayOnAFullDisk(t *testing.T) {
+func TestAFullDiskDoesNotMakeACrowdedShardForgetATake(t *testing.T) {
 	r := newRig(t, 1)
 	take := r.crowd()
 	r.diskFull = true
-	r.pass(limits.CrowdedRecordAge/2, time.Second)
+	r.pass(4*limits.CrowdedRecordAge, time.Second)
 	require.EqualValues(t, 1, r.do(take).Outcome.Count)
-	r.pass(3*limits.CrowdedRecordAge, time.Second)
-	require.EqualValues(t, errcode.OutcomeUnknown, r.do(take).Outcome.Code)
-}
-
-func TestTheLastOfADiskIsKeptForTakesThatFreeSome(t *testing.T) {
-	r := newRig(t, 1)
-	for range 2 {
-		r.do(r.request(outOfOne("blob", 1)))
-	}
-	take := &command.Take{Pattern: encode("blob", tuple.Int)}
-	r.engine.NoteDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 40})
-	require.EqualValues(t, errcode.DiskFull, r.do(r.request(withName("n", take))).Outcome.Code)
-	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
-	r.engine.NoteDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
-	require.EqualValues(t, 1, r.do(r.request(withName("n", take))).Outcome.Count)
 }
 
 func TestAnAcknowledgedTakeKeepsNoTuplesAndNeverRunsAgain(t *testing.T) {

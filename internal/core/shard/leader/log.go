@@ -67,6 +67,9 @@ func (l *leader) propose(c *call) {
 	if l.host.memory.claimsFull {
 		l.withholdJobs(c)
 	}
+	if l.host.diskFull(l.shard) {
+		l.withholdGrowth(c)
+	}
 	l.reachVersion(max(command.VersionOf(c.encoded), command.Needs(c.Command), c.Needs()))
 	g, version := &l.log, l.logVersion()
 	if n := len(g.unsent); n == 0 || g.unsent[n-1].isFull() {

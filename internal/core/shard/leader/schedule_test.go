@@ -225,7 +225,7 @@ func TestAMoveIsAnsweredOnlyOnceItsTuplesHaveArrived(t *testing.T) {
 	require.EqualValues(t, 1, r.waitingJobs())
 }
 
-func TestAFullDiskRefusesAMoveThatCouldNotArrive(t *testing.T) {
+func TestAFullDiskRefusesMoves(t *testing.T) {
 	r := newRig(t, 1)
 	r.startCampaign(50, 0)
 	r.diskFull = true
@@ -233,5 +233,7 @@ func TestAFullDiskRefusesAMoveThatCouldNotArrive(t *testing.T) {
 		return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Max: 100, IfNone: command.Probe, Move: &to})).Outcome
 	}
 	require.EqualValues(t, errcode.DiskFull, move(command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "job", Field: 1}}}).Code)
+	require.EqualValues(t, errcode.DiskFull, move(command.Move{Space: space, Priority: new(uint8(5))}).Code)
+	r.diskFull = false
 	require.EqualValues(t, 50, move(command.Move{Space: space, Priority: new(uint8(5))}).Count)
 }

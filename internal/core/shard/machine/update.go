@@ -47,20 +47,21 @@ func (m *Machine) locate(bag store.BagKey, pattern *tuple.Pattern, pick *command
 	return seq, found, found || len(pick.Spans) == 0
 }
 
-// update replaces the oldest match of the highest priority, and keeps that priority. The gateway has checked that the update's tuples fit its pattern.
-func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule overflowRule) command.Outcome {
-	target := m.target(space, u.Pattern)
-	var (
-		bag         store.BagKey
-		seq         uint64
-		found, sure bool
-	)
+// matchOf is locate for all of a target's priorities.
+func (m *Machine) matchOf(target *target, pick *command.Pick) (bag store.BagKey, seq uint64, found, sure bool) {
 	for bag = range m.EachPriority(target.bag) {
 		seq, found, sure = m.locate(bag, target.pattern, pick)
 		if found || !sure {
 			break
 		}
 	}
+	return bag, seq, found, sure
+}
+
+// update replaces the oldest match of the highest priority, and keeps that priority. The gateway has checked that the update's tuples fit its pattern.
+func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule overflowRule) command.Outcome {
+	target := m.target(space, u.Pattern)
+	bag, seq, found, sure := m.matchOf(target, pick)
 	var current []byte
 	switch {
 	case found:

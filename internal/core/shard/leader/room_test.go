@@ -1,0 +1,105 @@
+package leader_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func (r *rig) leaveFree(mib uint64) {
+	r.engine.NoteDiskUsage(vfs.DiskUsage{AvailBytes: mib << 20, TotalBytes: 1 << 40})
+}
+
+func TestAFullDiskRefusesOnlyTheUpdatesThatGrow(t *testing.T) {
+	r := newRig(t, 1)
+	update := func(u wire.Update) string { return r.do(r.request(&command.Update{Update: u})).Outcome.Code }
+	set := func(name, value string) string {
+		next := encode(name, value)
+		return update(wire.Update{Kind: wire.Set, Pattern: encode(name, tuple.String), Operand: next, Initial: next})
+	}
+	add := func(name string) string {
+		return update(wire.Update{Kind: wire.Add, Pattern: encode(name, tuple.Int), Field: 1, Operand: encode(1 << 40), Initial: encode(name, 0)})
+	}
+	set("pose", "first")
+	add("done")
+
+	r.diskFull = true
+	require.EqualValues(t, errcode.DiskFull, set("new pose", "first"))
+	require.EqualValues(t, errcode.DiskFull, set("pose", strings.Repeat("x", 100)))
+	require.EqualValues(t, errcode.DiskFull, add("new counter"))
+	require.Empty(t, set("pose", "other"))
+	require.Empty(t, add("done"))
+	r.diskFull = false
+	require.Empty(t, set("new pose", "first"))
+}
+
+func TestARefusedOutIsLoggedWithoutItsTuples(t *testing.T) {
+	r := newRig(t, 1)
+	r.diskFull = true
+	out := r.request(outOfOne("blob", make([]byte, 100_000)))
+	require.EqualValues(t, errcode.DiskFull, r.do(out).Outcome.Code)
+	require.Less(t, len(r.log[len(r.log)-1]), 200)
+	r.diskFull = false
+	r.restart()
+	require.EqualValues(t, errcode.DiskFull, r.do(out).Outcome.Code, "a late copy does not run")
+}
+
+func TestAFullDiskParksAJobWithAShortError(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(jobNumber(1))))
+	r.diskFull = true
+	claimed := r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Lease: &wire.Lease{Tries: 1}}))
+	fail := settleOne(wire.EndFail, claimed.Outcome.Secret)
+	fail.Groups[0].Error = "bad: " + strings.Repeat("é", 2000)
+	require.True(t, r.do(r.request(fail)).Outcome.Changed)
+	r.restart()
+	kept := r.do(r.request(&command.Take{Area: wire.Parked, Pattern: anyJob.pattern()})).Outcome.Notes[0].Error
+	require.True(t, strings.HasPrefix(kept, "bad: é") && utf8.ValidString(kept) && len(kept) < 100, kept)
+}
+
+func TestDueTuplesWaitForRoomToBeCopiedIn(t *testing.T) {
+	r := newRig(t, 1)
+	out := outOf(jobNumber(1)).(*command.Out)
+	out.Parcel.Runs[0].Schedule.DelayMillis = 100
+	r.leaveFree(10)
+	r.do(r.request(out))
+	r.pass(2*time.Second, env.TickInterval)
+	require.Zero(t, r.waitingJobs())
+	r.leaveFree(100)
+	r.pass(2*time.Second, env.TickInterval)
+	require.EqualValues(t, 1, r.waitingJobs())
+}
+
+func TestTheLastOfADiskIsKeptForTakesThatFreeSome(t *testing.T) {
+	r := newRig(t, 1)
+	for range 50 {
+		r.do(r.request(outOfOne("blob", make([]byte, 500_000))))
+	}
+	take := &command.Take{Pattern: encode("blob", tuple.Bytes)}
+	named := func(i int) command.Outcome { return r.do(r.request(withName(fmt.Sprint(i), take))).Outcome }
+	r.leaveFree(20)
+	refused := 0
+	for ; named(refused).Count == 1; refused++ {
+		require.Less(t, refused, 20, "records that nobody acknowledges fill the disk")
+	}
+	require.Positive(t, refused)
+	require.EqualValues(t, errcode.DiskFull, named(refused).Code)
+	require.EqualValues(t, 1, r.do(r.request(take)).Outcome.Count)
+	for i := range 20 {
+		r.do(r.request(withName(fmt.Sprint(i), &command.Acknowledge{})))
+		require.EqualValues(t, 1, named(refused+i).Count)
+	}
+	r.leaveFree(100)
+	require.EqualValues(t, 1, named(100).Count)
+}

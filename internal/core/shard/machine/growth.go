@@ -1,0 +1,25 @@
+package machine
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// numberBytes is by how much a tuple's size may differ for the value of one number.
+const numberBytes = 8
+
+// UpdateGrows reports whether an update would now store a new tuple or a larger one. It changes
+// nothing, and searches no more than applying the update with that decision would.
+func (m *Machine) UpdateGrows(space uint64, u *wire.Update, d *command.Decision) bool {
+	m.searchHints = indexHints(d.SearchHints)
+	bag, seq, found, sure := m.matchOf(m.target(space, u.Pattern), d.Pick)
+	if !found {
+		return sure && len(u.Initial) > 0
+	}
+	current, count := m.store.Read(bag, seq, seq+1, nil)
+	if count == 0 { // The store has failed.
+		return false
+	}
+	next, _, _ := m.evaluate(u, current)
+	return len(next) > len(current)+numberBytes
+}
