@@ -7,7 +7,7 @@
 **Cause.** Only nodes asked who owns a socket.
 
 **Fix.** Without TLS, both libraries and the command line ask the kernel who listens on a port of this machine, and refuse another user before they greet. They look up the listener and not the accepted socket,
-which has no owner until it is accepted or after it is closed. `SHARDLINE_TRUST_LOCAL_USERS=1` lifts the check. A system that cannot tell passes, since its nodes start only with the flag.
+which has no owner until it is accepted or after it is closed. `SHARDLINE_TRUST_LOCAL_USERS=1` lifts the check. Root passes, since it can act as any user; refusing it had shut a container's worker out of its host's node. A system that cannot tell passes, since its nodes start only with the flag.
 
 **Tests.** `session.TestAClientWithoutTLSRefusesAnotherUsersNode` and Python's `test_users.py`, which need root.
 

@@ -9,6 +9,7 @@ from textwrap import dedent
 import pytest
 
 import shardline
+from shardline import _owner
 
 needs_root = pytest.mark.skipif(
     sys.platform != "linux" or os.geteuid() != 0, reason="acting as a second user needs root"
@@ -28,10 +29,16 @@ def test_a_client_without_tls_says_nothing_to_another_users_program(host):
 
 @needs_root
 def test_a_client_may_be_told_to_trust_other_users(shardline_cluster, monkeypatch):
-    monkeypatch.setattr(os, "geteuid", lambda: 61002)
+    monkeypatch.setattr(_owner, "_owner", lambda *_: 61002)
     with pytest.raises(shardline.Forbidden):
         shardline.connect(shardline_cluster.nodes)
     monkeypatch.setenv("SHARDLINE_TRUST_LOCAL_USERS", "1")
+    shardline.connect(shardline_cluster.nodes).close()
+
+
+@needs_root
+def test_a_client_trusts_root(shardline_cluster, monkeypatch):
+    monkeypatch.setattr(os, "geteuid", lambda: 61002)
     shardline.connect(shardline_cluster.nodes).close()
 
 

@@ -27,7 +27,7 @@ func RequireOwnListener(conn net.Conn) error {
 		}
 		return fmt.Errorf("cannot tell which user listens there: %w", err)
 	}
-	if self := os.Geteuid(); owner != self {
+	if self := os.Geteuid(); owner != self && owner != 0 { // root can act as any user anyway
 		return fmt.Errorf("%w (user %d, and this is user %d)", ErrOtherUser, owner, self)
 	}
 	return nil

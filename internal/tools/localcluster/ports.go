@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -69,15 +70,30 @@ func requireUnused(addrs []string) error {
 	return nil
 }
 
-// FreeAddr returns a loopback address that nothing listens on.
+// FreeAddr returns a loopback address that nothing listens on. No other caller gets it while this process lives.
 func FreeAddr() (addr string, err error) {
 	for range freePortTries {
 		port := firstFreePort + rand.IntN(lastFreePort-firstFreePort)
 		if err = tryBinding(port); err == nil {
+			err = reserve(port)
+		}
+		if err == nil {
 			return loopback(port), nil
 		}
 	}
 	return "", fmt.Errorf("found no free port: %w", err)
+}
+
+// reservations are the UDP ports of the same numbers as the chosen TCP ports. They keep two clusters
+// from choosing one port before its node listens, or while that is down.
+var reservations sync.Map
+
+func reserve(port int) error {
+	reservation, err := net.ListenPacket("udp", loopback(port))
+	if err == nil {
+		reservations.Store(port, reservation)
+	}
+	return err
 }
 
 // tryBinding keeps forks out, because a child would hold the port until its exec.

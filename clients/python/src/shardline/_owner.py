@@ -35,7 +35,7 @@ def require_own_listener(sock: socket.socket) -> None:
         if failure.errno in _SHORTAGES or _tells_owners(near, far):
             raise ConnectionError(f"cannot tell which user listens there: {failure}") from None
         return
-    if owner != os.geteuid():
+    if owner not in (os.geteuid(), 0):  # root can act as any user anyway
         raise errors.Forbidden(
             f"the program at port {far[1]} belongs to user {owner}, and this is user "
             f"{os.geteuid()}; use another port for a cluster of your own, a connection file "

@@ -19,11 +19,14 @@ import (
 func TestHTTPWaitersOnACutOffNodeAreToldWhatIsKnown(t *testing.T) {
 	c := start(t, 3)
 	stranded := c.Members[0]
-	answers := map[string]chan string{"rd": make(chan string, 1), "in": make(chan string, 1)}
-	for op, answer := range answers {
+	answers := map[string]chan string{}
+	for _, request := range []string{"rd", "in", `in ,"id":"named"`} {
+		op, keys, _ := strings.Cut(request, " ")
+		answer := make(chan string, 1)
+		answers[request] = answer
 		go func() {
 			url := "http://" + stranded.Addr() + "/v1/spaces/default/" + op
-			response, err := (&http.Client{Timeout: time.Minute}).Post(url, "", strings.NewReader(`{"pattern":["awaited"]}`))
+			response, err := (&http.Client{Timeout: time.Minute}).Post(url, "", strings.NewReader(`{"pattern":["awaited"]`+keys+"}"))
 			if err != nil {
 				answer <- err.Error()
 				return
@@ -33,10 +36,12 @@ func TestHTTPWaitersOnACutOffNodeAreToldWhatIsKnown(t *testing.T) {
 			answer <- response.Status + string(body)
 		}()
 	}
-	c.awaitWaiters(2)
+	c.awaitWaiters(3)
 	c.Network.Cut(rig.Hosts(stranded), rig.Hosts(c.Others(stranded)...))
 	require.Regexp(t, `^503.*"unavailable".*cut off`, <-answers["rd"])
-	require.Regexp(t, `^504.*"outcome_unknown".*cut off`, <-answers["in"])
+	require.Regexp(t, `^504.*"outcome_unknown".*cut off`, <-answers[`in ,"id":"named"`])
+	// A take without a name waits by reservation, so its node knows that it has taken nothing.
+	require.Regexp(t, `^503.*"unavailable".*cut off`, <-answers["in"])
 }
 
 func TestAWorkerLeavesASlowNodeWithItsClaim(t *testing.T) {
