@@ -3,6 +3,7 @@ package cli_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -217,4 +218,17 @@ func parquetColumns(s *shell) {
 		columns = append(columns, column.Name()+": "+column.Type().String())
 	}
 	require.Equal(s, []string{"kind: STRING", "count,optional: STRING", "score, kcal/mol: DOUBLE"}, columns)
+}
+
+func TestADrainSeesAPriorityOnAnyShard(t *testing.T) {
+	t.Parallel()
+	s := newShell(t, startCluster(t), "--key", "job:1")
+	s.loadJobs(100)
+	for id := range 6 {
+		urgent := fmt.Sprintf(`("job", %d, "urgent")`, id)
+		s.ok("out", urgent, "--priority", "5")
+		s.fails(2, "--forget-priorities", "export", jobs, "--drain", "-o", "out.csv")
+		s.counts(jobs, 101, 0, 0)
+		s.prints("1", "cancel", urgent)
+	}
 }

@@ -17,6 +17,8 @@ package exporter
 // "none"s from a later point, so no take that an earlier run made lies beyond the end of the round
 // that replays it. That round's "none"s may all be old, so they do not show that the bag is empty.
 // A resumed drain therefore goes on to a new round for every bag, as a new drain does.
+//
+// Tuples that have a priority are put back, and their take counts as a "none", so the round soon ends.
 
 import (
 	"context"
@@ -50,9 +52,6 @@ func (u Unfinished) Unwrap() error { return u.error }
 // Flawed is the error of a drain that has ended, and whose file may lack rows.
 type Flawed struct{ error }
 
-var errPriorities = errors.New("some matches have a priority, which a row cannot hold; " +
-	"export each with --priority, or drain with --forget-priorities")
-
 type drain struct {
 	Export
 	path    string
@@ -80,7 +79,7 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		err = d.begin()
 	}
 	if err == nil {
-		d.state.Cluster, d.state.Space = cluster, e.Space.ID
+		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, e.Space.ID, d.state.Forgets || e.ForgetPriorities
 		if err = d.run(ctx); err == nil {
 			return d.conclude()
 		}
@@ -119,16 +118,16 @@ func (e Export) Salvage(path string) (uint64, error) {
 }
 
 func (d *drain) salvage() (uint64, error) {
+	earlier := len(d.file.setAside)
 	if !d.state.Converted {
 		if err := d.keepWholeRest(); err != nil {
 			return 0, Unfinished{err}
 		}
 	}
-	torn := d.file.setAside // at most the piece of a row
-	d.file.setAside = nil
-	for _, name := range torn {
+	for _, name := range d.file.setAside[earlier:] {
 		d.Note("the file's end was no whole row, and is in " + name)
 	}
+	d.file.setAside, d.state.Returned = d.file.setAside[:earlier], false
 	return d.conclude()
 }
 
@@ -137,6 +136,9 @@ func (d *drain) conclude() (uint64, error) {
 	var err error
 	if !d.state.Converted {
 		err = d.save()
+	}
+	if err == nil {
+		err = d.file.dropOwnMembers()
 	}
 	if err == nil && d.isParquet() {
 		err = d.replaceSpool()
@@ -147,9 +149,12 @@ func (d *drain) conclude() (uint64, error) {
 	if err != nil {
 		return 0, Unfinished{err}
 	}
-	if aside := d.file.setAside; aside != nil {
+	if aside := d.file.setAside; len(aside) > 0 {
 		err = Flawed{fmt.Errorf("%s has all the drain's tuples, but something else had added to it while the drain was unfinished; "+
 			"that is now in %s, perhaps behind copies of the drain's rows", d.path, strings.Join(aside, " and "))}
+	}
+	if d.state.Returned {
+		err = Flawed{errors.Join(err, fmt.Errorf("%s has %d tuples, and the drain left the rest in the space: %w", d.path, d.state.Tuples, errPriorities))}
 	}
 	return d.state.Tuples, err
 }
@@ -175,28 +180,6 @@ func (d *drain) close() {
 	_ = d.file.file.Close() // save has synced all that counts
 }
 
-// checkPriorities refuses, before anything is taken, a drain that would lose priorities.
-// It may miss those of a pattern that spans shards, and round then stops at them.
-func (d *drain) checkPriorities(ctx context.Context) error {
-	if d.ForgetPriorities {
-		return nil
-	}
-	for _, bag := range d.bags() {
-		for page, err := range session.Pages(ctx, wire.Request{Pattern: bag, Max: 1}, d.Space.Start) {
-			if err != nil {
-				return err
-			}
-			if page.Priority > 0 {
-				return errPriorities
-			}
-			if page.Count > 0 { // a shard lists its most urgent match first
-				break
-			}
-		}
-	}
-	return nil
-}
-
 // run makes a round for each bag. Its first save precedes any take, and also any acknowledgement,
 // since the last run may have died before its state was durable.
 func (d *drain) run(ctx context.Context) error {
@@ -204,9 +187,11 @@ func (d *drain) run(ctx context.Context) error {
 	if d.resumed {
 		bags = append([][]byte{d.state.Bag}, bags...)
 	}
+	d.state.Returned = false // the new rounds show whether priorities are still there
 	var write func(batch []byte) error
 	for len(bags) > 0 {
-		d.state.Bag, d.state.Idle, bags = bags[0], false, bags[1:]
+		d.state.startRound(bags[0])
+		bags = bags[1:]
 		err := d.save()
 		if err == nil && write == nil {
 			write, err = d.newWriter()
@@ -214,7 +199,7 @@ func (d *drain) run(ctx context.Context) error {
 		if err == nil {
 			err = d.round(ctx, write)
 		}
-		if err == nil && len(bags) == 0 && d.widened {
+		if err == nil && len(bags) == 0 && d.widened && !d.state.Returned {
 			bags, err = d.otherBagsWithMatches(ctx)
 		}
 		if err != nil {
@@ -287,8 +272,11 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 		if err != nil {
 			return err
 		}
-		if reply.Priority > 0 && !d.ForgetPriorities {
-			return errPriorities
+		if d.mustReturn(&reply) {
+			if err := d.putBack(ctx, &reply, save); err != nil {
+				return err
+			}
+			reply = wire.Reply{}
 		}
 		takes = takes[1:]
 		if reply.Count == 0 {

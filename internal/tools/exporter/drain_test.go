@@ -1,7 +1,12 @@
 package exporter
 
 import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,22 +21,152 @@ import (
 	"github.com/shardline/shardline/internal/tools/tabular"
 )
 
-func TestADrainTakesAWholeNumberThatArrivesMeanwhile(t *testing.T) {
-	s, err := session.Dial(t.Context(), session.Config{Addrs: clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 4}).Addrs()})
+// bench is a space of its own.
+type bench struct {
+	*testing.T
+	space bulk.Space
+	path  string
+}
+
+func newBench(t *testing.T) bench {
+	s, err := session.Dial(t.Context(), session.Config{Addrs: clustertest.Start(t, localcluster.Options{Nodes: 1, Shards: 16}).Addrs()})
 	require.NoError(t, err)
-	defer func() { _ = s.Close() }()
+	t.Cleanup(func() { _ = s.Close() })
 	space := bulk.Space{Session: s, MaxWait: time.Minute}
 	space.ID, err = s.SpaceID(t.Context(), "default")
 	require.NoError(t, err)
-	encode := func(fields ...any) []byte {
-		encoded, err := tuple.Append(nil, fields...)
-		require.NoError(t, err)
-		return encoded
+	return bench{t, space, filepath.Join(t.TempDir(), "r.csv")}
+}
+
+func (b bench) encode(fields ...any) []byte {
+	encoded, err := tuple.Append(nil, fields...)
+	require.NoError(b, err)
+	return encoded
+}
+
+func (b bench) outAt(priority uint8, fields ...any) {
+	_, err := b.space.Call(b.Context(), wire.Request{Op: wire.OpOut, Tuples: wire.Schedule{Priority: priority}.Before(b.encode(fields...))})
+	require.NoError(b, err)
+}
+
+func (b bench) out(fields ...any) { b.outAt(0, fields...) }
+
+func (b bench) export(fields ...any) Export {
+	e := Export{Space: b.space, Pattern: tuple.MustParsePattern(b.encode(fields...)), Layout: tabular.Layout{Format: tabular.CSV}, Progress: func(uint64, uint8) {}}
+	_, err := e.FindBags(b.Context())
+	require.NoError(b, err)
+	return e
+}
+
+// leave saves the state of a drain that has made no take, after change has seen it.
+func (b bench) leave(e Export, change func(*drain)) {
+	d, err := e.openDrain(b.path)
+	require.NoError(b, err)
+	defer d.close()
+	d.state.Cluster, d.state.Space = "cluster", b.space.ID
+	require.NoError(b, d.save())
+	change(d)
+	state, err := json.Marshal(d.state)
+	require.NoError(b, err)
+	require.NoError(b, os.WriteFile(b.path+stateSuffix, state, 0o600))
+}
+
+// A cluster of another name that knows all the takes is what a restore gives.
+func TestADrainGoesOnElsewhereFromTheStartOfARound(t *testing.T) {
+	b := newBench(t)
+	for _, name := range []string{"scored", "hit", "scored by 0.2", "hit by 0.2"} {
+		b.path = filepath.Join(t.TempDir(), "r.csv")
+		b.out(name, 1, -7.5)
+		b.out(name, 2, -11)
+		e := b.export(name, tuple.Int, tuple.Float)
+		b.leave(e, func(d *drain) {
+			write, err := d.newWriter()
+			require.NoError(t, err)
+			d.state.startRound(e.Bags[0])
+			require.NoError(t, d.round(t.Context(), write))
+			if d.state.startRound(e.Bags[1]); strings.HasSuffix(name, "0.2") {
+				d.state.EarlierBag, d.state.Fingerprint = nil, ""
+			}
+		})
+		count, err := e.Drain(t.Context(), b.path, "restored")
+		require.NoError(t, err, name)
+		require.EqualValues(t, 2, count)
 	}
-	out := func(fields ...any) {
-		_, err := space.Call(t.Context(), wire.Request{Op: wire.OpOut, Tuples: encode(fields...)})
-		require.NoError(t, err)
+}
+
+func TestADrainPutsBackAPriorityThatArrivesMeanwhile(t *testing.T) {
+	b := newBench(t)
+	b.out("r", 1, -7.5)
+	b.out("r", 2, -11)
+	e := b.export("r", tuple.Int, tuple.Float)
+	e.Progress = func(tuples uint64, _ uint8) {
+		if tuples > 0 && len(contents(t, b.path)[0]) == len("r,1,-7.5\n") {
+			b.outAt(5, "r", 3, -12)
+		}
 	}
+	_, err := e.Drain(t.Context(), b.path, "cluster")
+	require.ErrorAs(t, err, &Flawed{})
+	require.False(t, HasUnfinishedDrain(b.path))
+	e, urgent := b.export("r", tuple.Int, tuple.Float), &strings.Builder{}
+	e.Priority = new(uint8(5))
+	_, err = e.Write(t.Context(), urgent)
+	require.NoError(t, err)
+	require.Equal(t, "r,3,-12\n", urgent.String())
+	e.Priority, e.ForgetPriorities = nil, true
+	_, err = e.Drain(t.Context(), b.path, "cluster")
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{"r,1,-7.5", "r,2,-11", "r,3,-12"}, strings.Fields(contents(t, b.path)[0]))
+}
+
+func TestATakeThatWasPutBackIsNotAlsoWritten(t *testing.T) {
+	b := newBench(t)
+	b.outAt(5, "r", 1)
+	e := b.export("r", tuple.Int)
+	b.leave(e, func(d *drain) {
+		take, err := b.space.Call(t.Context(), d.request(wire.OpInp, 0))
+		require.NoError(t, err)
+		var saved drainState
+		require.NoError(t, d.putBack(t.Context(), &take, func() error { saved = d.state; return nil }))
+		d.state = saved
+	})
+	e.ForgetPriorities = true
+	_, err := e.Drain(t.Context(), b.path, "cluster")
+	require.NoError(t, err)
+	require.Equal(t, []string{"r,1\n"}, contents(t, b.path))
+}
+
+func TestADrainOfTheReleaseKnowsItsRowsInOtherMembers(t *testing.T) {
+	b := newBench(t)
+	for rest, isOwn := range map[string]bool{"r,1\n": true, "other\n": false} {
+		b.path = filepath.Join(t.TempDir(), "r.csv.gz")
+		b.out("r", 1)
+		e := b.export("r", tuple.Int)
+		e.Layout.Gzip = true
+		b.leave(e, func(d *drain) {
+			zip, err := gzip.NewWriterLevel(d.file, gzip.BestCompression)
+			require.NoError(t, err)
+			_, err = zip.Write([]byte(rest))
+			require.NoError(t, errors.Join(err, zip.Flush()))
+			d.state.Fingerprint = ""
+		})
+		_, err := e.Drain(t.Context(), b.path, "cluster")
+		require.Equal(t, isOwn, err == nil, "%v", err)
+		aside, _ := filepath.Glob(b.path + ".set-aside-*")
+		require.Equal(t, isOwn, aside == nil)
+	}
+}
+
+func TestADrainNamesWhatAnEarlierRunSetAside(t *testing.T) {
+	b := newBench(t)
+	e := b.export("r", tuple.Int)
+	b.leave(e, func(d *drain) { require.NoError(t, d.file.copyAside(strings.NewReader("other\n"), d.file.asidePrefix)) })
+	_, err := e.Drain(t.Context(), b.path, "cluster")
+	require.ErrorContains(t, err, "r.csv.set-aside-")
+}
+
+func TestADrainTakesAWholeNumberThatArrivesMeanwhile(t *testing.T) {
+	b := newBench(t)
+	space, encode, out := b.space, b.encode, b.out
 	out("r", "egfr", -7.5)
 	out("r", "abl", -3) // of a bag that is looked at, but no match
 	late := []any{-11, -8.5}
@@ -42,7 +177,7 @@ func TestADrainTakesAWholeNumberThatArrivesMeanwhile(t *testing.T) {
 			late = late[1:]
 		}
 	}
-	_, err = e.FindBags(t.Context())
+	_, err := e.FindBags(t.Context())
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "r.csv")
 	_, err = e.Drain(t.Context(), path, "cluster")

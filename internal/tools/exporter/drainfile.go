@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/gzip"
 )
 
 // drainFile is the locked file that a drain adds to: its text output, or the spool of a Parquet file.
@@ -23,6 +26,12 @@ type drainFile struct {
 	length, unconfirmed int64
 	// setAside names the files that hold bytes which were cut off.
 	setAside []string
+	// asidePrefix starts the names of those files.
+	asidePrefix string
+	// otherMembers is set if the unconfirmed bytes may be the drain's rows in other gzip members,
+	// and otherFrom is where the last bytes that were set aside had stood.
+	otherMembers bool
+	otherFrom    int64
 }
 
 // fingerprintBytes before a saved length tell a drain's file from one that has replaced it.
@@ -42,7 +51,7 @@ func openDrainFile(path string) (*drainFile, error) {
 			err = fmt.Errorf("cannot lock %s; is another drain writing to it? %w", path, err)
 		}
 	}
-	f := &drainFile{file: file}
+	f := &drainFile{file: file, asidePrefix: filepath.Base(path) + ".set-aside-"}
 	if err == nil {
 		f.length, err = file.Seek(0, io.SeekEnd)
 	}
@@ -50,6 +59,19 @@ func openDrainFile(path string) (*drainFile, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return f, nil
+}
+
+// adopt makes the file that of a drain, and finds what earlier runs of it have set aside.
+func (f *drainFile) adopt(drainID string) error {
+	f.asidePrefix += fmt.Sprintf("%.8s-", drainID)
+	folder := filepath.Dir(f.file.Name())
+	entries, err := os.ReadDir(folder)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), f.asidePrefix) {
+			f.setAside = append(f.setAside, filepath.Join(folder, entry.Name()))
+		}
+	}
+	return err
 }
 
 // confirmed reads the file up to its length.
@@ -102,17 +124,47 @@ func (f *drainFile) cutRest(expected []byte) error {
 		return err
 	}
 	if !bytes.HasPrefix(expected, bytes.TrimRight(rest, "\x00")) {
-		if err := f.copyAside(bytes.NewReader(rest)); err != nil {
+		if err := f.copyAside(bytes.NewReader(rest), f.asidePrefix); err != nil {
 			return err
 		}
+		f.otherFrom = f.length
 	}
 	f.unconfirmed = 0
 	return f.file.Truncate(f.length)
 }
 
-func (f *drainFile) copyAside(content io.Reader) error {
+// dropOwnMembers deletes what this run has set aside if the completed file has the same text in that place.
+func (f *drainFile) dropOwnMembers() error {
+	if !f.otherMembers || len(f.setAside) != 1 {
+		return nil
+	}
+	packed, err := os.ReadFile(f.setAside[0])
+	if err != nil {
+		return err
+	}
+	old, err := unpack(bytes.NewReader(packed), math.MaxInt64)
+	if errors.Is(err, io.ErrUnexpectedEOF) || err == nil {
+		text, _ := unpack(io.NewSectionReader(f.file, f.otherFrom, f.length-f.otherFrom), int64(len(old))) // less is no match
+		if bytes.Equal(old, text) {
+			name := f.setAside[0]
+			f.setAside = nil
+			return os.Remove(name)
+		}
+	}
+	return nil
+}
+
+func unpack(packed io.Reader, most int64) ([]byte, error) {
+	text, err := gzip.NewReader(packed)
+	if err != nil {
+		return nil, gzip.ErrHeader
+	}
+	return io.ReadAll(io.LimitReader(text, most))
+}
+
+func (f *drainFile) copyAside(content io.Reader, prefix string) error {
 	name := f.file.Name()
-	aside, err := os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".set-aside-*")
+	aside, err := os.CreateTemp(filepath.Dir(name), prefix+"*")
 	if err != nil {
 		return err
 	}
@@ -137,7 +189,7 @@ func (f *drainFile) sync() error {
 	}
 	switch named, err := os.Stat(name); {
 	case open.Sys().(*syscall.Stat_t).Nlink == 0:
-		if err := f.copyAside(io.NewSectionReader(f.file, 0, open.Size())); err != nil {
+		if err := f.copyAside(io.NewSectionReader(f.file, 0, open.Size()), filepath.Base(name)+".set-aside-"); err != nil {
 			return fmt.Errorf("%s was deleted or replaced during the drain, and its rows could not be kept: %w", name, err)
 		}
 		return fmt.Errorf("%s was deleted or replaced during the drain; its rows are in %s, which must get that name again",

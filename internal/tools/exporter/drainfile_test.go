@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -57,4 +58,12 @@ func TestADrainStopsWhenItsFileIsGone(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	require.ErrorContains(t, f.sync(), "was deleted or replaced")
 	require.Equal(t, []string{"a\n"}, contents(t, f.setAside...))
+}
+
+func TestALinkToAnOpenFileIsNoStream(t *testing.T) {
+	f, path := openWith(t, "a\n")
+	require.NoError(t, os.Symlink(path, path+".link"))
+	require.Nil(t, openedAs(path+".link"))
+	require.NoError(t, os.Symlink(fmt.Sprint("/dev/fd/", f.file.Fd()), path+".stream"))
+	require.NotNil(t, openedAs(path+".stream"))
 }

@@ -69,7 +69,7 @@ func dialLastOfDisk(refusals *atomic.Int32) func(context.Context, string) (net.C
 			}
 		})
 		go relay(near, node, 0, func(r *wire.Reply) {
-			if r.Code == string(errcode.Invalid) {
+			if r.Code == string(errcode.Invalid) && !strings.Contains(r.Message, "cursor") {
 				r.Code = string(errcode.DiskFull)
 				refusals.Add(1)
 			}

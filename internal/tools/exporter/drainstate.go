@@ -11,10 +11,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -27,8 +29,16 @@ type drainState struct {
 	Pattern string `json:"pattern"`
 	Layout  string `json:"layout"`
 	// Bag is the encoded pattern of the present round.
-	Bag  []byte `json:"bag"`
-	Take uint64 `json:"take"`
+	Bag []byte `json:"bag"`
+	// EarlierBag is the one before, which the last saved takes may belong to. Releases before 0.3 wrote none.
+	EarlierBag []byte `json:"earlier_bag,omitempty"`
+	Take       uint64 `json:"take"`
+	// Returning is set if that take may have been put back, and Forgets once a run may have written tuples that had a priority.
+	// Later runs keep to both, whatever their options.
+	Returning bool `json:"returning,omitempty"`
+	Forgets   bool `json:"forgets,omitempty"`
+	// Returned is set if priorities keep this run from emptying its bags.
+	Returned bool `json:"returned,omitempty"`
 	// Acknowledged is the number of the first take that may not be.
 	Acknowledged uint64 `json:"acknowledged"`
 	Bytes        int64  `json:"bytes"`
@@ -39,6 +49,13 @@ type drainState struct {
 	Idle bool `json:"idle,omitempty"`
 	// Converted is set once the Parquet file is whole, and its spool may be deleted.
 	Converted bool `json:"converted,omitempty"`
+}
+
+func (s *drainState) startRound(bag []byte) {
+	if !slices.Equal(bag, s.Bag) {
+		s.EarlierBag, s.Bag = s.Bag, bag
+	}
+	s.Idle = false
 }
 
 // drainPath follows links, so that all names of a file lead to one state. A drain that has its state
@@ -78,7 +95,10 @@ func (e Export) openDrain(path string) (d *drain, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.loadState(); err != nil {
+	if err = d.loadState(); err == nil {
+		err = d.file.adopt(d.state.ID)
+	}
+	if err != nil {
 		d.close()
 		return nil, err
 	}
@@ -107,6 +127,9 @@ func (d *drain) loadState() error {
 		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples", name, statePath)
 	}
 	d.file.returnTo(d.state.Bytes)
+	if d.state.Fingerprint == "" { // a drain from before 0.3, which took tuples of any priority
+		d.state.Forgets, d.file.otherMembers = true, d.Layout.Gzip
+	}
 	fingerprint, err := d.file.fingerprint()
 	if err == nil && d.state.Fingerprint != "" && fingerprint != d.state.Fingerprint {
 		return fmt.Errorf("%s is not as its unfinished drain left it; put that file back, and run the drain again", name)
@@ -127,7 +150,7 @@ func (d *drain) begin() error {
 		d.Note(fmt.Sprintf("%s is from an earlier drain, and its tuples are included", d.file.file.Name()))
 		return nil
 	}
-	joint, err := d.Layout.Joint(d.file.confirmed())
+	joint, err := d.Layout.Joint(d.file.confirmed(), d.Pattern)
 	if err != nil {
 		return fmt.Errorf("cannot add to %s, since %w; name another file", d.path, err)
 	}
@@ -206,20 +229,56 @@ func (d *drain) knowsSavedTakes(ctx context.Context) (bool, error) {
 	saved, known := d.state.Take, uint64(0)
 	first := saved - min(saved, session.PagesInFlight)
 	end := cmp.Or(saved, session.PagesInFlight)
+	bags := d.recentBags()
 	for take := first; take < end; take++ {
+		switch knows, err := d.knowsTake(ctx, take, bags); {
+		case err != nil:
+			return false, err
+		case knows:
+			known++
+		}
+	}
+	return known >= max(saved-first, 1), nil
+}
+
+// knowsTake repeats a take with each pattern that it may have had, since the pattern decides which shard is asked.
+func (d *drain) knowsTake(ctx context.Context, take uint64, bags [][]byte) (bool, error) {
+	for _, bag := range bags {
 		request := d.request(wire.OpInp, take)
-		request.Cancel = true // it takes nothing, and leaves the name open
+		request.Pattern, request.Cancel = bag, true // it takes nothing, and leaves the name open
 		_, err := d.Space.Call(ctx, request)
 		switch refusal, _ := errors.AsType[*errcode.Error](err); {
 		case err == nil:
-			known++
+			return true, nil
 		case refusal == nil || ctx.Err() != nil:
 			return false, err
-		case refusal.Code == errcode.OutcomeUnknown, refusal.Code == errcode.IDMismatch: // acknowledged, or of an earlier round
-			known++
+		case refusal.Code == errcode.OutcomeUnknown, refusal.Code == errcode.IDMismatch: // acknowledged, or of another bag on that shard
+			return true, nil
 		case refusal.Code != errcode.Timeout:
 			return false, err
 		}
 	}
-	return known >= max(saved-first, 1), nil
+	return false, nil
+}
+
+// mostGuessedBags bounds the search for an earlier bag that a state does not name.
+const mostGuessedBags = 1024
+
+// recentBags returns the patterns that the last saved takes may have had. A round has more takes than are in flight, so two are enough.
+func (d *drain) recentBags() [][]byte {
+	bags := [][]byte{d.state.Bag}
+	if d.state.EarlierBag != nil {
+		return append(bags, d.state.EarlierBag)
+	}
+	for i, f := range d.Pattern.Fields {
+		if d.state.Fingerprint != "" || !f.Wild || !isNumber(f.Kind) || len(bags) >= mostGuessedBags {
+			continue
+		}
+		for _, bag := range bags {
+			fields := tuple.MustParsePattern(bag).Fields
+			fields[i].Kind = tuple.Int + tuple.Float - fields[i].Kind
+			bags = append(bags, tuple.AppendFields(nil, fields))
+		}
+	}
+	return bags
 }

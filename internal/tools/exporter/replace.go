@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -63,9 +64,7 @@ func (d descriptor) Write(p []byte) (written int, err error) {
 // and that stream goes to a plain file. Replacing the file would lose all else that is written to it.
 func openedAs(path string) io.Writer {
 	var named, open unix.Stat_t
-	link, err := os.Lstat(path)
-	if err != nil || link.Mode().IsRegular() && filepath.Dir(path) != "/dev" && filepath.Dir(path) != "/dev/fd" ||
-		unix.Stat(path, &named) != nil || named.Mode&unix.S_IFMT != unix.S_IFREG {
+	if !namesDescriptor(path) || unix.Stat(path, &named) != nil || named.Mode&unix.S_IFMT != unix.S_IFREG {
 		return nil
 	}
 	streams, _ := os.ReadDir("/dev/fd") // without that folder, no path names a stream
@@ -77,6 +76,27 @@ func openedAs(path string) io.Writer {
 		}
 	}
 	return nil
+}
+
+// mostLinks is how many links in a row the kernel follows.
+const mostLinks = 40
+
+// namesDescriptor reports whether path is in a folder of descriptors, or is a link that leads through one.
+func namesDescriptor(path string) bool {
+	for range mostLinks {
+		folder, _ := filepath.EvalSymlinks(filepath.Dir(path)) // a missing one holds no descriptor
+		if folder == "/dev" || folder == "/dev/fd" || strings.HasPrefix(folder, "/proc/") {
+			return true
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			return false
+		}
+		if path = target; !filepath.IsAbs(target) {
+			path = filepath.Join(folder, target)
+		}
+	}
+	return false
 }
 
 // syncFolder makes the presence or absence of path durable.

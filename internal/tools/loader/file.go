@@ -186,9 +186,13 @@ func (l *load) compare(ctx context.Context, f *file) error {
 		return nil
 	}
 	past := l.ledger.history(f.baseName(), pattern, f.schema.Rows, l.Again)
+	past.continues = func(cut *unendedRow) bool { return f.source.tail(cut.Size) == cut.Tail }
+	past.respellable = f.source.name != pipeName && (!slices.IsSorted(f.places) ||
+		slices.ContainsFunc(l.shape.Fields, func(f field) bool { return f.Kind == tuple.Float || f.Kind == tuple.Bool }))
 	err := l.eachTuple(ctx, f, "comparing", func(r row, fields []tuple.Field) error {
 		if past.see(r); past.trail.rows == past.rows && f.unended && !f.growing {
-			past.unended = fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))
+			text := fmt.Sprintf("%.200s", notation.Text(tuple.AppendFields(nil, fields[len(fields)-len(f.places):])))
+			past.unended = &unendedRow{Before: past.beforeLast, Text: text, Values: r.values, Size: f.source.size, Tail: f.source.tail(f.source.size)}
 		}
 		return nil
 	})

@@ -26,7 +26,11 @@ type history struct {
 	// head is the sketch of the values of all the rows.
 	head       sketch
 	beforeLast uint64 // the digest of the values without the last row
-	unended    string // the last row, if it has no line end
+	// unended is the last row, if it has no line end. continues reports whether the file has been written on from such a row.
+	unended   *unendedRow
+	continues func(*unendedRow) bool
+	// respellable is set if the same values may have been saved as other text.
+	respellable bool
 
 	compared []*plan           // as the ledger sorts them
 	ahead    []*plan           // by Rows; those that the file has not passed
@@ -67,7 +71,8 @@ func (h *history) meet(p *plan) {
 	switch byValues := p.byValues(h.pattern); {
 	case byValues && p.Values.Digest == h.trail.sum(), !byValues && p.Digest == h.textDigest.sum():
 		h.starts[p.ID] = p.Rows
-	case byValues && p.Done && p.File == h.file && p.Unended != nil && p.Unended.Before == h.beforeLast:
+	case byValues && p.Done && (p.File == h.file || p.Rows > 1) && p.Unended != nil && p.Unended.Before == h.beforeLast &&
+		(h.continues(p.Unended) || h.wasCompleted(p)):
 		h.starts[p.ID] = p.Rows - 1
 	default:
 		return
@@ -75,6 +80,14 @@ func (h *history) meet(p *plan) {
 	if bytes.Equal(p.Pattern, h.pattern) && !h.again {
 		h.newFrom = max(h.newFrom, h.starts[p.ID])
 	}
+}
+
+// wasCompleted reports whether a load has gone on from before the unended row of p. The file may have been saved anew since.
+func (h *history) wasCompleted(p *plan) bool {
+	return slices.ContainsFunc(h.compared, func(later *plan) bool {
+		cut := h.plans[later.Base]
+		return cut != nil && later.From < cut.Rows && cut.Unended != nil && cut.Unended.Before == p.Unended.Before
+	})
 }
 
 // isOutdated reports whether a plan that was made since the comparison may share rows with the file, or one
@@ -140,8 +153,9 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	case base != nil:
 		p.Base, p.From = base.ID, h.starts[base.ID]
 	}
-	if h.unended != "" && p.From+1 < p.Rows {
-		p.Unended = &unendedRow{h.beforeLast, h.unended}
+	p.Unended = h.unended
+	if err := h.checkUncertainPast(p); err != nil {
+		return nil, err
 	}
 	for _, old := range h.versions() {
 		if old.Run == run {
@@ -165,6 +179,33 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	}
 	p.identify()
 	return h.unfinished(p), nil
+}
+
+// cutBefore returns the plans whose last row the file completes as the first row of p.
+func (h *history) cutBefore(p *plan) []*plan {
+	return slices.DeleteFunc(h.prefixes(), func(old *plan) bool { return h.starts[old.ID] != p.From || old.Rows == p.From })
+}
+
+// checkUncertainPast refuses a new plan whose rows cannot be told from those of an earlier one.
+func (h *history) checkUncertainPast(p *plan) error {
+	if h.again {
+		return nil
+	}
+	for _, cut := range h.cutBefore(p) {
+		if h.found[cut.Unended.Values] { // so the row was whole, and others were put in before it
+			return errLoadedTwice("an earlier version of it", cut.Rows)
+		}
+	}
+	if !h.respellable || len(h.starts) > 0 {
+		return nil
+	}
+	// Plans without values know their rows only as they were spelled.
+	own := slices.DeleteFunc(slices.Clone(h.sorted), func(old *plan) bool { return old.File != h.file || !bytes.Equal(old.Pattern, h.pattern) })
+	if len(own) == 0 || own[0].Rows > h.rows || len(h.versions()) > 0 || slices.ContainsFunc(own, func(old *plan) bool { return old.Values != nil }) {
+		return nil
+	}
+	return fmt.Errorf("a release before 0.3 loaded %d rows from a file of this name, and its record cannot tell whether this one has them in another spelling; "+
+		"give --again if all the rows are new, or put only the new rows in another file", own[0].Rows)
 }
 
 // alias returns the plan that teaches the ledger the name and values of a file whose rows it had, or nil if it knows them.
@@ -212,13 +253,18 @@ func (h *history) resembles(p *plan, named bool) bool {
 	if !named {
 		return bytes.Equal(p.Pattern, h.pattern) && p.From == h.newFrom && h.starts[p.Base] > 0 && theirs.First == own.First
 	}
+	// The same text has other values if later rows show that its numbers read another way.
+	return h.hasPartOf(theirs) || h.hasPartOf(&p.sketch)
+}
+
+func (h *history) hasPartOf(s *sketch) bool {
 	shared := 0
-	for _, rowHash := range theirs.Sample {
+	for _, rowHash := range s.Sample {
 		if h.found[rowHash] {
 			shared++
 		}
 	}
-	return h.found[theirs.First] || shared*4 >= len(theirs.Sample)
+	return h.found[s.First] || shared*4 >= len(s.Sample)
 }
 
 // conflict refuses to repeat rows of an old plan by accident.
@@ -234,9 +280,13 @@ func (h *history) conflict(old *plan, o Options) error {
 		return fmt.Errorf("%s was loaded as %s, and this one is %s; give --again to load all of it anew",
 			version, notation.Text(old.Pattern), notation.Text(h.pattern))
 	default:
-		return fmt.Errorf("%s with %d rows was loaded, and some of those rows would be loaded twice; "+
-			"give --again to load all of it anew, or put only the new rows in another file", version, old.Rows)
+		return errLoadedTwice(version, old.Rows)
 	}
+}
+
+func errLoadedTwice(version string, rows uint64) error {
+	return fmt.Errorf("%s with %d rows was loaded, and some of those rows would be loaded twice; "+
+		"give --again to load all of it anew, or put only the new rows in another file", version, rows)
 }
 
 // unfinished returns p and the plans that it extends, back to one that is done.

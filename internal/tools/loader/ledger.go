@@ -50,6 +50,9 @@ func (l *ledger) index(p *plan) {
 	if p.Values != nil {
 		hashes = append(hashes, p.Values.rows()...)
 	}
+	if p.Unended != nil {
+		hashes = append(hashes, p.Unended.Values)
+	}
 	for _, rowHash := range hashes {
 		l.remembered[rowHash] = append(l.remembered[rowHash], p)
 	}

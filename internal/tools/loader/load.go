@@ -169,7 +169,10 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 		l.marker.leave()
 		return nil, Unfinished{err}
 	}
-	return results, cmp.Or(err, l.marker.stop(ctx))
+	if err = cmp.Or(err, l.marker.stop(ctx)); err == nil && l.marker != nil {
+		err = l.marker.clearDead(ctx) // an input without rows also completes an interrupted load
+	}
+	return results, err
 }
 
 // prepare checks the files, and records the plans for those that have rows.
@@ -313,9 +316,9 @@ func (l *load) write(ctx context.Context) error {
 	for _, f := range l.files {
 		f.conform(l.shape, l.name)
 		for _, part := range f.parts {
-			if base := l.ledger.plans[part.Base]; base != nil && base.Rows > part.From {
+			for _, cut := range f.past.cutBefore(part) {
 				f.result.Notes = append(f.result.Notes, fmt.Sprintf("an earlier load stored a last row that had no line end and has changed since; "+
-					"if it was cut short, cancel the job of %s", base.Unended.Text))
+					"if it was cut short, cancel the job of %s", cut.Unended.Text))
 			}
 			if err := l.ledger.open(ctx, l.space, part.run(), l.marker.path); err != nil {
 				return err

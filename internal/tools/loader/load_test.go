@@ -2,10 +2,12 @@ package loader
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -143,14 +145,20 @@ func TestEachRowOfALibraryBecomesOneJob(t *testing.T) {
 				}
 				return molecules
 			}
-			saved := func(molecules []int) string { return l.save(file, spell(molecules, random.IntN(3))) }
+			saved := func(molecules []int) string {
+				text := spell(molecules, random.IntN(3))
+				if random.IntN(2) == 0 {
+					text = strings.TrimRight(text, "\r\n")
+				}
+				return l.save(file, text)
+			}
 			library := grown(nil, 60)
 			l.mustLoad(l.save(file, spell(library, 0)), Options{})
 			for range 12 {
 				if random.IntN(3) == 0 {
 					file = fmt.Sprintf("library%d.csv", random.IntN(3))
 				}
-				step, stage := random.IntN(7), []string{"checking", "comparing"}[random.IntN(2)]
+				step, stage := random.IntN(9), []string{"checking", "comparing"}[random.IntN(2)]
 				story = append(story, fmt.Sprint(file, " step ", step, " after ", stage))
 				switch step {
 				case 0:
@@ -192,6 +200,20 @@ func TestEachRowOfALibraryBecomesOneJob(t *testing.T) {
 						saved(library)
 					}))
 					require.Error(t, err, story)
+				case 7: // a row is put in before the last, which has no line end
+					library = grown(library, 1+random.IntN(2))
+					l.mustLoad(l.save(file, strings.TrimSpace(spell(library, 2))), Options{})
+					last := library[len(library)-1]
+					inserted := []int{1_000_000 + last, last * 1_000_000}[random.IntN(2)] // the second starts as the last row does
+					_, err := l.load(t.Context(), l.save(file, spell(slices.Insert(slices.Clone(library), len(library)-1, inserted), 2)), Options{})
+					require.ErrorContains(t, err, "would be loaded twice", story)
+				case 8: // loaded while a writer that cannot be seen is in the middle of a row
+					library = grown(library, random.IntN(2))
+					cut := 1000 + made
+					l.mustLoad(l.save(file, strings.TrimSpace(spell(append(slices.Clone(library), cut), 2))), Options{})
+					library, made = append(library, cut*100), made+1
+					notes := l.mustLoad(l.save(file, spell(library, 2)), Options{}).Notes
+					require.Contains(t, strings.Join(notes, ""), fmt.Sprintf(`cancel the job of ("mol%d"`, cut), story)
 				}
 				l.mustLoad(saved(library), Options{})
 				jobs := l.jobs(tuple.Float, tuple.Bool)
@@ -211,7 +233,8 @@ func TestLoads(t *testing.T) {
 	for name, test := range map[string]func(lab){
 		"again": againGivesNewNumbers, "moved jobs": numbersFollowOtherJobs, "swapped headers": swappedHeaders, "release": plansOfTheRelease,
 		"open file": fileThatIsBeingWritten, "cut row": rowThatWasCutShort, "stopped": stoppedWhileChecking, "picked rows": pickedRows,
-		"types": typesExcuseOnlyThemselves,
+		"types": typesExcuseOnlyThemselves, "respelled": respelledFileOfTheRelease, "redirected": redirectedFileThatIsBeingWritten,
+		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows,
 	} {
 		t.Run(name, func(t *testing.T) { test(newLab(t, space)) })
 	}
@@ -310,4 +333,76 @@ func stoppedWhileChecking(l lab) {
 	require.True(l, l.pending())
 	l.mustLoad(path, Options{})
 	require.False(l, l.pending())
+}
+
+func respelledFileOfTheRelease(l lab) {
+	var old plan
+	require.NoError(l, json.Unmarshal([]byte(releasedPlan), &old))
+	old.Pattern = old.Shape.pattern(l.name)
+	require.NoError(l, newLedger(l.name, nil).record(l.Context(), l.space, &old))
+	for _, molecules := range [][]int{{0, 1}, {0, 1, 2}} {
+		_, err := l.load(l.Context(), l.save("library.csv", spell(molecules, 1)), Options{})
+		require.ErrorContains(l, err, "in another spelling")
+	}
+	l.mustLoad(l.save("library.csv", spell([]int{5, 6}, 1)), Options{Again: true})
+	l.mustLoad(l.save("library.csv", spell([]int{7, 8}, 1)), Options{})
+	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 4)
+}
+
+func redirectedFileThatIsBeingWritten(l lab) {
+	if _, err := os.Stat("/proc/self/fd"); err != nil {
+		l.Skip("only Linux shows who has a file open")
+	}
+	file, err := os.OpenFile(l.save("a.csv", "name\nCCO\nCN"), os.O_RDWR, 0)
+	require.NoError(l, err)
+	require.True(l, l.mustLoad(fmt.Sprint("/dev/fd/", file.Fd()), header()).HeldBack)
+	require.NoError(l, file.Close())
+}
+
+func laterRowsChangeTheReading(l lab) {
+	const rows = "name;mass\nmol0;1.234\nmol1;2.345\n"
+	typed := header()
+	typed.Types = []tuple.Kind{tuple.String, tuple.Float}
+	l.mustLoad(l.save("a.csv", rows), typed)
+	_, err := l.load(l.Context(), l.save("a.csv", rows+"mol2;1.234,5\n"), typed)
+	require.ErrorContains(l, err, "would be loaded twice")
+}
+
+func rerunWithoutRows(l lab) {
+	path := l.save("a.csv", "name\n")
+	require.NoError(l, putNote(l.Context(), l.space, markerTag, l.name, "run N@elsewhere.1:0 "+path))
+	l.mustLoad(path, header())
+	require.False(l, l.pending())
+}
+
+func TestWhichMarkersAPipeSupersedes(t *testing.T) {
+	piped := func(text string) *runMarker {
+		file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = file.Close() })
+		_, err = file.WriteString(text)
+		require.NoError(t, err)
+		return &runMarker{path: pipeName, sources: []*source{{copy: file}}}
+	}
+	of := func(process, given string) string {
+		m := piped(given)
+		return strings.Replace(m.newText(givenBy(m.sources)), thisProcess(), process, 1)
+	}
+	rows := strings.Repeat("1,CCO\n", 1000)
+	m := piped(rows)
+	for _, given := range []string{"", rows[:9], rows[:5000]} {
+		require.True(t, m.supersedes(of("elsewhere.1", given)), len(given))
+	}
+	require.False(t, m.supersedes(of("elsewhere.1", "2,CCN\n")))
+	require.True(t, m.supersedes("run NONCE: stdin"), "a marker of 0.2")
+
+	child := exec.Command("sleep", "600")
+	require.NoError(t, child.Start())
+	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
+	marker := of(fmt.Sprint(machine(), child.Process.Pid), rows)
+	require.False(t, m.supersedes(marker))
+	if _, err := os.Stat("/proc/self/status"); err == nil {
+		require.NoError(t, child.Process.Kill())
+		require.Eventually(t, func() bool { return m.supersedes(marker) }, time.Minute, time.Millisecond)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 const markerTag, planKind = "loading", "plan"
 
 const (
-	beat = time.Second
+	beat, firstBytesPoll = time.Second, 20 * time.Millisecond
 	// lastCallWait bounds the removal of a marker by a load that was told to stop.
 	lastCallWait = 5 * time.Second
 )
@@ -55,7 +56,8 @@ func startMarker(ctx context.Context, space bulk.Space, name string, files []*fi
 	for _, f := range files {
 		m.sources = append(m.sources, f.source)
 	}
-	text := m.newText()
+	given := givenBy(m.sources)
+	text := m.newText(given)
 	if err := putNote(ctx, space, markerTag, name, text); err != nil {
 		return nil, err
 	}
@@ -64,8 +66,9 @@ func startMarker(ctx context.Context, space bulk.Space, name string, files []*fi
 	ctx, m.cancel = context.WithCancel(ctx)
 	go func() {
 		defer close(m.done)
-		for pace.Sleep(ctx, beat) {
-			if next := m.newText(); putNote(steady, space, markerTag, name, next) == nil {
+		for m.awaitBeat(ctx, given) {
+			given = givenBy(m.sources)
+			if next := m.newText(given); putNote(steady, space, markerTag, name, next) == nil {
 				_ = removeNote(steady, space, markerTag, name, text) // stop removes what this misses
 				text = next
 			}
@@ -74,8 +77,21 @@ func startMarker(ctx context.Context, space bulk.Space, name string, files []*fi
 	return m, nil
 }
 
-func (m *runMarker) newText() string {
-	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprintOf(m.sources) + " " + m.path
+// awaitBeat ends early at a pipe's first bytes, since only they tell its marker from that of another pipe.
+func (m *runMarker) awaitBeat(ctx context.Context, given int) bool {
+	if given > 0 {
+		return pace.Sleep(ctx, beat)
+	}
+	for end := time.Now().Add(beat); pace.Sleep(ctx, firstBytesPoll); {
+		if givenBy(m.sources) > 0 || time.Now().After(end) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *runMarker) newText(given int) string {
+	return "run " + m.run + rand.Text() + "@" + thisProcess() + ":" + fingerprintOf(m.sources, given) + " " + m.path
 }
 
 // leave lets the marker stand, as a killed loader does.
@@ -102,19 +118,31 @@ func (m *runMarker) stop(ctx context.Context) error {
 	return err
 }
 
+// supersedes reports whether a marker is that of an earlier load of the same input, provided that it stands still.
+// All pipes have one path, so a pipe whose loader is not known to have ended must also have started alike.
+func (m *runMarker) supersedes(text string) bool {
+	kind, id, path := parseMarker(text)
+	id, fingerprint, _ := strings.Cut(id, ":")
+	_, process, namesProcess := strings.Cut(id, "@") // releases before 0.3 go by the path alone
+	ended, known := fateOf(process)
+	if kind == planKind || known && !ended {
+		return false
+	}
+	_, length, partial := strings.Cut(fingerprint, "/")
+	given, err := strconv.Atoi(length)
+	if err != nil || given < 0 {
+		given = pipeFingerprintBytes
+	}
+	alike := fingerprint == fingerprintOf(m.sources, given)
+	return alike && !partial || path == m.path && (alike || ended || !namesProcess || !strings.HasPrefix(path, pipeName))
+}
+
 // clearDead removes the markers of loaders that were interrupted while they checked the same input.
-// All pipes have one path, so there the path counts only if the loader is known to have ended.
 func (m *runMarker) clearDead(ctx context.Context) error {
 	var suspects []string
-	own := fingerprintOf(m.sources)
 	markers, err := readNotes(ctx, m.space, markerTag, m.name)
 	for _, marker := range markers {
-		kind, id, path := parseMarker(marker.text)
-		id, fingerprint, _ := strings.Cut(id, ":")
-		_, process, _ := strings.Cut(id, "@")
-		ended, known := fateOf(process)
-		sameInput := own != "" && fingerprint == own || path == m.path && (ended || !strings.HasPrefix(path, pipeName))
-		if kind != planKind && sameInput && (ended || !known) {
+		if m.supersedes(marker.text) {
 			suspects = append(suspects, marker.text)
 		}
 	}

@@ -30,5 +30,11 @@ func fateOf(process string) (ended, known bool) {
 	if !here || err != nil || pid <= 0 || pid == os.Getpid() { // this process may have run an earlier load
 		return false, false
 	}
-	return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH), true
+	return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) || isZombie(pid), true
+}
+
+// isZombie reports whether Linux shows a process as ended, and not yet collected by its parent.
+func isZombie(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return strings.Contains(string(status), "\nState:\tZ")
 }

@@ -44,6 +44,11 @@ type unendedRow struct {
 	Before uint64 `json:"before"`
 	// Text is the start of its fields, for a message.
 	Text string `json:"text"`
+	// Values is the hash of its fields.
+	Values uint64 `json:"values"`
+	// Size is the file's, and Tail the hash of its last bytes. A writer that completes the row leaves those in place.
+	Size int64  `json:"size"`
+	Tail uint64 `json:"tail"`
 }
 
 func (p *plan) isAlias() bool { return p.From == p.Rows }

@@ -19,6 +19,7 @@ import (
 type source struct {
 	// name is the file's absolute path, or pipeName for any pipe with no name of its own.
 	name, path  string
+	info        os.FileInfo // as the load found it
 	start, size int64
 	fingerprint uint64 // of a file's size and head
 	copy        *os.File
@@ -28,7 +29,7 @@ type source struct {
 // pipeName is the name that all pipes share.
 const pipeName = "stdin"
 
-// fingerprintBytes is how much of a file's head goes into its fingerprint. A pipe has one once it has given pipeFingerprintBytes.
+// fingerprintBytes is how much of a file's head goes into its fingerprint. That of a pipe covers up to pipeFingerprintBytes.
 const fingerprintBytes, pipeFingerprintBytes = 64 << 10, 4 << 10
 
 // newSource takes "-" for standard input.
@@ -61,7 +62,7 @@ func newSource(path string) (s *source, err error) {
 			return nil, err
 		}
 	}
-	s.size = info.Size() - s.start // what is appended from now on belongs to a later load
+	s.info, s.size = info, info.Size()-s.start // what is appended from now on belongs to a later load
 	file, closeFile, err := s.openFile()
 	if err != nil {
 		return nil, err
@@ -91,17 +92,29 @@ func (s *source) head() []byte {
 	return head[:n]
 }
 
-// fingerprintOf recognises sources under other paths. It is empty while a pipe has given too little.
-func fingerprintOf(sources []*source) string {
+// givenBy returns how much of its fingerprint's bytes each pipe among the sources has given.
+func givenBy(sources []*source) int {
+	given := pipeFingerprintBytes
+	for _, s := range sources {
+		if s.copy != nil {
+			given = min(given, len(s.head()))
+		}
+	}
+	return given
+}
+
+// fingerprintOf recognises sources under other paths. It covers the first bytes of pipes, which
+// must have given that many, and ends in their number if that is less than the most.
+func fingerprintOf(sources []*source, given int) string {
 	var sum uint64
 	for _, s := range sources {
 		if sum += s.fingerprint; s.copy != nil {
 			head := s.head()
-			if len(head) < pipeFingerprintBytes {
-				return ""
-			}
-			sum += xxhash.Sum64(head[:pipeFingerprintBytes])
+			sum += xxhash.Sum64(head[:min(given, len(head))])
 		}
+	}
+	if given < pipeFingerprintBytes {
+		return fmt.Sprintf("%x/%d", sum, given)
 	}
 	return fmt.Sprintf("%x", sum)
 }

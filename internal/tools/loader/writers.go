@@ -1,8 +1,11 @@
 package loader
 
 import (
+	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // hasGrown reports whether a file is longer than when the load began.
@@ -16,13 +19,19 @@ func (s *source) hasGrown() bool {
 	}
 	defer closeFile()
 	info, err := file.Stat()
-	return err == nil && info.Size() > s.start+s.size
+	return err == nil && os.SameFile(info, s.info) && info.Size() > s.start+s.size
 }
 
 // isBeingWritten reports whether a file has grown, or is open for writing. It sees the open files of
 // those processes on a Linux machine that the user may inspect.
 func (s *source) isBeingWritten() bool {
-	if path, err := filepath.EvalSymlinks(s.name); err == nil && s.copy == nil && filepath.IsAbs(path) {
+	name := s.name
+	if s.path == "-" {
+		name = "/dev/stdin"
+	} else if name == pipeName {
+		name = s.path
+	}
+	if path, err := filepath.EvalSymlinks(name); err == nil && s.copy == nil {
 		descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is valid
 		for _, descriptor := range descriptors {
 			if target, _ := os.Readlink(descriptor); target != path {
@@ -34,4 +43,18 @@ func (s *source) isBeingWritten() bool {
 		}
 	}
 	return s.hasGrown() // after the search, since a writer may have ended meanwhile
+}
+
+// tail hashes the bytes that precede an offset. It is 0 if they cannot be read.
+func (s *source) tail(end int64) uint64 {
+	file, closeFile, err := s.openFile()
+	if err != nil {
+		return 0
+	}
+	defer closeFile()
+	hash, length := xxhash.New(), min(end, fingerprintBytes)
+	if _, err := io.CopyN(hash, io.NewSectionReader(file, s.start+end-length, length), length); err != nil {
+		return 0
+	}
+	return hash.Sum64()
 }

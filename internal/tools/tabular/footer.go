@@ -73,7 +73,7 @@ func (f *noteFilter) isBare(row []cell) bool {
 	molecules, numbers := false, false
 	for i, traits := range f.traits {
 		switch text := cellAt(row, i).text; {
-		case traits.holds == nil:
+		case traits.holds == nil, traits.words:
 		case traits.molecules && hasOnlyAtoms(text), !traits.molecules && bytes.ContainsAny(text, "0123456789") && isNumeric(text):
 			return false
 		default:

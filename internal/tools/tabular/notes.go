@@ -47,6 +47,8 @@ type columnTraits struct {
 	holds     func(text string) bool
 	molecules bool
 	spaced    bool // some cell has a space in it
+	// words is set if what looks like molecules may be words such as no, B or Boc, so that a row without one is no odd row.
+	words bool
 }
 
 // withoutNotes wraps rows, given the sampled head of the table without its header.
@@ -65,6 +67,7 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 			traits.holds = isValue
 		} else if holdsMolecules(body, i) {
 			traits.holds, traits.molecules, f.molecules = isMolecule, true, i
+			traits.words = !showsMolecules(head, i)
 		}
 		f.traits = append(f.traits, traits)
 	}
@@ -72,6 +75,16 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 		return rows // every row starts with the name of its tuple, as in an export
 	}
 	return f
+}
+
+// showsMolecules reports whether a column has a cell that can hardly be a word, and molecules in half its rows down to the last of them.
+func showsMolecules(head []sampled, column int) bool {
+	for len(head) > 0 && !isMolecule(head[len(head)-1].cell(column)) {
+		head = head[:len(head)-1]
+	}
+	return share(head, column, isMolecule) >= 0.5 && share(head, column, func(text string) bool {
+		return isMolecule(text) && closesRings(text) && (strings.Count(strings.ToUpper(text), "C") > 1 || strings.ContainsAny(text, "[(=#"))
+	}) > 0
 }
 
 // nextUnlabelled returns the next row that does not read as a note.
@@ -109,7 +122,8 @@ func (f *noteFilter) skip(line int) {
 func (f *noteFilter) isNote(cells []cell) bool {
 	first := cells[0].text
 	if len(cells) > 1 && len(first) <= len(longestSummary+":") && len(first) > 2 && first[0] > '9' && isSummary(first) {
-		return f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 })
+		named := f.molecules > 0 && !f.traits[f.molecules].words && isMolecule(string(cellAt(cells, f.molecules).text))
+		return !named && (f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 }))
 	}
 	if f.lacksIDAndMolecule(cells) {
 		return true

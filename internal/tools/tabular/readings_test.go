@@ -167,6 +167,10 @@ func TestNoRowIsDroppedOrMadeUpUnasked(t *testing.T) {
 		{file: named + "insulin,\nurea,NC(N)=O\n", rows: namedRows + `("insulin", "")("urea", "NC(N)=O")`},
 		{file: "CCO\nCCN\nAccess denied for this user\n", Options: Options{Format: SMILES}, refusal: askNotes},
 		{file: "name,ic50\nurea,1.5\naspirin,2\nTOTAL,3.5\n", refusal: askNotes},
+		{file: "file,chain\n1a.pdb,A\n2a.pdb,B\n3a.pdb,A\n", rows: `("1a.pdb", "A")("2a.pdb", "B")("3a.pdb", "A")`},
+		{file: "file,flexible\na.pdb,no\nb.pdb,no\nc.pdb,yes\n", rows: `("a.pdb", "no")("b.pdb", "no")("c.pdb", "yes")`},
+		{file: "name,allele\na,TT\nb,AT\nc,CC\nd,TT\n", Options: Options{Header: new(true)}, rows: `("a", "TT")("b", "AT")("c", "CC")("d", "TT")`},
+		{file: "name,smiles,note\na,CCO,x\ntotal,CCN,\nb,CCC,y\n", rows: `("a", "CCO", "x")("total", "CCN", "")("b", "CCC", "y")`},
 		{file: "name,ic50\nurea,1.5\naspirin,\n", rows: `("urea", 1.5)("aspirin", nan)`},
 
 		{file: "1\t\"left\n2\tmiddle\n3\tright\"\n4\tlast\n", refusal: "a quote joins the rows down to line 3"},

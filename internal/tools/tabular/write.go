@@ -177,11 +177,15 @@ func (t *formatter) appendJSON(dst []byte, fields []tuple.Field) []byte {
 	return append(dst, closer, '\n')
 }
 
-func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
-	delimiter := byte(',')
-	if t.Format == TSV {
-		delimiter = '\t'
+func (l Layout) delimiter() byte {
+	if l.Format == TSV {
+		return '\t'
 	}
+	return ','
+}
+
+func (t *formatter) appendRecord(dst []byte, fields []tuple.Field) []byte {
+	delimiter := t.delimiter()
 	for i := range fields {
 		if f := &fields[i]; f.Kind == tuple.String {
 			dst = t.appendText(dst, f.Data)

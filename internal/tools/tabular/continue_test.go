@@ -1,0 +1,49 @@
+package tabular
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRowsFollowOnlyAFileOfTheirKind(t *testing.T) {
+	names := []string{"kind", "id", "name"}
+	csv, named, arrays, objects := Layout{Format: CSV}, Layout{Format: CSV, Names: names}, Layout{Format: JSONLines}, Layout{Format: JSONLines, Names: names}
+	long := strings.Repeat("x", headBytes)
+	for _, c := range []struct {
+		Layout
+		file, refusal string
+	}{
+		{named, "kind,id,name\n", ""},
+		{named, "\ufeffKind,ID,Name\r\nr,1,Übung\r\n", ""},
+		{named, "# run 5\nr,1,water\n", ""},
+		{named, "r,1,name\n", ""},
+		{csv, "Results\n", ""},
+		{csv, "kind,id,name\nr,1,\"a;b;c;d\"\n", ""},
+		{csv, "r,1," + long + "\n", ""},
+		{Layout{Format: TSV}, "r\t1\t\"a,b\"\n", ""},
+		{arrays, `["r",1,"` + long + "\"]\n", ""},
+		{objects, `{"name":"a","kind":"r","id":1}`, ""},
+
+		{named, "kind,name,id\nr,water,1\n", "its columns are"},
+		{named, "kind,name,id\n", "its columns are"},
+		{csv, "kind;id;name\nr;1,5;2,5\n", "split by ';'"},
+		{csv, "r\t1\twater\n", `split by '\t'`},
+		{csv, "r,1\nr,2\n", "do not have 3 cells"},
+		{csv, strings.Repeat("r,1,water\n", headBytes) + "r,2,caf\xe9\n", "not UTF-8"},
+		{csv, "[\n {\"a\": 1, \"b\": 2},\n {}]\n", "is JSON"},
+		{objects, "[\n {\"kind\": \"r\"}\n]\n", "not JSON Lines"},
+		{arrays, `[{"kind": "r"}]`, "not JSON Lines"},
+		{arrays, `{"kind": "r"}`, "are objects"},
+		{objects, `["r",1,"a"]`, "are arrays"},
+		{objects, `{"rows": []}`, "none of the names"},
+	} {
+		_, err := c.Joint(strings.NewReader(c.file), pattern(t, `("r", ?int, ?string)`))
+		if c.refusal == "" {
+			require.NoError(t, err, "%.60q", c.file)
+		} else {
+			require.ErrorContains(t, err, c.refusal, "%.60q", c.file)
+		}
+	}
+}
