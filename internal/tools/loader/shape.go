@@ -170,8 +170,13 @@ func (l *load) typesSetApart(target shape) bool {
 	if l.shape.Numbered != target.Numbered || len(l.shape.Fields) != len(target.Fields) {
 		return l.Types != nil
 	}
-	for i, c := range l.files[0].columns {
-		if c.Given() && c.Kind != target.Fields[i].Kind {
+	order, err := l.shape.lineUp(target, l.name, l.Columns != nil)
+	for i, f := range target.Fields {
+		place := i
+		if err == nil {
+			place = order[i]
+		}
+		if c := l.files[0].columns[place]; c.Given() && c.Kind != f.Kind {
 			return true
 		}
 	}
