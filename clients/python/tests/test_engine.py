@@ -364,3 +364,84 @@ def test_stamps_follow_a_clock_that_is_set_far_back(script):
         script.reply({"slot": 0, "seq": 0}, stamp=clock)
         script.take()
         assert script.sent_one()["stamp"] == pytest.approx(clock, abs=1)
+
+
+class NamedClaim:
+    """A named claim with a read that the node leaves to the client, driven step by step."""
+
+    def __init__(self, script):
+        self.script = script
+        self.call, self.steps = _claims.claim_with_reads(
+            "default", PATTERN, 1, {}, [("param", int)], "n", None
+        )
+        script.submit(next(self.steps))
+        self.request = script.sent_one()
+
+    def win(self):
+        self.script.reply(self.request, tuples=JOB, count=1, claims=[(3, 9)])
+        return self
+
+    def start_read(self):
+        self.steps.send(self.call.collect())
+        return self
+
+    def deliver(self):
+        with pytest.raises(StopIteration):
+            self.steps.send(("param", 1))
+
+    def leave(self):
+        self.script.engine.abandon(self.call, ignore)
+        return self
+
+    def fail_read(self):
+        with pytest.raises(shardline.OutcomeUnknown):
+            self.steps.throw(shardline.Overloaded("busy"))
+
+
+NOT_DELIVERED = {
+    "left before the win": lambda claim: claim.leave().win(),
+    "left after the win": lambda claim: claim.win().leave(),
+    "read failed": lambda claim: claim.win().start_read().fail_read(),
+}
+
+
+@pytest.mark.parametrize("how", [*NOT_DELIVERED, "not collected yet"])
+def test_a_close_keeps_a_named_claim_that_no_caller_has_got(script, how):
+    NOT_DELIVERED.get(how, NamedClaim.win)(NamedClaim(script))
+    script.sent()
+    script.engine.close()
+    assert script.sent() == []
+
+
+def test_a_close_releases_a_named_claim_that_a_retry_has_got(script):
+    NamedClaim(script).win().leave()
+    NamedClaim(script).win().start_read().deliver()
+    script.engine.close()
+    assert script.sent_one()["op"] == _wire.RELEASE
+
+
+def run_connected(script, seconds):
+    for _ in range(seconds):
+        script.reconnect()
+        script.run_for(1)
+        if "no retry" in (script.engine.stream.broken or ""):
+            return "reconnects"
+    return "stays"
+
+
+@pytest.mark.parametrize("how", NOT_DELIVERED)
+def test_a_named_claim_that_nobody_retries_is_left_to_run_out(script, how):
+    NOT_DELIVERED[how](NamedClaim(script))
+    assert run_connected(script, 58) == "stays"
+    assert script.engine.holdings.claims
+    assert run_connected(script, 5) == "reconnects"
+    assert not script.engine.holdings.claims
+
+
+def test_a_named_claim_is_held_while_its_retry_reads_and_afterwards(script):
+    NamedClaim(script).win().leave()
+    retry = NamedClaim(script).win().start_read()
+    assert run_connected(script, 70) == "stays"
+    retry.deliver()
+    assert run_connected(script, 70) == "stays"
+    assert script.engine.holdings.claims

@@ -39,6 +39,9 @@ class Call(Generic[T]):
     # For a request with keys that an earlier cluster version would ignore: the one that it needs.
     needs_version = 1
 
+    # For a named claim: whether its caller has got the jobs, or None while that is open.
+    delivered: bool | None = None
+
     # The rest is the engine's.
     # The node has been asked for the cluster's version since this call began.
     knows_version = False

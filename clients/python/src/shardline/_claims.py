@@ -120,8 +120,19 @@ def _claim_and_read(
     space: str, call: Call[list[Claimed]], reads: Reads, deadline: float
 ) -> Steps[list[Claimed]]:
     jobs: list[Claimed] = yield call
-    if not reads.encoded:
-        return jobs
+    try:
+        if reads.encoded:
+            yield from _complete_reads(space, call, jobs, reads, deadline)
+    except BaseException:
+        call.delivered = False
+        raise
+    call.delivered = True
+    return jobs
+
+
+def _complete_reads(
+    space: str, call: Call[list[Claimed]], jobs: list[Claimed], reads: Reads, deadline: float
+) -> Steps[None]:
     # The caller cannot renew detached claims that it has not got yet.
     terms = call.request["lease"]
     interval = _wire.lease_seconds(terms) / 3 if terms.get("detached") else math.inf
@@ -147,7 +158,6 @@ def _claim_and_read(
         elif isinstance(error, ShardlineError):
             raise OutcomeUnknown(f"the claim stands for a retry, but a read: {error}") from error
         raise
-    return jobs
 
 
 def _renew_each(jobs: list[Claimed], timeout: float) -> Steps[None]:

@@ -54,7 +54,7 @@ class Engine:
         self.client_id = client_id
         self.clock = clock
         self.stream: Stream | None = None
-        self.holdings = Holdings(clock, self._start_own)
+        self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
         # What nodes know this client as, which depends on its token.
@@ -130,7 +130,7 @@ class Engine:
         for take in self._won.takes():
             if take.reply is not None and take.win_prize():
                 self._put_back(take, take.reply)
-        for claim in self.holdings.claims.keys() - ending - self.holdings.handed_on:
+        for claim in self.holdings.releasable() - ending:
             self.holdings.release(claim, self.holdings.claims[claim])
 
     @property
@@ -221,6 +221,10 @@ class Engine:
     def _move(self, stream: Stream, call: Call[Any]) -> None:
         if self._can_move and not call.ended:
             stream.broken = "the node is cut off from the cluster"
+
+    def _reconnect(self) -> None:
+        if self.stream is not None:
+            self.stream.broken = "reconnecting without the claims that no retry has come for"
 
     # From a new call to the wire.
 
@@ -334,7 +338,7 @@ class Engine:
         if request["op"] == _wire.UNDO and code == "overloaded":
             self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
             return
-        self.holdings.note(request, reply)
+        self.holdings.note(call, reply)
         if "hint" in reply and "pattern" in request:
             if len(self._hints) >= _MAX_HINTS:
                 self._hints.clear()

@@ -15,22 +15,30 @@ from ._wire import ClaimID, Message
 
 SPARE_SECONDS = 0.1
 PUT_BACK_AGAIN_AFTER = 0.5
+# How long a named claim that no caller has got is held for its retry.
+RETRY_SECONDS = 60.0
+_LOOK_FOR_CALLERS_EVERY = 1.0
 
 Then = Callable[[Call[None]], object]
 
 
 class Holdings:
-    def __init__(self, clock: Clock, start: Callable[[Message, Then], object]) -> None:
+    def __init__(
+        self, clock: Clock, start: Callable[[Message, Then], object], reconnect: Callable[[], None]
+    ) -> None:
         # The claims that every new connection must name, with the space of each.
         self.claims: dict[ClaimID, int] = {}
         # Those whose ID the program has read. Another process may end them, so a close must not.
         self.handed_on: set[ClaimID] = set()
+        # The calls that have won each named claim.
+        self._named: dict[ClaimID, list[Call[Any]]] = {}
         # How many outs wait to be tried again.
         self.retrying = 0
-        self._clock, self._start = clock, start
+        self._clock, self._start, self._reconnect = clock, start, reconnect
 
-    def note(self, request: Message, reply: Message) -> None:
+    def note(self, call: Call[Any], reply: Message) -> None:
         """Keep track of the claims that a final reply grants or ends."""
+        request = call.request
         if "claim" in request:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
@@ -43,6 +51,10 @@ class Holdings:
                 self.claims.update(dict.fromkeys(reply["claims"], request["space"]))
                 if "name" not in request:
                     reply["lease"] = _wire.lease_seconds(request["lease"])
+                elif request["op"] == _wire.CLAIM:
+                    for claim in reply["claims"]:
+                        self._named.setdefault(claim, []).append(call)
+                    self._hold_for_retry(reply["claims"], self._clock.now)
 
     def _note_settled(self, request: Message, reply: Message) -> None:
         if reply.get("code") not in (None, "no_space"):
@@ -59,6 +71,35 @@ class Holdings:
     def _forget(self, claim: ClaimID) -> None:
         self.claims.pop(claim, None)
         self.handed_on.discard(claim)
+        self._named.pop(claim, None)
+
+    def releasable(self) -> set[ClaimID]:
+        """Return the claims that a close may release.
+
+        A named one that no caller has got is not among them. Its retry, from any process, would
+        get a job that others may claim too.
+        """
+        awaited = {claim for claim in self._named if True not in self._deliveries(claim)}
+        return self.claims.keys() - self.handed_on - awaited
+
+    def _deliveries(self, claim: ClaimID) -> set[bool | None]:
+        return {False if call.orphaned else call.delivered for call in self._named[claim]}
+
+    def _hold_for_retry(self, claims: list[ClaimID], since: float) -> None:
+        """Let named claims run out once no caller has had or awaited them for RETRY_SECONDS."""
+
+        def look() -> None:
+            left = [c for c in claims if c in self._named and True not in self._deliveries(c)]
+            if any(None in self._deliveries(claim) for claim in left):
+                self._hold_for_retry(left, self._clock.now)
+            elif left and self._clock.now - since < RETRY_SECONDS:
+                self._hold_for_retry(left, since)
+            elif left:
+                for claim in left:
+                    self._forget(claim)
+                self._reconnect()  # a node holds a claim for as long as the connection lasts
+
+        self._clock.after(_LOOK_FOR_CALLERS_EVERY, look)
 
     def hand_on(self, claim: ClaimID) -> None:
         if claim in self.claims:
@@ -109,6 +150,9 @@ class Holdings:
 
         # A spare job has a timer of its own.
         has_won = request["op"] in _wire.TAKES or (bool(claims) and take.spare is None)
+        if claims and "name" in request:
+            take.orphaned = True
+            self._hold_for_retry(claims, self._clock.now)
         if not has_won or "name" in request or "tuples" not in reply:
             take.settle()
         elif claims:
