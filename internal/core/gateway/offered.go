@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -17,9 +19,12 @@ func waitsByOffer(r *wire.Request) bool {
 // reserveAlone stands in for a pool. With a Reserve each, the takers keep their order among all that wait at the leader.
 func (t *openTake) reserveAlone() {
 	shard := t.shards[0]
+	t.isDry = false
 	t.reserving = t.gateway.call(shard, &command.Reserve{Query: t.query()}, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Dry:
+			t.isDry = true
+			t.timeOutIfOverdue()
 		case command.Done:
 			t.offer(shard, a.Token)
 		default:
@@ -37,4 +42,21 @@ func (t *openTake) stopReserving() {
 		}
 	})
 	t.reserving = nil
+}
+
+// startPatience times the wait of a take that has asked for that. A cancel from its client could overtake
+// the first offer, so that a take with a short time-out would miss a match that was there all along.
+func (t *openTake) startPatience() {
+	if t.PatienceMillis > 0 && waitsByOffer(t.Request.Request) {
+		t.after(time.Duration(t.PatienceMillis)*time.Millisecond, func() {
+			t.isOverdue = true
+			t.timeOutIfOverdue()
+		})
+	}
+}
+
+func (t *openTake) timeOutIfOverdue() {
+	if t.isOverdue && t.state == listening && (t.isDry || !t.directed) {
+		t.timeOut()
+	}
 }

@@ -60,12 +60,15 @@ type openTake struct {
 	seat  probeSeat
 	// reserving takes their place if the pattern is directed.
 	reserving *link.Call
+	// isDry says that its shard has no free match, and isOverdue that the take's patience is over.
+	isDry, isOverdue bool
 	// stock is set for an unnamed claim.
 	stock *stockTable
 }
 
 func (t *openTake) start() {
 	t.Area = t.takenArea()
+	t.startPatience()
 	if t.Op == wire.OpClaim {
 		t.stock = t.gateway.stockTableFor(&t.Request)
 	}
@@ -122,7 +125,7 @@ func (t *openTake) startClaim() {
 
 func (t *openTake) listen() {
 	t.state = listening
-	if t.Cancel {
+	if t.Cancel || t.isOverdue && !t.directed {
 		t.timeOut()
 		return
 	}

@@ -172,6 +172,9 @@ type Request struct {
 	// Offers makes an unnamed OpIn or OpClaim wait for a Reply.Offer even if its pattern is directed, so that
 	// it takes nothing once its node has died. Nodes before release 0.3 ignore it.
 	Offers bool `msg:"offers,omitempty"`
+	// PatienceMillis makes the node time such a take out once it has waited that long. Unlike a Cancel, that
+	// waits for a directed pattern's shard to say that no match is free. Nodes before release 0.3 ignore it.
+	PatienceMillis uint32 `msg:"patience_ms,omitempty"`
 	// Cancel is set on a repeat of a request that the caller has given up. The reply
 	// is the request's result if that won the race, and the code "timeout" if the
 	// request is now sure to change nothing. Once it is set, offers are ignored.

@@ -1910,8 +1910,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2029,13 +2029,17 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Cancel == false {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2246,11 +2250,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Offers)
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "patience_ms"
+			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
+			o = msgp.AppendUint32(o, z.PatienceMillis)
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
@@ -2590,6 +2599,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Offers")
 				return
 			}
+		case "patience_ms":
+			z.PatienceMillis, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PatienceMillis")
+				return
+			}
 		case "cancel":
 			z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -2648,7 +2663,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
 	return
 }
 

@@ -62,6 +62,9 @@ func waitsForMatch(op wire.Op) bool {
 	return slices.Contains([]wire.Op{wire.OpIn, wire.OpRd, wire.OpUpdate, wire.OpClaim, wire.OpWait}, op)
 }
 
+// firstLookWait is how long a take's shard has to say whether there is a match, however short the take's time-out is.
+const firstLookWait = time.Second
+
 func (o operation) serve(x *exchange) error {
 	request := &wire.Request{Op: o.op}
 	var timeout time.Duration
@@ -78,6 +81,11 @@ func (o operation) serve(x *exchange) error {
 	}
 	if timeout == 0 && !waitsForMatch(o.op) {
 		timeout = limits.HTTPTimeout
+	}
+	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
+	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
+	if request.Offers && request.Name == "" && timeout > 0 && timeout < firstLookWait {
+		request.PatienceMillis, timeout = uint32(timeout.Milliseconds()), firstLookWait
 	}
 	ctx := x.r.Context()
 	if waitsForMatch(o.op) {
@@ -98,8 +106,6 @@ func (o operation) serve(x *exchange) error {
 	if o.op == wire.OpTop {
 		return o.serveTop(ctx, x, request, newPrinter(exact))
 	}
-	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
-	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
 	d, err := x.callInSpace(ctx, request)
 	if err != nil {
 		return err

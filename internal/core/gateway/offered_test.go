@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestATakeOutOfPatienceWaitsForItsShardsFirstWord(t *testing.T) {
+	for _, word := range []command.Status{command.Done, command.Dry} {
+		r := newRig(t, wire.Version3)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob, Offers: true, PatienceMillis: 1})
+		_, call := expectCall[*command.Reserve](r)
+		r.pass(200 * time.Millisecond)
+		w.expectNoReply()
+		call.answer(status(word))
+		reply := w.expectReply()
+		require.Equal(t, word == command.Done, reply.Offer != nil)
+		require.Equal(t, word == command.Dry, reply.Code == "timeout")
+	}
+}
+
+func TestATakeOnADryShardWaitsUntilItIsOutOfPatience(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Pattern: anyJob, Offers: true, PatienceMillis: 500})
+	_, call := expectCall[*command.Reserve](r)
+	call.answer(status(command.Dry))
+	r.pass(400 * time.Millisecond)
+	w.expectNoReply()
+	r.pass(200 * time.Millisecond)
+	require.Equal(t, "timeout", w.expectReply().Code)
+}
