@@ -2,7 +2,9 @@ package server_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -51,4 +53,31 @@ func TestHAProxyEndsTheTakeOfACallerWhoseMachineHasDied(t *testing.T) {
 	f.awaitBlocked(0, 1)
 	caller.fallSilent()
 	f.awaitBlocked(0, 0)
+}
+
+// HAProxy does not see a hang-up behind a body that it has not read, so it must read that without waiting for a node.
+func TestHAProxyEndsTheTakeOfACallerThatHangsUpWhileItsNodeIsPaused(t *testing.T) {
+	t.Parallel()
+	const body = `{"pattern":["job"]}`
+	f := startSecure(t, 3)
+	caller := f.dialAddr(f.startHAProxy(), f.tls)
+	for node := range 3 {
+		require.NoError(t, f.Freeze(node))
+	}
+	caller.write(fmt.Appendf(nil, "POST /v1/spaces/default/in HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n"+
+		"Expect: 100-continue\r\nContent-Length: %d\r\n\r\n", f.token, len(body)))
+	status, _ := caller.answer()
+	require.Equal(t, http.StatusContinue, status)
+	caller.write([]byte(body))
+	require.NoError(t, caller.Conn.(*tls.Conn).CloseWrite())
+	status, _ = caller.answer()
+	require.NotEqual(t, http.StatusOK, status)
+
+	for node := range 3 {
+		require.NoError(t, f.Thaw(node))
+	}
+	client := f.connect()
+	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))
+	f.awaitBlocked(0, 0)
+	require.EqualValues(t, 1, f.count(client, "job").Waiting)
 }

@@ -134,12 +134,22 @@ func TestANamedClaimWithReadsCanBeRetriedAcrossAnUpgrade(t *testing.T) {
 	take, _ := expectCall[*command.Take](old)
 	require.Equal(t, asReleased, take.Digest)
 
+	firstDigest := func(version uint32) uint64 {
+		r := newRig(t, version)
+		r.connect(1).send(claim)
+		take, _ := expectCall[*command.Take](r)
+		return take.Digest
+	}
+	second, third := firstDigest(wire.Version2), firstDigest(wire.Version3)
+	require.NotContains(t, []uint64{asReleased, third}, second)
+	require.NotEqual(t, asReleased, third)
+
 	r := newRig(t, wire.Version2)
 	w := r.connect(1)
 	w.send(claim)
-	for _, isAsReleased := range []bool{false, true, false} { // the last is for a cluster that has just reached version 3
+	for _, want := range []uint64{second, asReleased, third} { // the last is for a cluster that has just reached version 3
 		take, call := expectCall[*command.Take](r)
-		require.Equal(t, isAsReleased, take.Digest == asReleased)
+		require.Equal(t, want, take.Digest)
 		call.answer(command.Answer{Outcome: command.Outcome{Status: command.Refused, Code: "id_mismatch"}})
 	}
 	require.Equal(t, "id_mismatch", w.expectReply().Code)
