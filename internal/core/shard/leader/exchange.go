@@ -1,26 +1,80 @@
 package leader
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // A gateway's Reserve can outlast the take that it was for, so an offer may hold the oldest match for
-// nobody. A take is therefore never given a match that is behind an offered one: the two change
-// places. The offer still has a tuple, so its taker, if it has one, is not starved.
+// nobody. A take is therefore never given a match that is behind an offered one. It gets the offered one,
+// and the offer gets its next free match, which is usually the take's, so its taker is not starved.
 
-// exchangeWithOffers gives held, a take's reservation, the offered matches that should be taken before its own.
+// exchangeWithOffers gives held, a take's reservation, the offered matches that should be taken before
+// its own. It keeps to the size of a batch.
 func (l *leader) exchangeWithOffers(held *reservation) {
-	if n := len(l.reservations.offers); n == 0 || n > yieldingOffers || held.count == 0 { // with more, takes are surely under way
+	ahead := l.offersAhead(held)
+	if len(ahead) == 0 {
 		return
 	}
-	for _, offered := range l.offersAhead(held) {
-		if l.isAhead(offered.last(), held.last()) && l.matchAt(offered.last(), held.group) != nil {
-			l.exchange(held, offered)
-		}
+	most := held.count
+	if foremost := ahead[0]; foremost.bag != held.bag {
+		l.giveUp(held, 0, held.count)
+		held.bag, held.tail, held.fallback = foremost.bag, foremost.tail, foremost.fallback
 	}
+	for _, offered := range ahead {
+		held.spans, held.count, held.fallback = append(held.spans, offered.spans[0]), held.count+1, min(held.fallback, offered.fallback)
+		offered.spans, offered.count = nil, 0
+	}
+	slices.SortFunc(held.spans, func(a, b command.Span) int { return l.order(place{held.bag, a.First}, place{held.bag, b.First}) })
+	l.shorten(held, most)
+	budget := searchBudget
+	for _, offered := range ahead {
+		l.refill(offered, &budget)
+	}
+	l.reserve(held.group, held, held.want, &budget) // what no offer could use
+}
+
+// shorten keeps as many of a reservation's first tuples as a batch of `most` may have.
+func (l *leader) shorten(held *reservation, most int) {
+	var kept, count, bytes int
+	var tuples []byte
+	for ; kept < len(held.spans) && count < most && bytes < limits.BatchBytes; kept++ {
+		span, n := held.spans[kept], 0
+		tuples, n = l.store.Read(held.bag, span.First, span.End, tuples[:0])
+		size := len(tuples)
+		if n > 1 && (count+n > most || bytes+size > limits.BatchBytes) {
+			var end uint64
+			_, end, n, size = l.store.Span(held.bag, span.First, min(n-1, most-count), limits.BatchBytes-bytes)
+			head, tail := l.reservations.bags[held.bag].split(span, end)
+			held.spans = slices.Replace(held.spans, kept, kept+1, head, tail)
+		}
+		count, bytes = count+n, bytes+size
+	}
+	l.giveUp(held, kept, held.count-count)
+	held.bytes = bytes
+}
+
+// giveUp frees a reservation's spans from an index on, which have this many of its tuples.
+func (l *leader) giveUp(held *reservation, from, count int) {
+	held.group.users++
+	l.release(&reservation{group: held.group, bag: held.bag, spans: held.spans[from:], count: count})
+	held.spans, held.count = held.spans[:from], held.count-count
+}
+
+// refill finds another match for an offer that has lost its own. Without one, the offer has run out.
+func (l *leader) refill(offered *reservation, budget *int) {
+	next := l.reserve(offered.group, nil, 1, budget)
+	if next == nil {
+		l.decline(offered.token)
+		return
+	}
+	offered.bag, offered.spans, offered.count, offered.bytes = next.bag, next.spans, next.count, next.bytes
+	offered.tail, offered.fallback = next.tail, next.fallback
+	l.leave(next.group)
 }
 
 // place is where a tuple stands in the order of takes.
@@ -29,74 +83,48 @@ type place struct {
 	seq uint64
 }
 
-func (l *leader) isAhead(a, b place) bool {
+// order is negative if a is to be taken before b. Bags of one priority have no order.
+func (l *leader) order(a, b place) int {
 	if a.bag != b.bag {
-		return a.bag.Priority() > b.bag.Priority()
+		return cmp.Compare(b.bag.Priority(), a.bag.Priority())
 	}
-	isReturned := func(p place) bool {
-		span, ok := l.machine.NextReturned(p.bag, p.seq)
-		return ok && span.First <= p.seq
+	rank := func(p place) int {
+		if span, ok := l.machine.NextReturned(p.bag, p.seq); ok && span.First <= p.seq {
+			return 0
+		}
+		return 1
 	}
-	if returned := isReturned(a); returned != isReturned(b) {
-		return returned
-	}
-	return a.seq < b.seq
+	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.seq, b.seq))
 }
 
 func (r *reservation) last() place { return place{r.bag, r.spans[len(r.spans)-1].End - 1} }
 
-// offersAhead returns the offers whose tuples are ahead of held's last, the foremost first.
-func (l *leader) offersAhead(held *reservation) (ahead []*reservation) {
+// offersAhead returns the offers whose matches held should have, the foremost first. All are of one bag, as a batch is.
+func (l *leader) offersAhead(held *reservation) []*reservation {
+	if held.count == 0 || len(l.reservations.offers) == 0 {
+		return nil
+	}
+	ahead := l.offersBefore(held.group, held.last())
+	if len(ahead) == 0 {
+		return nil
+	}
+	slices.SortFunc(ahead, func(a, b *reservation) int {
+		return cmp.Or(l.order(a.last(), b.last()), cmp.Compare(a.bag, b.bag))
+	})
+	bag := ahead[0].bag
+	ahead = slices.DeleteFunc(ahead, func(offered *reservation) bool { return offered.bag != bag })
+	return ahead[:min(len(ahead), held.count)]
+}
+
+// offersBefore returns, in no order, the offers that hold a match of g which is ahead of a place.
+func (l *leader) offersBefore(g *group, p place) (ahead []*reservation) {
+	if len(l.reservations.offers) > yieldingOffers { // takes are surely under way
+		return nil
+	}
 	for _, offered := range l.reservations.offers {
-		// All of a batch is from one bag.
-		fits := offered.bag == held.bag || held.count == 1 && offered.bag.Priority() != held.bag.Priority() && offered.bag.At(0) == held.bag.At(0)
-		if offered.count == 1 && fits && l.isAhead(offered.last(), held.last()) {
+		if offered.count == 1 && l.order(offered.last(), p) < 0 && l.holdsMatch(offered, g) {
 			ahead = append(ahead, offered)
 		}
 	}
-	slices.SortFunc(ahead, func(a, b *reservation) int {
-		if l.isAhead(a.last(), b.last()) {
-			return -1
-		}
-		return 1
-	})
 	return ahead
-}
-
-// matchAt returns the tuple in a place, unless that is gone or is no match of g.
-func (l *leader) matchAt(p place, g *group) []byte {
-	if match, count := l.store.Read(p.bag, p.seq, p.seq+1, nil); count == 1 && g.pattern.Matches(match) && !g.area.Excludes(p.bag.Priority()) {
-		return match
-	}
-	return nil
-}
-
-// exchange swaps an offer's tuple with held's last, unless that is no match for the offer.
-func (l *leader) exchange(held, offered *reservation) {
-	given, got := held.last(), offered.last()
-	match := l.matchAt(given, offered.group)
-	if match == nil {
-		return
-	}
-	lone := command.Span{First: given.seq, End: given.seq + 1}
-	if tail := &held.spans[len(held.spans)-1]; *tail == lone {
-		held.spans = held.spans[:len(held.spans)-1]
-	} else {
-		tail.End--
-		all := l.reservations.bags[given.bag]
-		i := spanAfter(all.spans, given.seq)
-		all.spans = slices.Replace(all.spans, i, i+1, *tail, lone)
-		l.reservations.bags[given.bag] = all
-	}
-	at := slices.IndexFunc(held.spans, func(s command.Span) bool { return l.isAhead(got, place{held.bag, s.First}) })
-	if at < 0 {
-		at = len(held.spans)
-	}
-	held.spans, offered.spans[0] = slices.Insert(held.spans, at, offered.spans[0]), lone
-	held.bytes, offered.bytes = held.bytes+offered.bytes-len(match), len(match)
-	if held.bag == offered.bag {
-		held.fallback = min(held.fallback, offered.fallback)
-	} else {
-		held.bag, held.tail, held.fallback, offered.bag, offered.tail, offered.fallback = offered.bag, offered.tail, offered.fallback, held.bag, held.tail, held.fallback
-	}
 }

@@ -1,11 +1,14 @@
 package leader_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -51,4 +54,81 @@ func TestARepeatedTakeSetsNoMatchAside(t *testing.T) {
 	_, urgent := r.outWithUrgent()
 	r.send(old)
 	require.Equal(t, urgent, r.do(r.request(&command.Take{Pattern: anyItem})).Outcome.Tuples)
+}
+
+func TestATakeGetsAnOfferedMatchAlthoughItsOwnDoNotFitTheOffer(t *testing.T) {
+	for name, priority := range map[string]uint8{"oldest": 0, "urgent": 5} {
+		for most := uint32(1); most <= 3; most++ {
+			r := newRig(t, 1)
+			r.raiseVersion()
+			wanted, narrow := encode("a", 2, 0), query{tag: "a", key: 2}.pattern()
+			offer := r.do(&command.Reserve{Query: queryOf(narrow)})
+			r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: wanted, Schedule: wire.Schedule{Priority: priority}}}}}))
+			r.do(r.request(outOf(item{"a", 1, 1}, item{"a", 1, 2}, item{"a", 1, 3})))
+
+			taken := itemsOf(r.do(r.request(&command.Take{Pattern: anyItem, Max: most})))
+			require.LessOrEqual(t, len(taken), int(most))
+			commit := r.do(r.request(&command.Take{Pattern: narrow, IfNone: command.Once, Token: offer.Token}))
+			require.Equal(t, command.Missed, commit.Outcome.Status, name)
+			taken = append(taken, itemsOf(r.do(r.request(&command.Take{Pattern: anyItem, Max: 10})))...)
+			require.Equal(t, []item{{"a", 2, 0}, {"a", 1, 1}, {"a", 1, 2}, {"a", 1, 3}}, taken, name)
+		}
+	}
+}
+
+func TestATakeGetsAnOfferedUrgentMatchOfAnotherSignature(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	urgent := encode("b", 1, 1)
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: urgent, Schedule: wire.Schedule{Priority: 5}}}}}))
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	r.do(&command.Reserve{Query: queryOf(anyItem)})
+	require.Equal(t, urgent, r.do(r.request(&command.Take{Pattern: anyItem})).Outcome.Tuples)
+}
+
+func TestABatchWithOfferedMatchesKeepsToItsSize(t *testing.T) {
+	r := newRig(t, 1)
+	const large, small = 8, 20
+	pattern, padding := encode("a", tuple.Int, tuple.String), strings.Repeat("x", limits.BatchBytes/2)
+	for n := range large + small {
+		if n == large {
+			padding = ""
+		}
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("a", n, padding)}}}}))
+	}
+	var offers []*command.Answer
+	for range large {
+		offers = append(offers, r.do(&command.Reserve{Query: queryOf(pattern)}))
+	}
+	batch := r.do(r.request(&command.Take{Pattern: pattern, Max: 100})).Outcome
+	require.EqualValues(t, 2, batch.Count)
+	require.Greater(t, len(batch.Tuples), limits.BatchBytes, "they are the oldest")
+	for _, offer := range offers {
+		require.EqualValues(t, 1, r.do(r.request(&command.Take{Pattern: pattern, IfNone: command.Once, Token: offer.Token})).Outcome.Count)
+	}
+	require.EqualValues(t, small-2, r.do(r.request(&command.Take{Pattern: pattern, Max: 100})).Outcome.Count)
+}
+
+func TestABlockedTakeGetsAnOfferedMatchBeforeANewOne(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(item{"a", 1, 1})))
+	r.do(&command.Reserve{Query: queryOf(anyItem)})
+	blocked := r.do(r.request(&command.Take{Pattern: anyItem}))
+	r.do(r.request(outOf(item{"a", 1, 2})))
+	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(blocked))
+}
+
+func TestATakeOfAHotTupleWinsInASpaceThatHasHadAPriority(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	r.outWithUrgent()
+	for range 2 {
+		r.do(r.request(&command.Take{Pattern: anyItem}))
+	}
+	r.do(r.request(outOf(item{"total", 1, 0})))
+	offer := r.do(&command.Reserve{Query: queryOf(anyItem)})
+	r.do(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: query{"total", 1}.pattern(), Field: 2, Operand: encode(1)}}))
+	r.send(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: query{"total", 1}.pattern(), Field: 2, Operand: encode(1)}}))
+	commit := &command.Take{Pattern: anyItem, IfNone: command.Once, Token: offer.Token}
+	require.Equal(t, []item{{"total", 1, 2}}, itemsOf(r.do(r.request(commit))))
 }

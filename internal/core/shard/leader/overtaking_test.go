@@ -22,7 +22,9 @@ func TestAnInpWhoseOnlyMatchIsGoingToABlockedTakerGetsTheNext(t *testing.T) {
 	require.Equal(t, command.Undecided, probe.Outcome.Status, "that taker may yet decline it")
 
 	r.do(r.request(outOf(item{"a", 1, 2})))
-	require.Equal(t, []item{{"a", 1, 2}}, itemsOf(probe), "the inp waited behind a blocked taker")
+	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(probe), "the inp waited behind a blocked taker")
+	commit := &command.Take{Pattern: pattern, IfNone: command.Once, Token: offered.Token}
+	require.Equal(t, []item{{"a", 1, 2}}, itemsOf(r.do(r.request(commit))), "the offer has the newer tuple in exchange")
 	r.do(r.request(outOf(item{"a", 1, 3})))
 	require.Equal(t, []item{{"a", 1, 3}}, itemsOf(blocked[0]), "the blocked takers keep their order")
 	require.Equal(t, command.Undecided, blocked[1].Outcome.Status)

@@ -169,8 +169,7 @@ func (l *leader) announceRun(bag store.BagKey, first uint64, count int, batch []
 // announced again if it is not taken.
 func (l *leader) wakeRivals(tuples []contested) {
 	for _, c := range tuples {
-		spans := l.reservations.bags[c.bag].spans
-		if i := spanAfter(spans, c.seq); i < len(spans) && spans[i].First <= c.seq {
+		if l.reservations.bags[c.bag].has(c.seq) {
 			continue
 		}
 		if free, count := l.store.Read(c.bag, c.seq, c.seq+1, nil); count > 0 {

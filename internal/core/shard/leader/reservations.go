@@ -1,10 +1,11 @@
 package leader
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/google/btree"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
@@ -36,6 +37,8 @@ type reservation struct {
 	pick  command.Pick
 	count int
 	bytes int
+	// want is how many tuples its taker asked for.
+	want int
 	// tail is the bag's end when the tuples were found.
 	tail uint64
 	// fallback is where the next match can be, if these tuples are replaced before they are taken.
@@ -49,14 +52,10 @@ type reservation struct {
 	ended     bool
 }
 
-// reserved is what is set aside in one bag: spans, which are in order and do not overlap, and their tuples.
-type reserved struct {
-	spans  []command.Span
-	tuples int
-}
-
 type reservations struct {
 	bags map[store.BagKey]reserved
+	// spare is an empty tree, which saves the usual take from making one.
+	spare *btree.BTreeG[command.Span]
 	// offers are the reservations that wait for a commit. byAge may hold ended ones too.
 	offers map[uint64]*reservation
 	byAge  []*reservation
@@ -71,18 +70,6 @@ func newReservations() reservations {
 		bags: map[store.BagKey]reserved{}, offers: map[uint64]*reservation{}, lapsed: map[uint64]bool{},
 		ignoredAt: map[topology.NodeID]time.Duration{},
 	}
-}
-
-// spanAfter returns the index of the first span that ends after seq.
-func spanAfter(spans []command.Span, seq uint64) int {
-	if len(spans) == 0 || spans[len(spans)-1].End <= seq {
-		return len(spans)
-	}
-	if spans[0].End > seq {
-		return 0
-	}
-	i, _ := slices.BinarySearchFunc(spans, seq+1, func(span command.Span, end uint64) int { return cmp.Compare(span.End, end) })
-	return i
 }
 
 // reserve adds free matches of g's pattern to held, which may be nil, until it has
@@ -109,8 +96,8 @@ func (l *leader) reserve(g *group, held *reservation, want int, budget *int) *re
 				held.spans, held.fallback = held.lone[:0], at.from
 			}
 			held.spans, held.count, held.bytes = append(held.spans, span), held.count+count, held.bytes+bytes
-			others := l.reservations.bags[at.bag]
-			l.reservations.bags[at.bag] = reserved{slices.Insert(others.spans, spanAfter(others.spans, span.First), span), others.tuples + count}
+			held.want = want
+			l.reservations.add(at.bag, span, count)
 		}
 		if done && !isReturned {
 			g.free.dropCurrent()
@@ -138,13 +125,13 @@ func (r *reservation) weight() int {
 func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64, maxCount, maxBytes int, budget *int) (
 	span command.Span, count, bytes int, done bool,
 ) {
-	spans := l.reservations.bags[bag].spans
+	others := l.reservations.bags[bag]
 	if g.pattern.Selective() {
 		var next uint64
 		*from, done = g.free.reader.Find(l.store, bag, g.pattern, *from, budget, func(seq uint64, match []byte) bool {
-			if i := spanAfter(spans, seq); seq >= until {
+			if seq >= until {
 				next = seq
-			} else if i == len(spans) || spans[i].First > seq {
+			} else if !others.has(seq) {
 				span, count, bytes, next = command.Span{First: seq, End: seq + 1}, 1, len(match), seq+1
 			}
 			return next == 0
@@ -160,18 +147,15 @@ func (l *leader) nextFree(g *group, bag store.BagKey, from *uint64, until uint64
 	if count == 0 {
 		return span, 0, 0, !g.free.reader.Waiting()
 	}
-	i := spanAfter(spans, span.First)
-	switch {
-	case i == len(spans) || spans[i].First >= span.End:
-	case spans[i].First <= span.First:
-		for *from = spans[i].End; i+1 < len(spans) && spans[i+1].First == *from; i++ {
-			*from = spans[i+1].End
-		}
+	switch other, found := others.after(span.First); {
+	case !found || other.First >= span.End:
+	case other.First <= span.First:
+		*from = others.nextGap(span.First)
 		return span, 0, 0, false
 	default:
 		// Each sequence number is at most one tuple, so this many stay short of the reserved span
 		// unless there are gaps, and then the first tuple alone does.
-		limit := spans[i].First
+		limit := other.First
 		_, span.End, count, bytes = l.store.Span(bag, span.First, int(limit-span.First), maxBytes)
 		if span.End > limit {
 			_, span.End, count, bytes = l.store.Span(bag, span.First, 1, maxBytes)
@@ -191,20 +175,7 @@ func (l *leader) release(held *reservation) {
 	for _, part := range held.more {
 		l.release(part)
 	}
-	others := l.reservations.bags[held.bag]
-	spans := others.spans
-	for _, span := range held.spans {
-		if i := spanAfter(spans, span.First); i == 0 {
-			spans = spans[1:]
-		} else {
-			spans = slices.Delete(spans, i, i+1)
-		}
-	}
-	if len(spans) == 0 {
-		delete(l.reservations.bags, held.bag)
-	} else {
-		l.reservations.bags[held.bag] = reserved{spans, others.tuples - held.count}
-	}
+	l.reservations.remove(held)
 	for _, span := range held.spans {
 		if left, count := l.store.Read(held.bag, span.First, span.End, nil); uint64(count) == span.End-span.First {
 			l.announceRun(held.bag, span.First, count, left)
@@ -264,7 +235,8 @@ func (l *leader) collect(c *call) *reservation {
 }
 
 func (l *leader) holdsMatch(held *reservation, g *group) bool {
-	if len(held.spans) == 0 || held.bag.Space() != g.space || held.bag.Area() != g.area || !g.pattern.Admits(held.bag.Signature()) {
+	bag := held.bag
+	if len(held.spans) == 0 || bag.Space() != g.space || bag.Area() != g.area.Whole() || g.area.Excludes(bag.Priority()) || !g.pattern.Admits(bag.Signature()) {
 		return false
 	}
 	tuples, count := l.store.Read(held.bag, held.spans[0].First, held.spans[0].End, nil)

@@ -82,15 +82,15 @@ func TestAReservedTupleIsPresentAndIsOfferedAgain(t *testing.T) {
 func TestTakersPassOverReservedTuples(t *testing.T) {
 	r := newRig(t, 1)
 	r.do(r.request(outOf(jobNumber(0), jobNumber(1), jobNumber(2), jobNumber(3), jobNumber(4))))
-	r.do(r.request(&command.Take{Pattern: query{"job", 1}.pattern()}))
-	offer := r.do(&command.Reserve{Query: queryOf(query{"job", 3}.pattern())})
+	offer := r.do(&command.Reserve{Query: queryOf(query{"job", 4}.pattern())})
+	r.send(r.request(&command.Take{Pattern: query{"job", 1}.pattern()}))
 
 	batch := takeJob()
 	batch.Max = 10
-	require.Equal(t, []item{jobNumber(0), jobNumber(2), jobNumber(4)}, itemsOf(r.do(r.request(batch))))
+	require.Equal(t, []item{jobNumber(0), jobNumber(2), jobNumber(3)}, itemsOf(r.do(r.request(batch))))
 	waiter := r.do(r.request(batch))
 	r.do(&command.Decline{Token: offer.Token})
-	require.Equal(t, []item{jobNumber(3)}, itemsOf(waiter))
+	require.Equal(t, []item{jobNumber(4)}, itemsOf(waiter))
 }
 
 func TestACancelThatComesFirstStopsTheTake(t *testing.T) {

@@ -82,7 +82,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 const allPicked = math.MaxInt
 
 // takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the
-// match that the pick names in their place, unless one of a higher priority may have come.
+// match that the pick names in their place, unless that may pass over a higher priority.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
 	m.comebacks = m.comebacks[:0]
 	if m.hauls.current == nil {
@@ -102,7 +102,9 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 		return
 	}
 	parsed := m.target(bag.Space(), pattern).pattern
-	if m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick.From) {
+	// A leader that names tuples has found no free match of a higher priority, and a later one may be passed over.
+	isForemost := len(pick.Spans) > 0 && m.Version() >= wire.Version3
+	if !isForemost && m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick.From) {
 		return
 	}
 	if seq, ok := m.firstMatch(bag, parsed, pick.From); ok {

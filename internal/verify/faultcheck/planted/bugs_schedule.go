@@ -24,7 +24,7 @@ var scheduleBugs = []Bug{
 	},
 	{
 		Name:  "hand-off-passes-a-higher-priority",
-		edits: []edit{{"internal/core/shard/machine/take.go", "if m.MayBeOutranked(bag, parsed) ||", "if"}},
+		edits: []edit{{"internal/core/shard/machine/take.go", "if !isForemost && m.MayBeOutranked(bag, parsed) ||", "if _ = isForemost;"}},
 		test:  goTest{"./internal/core/shard/leader", "TestAHandOffDoesNotPassAHigherPriority", "Not equal"},
 	},
 	{
