@@ -74,7 +74,7 @@ func TestHAProxyEndsTheTakeOfACallerThatHangsUpWhileItsNodeIsPaused(t *testing.T
 	require.NotEqual(t, http.StatusOK, status)
 
 	for node := range 3 {
-		require.NoError(t, f.Thaw(node))
+		require.NoError(t, f.Signal(node, unix.SIGCONT))
 	}
 	client := f.connect()
 	require.NoError(t, client.Out(f.ctx, shardline.Tuple{"job"}))

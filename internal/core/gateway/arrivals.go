@@ -106,7 +106,7 @@ func (g *Gateway) askAboutArrivals(shard uint32) {
 	}
 	a.queues[shard] = queue
 	g.links.Call(shard, report, func(answer *command.Answer) {
-		h.hear(shard, report, answer)
+		h.hear(shard, report, answer, g.env.Now())
 		g.askAboutArrivals(shard)
 	})
 }

@@ -36,3 +36,27 @@ func TestACrowdedGatewayStillReportsShortLeasesAndDeadWorkersPromptly(t *testing
 	require.GreaterOrEqual(t, reports[dead], 11)
 	require.Equal(t, 2, reports[crowd])
 }
+
+func TestAWorkerThatSpeaksAfterASupposedTakeoverIsCalledDeadWhenItDies(t *testing.T) {
+	for _, speaks := range []bool{true, false} {
+		r := newRig(t, wire.Version2)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+		_, call := expectCall[*command.Take](r)
+		call.answer(command.Answer{Outcome: granted(5, encode("job", 1))})
+		claim := w.expectReply().Claims[0]
+		gateway := w.client.gateway
+		gateway.holds.hear(claim.Shard, &command.Hold{}, &command.Answer{Moved: []uint64{claim.Secret}}, gateway.env.Now())
+
+		r.pass(2 * stayProvedAfter)
+		if speaks {
+			w.send(wire.Request{Op: wire.OpPing})
+		}
+		r.pass(2 * holdEvery)
+		w.client.Close()
+		r.pass(2 * holdEvery)
+		last := r.holds[len(r.holds)-1]
+		require.Equal(t, []uint64{claim.Secret}, last.Orphans)
+		require.Equal(t, !speaks, last.Moved)
+	}
+}

@@ -132,3 +132,23 @@ func TestATakeOfAHotTupleWinsInASpaceThatHasHadAPriority(t *testing.T) {
 	commit := &command.Take{Pattern: anyItem, IfNone: command.Once, Token: offer.Token}
 	require.Equal(t, []item{{"total", 1, 2}}, itemsOf(r.do(r.request(commit))))
 }
+
+func TestACopyOfATakeThatIsStillInTheLogSetsNoMatchAside(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(item{"a", 1, 1}, item{"a", 1, 2}, item{"a", 1, 3})))
+	take := r.request(&command.Take{Pattern: anyItem})
+	first, twin := r.send(take), r.send(take)
+	require.Equal(t, []item{{"a", 1, 2}}, itemsOf(r.do(r.request(&command.Take{Pattern: anyItem}))))
+	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(first))
+	require.Equal(t, itemsOf(first), itemsOf(twin))
+}
+
+func TestAFinishClaimsTheUrgentJobAlthoughItIsOffered(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	r.do(r.request(outOf(item{"a", 1, 0})))
+	claim := r.do(r.request(&command.Take{Pattern: anyItem, Lease: &wire.Lease{}}))
+	_, urgent := r.outWithUrgent()
+	r.do(&command.Reserve{Query: queryOf(anyItem)})
+	require.Equal(t, urgent, r.do(r.request(finishAndClaim(claim.Outcome.Secret, anyItem))).Outcome.Tuples)
+}

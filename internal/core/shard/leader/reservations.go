@@ -45,6 +45,8 @@ type reservation struct {
 	fallback uint64
 	// more are the same taker's reservations in further bags. They end with this one.
 	more []*reservation
+	// take is set once a Take is logged with these tuples.
+	take *call
 
 	token     uint64
 	offeredAt time.Duration
@@ -172,6 +174,9 @@ func (l *leader) release(held *reservation) {
 		return
 	}
 	held.ended = true
+	if held.take != nil {
+		delete(l.waiters.picking, held.take.attemptID())
+	}
 	for _, part := range held.more {
 		l.release(part)
 	}

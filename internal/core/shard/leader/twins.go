@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -57,4 +58,33 @@ func (l *leader) answerTwins(decided *call) {
 			l.answerRetry(twin, outcome)
 		}
 	}
+}
+
+// attemptID is the same for all copies of one attempt at a take.
+type attemptID struct {
+	requestID
+	seq     uint64
+	attempt uint32
+}
+
+func (c *call) attemptID() attemptID {
+	r := c.request()
+	if r.Name != "" {
+		return attemptID{requestID: c.requestID(), attempt: r.Attempt}
+	}
+	return attemptID{c.requestID(), r.Seq, r.Attempt}
+}
+
+// proposeBehindTwin reports whether another copy of a take is in the log. If so, it logs c with no tuples,
+// which it would only keep from the caller's next take. Otherwise c is that copy until held ends.
+func (l *leader) proposeBehindTwin(c *call, held *reservation) bool {
+	id := c.attemptID()
+	if !l.waiters.picking[id] {
+		l.waiters.picking[id], held.take = true, c
+		return false
+	}
+	c.Pick = &command.Pick{Signature: held.bag.Signature(), From: math.MaxUint64, Priority: held.bag.Priority()}
+	l.release(held)
+	l.propose(c)
+	return true
 }

@@ -73,6 +73,8 @@ type waiters struct {
 	awake, idle, unsure []*group
 	// twins finds the queued copies of a request, which may have been sent twice.
 	twins map[requestID][]*call
+	// picking has the takes that are in the log with reserved tuples.
+	picking map[attemptID]bool
 	// watches counts the Watch calls that have been told Dry, by token.
 	watches map[uint64]int
 	// applying is set in the middle of an entry, whose later commands may take what
@@ -88,7 +90,7 @@ type waiters struct {
 }
 
 func newWaiters() waiters {
-	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, watches: map[uint64]int{}}
+	return waiters{families: map[string][]*class{}, twins: map[requestID][]*call{}, picking: map[attemptID]bool{}, watches: map[uint64]int{}}
 }
 
 func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {

@@ -22,8 +22,6 @@ type ladder struct {
 	rungs map[int64]*rung
 	// clock numbers tuples, and the moments at which they join a priority.
 	clock int64
-	// strictTakes is how many more takes must be in order; see taken.
-	strictTakes int
 }
 
 // rung is the tuple (first, key, name, id, score, payload).
@@ -176,32 +174,7 @@ func (r *rung) goesBefore(other *rung) bool {
 }
 
 // served checks that an answer is the first matches in their order, and returns those.
-func (l *ladder) served(op string, s selection, tuples ...shardline.Tuple) []*rung {
-	served, disorder := l.follow(op, s, tuples)
-	if disorder != "" {
-		l.run.Violate(verdict.InOrder, "%s", disorder)
-	}
-	return served
-}
-
-// taken is served for a take. A late copy of an earlier take sets matches aside until the log shows it to be a
-// copy, so one take may pass those over. That is rare, and a second soon after has no such excuse.
-func (l *ladder) taken(op string, s selection, tuples ...shardline.Tuple) []*rung {
-	taken, disorder := l.follow(op, s, tuples)
-	l.strictTakes--
-	switch {
-	case disorder == "":
-	case l.strictTakes >= 0:
-		l.run.Violate(verdict.InOrder, "%s", disorder)
-	default:
-		l.strictTakes = 20
-		l.run.Logf("perhaps behind a late copy of a take, %s", disorder)
-	}
-	return taken
-}
-
-// follow returns the matches that an answer has, and describes one that came out of order.
-func (l *ladder) follow(op string, s selection, tuples []shardline.Tuple) (served []*rung, disorder string) {
+func (l *ladder) served(op string, s selection, tuples ...shardline.Tuple) (served []*rung) {
 	if len(tuples) == 0 && len(s.matches) > 0 {
 		l.run.Violate(verdict.TrueNone, "%s: %s %v found none, but %+v matches", l.name, op, s.pattern, *s.matches[0])
 	}
@@ -211,12 +184,12 @@ func (l *ladder) follow(op string, s selection, tuples []shardline.Tuple) (serve
 			continue
 		}
 		if i := slices.IndexFunc(s.matches, func(other *rung) bool { return other.goesBefore(r) }); i >= 0 && l.isOrdered() {
-			disorder = fmt.Sprintf("%s: %s %v gave %+v ahead of %+v", l.name, op, s.pattern, *r, *s.matches[i])
+			l.run.Violate(verdict.InOrder, "%s: %s %v gave %+v ahead of %+v", l.name, op, s.pattern, *r, *s.matches[i])
 		}
 		s.matches = slices.DeleteFunc(s.matches, func(other *rung) bool { return other == r })
 		served = append(served, r)
 	}
-	return served, disorder
+	return served
 }
 
 // request is a take or read, which blocks only if it has a match.
@@ -242,7 +215,7 @@ func (l *ladder) take(s selection) {
 	c := pick(l.clients)
 	op, do := s.request(c, "in", pick([]int{0, 3, 40}), &tuples)
 	c.insist(op, s.pattern, do)
-	taken := l.taken(op, s, tuples...)
+	taken := l.served(op, s, tuples...)
 	for _, r := range taken {
 		delete(l.rungs, r.id)
 		if r.priority != taken[0].priority {
@@ -267,7 +240,7 @@ func (l *ladder) claim(s selection) {
 	c, op := pick(l.clients), pick([]string{"finish", "release", "fail"})
 	held, _ := c.claimStored(s.pattern)
 	c.end(op, held, effects{})
-	for _, r := range l.taken("claim", s, held.tuple) {
+	for _, r := range l.served("claim", s, held.tuple) {
 		if held.priority != r.priority {
 			l.run.Violate(verdict.InOrder, "%s: %+v was claimed with priority %d", l.name, *r, held.priority)
 		}
