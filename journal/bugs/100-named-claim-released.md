@@ -6,4 +6,5 @@
 - **Fix.** A named claim's reads get a second past its deadline. If that is not enough, or if it wins late, it stays held, also on a new connection, and the call ends with `outcome_unknown`, as in Python. `Close` does not release it either. If no repeat in this client comes for it within a minute, the client
   reconnects without it, so that it runs out after its lease unless another process holds it by then. A release would have ended that process's claim.
 - **Tests.** `TestANamedClaimThatWinsLateIsHeldForItsRetry` and `TestANamedClaimThatNobodyRetriesIsLeftToRunOut` in `session`, and `TestANamedClaimWhoseReadFailsStandsForItsRetry`.
+- **Python** did not in fact do all of this: see bugs [209](209-python-close-releases-named-claim.md) and [232](232-python-keeps-abandoned-named-claim.md).
 - **Cost.** A named claim that is given up and never repeated keeps its job for a minute and a lease, and costs it a try.

@@ -6,5 +6,5 @@
 - **Fix.** A leader looks for the record first. And a take that would get a match behind an offered one changes places with that offer, which keeps a tuple, so nobody waits or starves. Withdrawing a pool's
   reserves with its last taker would cost two calls to every shard for each open take, and would still race with a request through another node.
 - **Tests.** `TestATakeGetsTheOldestMatchesAlthoughTheyAreOffered`, `TestATakeGetsTheUrgentMatchAlthoughItIsOffered` and `TestARepeatedTakeSetsNoMatchAside` in `leader`.
-- **Cost.** One look-up of a record for each take, and while a shard has up to 64 offers open, a pass over those. An offer still holds its match against the claim that a finish makes,
-  against a blocked take that is handed a lone new tuple, and if the take's own match does not fit the offer's pattern.
+- **Cost.** One look-up of a record for each take, and while a shard has up to 64 offers open, a pass over those.
+- **Afterwards.** This fix left cases open, which [bug 230](230-offer-hides-urgent-job.md) closes, and caused [bug 208](208-batch-outgrows-its-limit.md).

@@ -40,10 +40,10 @@ func (l *leader) exchangeWithOffers(held *reservation) {
 
 // shorten keeps as many of a reservation's first tuples as a batch of `most` may have.
 func (l *leader) shorten(held *reservation, most int) {
-	var kept, count, bytes int
+	var kept, count, bytes, n int
 	var tuples []byte
 	for ; kept < len(held.spans) && count < most && bytes < limits.BatchBytes; kept++ {
-		span, n := held.spans[kept], 0
+		span := held.spans[kept]
 		tuples, n = l.store.Read(held.bag, span.First, span.End, tuples[:0])
 		size := len(tuples)
 		if n > 1 && (count+n > most || bytes+size > limits.BatchBytes) {
