@@ -87,6 +87,25 @@ func TestAPurgeSparesKeysThatWereWrittenWhileItLooked(t *testing.T) {
 	require.Equal(t, "kept", string(value))
 }
 
+func TestAStoreThatIsShortOfRoomAgreesWithItsModel(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			defer func() { require.NoError(t, w.engine.Close()) }()
+			for step := range 6000 {
+				if step%100 == 0 {
+					w.engine.tuning.purgedBytes, w.engine.ballast.laid = 0, true
+					w.engine.NoteDiskUsage(usageWith(pick[uint64](w, 10, 100, 300, 2000)))
+				}
+				w.step()
+				require.NoError(t, w.engine.Err())
+			}
+			w.checkAtRest()
+		})
+	}
+}
+
 func TestScatteredTakesFreeAShortDisk(t *testing.T) {
 	r, _ := fillingRig(t)
 	count := r.fillBlobs(8)

@@ -46,7 +46,7 @@ func (e *Engine) purge() {
 	*p = purges{running: true}
 	var dead []pebble.KeyRange
 	cut := func() error { return e.disk.cutOut(dead) }
-	e.env.Go(func() { dead = e.disk.emptySpans(e.disk.largeTables(ranges)) }, func() {
+	e.env.Go(func() { dead = e.disk.emptySpans(e.disk.largeTables(ranges, e.tuning.purgedBytes)) }, func() {
 		if e.closed {
 			return
 		}
@@ -56,13 +56,12 @@ func (e *Engine) purge() {
 	})
 }
 
-// largeTables returns the bounds of the tables in these ranges that are worth cutting out, in order.
-// Cutting out a small one could strand more in the files of its neighbours than it frees.
-func (d *disk) largeTables(ranges []pebble.KeyRange) (bounds []pebble.KeyRange) {
+// largeTables returns the bounds of the tables in these ranges that have at least leastBytes, in order.
+func (d *disk) largeTables(ranges []pebble.KeyRange, leastBytes uint64) (bounds []pebble.KeyRange) {
 	for _, r := range ranges {
 		levels, _ := d.db.SSTables(pebble.WithKeyRangeFilter(r.Start, r.End)) // It reads no file, and cannot fail.
 		for _, table := range slices.Concat(levels...) {
-			if table.Size >= leastSweepBytes {
+			if table.Size >= leastBytes {
 				end := slices.Clone(table.Largest.UserKey)
 				if !table.Largest.IsExclusiveSentinel() {
 					end = append(end, 0)
