@@ -6,6 +6,6 @@
 - **Fix.** Leaders refuse moves and cut errors short on a full disk. Each replica makes all other changes wait for the checkpoints and sweeps that free their room. In the last 32 MiB nothing is copied,
   and a ballast file keeps 8 MiB for a start. A failed checkpoint no longer turns masks into whole blocks. See [a full disk](../a-full-disk.md).
   Named takes used to be refused in the last 32 MiB, and with them plain `in` and `export --drain`. A node now admits 4 MiB of them until they are acknowledged, and a refused drain acknowledges what it has and asks again.
-- **Tests.** `full_test.go` in `store`, `room_test.go` in `leader`, and `TestADrainGoesOnInTheLastOfADisk` in `exporter`. Three tests changed with the rules: compactions now stop at 16 MiB,
+- **Tests.** `full_test.go` in `store`, `room_test.go` in `leader`, and `TestADrainGoesOnInTheLastOfADisk` in `exporter`. Three tests changed with the rules: compactions may go down to 16 MiB,
   a move within a space is refused, and the first named takes in the last 32 MiB are not.
 - **Cost.** Below half the reserve, all of a node's shards may pause for a sweep, for up to 5 s at a time. Errors of jobs that are parked on a full disk keep 64 bytes. No format changes.

@@ -57,6 +57,8 @@ type disk struct {
 
 	failure atomic.Pointer[error]
 	tables  atomic.Uint64 // numbers staged tables
+	// keptFromCompactions is free space that they leave alone; see dips.go.
+	keptFromCompactions atomic.Uint64
 
 	mu   sync.Mutex
 	open map[io.Closer]struct{} // what close must close first

@@ -42,6 +42,7 @@ type Engine struct {
 	purges     purges
 	room       room
 	owed       owed
+	dips       dips
 	ballast    ballast
 	scrubber   scrubber
 	fetches    fetches
@@ -185,6 +186,7 @@ func (e *Engine) Tick() {
 	if e.ticks%scrubTicks == 0 {
 		e.scrub()
 	}
+	e.watchDips()
 	e.limitWaitForRoom()
 	e.buildIndexes()
 	e.evict()

@@ -81,8 +81,10 @@ func (f *fillingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestCompactionsLeaveTheLastOfTheDiskToCheckpoints(t *testing.T) {
 	fs := &fillingFS{FS: vfs.NewMem()}
-	fs.freeMiB.Store(15)
+	fs.freeMiB.Store(50)
 	r := newRig(t, fs, "store", newTuning(64<<20))
+	r.engine.NoteDiskUsage(usageWith(200))
+	r.tick()
 	for _, key := range []string{"a", "b"} {
 		r.shard.Put(1, key, appendResults(nil, 1, 300_000))
 		r.shard.Put(1, "c", []byte(key))
@@ -91,6 +93,29 @@ func TestCompactionsLeaveTheLastOfTheDiskToCheckpoints(t *testing.T) {
 	compact := func() error { return r.engine.disk.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false) }
 	require.ErrorIs(t, compact(), syscall.ENOSPC)
 	require.NoError(t, r.engine.Err())
+
+	// A disk that has had little room for a while lets them use more of it, but never all.
+	fs.freeMiB.Store(15)
+	r.engine.NoteDiskUsage(usageWith(15))
+	r.pass(2 * peakTicks)
+	require.ErrorIs(t, compact(), syscall.ENOSPC)
 	fs.freeMiB.Store(20)
 	require.NoError(t, compact())
+}
+
+func TestADipInFreeSpaceIsWaitedOut(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	for range 2 {
+		r.engine.NoteDiskUsage(usageWith(20))
+		r.pass(dipTicks - 1)
+		require.True(t, r.engine.Backlogged())
+		require.False(t, r.shard.OutOfRoom())
+		r.engine.NoteDiskUsage(usageWith(200))
+		r.tick()
+		require.False(t, r.engine.Backlogged())
+	}
+	r.engine.NoteDiskUsage(usageWith(20))
+	r.pass(dipTicks)
+	require.False(t, r.engine.Backlogged())
+	require.True(t, r.shard.OutOfRoom())
 }

@@ -19,6 +19,7 @@ import (
 
 func (r *rig) leaveFree(mib uint64) {
 	r.engine.NoteDiskUsage(vfs.DiskUsage{AvailBytes: mib << 20, TotalBytes: 1 << 40})
+	r.pass(3*time.Second, env.TickInterval) // It is no dip.
 }
 
 func TestAFullDiskRefusesOnlyTheUpdatesThatGrow(t *testing.T) {
