@@ -12,7 +12,7 @@
 - That leaves headers and state records, which belong to all groups or hide their own. One bad bit in those is found by trying each against the checksum, and nothing is lost.
 - A bad last batch used to be dropped whole, with other shards' entries, even when the mirror showed that it had been synced. It is now treated like any other.
 
-Damage of several records in one batch can hide all that a group wrote there, so it is still a gap for all groups. A group is then given up only if it lost entries or its next entry has a new term.
+Damage of several records in one batch can hide all that a group wrote there, so it is still a gap for all groups. A group is then given up only if it lost entries or its next entry has a new term, which bug 214 narrowed.
 
 **Tests.** `wal.TestOneBadBitAnywhereCostsAtMostItsEntryAndBlamesOnlyItsGroup` flips a bit in every byte of a log. `consensus.TestBadBitsInOtherGroupsEntriesSpareAGroupThatHadAnElection` is the case.
 

@@ -84,9 +84,10 @@ type answer struct {
 // replica is missing, and the remedy is that node's return or Vouch.
 func (h *Host) Unvouched() int { return h.unvouched }
 
-// KnownOlder counts those of the unvouched replicas whose disk is known to have gone back in
-// time, to be damaged or to be a superseded copy.
+// KnownOlder counts the lost replicas, and those of the unvouched ones whose disk is known to have
+// gone back in time, to be damaged or to be a superseded copy.
 func (h *Host) KnownOlder() (count int) {
+	count = len(h.lost)
 	for _, r := range h.replicas {
 		if r.state.Doubt == doubtOlder {
 			count++

@@ -276,14 +276,7 @@ func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 		for _, offset := range []int64{0, 5, int64(at.Size) - 1} {
 			spoiled := r.copy()
 			spoiled.patch(at.Segment, int64(at.Offset)+offset, flip)
-			err := spoiled.open(1, false)
-			if i < len(r.positions)-2 {
-				require.ErrorIs(t, err, ErrDamaged)
-				continue
-			}
-			// Only the mirror can tell that the last batch had been synced.
-			require.NoError(t, err)
-			require.Equal(t, Older, spoiled.log.Trust())
+			require.ErrorIs(t, spoiled.open(1, false), ErrDamaged, "entry %d", i)
 		}
 	}
 	r.patch(r.positions[3].Segment, int64(r.positions[3].Offset)+20, flip)

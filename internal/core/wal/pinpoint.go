@@ -8,9 +8,13 @@ import "slices"
 
 // GroupVisitor is a Visitor whose caller follows each entry and each reset, in the same batch,
 // with another record of the same group. So the next record tells whose a damaged one was.
+//
+// It judges for itself which groups have lost entries, so Trust is Older only if a latest State may be lost.
 type GroupVisitor interface {
 	// GapIn says that one record of this group may be missing here, and no other entry or reset.
 	GapIn(group uint32)
+	// StateOf tells of a State in its place among the entries and gaps.
+	StateOf(group uint32, s State)
 }
 
 // mendBit flips the one bit of b that makes it sound, if there is one. Over so few bytes, CRC-32C
@@ -84,6 +88,7 @@ func (r *replay) pinpoint(s *segment) bool {
 	}
 	r.visitSound(s, batch, resume)
 	r.noteLoss()
+	r.lacksStates = r.lacksStates || resume-bad == stateRecordBytes && !isEntryButForABit(batch[bad:resume], s.salt)
 	r.pass(s, sequence, size)
 	return true
 }
@@ -99,6 +104,15 @@ func isOneRecord(b []byte, salt uint64) bool {
 	resized := slices.Clone(b)
 	le.PutUint32(resized[4:], uint32(len(b)))
 	return sealed(salt, resized)
+}
+
+// isEntryButForABit reports whether one flipped bit makes the damaged b an entry.
+func isEntryButForABit(b []byte, salt uint64) bool {
+	b = slices.Clone(b)
+	return mendBit(b, func() bool {
+		next, ok := parseRecord(b, salt)
+		return ok && next.kind == kindEntry
+	})
 }
 
 // visitSound replays the records from offset to the end of b, which are sound.

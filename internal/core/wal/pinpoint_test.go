@@ -18,6 +18,8 @@ type groupRig struct {
 
 func (g *groupRig) GapIn(group uint32) { g.gapsIn = append(g.gapsIn, group) }
 
+func (*groupRig) StateOf(uint32, State) {}
+
 func (r *rig) openByGroup(adjust func(*Options)) *groupRig {
 	g := &groupRig{rig: r}
 	options := Options{Dir: "log", MirrorDir: "mirror", Owner: 1, Salvage: true, SegmentBytes: 16 << 10, Log: slog.New(slog.DiscardHandler)}
@@ -70,7 +72,8 @@ func TestOneBadBitAnywhereCostsAtMostItsEntryAndBlamesOnlyItsGroup(t *testing.T)
 			require.Equal(t, want, r.positions, "byte %d", offset)
 			require.Equal(t, blamed, g.gapsIn, "byte %d", offset)
 			require.Zero(t, r.gaps, "byte %d", offset)
-			require.Equal(t, hit >= 0, r.log.Trust() == Older, "byte %d", offset)
+			require.Equal(t, hit >= 0, r.log.Salvaged(), "byte %d", offset)
+			require.Equal(t, Current, r.log.Trust(), "byte %d", offset)
 			require.Equal(t, sound.log.states, r.log.states)
 			require.NoError(t, r.log.Close())
 		}
@@ -170,5 +173,45 @@ func TestSegmentsStayFarBelow4GiBWhateverIsAskedFor(t *testing.T) {
 		require.Less(t, s.end, int64(MostSegmentBytes+2*entryBytes))
 		r.log.Append(7, Entry{Index: index, Term: 1, Data: make([]byte, entryBytes)})
 		r.log.takePending()
+	}
+}
+
+func TestALogIsOlderWhileItsDamageMayHideALatestState(t *testing.T) {
+	sound := newRig(t)
+	sound.writeThreeGroups(3)
+	at := sound.positions[4]
+	state := int64(at.Offset + at.Size)
+	for name, offsets := range map[string][]int64{"a State": {state + 20, state + 21}, "two records": {state - 1, state}} {
+		r := sound.copy()
+		for _, offset := range offsets {
+			r.flipBit(at.Segment, offset, 0)
+		}
+		for _, want := range []Trust{Older, Current} { // The first start writes all the States again.
+			r.openByGroup(nil)
+			require.Equal(t, want, r.log.Trust(), name)
+			require.NoError(t, r.log.Close())
+		}
+	}
+}
+
+func TestTheOnlyCopyOfALogNeverDropsItsLastBatchForOneBadBit(t *testing.T) {
+	sound := newRig(t)
+	sound.writeThreeGroups(2)
+	s := sound.log.current()
+	for offset := int64(sound.positions[3].Offset) - batchHeaderBytes; offset < s.end; offset++ {
+		for _, rebooted := range []bool{false, true} {
+			r := sound.copy()
+			if rebooted {
+				r.memory = vfs.NewMem()
+			}
+			r.flipBit(s.number, offset, int(offset%8))
+			if err := r.open(1, false); err != nil {
+				require.ErrorIs(t, err, ErrDamaged)
+				continue
+			}
+			require.Equal(t, sound.positions, r.positions, "byte %d", offset)
+			require.NoError(t, r.log.Close())
+			require.NoError(t, r.open(1, false), "the second start, byte %d", offset)
+		}
 	}
 }
