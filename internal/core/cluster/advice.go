@@ -56,6 +56,8 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	if state.Unreplicated() > 0 && lacksOnlyVoter(state, members) {
 		say("The restore needs its first node, which does not answer. If that one's disk is gone for good, empty all the folders and restore again.")
+	} else if state.Unreplicated() > 0 && catalogIsLost(state, members) {
+		say("The restore needs a node that is missing. If that one's disk is gone for good, empty all the folders and restore again.")
 	} else if catalogIsLost(state, members) {
 		say("If most of the catalog's disks are gone for good, `shardline node rebuild-catalog` starts it again from the other nodes' copies, and first says what that risks.")
 	}
@@ -76,7 +78,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 				"and keep their disks. If those are gone for good, only a backup has what this node lacks.")
 	}
 	each(func(m surveyed) bool { return m.condition != nil && m.Damaged > 0 },
-		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk. "+
+		"Found damaged data, and copies those shards from the other replicas: %s. Check its disk, and that all of its folder is mounted. "+
 			"If this lasts, start the missing nodes; a shard that has no sound copy left needs a backup.")
 	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
 		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")

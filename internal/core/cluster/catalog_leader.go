@@ -46,8 +46,6 @@ type catalogLeadership struct {
 	pushedVersion          uint64
 	nextProposal, nextPush time.Duration
 	planner                planner
-	// nextCall is when the members that are down are called again.
-	nextCall time.Duration
 	// silent is news.Silent until nextSilent.
 	silent     []byte
 	nextSilent time.Duration
@@ -174,7 +172,7 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 		a.steadySince = c.awake
 	}
 	a.boot, a.heard, a.diskFull, a.version, a.cursor = m.Boot, c.awake, m.DiskFull, m.Version, m.Cursor
-	a.supports, a.marked, a.sound = m.Supports, m.Marked, !m.Unsteady && !m.Damaged
+	a.supports, a.marked, a.sound = m.Supports, m.Marked, (!m.Unsteady || m.OnlySlow) && !m.Damaged
 	if a.newSince = cmp.Or(a.newSince, c.awake); !m.Newcomer {
 		a.newSince = 0
 	}

@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // rackOfThree founds a cluster on three nodes in one zone, and adds two in each of two others.
-func rackOfThree(t *testing.T) *rig {
-	r := newRig(t, cluster.Config{Shards: 4, Zone: "first", RebuildAfter: 3 * time.Second, FoundAfter: time.Second})
+func rackOfThree(t *testing.T, version uint32) *rig {
+	r := newRig(t, cluster.Config{Shards: 4, Zone: "first", RebuildAfter: 3 * time.Second, FoundAfter: time.Second, Supports: version})
 	for range 3 {
 		r.add(func(c *cluster.Config) { c.Join = []string{addr(0), addr(1), addr(2)} })
 	}
@@ -35,7 +37,7 @@ func rackOfThree(t *testing.T) *rig {
 func TestAWipedRackRejoinsAndFoundsNoSecondCluster(t *testing.T) {
 	for _, outage := range []time.Duration{time.Second, time.Minute} {
 		t.Run(outage.String(), func(t *testing.T) {
-			r := rackOfThree(t)
+			r := rackOfThree(t, wire.Version3)
 			r.Run(outage)
 			for _, n := range r.nodes[:3] {
 				n.Start()
@@ -50,7 +52,7 @@ func TestAWipedRackRejoinsAndFoundsNoSecondCluster(t *testing.T) {
 }
 
 func TestAnEmptyNodeWaitsForItsJoinAddressesBeforeItFollowsAnOldCluster(t *testing.T) {
-	r := rackOfThree(t)
+	r := rackOfThree(t, wire.Version3)
 	first, second := r.nodes[0], r.nodes[1]
 	second.config.Join = []string{addr(0)}
 	second.Start()
@@ -65,4 +67,26 @@ func TestAnEmptyNodeWaitsForItsJoinAddressesBeforeItFollowsAnOldCluster(t *testi
 	r.Run(10 * time.Second)
 	assert.NotEqual(t, r.nodes[3].View().ClusterID, first.View().ClusterID)
 	assert.Equal(t, first.View().ClusterID, second.View().ClusterID)
+}
+
+// The catalog's leader may be of a release that calls nobody. Here its calls are lost instead.
+func TestBeforeVersion3AnyMemberKeepsAWipedRackFromFounding(t *testing.T) {
+	r := rackOfThree(t, wire.Version2)
+	r.Run(time.Minute)
+	for _, member := range r.nodes[3:] {
+		if status, _ := member.Replica(uint32(r.base.Shards)); status.Leading {
+			for _, n := range r.nodes[:3] {
+				r.Net.Cut([]*world.Machine{member.Machine}, []*world.Machine{n.Machine})
+			}
+		}
+	}
+	for _, n := range r.nodes[:3] {
+		n.Start()
+	}
+	r.Run(10 * time.Second)
+	for _, n := range r.nodes[:3] {
+		if view := n.View(); view != nil {
+			require.Equal(t, r.nodes[3].View().ClusterID, view.ClusterID)
+		}
+	}
 }

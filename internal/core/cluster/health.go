@@ -207,7 +207,7 @@ func (c *Cluster) tickHealth() {
 	switch {
 	case h.cause == "":
 	case c.awake-h.blamedAt < h.probation:
-		c.Resign()
+		c.resign()
 	default:
 		// A node that is stopping resigns again at its next tick.
 		h.cause, c.replicas.resigning = "", false

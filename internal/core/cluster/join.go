@@ -187,7 +187,8 @@ func (s *seeker) onHello(fromAddr string, cluster uint64, m *hello) {
 	if !m.Reply {
 		s.hello(fromAddr, m.Dialed, true)
 	}
-	if m.Reply && (s.mayFound || s.missedBy != "") {
+	// A node that is repairing itself says hello too, and still belongs to its cluster.
+	if m.Reply && (s.mayFound || s.missedBy != "") && (cluster == 0 || cluster == s.c.me.branchID()) {
 		s.answered[m.Dialed] = s.c.awake
 	}
 	if s.mayFound && m.MissedBy != "" {
@@ -305,19 +306,29 @@ func (s *seeker) enter(state *catalog.State, branchID uint64, founded bool) {
 	})
 }
 
-// callAbsent has the catalog's leader call the members that are down. Once their replicas are rebuilt
-// nobody else does, and empty nodes at their addresses would take that silence for leave to found a cluster.
+// callAbsent calls the members that may be down. Once their replicas are rebuilt nobody else
+// does, and empty nodes at their addresses would take that silence for leave to found a cluster.
 func (c *Cluster) callAbsent() {
-	o := c.catalogLeadership()
-	if o == nil || c.awake < o.nextCall || c.awake-o.since < c.reportGap() {
+	if c.awake < c.copy.nextCall {
 		return
 	}
-	o.nextCall = c.awake + reportGap
+	c.copy.nextCall = c.awake + reportGap
 	for _, member := range c.state.Members {
-		if id := NodeID(member.ID); id != c.me.ID && !o.isUp(id) {
+		if id := NodeID(member.ID); id != c.me.ID && c.mustCall(id) {
 			c.post(id, kindPull, &pull{c.state.Version})
 		}
 	}
+}
+
+// mustCall leaves the calls to the catalog's leader, which knows who is down. One of an earlier
+// release makes none, so until version 3 the others call whoever gets no heartbeats from them.
+// In a large cluster only the catalog's replicas do, or every node would be connected to every other.
+func (c *Cluster) mustCall(id NodeID) bool {
+	if o := c.catalogLeadership(); o != nil {
+		return c.awake-o.since >= c.reportGap() && !o.isUp(id)
+	}
+	standsIn := c.version() < wire.Version3 && (len(c.state.Members) <= smallCluster || c.catalogReplica != nil)
+	return standsIn && !c.peer(id).watched
 }
 
 func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }

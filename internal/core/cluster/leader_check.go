@@ -86,7 +86,7 @@ func (o *catalogLeadership) silentShards() []byte {
 	if c.awake >= o.nextSilent {
 		var silent big.Int
 		for shard, group := range o.groups[:c.state.Shards] {
-			if group.heard == 0 || c.awake-group.heard >= missedReports*c.reportGap() {
+			if o.isSilent(&group) {
 				silent.SetBit(&silent, shard, 1)
 			}
 		}

@@ -154,6 +154,8 @@ type report struct {
 	Relocating bool
 	// Damaged is set while a replica waits for a copy in place of its damaged data. Newcomer asks for news.Whole.
 	Damaged, Newcomer bool
+	// OnlySlow says that the sender is Unsteady for no other reason than that, so its replicas are sound.
+	OnlySlow bool
 }
 
 // crowd and relocation are as in package topology.

@@ -1379,9 +1379,9 @@ func (z *relocation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "Boot"
-	o = append(o, 0x8e, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = append(o, 0x8f, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
 	o = msgp.AppendUint64(o, z.Boot)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1445,6 +1445,9 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Newcomer"
 	o = append(o, 0xa8, 0x4e, 0x65, 0x77, 0x63, 0x6f, 0x6d, 0x65, 0x72)
 	o = msgp.AppendBool(o, z.Newcomer)
+	// string "OnlySlow"
+	o = append(o, 0xa8, 0x4f, 0x6e, 0x6c, 0x79, 0x53, 0x6c, 0x6f, 0x77)
+	o = msgp.AppendBool(o, z.OnlySlow)
 	return
 }
 
@@ -1619,6 +1622,12 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Newcomer")
 				return
 			}
+		case "OnlySlow":
+			z.OnlySlow, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OnlySlow")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1641,7 +1650,7 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Settles {
 		s += z.Settles[za0002].Msgsize()
 	}
-	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 9 + msgp.Uint32Size + 7 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Crowds) * (17 + msgp.Uint16Size + msgp.IntSize)) + 11 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -59,6 +59,8 @@ type catalogCopy struct {
 	lastReport, nextPull time.Duration
 	reportedTo           NodeID
 	nextSource           int
+	// nextCall is when the members that may be down are called again.
+	nextCall time.Duration
 }
 
 // adopt makes state the latest version. It may be called from inside the Host.
@@ -212,9 +214,10 @@ func (c *Cluster) tickNews() {
 	}
 	c.copy.lastReport, c.copy.reportedTo, c.copy.urgent = c.awake, leader, false
 	if leader != 0 {
+		unsound := c.replicas.stopping || c.host.Stuck() || c.host.Unvouched() > 0
 		c.post(leader, kindReport, &report{
 			Boot: c.boot, Version: c.state.Version, Cursor: c.copy.cursor, Zone: c.me.Zone, DiskFull: c.disk.full,
-			Unsteady:  c.replicas.resigning || c.host.Stuck() || c.host.Unvouched() > 0,
+			Unsteady: c.replicas.resigning || unsound, OnlySlow: c.replicas.resigning && !unsound,
 			LedGroups: c.ledGroups(false), Settles: c.settles(),
 			Supports: c.supports(), Marked: c.me.Marked, Crowds: c.reportedCrowds(), Relocating: c.census.Changing,
 			Damaged: len(c.host.Damaged()) > 0, Newcomer: c.isNewcomer(),

@@ -27,6 +27,7 @@ type planner struct {
 	// Replicas are planned again only when one of these has changed.
 	idleVersion uint64
 	idleHealth  map[uint64]placement.Health
+	idleShards  []placement.Shard
 }
 
 func (g *groupReport) isBusy() bool { return g.load >= placement.BusyLoad }
@@ -47,7 +48,8 @@ func (o *catalogLeadership) tick() {
 	}
 	p.running, p.next = true, c.awake+c.scaled(planGap, planGapPerMember)
 	state, health, shards := c.state, o.health(), o.shards()
-	planReplicas := state.Version != p.idleVersion || !maps.Equal(health, p.idleHealth)
+	planReplicas := state.Version != p.idleVersion || !maps.Equal(health, p.idleHealth) ||
+		!slices.EqualFunc(shards, p.idleShards, func(a, b placement.Shard) bool { return a.Silent == b.Silent })
 	gateways := o.gateways(health)
 	var relocations map[string][]topology.Relocation
 	var changes []catalog.Change
@@ -65,7 +67,7 @@ func (o *catalogLeadership) tick() {
 			return
 		}
 		if len(changes) == 0 {
-			p.idleVersion, p.idleHealth = state.Version, health
+			p.idleVersion, p.idleHealth, p.idleShards = state.Version, health, shards
 		}
 		// A plan counts moves that the catalog shows, so it must not pile on one that it does not show yet.
 		if !slices.ContainsFunc(slices.Concat(o.queued, o.proposed), func(p pendingChange) bool { return p.change.Kind == catalog.Retarget }) {
@@ -99,11 +101,17 @@ func (o *catalogLeadership) health() map[uint64]placement.Health {
 	return health
 }
 
+// isSilent reports whether no leader of a group has reported lately.
+func (o *catalogLeadership) isSilent(g *groupReport) bool {
+	return g.heard == 0 || o.c.awake-g.heard >= missedReports*o.c.reportGap()
+}
+
 // shards shows a leadership that is being handed over as if it had arrived.
 func (o *catalogLeadership) shards() []placement.Shard {
 	shards := make([]placement.Shard, len(o.groups))
 	for i, group := range o.groups {
 		shards[i] = placement.Shard{Leader: uint64(group.leader), Load: group.load, Pinned: o.c.awake < group.pinnedUntil, Level: group.isLevel}
+		shards[i].Silent = o.isSilent(&group)
 		if group.heir != 0 && shards[i].Pinned {
 			shards[i].Leader = uint64(group.heir)
 		}

@@ -12,7 +12,7 @@ import (
 // Whoever restarts or replaces nodes one at a time waits for each to be ready, and then stops the next.
 // So a node is ready only once it has made up for its absence:
 //
-//   - With its old folder, once all its replicas vote again.
+//   - With its old folder, once all its replicas vote again and have what they missed.
 //   - With an empty one, once every group has all its voters on sound nodes. It may stand in for a node at
 //     another address, whose replicas need not even come to it, so it asks the catalog's leader.
 //
@@ -75,7 +75,12 @@ func (c *Cluster) tickReadiness() {
 	r := &c.readiness
 	r.graceUntil = c.awake + electionGrace
 	c.surveyWholeness()
-	r.hasReplicas = r.hasReplicas || c.host.Unvouched() == 0 && len(c.host.Damaged()) == 0 && !c.lacksReplica()
+	r.hasReplicas = r.hasReplicas || c.host.Unvouched() == 0 && len(c.host.Damaged()) == 0 && !c.isBehind() && !c.lacksReplica()
+}
+
+// isBehind leaves the catalog out, since the shards serve without it.
+func (c *Cluster) isBehind() bool {
+	return slices.ContainsFunc(c.host.Groups(), func(group uint32) bool { return group != c.state.OwnGroup() && c.host.Behind(group) })
 }
 
 // lacksReplica reports whether a group counts on a replica that this node has lost, or has yet to take over from its former self.

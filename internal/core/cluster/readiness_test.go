@@ -109,3 +109,30 @@ func TestReadinessFollowsTheLeadersOfShardsThatAreHeldElsewhere(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowNodeKeepsNoNewcomerUnready(t *testing.T) {
+	r := busyCluster(t, 4)
+	slow := r.nodes[1]
+	r.delay(slow, 60*time.Millisecond)
+	r.work(2 * time.Second)
+	added := r.add(nil)
+	r.work(8 * time.Second)
+	require.NotEmpty(t, slow.Refuges())
+	require.NoError(t, added.Unready())
+}
+
+func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1})
+	n := r.nodes[2]
+	n.Kill()
+	for range 20 {
+		r.propose(0, make([]byte, 200<<10))
+	}
+	leader, _ := r.leader(0).Replica(0)
+	r.leader(0).Disk.Latency = 50 * time.Millisecond
+	r.delay(r.leader(0), 100*time.Millisecond)
+	n.Start()
+	r.awaitReadiness(n)
+	own, _ := n.Replica(0)
+	assert.GreaterOrEqual(t, own.Commit, leader.Commit)
+}

@@ -19,6 +19,7 @@ type replicas struct {
 	// stirred is set when some led group may not be where the catalog wants it.
 	stirred    bool
 	resigning  bool
+	stopping   bool
 	nextSample time.Duration
 	// opening holds the machines made while the Host opens.
 	opening []consensus.Machine
@@ -247,6 +248,13 @@ func (c *Cluster) onHandover(m *leaders) {
 // Resign hands every leadership away before a planned stop. It is called each tick
 // until it is done, which it also is if no other node can take over.
 func (c *Cluster) Resign() (done bool) {
+	c.copy.urgent = c.copy.urgent || !c.replicas.stopping
+	c.replicas.stopping = true
+	return c.resign()
+}
+
+// resign is Resign for a node that may stay, as a slow one does.
+func (c *Cluster) resign() (done bool) {
 	if c.state == nil || c.err != nil {
 		return true
 	}

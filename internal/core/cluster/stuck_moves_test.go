@@ -11,6 +11,11 @@ import (
 )
 
 func TestShardsWithoutAMajorityHoldUpNoOtherRebuild(t *testing.T) {
+	t.Run("two nodes die", func(t *testing.T) { rebuildBesideStuckShards(t, false) })
+	t.Run("one dies and one reboots", func(t *testing.T) { rebuildBesideStuckShards(t, true) })
+}
+
+func rebuildBesideStuckShards(t *testing.T, oneReturns bool) {
 	const shards = 128
 	r := found(t, 5, cluster.Config{Shards: shards, RebuildAfter: time.Second})
 	r.Run(5 * time.Second)
@@ -22,8 +27,13 @@ func TestShardsWithoutAMajorityHoldUpNoOtherRebuild(t *testing.T) {
 		}
 	}
 	require.Len(t, dead, 2)
-	r.add(nil)
-	r.add(nil)
+	if oneReturns {
+		r.nodes[slices.IndexFunc(r.nodes, func(n *testNode) bool { return n.config.Addr == dead[1] })].Start()
+		dead = dead[:1]
+	} else {
+		r.add(nil)
+		r.add(nil)
+	}
 	r.Run(30 * time.Second)
 	leaderless := 0
 	for _, shard := range r.status(r.running()[0]).Shards {

@@ -43,6 +43,8 @@ type follower struct {
 	silent int
 	// owed is set until the last heartbeat is answered.
 	owed bool
+	// hasGoal is cleared when it may have restarted; see goal.go.
+	hasGoal bool
 	// doubtful is set while a restart would have it vouched for, or forget its members. It must not become a voter
 	// then: with a dead voter beside it, too few sound ones would be left to do that.
 	doubtful bool
@@ -147,6 +149,7 @@ func (l *leadership) replicate(m message) {
 	m.token = r.allHave
 	switch {
 	case m.kind == pb.MsgHeartbeat:
+		l.tellGoal(f)
 		m.flag = true
 		m.index, m.logTerm = f.match, r.log.term(f.match)
 		if m.logTerm == 0 {
@@ -215,7 +218,7 @@ func (l *leadership) heard(m *message) {
 
 func (l *leadership) peerChanged(id uint64) {
 	if f := l.follower(id); f != nil {
-		f.applied, f.silent, f.probed = 0, 0, true
+		f.applied, f.silent, f.probed, f.hasGoal = 0, 0, true, false
 		l.r.host.endSend(f.snapshot)
 		l.r.raft.ReportUnreachable(id)
 		l.r.touch()

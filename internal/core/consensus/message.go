@@ -44,6 +44,8 @@ const (
 	msgPong
 	// msgStarts belongs to no group either. It goes before a message that brings starts; see starts.go.
 	msgStarts
+	// msgGoal has the leader's commit index; see goal.go. Earlier releases ignore it.
+	msgGoal
 )
 
 // The tokens of a heartbeat's response; see message.

@@ -129,6 +129,7 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 	}
 	switch m.kind {
 	case pb.MsgApp:
+		r.noteGoal(m)
 		if len(m.entries) == 0 || r.host.log.PendingBytes() < maxUnwrittenBytes {
 			r.stepFromLeader(m)
 		}
@@ -151,6 +152,8 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 		}
 	case msgOffer:
 		r.host.receiveOffer(from, m)
+	case msgGoal:
+		r.noteGoal(m)
 	case msgHello, msgResigned, msgMissing, msgLost:
 		r.advance()
 		r.receiveNotice(from, m)
@@ -180,6 +183,9 @@ func (r *replica) receiveNotice(from NodeID, m *message) {
 	l := r.leadership
 	switch {
 	case l != nil && m.kind == msgHello:
+		if f := l.follower(m.from); f != nil {
+			f.hasGoal = false
+		}
 		l.beatSoon()
 	case l != nil && m.kind == msgMissing && m.term == l.term:
 		l.heardMissing(m.from)

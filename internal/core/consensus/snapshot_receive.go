@@ -207,7 +207,7 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 	}
 	r := h.newReplica(s.group, shard, s.header, state)
 	if old != nil {
-		r.floor, r.removed = old.floor, old.removed
+		r.floor, r.goal, r.removed = old.floor, old.goal, old.removed
 	}
 	h.stats.SnapshotsReceived++
 	h.adopt(r)

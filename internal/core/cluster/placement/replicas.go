@@ -122,7 +122,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 	order := make([]int, len(s.Groups))
 	for g := range s.Groups {
 		order[g] = g
-		l.count(&s.Groups[g])
+		l.count(&s.Groups[g], shards[g].Silent)
 	}
 	if changes, lacking := l.replicate(s); lacking {
 		return changes
@@ -137,7 +137,7 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 			// A catalog that was rebuilt from an old copy may not know where a group has gone.
 			leader := l.byID[shards[g].Leader]
 			elsewhere := leader != nil && leader.up && !group.SettledOn(leader.id) && catalog.Base(s.Version) != 0
-			if moved[g] || !elsewhere && !l.haveMajority(group, group.Holds) {
+			if moved[g] || shards[g].Silent || !elsewhere && !l.haveMajority(group, group.Holds) {
 				continue
 			}
 			voters := l.lookUp(group.Voters)
@@ -160,8 +160,8 @@ func MoveReplicas(s *catalog.State, health func(id uint64) Health, shards []Shar
 // count adds a group to the nodes' counts. The catalog does not say which voter of
 // a moving group is the new one, so all are counted as receiving. A move that is likely to wait for
 // the majority of its group takes no place from those that can go on.
-func (l *layout) count(group *catalog.Group) {
-	underWay := group.Moving() && l.haveMajority(group, group.SettledOn)
+func (l *layout) count(group *catalog.Group, silent bool) {
+	underWay := group.Moving() && !silent && l.haveMajority(group, group.SettledOn)
 	for _, n := range l.lookUp(group.Voters) {
 		n.replicas++
 		if underWay {

@@ -1,0 +1,29 @@
+package consensus
+
+// A voter that has missed entries holds up every commit that needs it, until it has them all. A
+// heartbeat does not tell it so, since it has no commit index past the follower's log. So the
+// leader's first heartbeat to a follower that may be behind comes after a goal. Only readiness depends on it.
+
+func (l *leadership) tellGoal(f *follower) {
+	if r := l.r; !f.hasGoal && f.match < r.state.Commit {
+		r.send(message{kind: msgGoal, to: f.ID, term: l.term, commit: r.state.Commit})
+	}
+	f.hasGoal = true
+}
+
+// noteGoal takes the first commit index that a leader tells of, or a later one that it sends as a goal.
+func (r *replica) noteGoal(m *message) {
+	if m.term > r.goal.term || m.term == r.goal.term && m.kind == msgGoal {
+		r.goal = entryID{m.term, m.commit}
+	}
+}
+
+// Behind reports whether the group has a voter here that has heard from no leader, or
+// lacks entries that were committed when its leader found it.
+func (h *Host) Behind(group uint32) bool {
+	r := h.replicas[group]
+	if r == nil || !r.members.votes(r.id) {
+		return false
+	}
+	return r.leader == 0 || r.goal.term >= r.state.Term && r.log.lastIndex() < r.goal.index
+}
