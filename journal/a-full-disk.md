@@ -21,14 +21,17 @@ These were weighed on paper, but for the first, which a reviewer tried.
 | The snapshot's size in its offer | Older leaders send none, and the size on disk depends on Pebble's timing. |
 | A ballast file at all times | Every node of every test would write it. |
 
-## A wrong guess
+## Wrong guesses
 
 Letting every compaction use all but 16 MiB looked like pure gain. But one of named takes' records then took a disk from 230 MiB to 15 for a moment, and takes were refused in one run of two.
 Compactions now leave a third of the room of the last seconds, up to a quarter of the reserve. Changes also wait for up to 2 s before the last 32 MiB count as lasting.
 
+Asking Pebble to compact a range in pieces did not make them small. One checkpoint's deletions from all over a bag shared a table, whose compaction needed room for the whole bag, and delays
+that fell due still took a disk to 0 bytes. While room is short, a table is now cut once it spans 8 MiB of the store. No table is larger than a sixteenth of the reserve.
+
 ## Checks
 
-On three disks of 800 MiB, a `cancel` of a scattered 60% now ends with 185 to 362 MiB free, where it left 32 to 65. Delays that fall due leave 48 to 153 MiB, where they left none.
+On three disks of 800 MiB, a `cancel` of a scattered 60% now ends with 185 to 362 MiB free, where it left 32 to 65. Delays that fall due leave 241 MiB, where they left none.
 Three nodes whose disks another program had filled to 0 bytes started again with 7 MiB, and 741,440 tuples of 1 KB were then drained from them in 18 s.
 
 ## What remains

@@ -89,6 +89,10 @@ func open(e env.Env, o Options, t tuning) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if reserve := d.measureRoom().reserve; reserve > 0 {
+		// Several tables must fit in the reserve while they are written again.
+		t.tableBytes = min(t.tableBytes, max(int(reserve/16), 1<<20))
+	}
 	return &Engine{
 		env: e, disk: d, tuning: t, cores: o.Cores, view: d.newView(),
 		shards: map[uint32]*Shard{}, destroying: map[uint32]int{}, sweeps: sweeps{ranges: map[string]sweepRange{}},

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -113,6 +114,23 @@ func TestScatteredTakesFreeAShortDisk(t *testing.T) {
 	r.removeEvery(3, count)
 	r.checkpoint()
 	require.Less(t, r.tableBytes(), uint64(6<<20))
+}
+
+func TestTakesFromAllOverAShortDiskAreSweptInPieces(t *testing.T) {
+	r, fs := fillingRig(t)
+	count := r.fillBlobs(40)
+	fs.freeMiB.Store(100)
+	for seq := count / 8; seq < count; seq += count / 4 {
+		r.shard.Remove(blobKey, seq, seq+100, nil)
+	}
+	r.checkpoint()
+	levels, err := r.engine.disk.db.SSTables()
+	require.NoError(t, err)
+	for _, table := range slices.Concat(levels...) {
+		spanned, err := r.engine.disk.db.EstimateDiskUsage(table.Smallest.UserKey, table.Largest.UserKey)
+		require.NoError(t, err)
+		require.Less(t, spanned, uint64(24<<20))
+	}
 }
 
 func TestTheLastOfTheDiskGetsOnlyMasks(t *testing.T) {
