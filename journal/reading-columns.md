@@ -13,9 +13,11 @@ Tab-separated results have no types. For the job `("job", 3, "6")`, the line `re
 A worker notes, for each name, length and column, whether it has surely held a number of the program's own, or one of the job's strings. A column with one kind of evidence is read that way. One with both fails the try.
 Two different jobs whose same field appears in a column count as evidence, so a library of digits settles itself at the second job.
 
-With no evidence, an empty cell always fails. Digits fail too, but for lines that also have a value of the program's own, in which they are
+A script that prints one property a line fills one column in both ways. So the same facts are kept for each role of a column: the word in the cell before, and the line's place among a job's lines with that word. Digits become a number only by their role's evidence. Keeping roles alone would not do, since the word before may differ in every job.
 
-- the first value and the only one from the job, since the result would otherwise not name its job;
+With no evidence, an empty cell fails unless the line repeats all of the job's values in order and has a number of its own. Digits fail too, but for lines that also have a value of the program's own, in which they are
+
+- the first value and the only one from the job, and no other text of the line contains them, since the result would otherwise not name its job;
 - four characters or more;
 - or printed as often as the job has them, as a number and as a string.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `worker.TestABlankFieldOfTheJobDoesNotHideAMissingValue`. `TestEchoedFieldsComeBackTheSame` required the guess on a worker's first line, and now gives it one plain line first.
 
-**Cost.** A script that prints a blank field loses a try on such jobs until its worker has seen the field filled. If it never is, the script needs `--results`.
+**Cost.** A script that prints a blank field loses a try on such jobs until its worker has seen the field filled. If it never is, the script needs `--results`. Bug 256 narrowed this, and took the plain line out of the test.

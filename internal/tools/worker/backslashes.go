@@ -84,9 +84,15 @@ func (r *outputReader) isJobField(text string) bool {
 	return slices.ContainsFunc(r.plain, func(e echo) bool { return e.field.Kind == tuple.String && string(e.field.Data) == text })
 }
 
-// markedRingAtom matches \n or \b as an aromatic atom beside a double bond, as in C/C=C\n1cccc1 and C(\n1cccc1)=C/C.
-var markedRingAtom = regexp.MustCompile(
-	`(?:[CNcn\])\d]=(?:[CNPScnps]|\[[^\]]+\])[\d%]*(?:\([^\s"']*\))?\(?|[CN][\d%]*\()\\[nb][\d%(cnos)]`)
+// markedRingAtom matches \n or \b as an aromatic atom beside a double bond, as in C/C=C\n1cccc1, C(=C/C)\n1cccc1 and C(\n1cccc1)=C/C.
+var markedRingAtom = regexp.MustCompile(`(?:` +
+	`[CNcn\]()\d]` + doubleBond + `[\d%]*(?:\([^\s"']*\))?\(?|` + // on the atom after the bond
+	`\(` + doubleBond + `[^\s"']*\)\(?|` + // after a branch that the bond opens
+	`[CN\])][\d%]*\(` + // in a branch before the bond
+	`)\\[nb][\d%(\[cnos)]`)
+
+// doubleBond matches such a bond and an atom that can have a side.
+const doubleBond = `=(?:[CNPScnps]|\[[^\]]+\])`
 
 // checkEscapes refuses a tuple's text that has a control character if it is read with escapes, and a SMILES if it is not.
 func checkEscapes(line []byte) error {

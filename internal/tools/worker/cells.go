@@ -102,7 +102,7 @@ func (r *outputReader) readCells(output []byte) (result shardline.Tuple, rest []
 	if i := r.rules.field(shardline.Tuple{name}); i > 0 && i < len(cells) {
 		cells[i].field, cells[i].echoes, cells[i].isRuled = guessField(cells[i].text), nil, true
 	}
-	r.columns.settle(cells)
+	r.columns.settle(cells, r.fields, r.lines)
 	var readings []reading
 	for _, pattern := range r.results {
 		if whole, ok := fitCells(nil, cells, pattern); ok {

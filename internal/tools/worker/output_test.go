@@ -23,9 +23,6 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 			job := shardline.Tuple{"job", first, second}
 			asJSON, err := json.Marshal([]any{"result", first, second, 1})
 			require.NoError(t, err)
-			w := &worker{}
-			_, err = w.readOutput(fieldsOf(shardline.Tuple{"job", "CCO", "ethanol"}), []byte("result\tCCO\tethanol\t1\n"))
-			require.NoError(t, err)
 			for _, line := range []string{
 				fmt.Sprintf(`("result", "%s", "%s", 1)`, first, second),
 				fmt.Sprintf(`('result', '%s', '%s', 1)`, first, second),
@@ -33,7 +30,15 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 				notation.Text(encode([]any{"result", first, second, 1})),
 				string(asJSON),
 			} {
-				results, err := w.readOutput(fieldsOf(job), []byte(line+"\n"+line+"\r\n"))
+				w, output := &worker{}, []byte(line+"\n"+line+"\r\n")
+				results, err := w.readOutput(fieldsOf(job), output)
+				// Beside another field of the job, a bare 17 may be a score, until another job shows what its column holds.
+				if strings.HasPrefix(line, "result\t") && (first == "17") != (second == "17") {
+					require.ErrorContains(t, err, "--results", "%q", line)
+					_, err = w.readOutput(fieldsOf(shardline.Tuple{"job", "CCO", "ethanol"}), []byte("result\tCCO\tethanol\t1\n"))
+					require.NoError(t, err)
+					results, err = w.readOutput(fieldsOf(job), output)
+				}
 				require.NoError(t, err, "%q", line)
 				want := shardline.Tuple{"result", first, second, int64(1)}
 				require.Equal(t, []shardline.Tuple{want, want}, results, "%q", line)

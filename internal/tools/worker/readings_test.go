@@ -85,6 +85,48 @@ func TestNamesThatAreDigitsNeedNoFlag(t *testing.T) {
 		try{job: `("job", 0, "1")`, output: "result\t0\t1\t-7.5\n", want: `("result", 0, "1", -7.5)`})
 }
 
+func TestALineThatRepeatsTheWholeJobKeepsItsBlankField(t *testing.T) {
+	const job = `("job", 8, "")`
+	runTries(t, nil,
+		try{job: job, output: "result\t8\t\t-7.5\n", want: `("result", 8, "", -7.5)`},
+		try{job: job, output: "result\t8\t\t\t0.5\n", cause: "is empty"},
+		try{job: job, output: "posed\t8\t\tposes/8.pdb\n", cause: "is empty"},
+		try{job: job, output: "timed\t8\t0.5\t\n", cause: "is empty"},
+		try{job: `("job", 8, "CCO", "")`, output: "short\t8\t\t0.5\n", cause: "is empty"},
+		try{job: job, output: "result\t8\t-7.5\t0.5\n", want: `("result", 8, -7.5, 0.5)`},
+		try{job: job, output: "result\t8\t\t0.5\n", cause: "is empty"})
+}
+
+func TestAColumnMayHoldAScoreInOneLineAndTheNameInAnother(t *testing.T) {
+	runTries(t, nil,
+		try{job: `("job", 0, "4E46")`, output: "prop\t0\tscore\t-7.5\nprop\t0\tname\t4E46\n", want: `("prop", 0, "score", -7.5) ("prop", 0, "name", "4E46")`},
+		try{job: `("job", 1, "2244")`, output: "prop\t1\tname\t2244\n", want: `("prop", 1, "name", "2244")`},
+		try{job: `("job", 2, "6")`, output: "prop\t2\tscore\t6\nprop\t2\tname\t6\n", want: `("prop", 2, "score", 6) ("prop", 2, "name", "6")`},
+		try{job: `("job", 2, "6")`, output: "prop\t2\trings\t6\n", cause: "--results"})
+	runTries(t, nil,
+		try{job: `("job", 0, "5")`, output: "prop\t0\t-7.5\nprop\t0\t5\n", cause: "--results"},
+		try{job: `("job", 1, "6")`, output: "prop\t1\t6\nprop\t1\t6\n", want: `("prop", 1, 6) ("prop", 1, "6")`})
+}
+
+func TestAFirstValueMayBeAScoreIfAnotherNamesTheJob(t *testing.T) {
+	const job, output = `("job", "6")`, "result\t6\tposes/6.pdb\n"
+	runTries(t, nil,
+		try{job: job, output: output, cause: "--results"},
+		try{job: `("job", "7")`, output: "result\t2\tposes/7.pdb\n", want: `("result", 2, "poses/7.pdb")`},
+		try{job: job, output: output, want: `("result", 6, "poses/6.pdb")`})
+}
+
+func TestADoubleBondMayOpenABranch(t *testing.T) {
+	for _, smiles := range []string{
+		`C/C(=N\n1cnnc1)c1ccccc1`, `C(=C/c1ccccc1)\n1ccnc1`, `O=C1CCC/C1=C\n1cccc1`, `C/C(=C(/Cl)\n1cccc1)F`,
+		`C(=C(/C)Cl)(\n1cccc1)F`, `C(Cl)(\n1cccc1)=C/C`, `C/N=c1\n[nH]cc1`,
+	} {
+		runTries(t, nil, try{job: `("job", 1)`, output: `("made", "` + smiles + `")`, cause: "with tabs"})
+	}
+	const text = `("log", "CC(=O)\nc1ccccc1", "f(x=1)\nnext")`
+	runTries(t, nil, try{job: `("job", 1)`, output: text, want: text})
+}
+
 func TestASMILESIsNotChangedByItsBackslash(t *testing.T) {
 	const job = `("job", 1, "C/C=C\\c1ccccc1")`
 	for _, output := range []string{

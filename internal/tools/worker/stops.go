@@ -13,16 +13,12 @@ import (
 // A scheduler signals each of a worker's processes, and may come to the worker last. A script that traps the signal
 // can by then have exited with 0 and half its results. So a job's end waits for the worker's own signal.
 //
-// The whole wait would cripple quick jobs, so theirs is a share of their length. They wait in full once a witness
+// The whole wait would cripple quick jobs, so theirs is no longer than they take. They wait in full once a witness
 // has died: an idle process that such a scheduler signals with the rest.
 
 const (
 	// signalSkew is how much later than its programs a worker may get a signal that a scheduler sends to all of them.
 	signalSkew = 250 * time.Millisecond
-	// lengthPerWait is a job's length divided by its wait, while the witness lives.
-	lengthPerWait = 20
-	// witnessSkew is how much later than a program the witness may get that signal. No job waits longer for it than it takes.
-	witnessSkew = 25 * time.Millisecond
 	// leastWait is the shortest wait that a timer keeps well.
 	leastWait = 2 * time.Millisecond
 )
@@ -48,8 +44,7 @@ func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bo
 		s.mu.Lock()
 		s.usual = max(length, s.usual-s.usual/4)
 		s.mu.Unlock()
-		length = max(length, usual)
-		wait := min(max(length/lengthPerWait, min(length, witnessSkew)), signalSkew)
+		wait := min(max(length, usual), signalSkew)
 		if wait >= leastWait {
 			pace.Sleep(working, wait)
 		}

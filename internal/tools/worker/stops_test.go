@@ -25,6 +25,6 @@ func TestAJobsEndWaitsForALateSignal(t *testing.T) {
 	for range 2 {
 		require.GreaterOrEqual(t, timed(signalWitness), signalSkew-leastWait, "however quick the job is")
 	}
-	watch.usual = time.Hour
-	require.GreaterOrEqual(t, timed(func() {}), signalSkew, "a long job may be stopped early")
+	watch.usual = time.Second
+	require.GreaterOrEqual(t, timed(func() {}), signalSkew, "a job of a second may be stopped early")
 }
