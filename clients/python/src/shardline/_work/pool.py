@@ -160,6 +160,7 @@ class Pool:
         """Look for exits, since a program that a child has forked may keep its pipe open."""
         self._nursery.hear()
         self._bury_and_start()
+        procfs.collect_orphans()
 
     def check_for_hangs(self) -> None:
         now = time.monotonic()

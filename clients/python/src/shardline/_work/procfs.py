@@ -61,6 +61,20 @@ def _families(leaders: Collection[int]) -> set[int]:
     return set(found)
 
 
+def collect_orphans() -> None:
+    """As process 1 of a container, collect the processes that jobs' programs have left behind.
+
+    What this process starts stays in its session or leads another, so its exit code is left alone.
+    """
+    if os.getpid() != 1:
+        return
+    own_session = os.getsid(0)
+    for pid in numbers_in("/proc"):
+        with suppress(OSError):  # it has gone, or has another parent
+            if os.getsid(pid) not in (own_session, pid):
+                os.waitpid(pid, os.WNOHANG)
+
+
 def waking_threads(pid: int) -> set[int]:
     """Return the threads that might wake another, while no call to the cluster is unanswered."""
     return {

@@ -1,0 +1,38 @@
+"""`space.work` as process 1 of a container."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+CONTAINER = ["unshare", "--map-current-user", "--pid", "--fork", "--mount-proc", "--kill-child"]
+PROGRAM = """
+import os, subprocess, sys, shardline
+
+def leave_an_orphan(job):
+    orphan = subprocess.check_output("sleep 0.1 > /dev/null & echo $!", shell=True, text=True)
+    # A zombie can still be signalled.
+    subprocess.run(f"while kill -0 {int(orphan)}; do sleep 0.01; done", shell=True, timeout=10)
+
+own = [subprocess.Popen("exit 7", shell=True, start_new_session=new) for new in (False, True)]
+with shardline.connect(space=sys.argv[1]) as space:
+    space.work(leave_an_orphan, "job", int, processes=1, tries=1, until_done=True)
+print(os.getpid(), [each.wait() for each in own])
+"""
+
+
+def test_orphans_are_collected_and_the_programs_own_processes_are_not(shardline_cluster, space):
+    if not shutil.which("unshare") or subprocess.run([*CONTAINER, "true"]).returncode:
+        pytest.skip("this user cannot make a namespace")
+    space.out("job", 1)
+    ran = subprocess.run(
+        [*CONTAINER, sys.executable, "-c", PROGRAM, space.name],
+        env={**os.environ, "SHARDLINE_ADDR": shardline_cluster.addresses},
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+    assert ran.stdout == "1 [7, 7]\n", ran.stderr
+    assert "TimeoutExpired" not in ran.stderr
