@@ -77,15 +77,15 @@ func (l *loop) release(claim *Claim, cause error, opts ...Option) error {
 
 // interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
 func (l *loop) interrupt(claim *Claim, cause error) error {
-	reply, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: fitError(describeFailure(cause))}, nil)
+	reply, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: fitError(describeFailure(cause, ""))}, nil)
 	if reply.Changed {
 		return l.ended(claim, JobParked, cause, err)
 	}
 	return l.ended(claim, JobReleased, nil, err)
 }
 
-func (l *loop) fail(claim *Claim, cause error, opts ...Option) error {
-	parked, err := claim.Fail(l.ending, describeFailure(cause), opts...)
+func (l *loop) fail(claim *Claim, cause error, report string, opts ...Option) error {
+	parked, err := claim.Fail(l.ending, describeFailure(cause, report), opts...)
 	if parked {
 		return l.ended(claim, JobParked, cause, err)
 	}

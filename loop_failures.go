@@ -30,14 +30,14 @@ var hostName = sync.OnceValue(func() string {
 	return name
 })
 
-// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps.
-func describeFailure(cause error) string {
+// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps beside the report.
+func describeFailure(cause error, report string) string {
 	headline, rest, _ := strings.Cut(cause.Error(), "\n")
 	if len(headline) > headlineBytes {
 		headline, rest = headline[:headlineBytes], cause.Error()[headlineBytes:]
 	}
 	heading := headline + "\non host " + hostName() + "\n"
-	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
+	return strings.TrimSpace(heading+rest[max(len(heading)+len(rest)+len(report)-limits.ErrorBytes, 0):]) + report
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
@@ -49,7 +49,7 @@ func (l *loop) charge(claim *Claim, run jobRun, cause error) (health.Verdict, er
 	if !verdict.CostsTry {
 		return verdict, l.release(claim, cause, l.delay(verdict.Delay))
 	}
-	return verdict, l.fail(claim, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+	return verdict, l.fail(claim, cause, verdict.Report, l.delay(max(l.backOff(claim), verdict.Delay)))
 }
 
 // backOff returns how long a failed job is delayed, since it will then be the next to be served.
@@ -142,10 +142,21 @@ func (l *loop) checkRecord() error {
 			return l.brokenError(leftForOthers)
 		}
 	}
-	if l.health.EndedFailing() {
+	if l.health.EndedFailing(l.parkedErrors) {
 		return l.brokenError("has finished none since, so the parked jobs may be sound")
 	}
 	return nil
+}
+
+// parkedErrors yields the errors of the campaign's parked jobs, as far as the cluster answers in time.
+func (l *loop) parkedErrors(yield func(string) bool) {
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	for job, err := range l.client.ScanParked(ctx, l.pattern) {
+		if err != nil || !yield(job.Error) {
+			return
+		}
+	}
 }
 
 const leftForOthers = "has left them for other workers"

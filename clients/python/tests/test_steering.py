@@ -145,3 +145,10 @@ def test_top_never_leaves_out_a_better_score_of_the_other_kind(either_api):
     for pattern in ("score", float), ("pose", float, float):
         with pytest.raises(shardline.Invalid, match="among the best"):
             space.top(*pattern, field=1, lowest=True)
+    space.out_many([("pose", -9.5, "NA"), ("pose", -10.5, 2)])
+    for rmsd in float, shardline.where(float, lt=1.5):
+        with pytest.raises(shardline.Invalid, match="among the best"):
+            space.top("pose", float, rmsd, field=1, lowest=True)
+    assert space.top("pose", float, shardline.where(float, gt=0, lt=1.5), field=1) == [
+        ("pose", -7.5, 0.5)
+    ]

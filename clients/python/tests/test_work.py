@@ -157,17 +157,25 @@ def test_a_broken_machine_stops_and_spares_the_jobs(space, fault):
     assert sum(job.failures for job in space.claim_many("job", int, limit=20)) == 3
 
 
-@pytest.mark.parametrize("bad", [range(20), range(20, 40), range(0, 40, 2)])
+@pytest.mark.parametrize("bad", [range(20), range(0, 40, 2)])
 @pytest.mark.parametrize("tries", [1, 3])
 def test_bad_jobs_are_parked_and_do_not_stop_a_healthy_worker(space, bad, tries):
     load(space, 40)
     options = {"processes": 3, "tries": tries, "until_done": True}
-    # A worker whose last jobs all fail raises, and any process may be the last to start one.
-    with suppress(shardline.WorkerFailing) if bad[0] == 20 else nullcontext():
-        space.work(
-            lambda job: raises() if job.tuple[1] in bad else double(job), "job", int, **options
-        )
+    space.work(lambda job: raises() if job.tuple[1] in bad else double(job), "job", int, **options)
     assert sorted(job.tuple[1] for job in space.parked("job", int)) == list(bad)
+    assert len(results(space)) == 20
+
+
+@pytest.mark.parametrize("tries", [1, 3])
+def test_bad_jobs_are_parked_with_an_error_if_they_come_last(space, tries):
+    load(space, 40)
+    options = {"processes": 1, "tries": tries, "until_done": True}  # one, so the order is certain
+    with pytest.raises(shardline.WorkerFailing):
+        space.work(
+            lambda job: raises() if job.tuple[1] >= 20 else double(job), "job", int, **options
+        )
+    assert sorted(job.tuple[1] for job in space.parked("job", int)) == list(range(20, 40))
     assert len(results(space)) == 20
 
 

@@ -4,6 +4,7 @@
 package health
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -65,6 +66,8 @@ type Verdict struct {
 	Pause time.Duration
 	// Delay is how long the job is set aside, so that jobs of lower priority get through.
 	Delay time.Duration
+	// Report must end the error of the job, which is being parked. See [Record.EndedFailing].
+	Report string
 }
 
 // Record is one worker's history. It is safe for concurrent use.
@@ -82,11 +85,16 @@ type Record struct {
 	// strangers has the other failed jobs. A job that was already running when the machine broke
 	// ends a streak, but says nothing about them.
 	strangers map[uint64]stranger
+	// name tells this worker's reports from others'.
+	name uint32
+	// explained counts the jobs that became known while they were still new, and so look new to others.
+	explained, reported int64
 }
 
 type stranger struct {
 	started        time.Duration
 	wasNew, parked bool
+	charged        bool
 }
 
 // streak is what has happened since the worker last finished a job.
@@ -101,7 +109,7 @@ type streak struct {
 	pass time.Duration
 	// strangersCharged counts the first tries that strangers lost, which tells equal tuples apart.
 	strangersCharged int64
-	// knownAtStart is how many jobs were known, and hadCompany is set once another worker has held a job.
+	// knownAtStart is how many jobs were known, and hadCompany is set once another worker has held or awaited a job.
 	knownAtStart int64
 	hadCompany   bool
 	// unfinished is the last census's total, and progressAt is when that last fell.
@@ -111,7 +119,7 @@ type streak struct {
 
 // NewRecord returns the record of a worker that runs this many jobs at once.
 func NewRecord(slots int) *Record {
-	return &Record{slots: slots, known: map[uint64]time.Duration{}, strangers: map[uint64]stranger{}}
+	return &Record{slots: slots, name: rand.Uint32(), known: map[uint64]time.Duration{}, strangers: map[uint64]stranger{}}
 }
 
 // Finished notes a job that succeeded, which ends the streak. It calls job only after failures.
@@ -138,6 +146,9 @@ func (r *Record) learn(started time.Duration, job uint64) {
 		if !s.parked {
 			r.known[failed] = 0
 		}
+		if s.wasNew && !s.charged && failed != job {
+			r.explained++
+		}
 	}
 	for failed, delay := range r.streak.delays {
 		if _, known := r.known[failed]; known {
@@ -152,7 +163,7 @@ func (r *Record) learn(started time.Duration, job uint64) {
 // count returns nil if the cluster did not answer.
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
 	believed, times := r.note(f)
-	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && r.knows(f.Job) {
+	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && r.knows(f.Job) || r.mustReport(f) {
 		return r.charge(f)
 	}
 	// Failed jobs are served first, so a worker that has just broken would get this one until it
@@ -182,15 +193,16 @@ func (r *Record) charge(f Failure) Verdict {
 	if f.New && !known {
 		r.streak.strangersCharged++
 	}
+	if s, ok := r.strangers[f.Job]; ok {
+		s.charged, s.parked = true, s.parked || f.LastTry
+		r.strangers[f.Job] = s
+	}
 	if !f.LastTry {
 		return Verdict{CostsTry: true, Delay: delay}
 	}
 	delete(r.known, f.Job)
-	if s, ok := r.strangers[f.Job]; ok {
-		s.parked = true
-		r.strangers[f.Job] = s
-	}
-	return Verdict{CostsTry: true}
+	r.reported = r.explained
+	return Verdict{CostsTry: true, Report: r.report()}
 }
 
 // note adds a failure to the streak, and applies rules 1 and 2. Times is how often the job has failed in the streak.
@@ -279,7 +291,7 @@ func (r *Record) observe(c *Census, times int) (stalled bool) {
 	if s.progressAt.IsZero() || unfinished < s.unfinished {
 		s.progressAt = c.At
 	}
-	s.unfinished, s.hadCompany = unfinished, s.hadCompany || c.Claimed > c.Own
+	s.unfinished, s.hadCompany = unfinished, s.hadCompany || c.Claimed > c.Own || c.OthersWait
 	maxWait := provenTimeout
 	if r.provenRuns == 0 {
 		maxWait = unprovenTimeout
@@ -302,20 +314,6 @@ func (s *streak) knownToOthers() int64 {
 		return othersKnownJobs * s.knownAtStart
 	}
 	return 0
-}
-
-// EndedFailing reports whether more than a few new jobs have failed, and no later one has
-// succeeded. If the campaign ends so, they were parked on the word of a worker that may be broken.
-func (r *Record) EndedFailing() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var newJobs int64
-	for _, s := range r.strangers {
-		if s.wasNew {
-			newJobs++
-		}
-	}
-	return max(newJobs, r.streak.strangersCharged) > unprovenAllowance+r.streak.knownToOthers()
 }
 
 func (s *streak) disproved(unfinished int64) bool { return int64(len(s.jobs))-unfinished >= disproofs }

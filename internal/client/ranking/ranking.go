@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
-	"github.com/shardline/shardline/internal/protocol/mismatch"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -45,51 +44,93 @@ func All(request wire.Request, call Call) ([]byte, error) {
 	}
 	loose := slices.Clone(wanted.Fields)
 	for i, field := range loose {
-		if i != int(request.Field) && field.Wild && !field.IsRange() && field.Kind == tuple.Float {
-			loose[i].Kind = tuple.Any
+		if i != int(request.Field) && field.Wild && field.Kind == tuple.Float {
+			loose[i] = tuple.Field{Kind: tuple.Any, Wild: true}
 		}
 	}
-	best, err := bothKinds(request, loose, call)
-	isForeign := func(t []byte) bool { return !wanted.Matches(t) && !mismatch.DiffersByNumberType(wanted, t) }
-	if slices.ContainsFunc(best, isForeign) {
-		best, err = bothKinds(request, slices.Clone(wanted.Fields), call)
+	s := search{request: request, wanted: wanted.Fields, call: call}
+	found, err := s.bothKinds(loose, int(request.Field))
+	if err != nil {
+		return nil, err
 	}
-	return slices.Concat(best...), err
+	return slices.Concat(s.best(found)...), nil
 }
 
 func mayBeEitherKind(f tuple.Field) bool { return f.Wild && (f.Kind.IsNumber() || f.Kind == tuple.Any) }
 
-// bothKinds puts the pattern's own kind first among equals. It changes pattern.
-func bothKinds(request wire.Request, pattern []tuple.Field, call Call) (best [][]byte, err error) {
+// search leaves the other ?float fields open, and splits one by kind only once that lets a foreign tuple in.
+type search struct {
+	request wire.Request
+	wanted  []tuple.Field
+	call    Call
+}
+
+// bothKinds searches with each kind of number in a field, the wanted one first.
+func (s search) bothKinds(pattern []tuple.Field, field int) (all [][]byte, err error) {
 	kinds := []tuple.Kind{tuple.Float, tuple.Int}
-	if pattern[request.Field].Kind == tuple.Int {
+	if s.wanted[field].Kind == tuple.Int {
 		slices.Reverse(kinds)
 	}
+	for _, kind := range kinds {
+		narrow := slices.Clone(pattern)
+		narrow[field] = s.wanted[field]
+		narrow[field].Kind = kind
+		found, err := s.find(narrow)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
+}
+
+// find returns the best matches that are not foreign, and perhaps further ones.
+func (s search) find(pattern []tuple.Field) ([][]byte, error) {
+	s.request.Pattern = tuple.AppendFields(nil, pattern)
+	reply, err := s.call(s.request)
+	if err != nil {
+		return nil, err
+	}
+	found := split(reply.Tuples)
+	for _, t := range found {
+		for i, value := range tuple.Fields(t, nil) {
+			if pattern[i].Kind == tuple.Any && s.wanted[i].Kind == tuple.Float && !fitsAsNumber(s.wanted[i], value) {
+				return s.bothKinds(pattern, i)
+			}
+		}
+	}
+	return found, nil
+}
+
+// fitsAsNumber reports whether a value is a number of either kind within a wildcard's bounds.
+func fitsAsNumber(wild, value tuple.Field) bool {
+	if !value.Kind.IsNumber() || !wild.IsRange() {
+		return value.Kind.IsNumber()
+	}
+	wild.Kind = value.Kind
+	bounds, err := tuple.ParsePattern(tuple.AppendFields(nil, []tuple.Field{{Kind: tuple.Bool}, wild}))
+	return err == nil && bounds.Matches(tuple.AppendFields(nil, []tuple.Field{{Kind: tuple.Bool}, value}))
+}
+
+// best keeps the order of equals.
+func (s search) best(found [][]byte) (best [][]byte) {
 	type scored struct {
 		tuple []byte
 		score *big.Float // which holds either kind exactly
 	}
 	var all []scored
-	for _, kind := range kinds {
-		pattern[request.Field].Kind = kind
-		request.Pattern = tuple.AppendFields(nil, pattern)
-		reply, err := call(request)
-		if err != nil {
-			return nil, err
+	for _, t := range found {
+		score := scoreOf(tuple.Fields(t, nil)[s.request.Field])
+		if !s.request.Lowest {
+			score.Neg(score)
 		}
-		for _, t := range split(reply.Tuples) {
-			score := scoreOf(tuple.Fields(t, nil)[request.Field])
-			if !request.Lowest {
-				score.Neg(score)
-			}
-			all = append(all, scored{t, score})
-		}
+		all = append(all, scored{t, score})
 	}
 	slices.SortStableFunc(all, func(a, b scored) int { return a.score.Cmp(b.score) })
-	for _, s := range all[:min(len(all), int(max(request.Max, 1)))] {
-		best = append(best, s.tuple)
+	for _, each := range all[:min(len(all), int(max(s.request.Max, 1)))] {
+		best = append(best, each.tuple)
 	}
-	return best, nil
+	return best
 }
 
 // scoreOf needs no care for NaN, which nodes skip.

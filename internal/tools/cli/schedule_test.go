@@ -89,5 +89,7 @@ func topPointsOutTheOtherKindOfNumber(s *shell) {
 	s.ok("out", `("pose", -8.5, 0)`, `("pose", -7.5, 0.5)`)
 	s.prints(`("pose", -8.5, 0)`, "top", `("pose", ?float, ?float)`, "--by", "1", "-n", "1", "--lowest")
 	s.ok("out", `("pose", -9.5, "text")`)
-	require.NotContains(s, s.ok("top", `("pose", ?float, ?float)`, "--by", "1"), "text")
+	s.prints(`("pose", -8.5, 0)`+"\n"+`("pose", -7.5, 0.5)`, "top", `("pose", ?float, ?float)`, "--by", "1", "--lowest")
+	s.ok("out", `("pose", -10.5, 2)`, `("pose", -11.5, 2.5)`)
+	s.prints(`("pose", -8.5, 0)`+"\n"+`("pose", -7.5, 0.5)`, "top", `("pose", ?float, ?float<1.5)`, "--by", "1", "--lowest")
 }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 
 func TestNoSilentWrongAnswers(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"first float": firstFloatWaitsForAnIntOnItsWay, "overflow": sumOverflows,
+		"first float": firstFloatWaitsForAnIntOnItsWay, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
 	})
 }
 
@@ -40,12 +41,34 @@ func firstFloatWaitsForAnIntOnItsWay(s *shell) {
 	require.NotContains(s, s.ok("status"), wire.MergeNotice)
 }
 
+func lostNoticeIsNoTuple(s *shell) {
+	const notices = `("` + wire.MergeNotice + `", ?string, ?bool)`
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
+	require.NoError(s, err)
+	defer client.Close()
+	merger := worker.NewMerger(client.Space(s.space), worker.Rules{Add: map[string]int{"done": 1}})
+	merger.Widen(s.Context(), []shardline.Tuple{{"done", int64(1)}})
+	var held struct{ ID string }
+	require.NoError(s, json.Unmarshal([]byte(s.ok("held", notices, "--json")), &held))
+	s.ok("fail", held.ID) // which costs a try, like the end of a dead worker's lease
+	s.counts(notices, 0, 0, 1)
+
+	s.ok("out", `("job", 1, "a")`)
+	s.ok("work", jobs, "--until-done", "--add", "done:1", "--", s.script(`echo '("done", 1)'`))
+	s.counts(notices, 0, 0, 0)
+}
+
 func sumOverflows(s *shell) {
 	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`, `("job", 3, "c")`)
 	work := s.start("work", jobs, "--until-done", "--add", "total:1", "--", s.script(`echo '("total", 4611686018427387904)'`))
 	work.exits(4)
 	require.Contains(s, work.stderr.String(), "64-bit")
 	s.counts(`("total", ?int)`, 0, 0, 3)
+
+	s.ok("out", `("job", 4, "d")`)
+	s.ok("work", jobs, "--until-done", "--add", "total:1", "--", s.script(`echo '("total", 0.5)'`))
+	s.counts(`("total", ?)`, 1, 0, 0)
+	s.counts(`("total", 13835058055282163712.5)`, 1, 0, 0)
 }
 
 func TestHeldByHostDoesNotPassOverWorkersThatNoNodeKnows(t *testing.T) {

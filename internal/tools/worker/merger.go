@@ -122,8 +122,10 @@ func (m *Merger) Settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
 	for _, f := range m.known() {
-		f.intNotices.retire(ctx, nil)
-		f.floatNotices.retire(ctx, nil)
+		for _, n := range []*notices{f.intNotices, f.floatNotices} {
+			n.retire(ctx, nil)
+			n.sweep(ctx, m.client)
+		}
 		if err := m.gather(ctx, f); err != nil {
 			return fmt.Errorf("the results are written, but %q tuples may be split between ints and floats: %w", f.bag[0], err)
 		}
@@ -134,9 +136,14 @@ func (m *Merger) Settle(ctx context.Context) error {
 	return nil
 }
 
+func (m *Merger) isSum(f *family) bool {
+	name, _ := f.bag[0].(string)
+	return m.rules.Add[name] > 0
+}
+
 // checkOverflow returns an error if a shard has parked one of the family's sums.
 func (m *Merger) checkOverflow(ctx context.Context, f *family) error {
-	if name, _ := f.bag[0].(string); m.rules.Add[name] == 0 {
+	if !m.isSum(f) {
 		return nil
 	}
 	for _, floats := range append(f.pinnedBags(), f.floats.Load()) {
@@ -229,6 +236,13 @@ func (m *Merger) merge(ctx context.Context, f *family, thorough bool) error {
 func (m *Merger) empty(ctx context.Context, f *family, floats uint64) error {
 	for !f.isPinned(floats) {
 		counts, err := m.client.Count(ctx, f.pattern(floats))
+		// The parts of an int sum that overflowed belong in the float sum, which would otherwise start from nothing.
+		if err == nil && counts.Parked > 0 && m.isSum(f) && f.isFloat() && floats>>f.field&1 == 0 {
+			if _, err := m.client.Requeue(ctx, f.pattern(floats)); err != nil {
+				return err
+			}
+			continue
+		}
 		if err != nil || counts.Waiting+counts.Claimed == 0 {
 			return err
 		}

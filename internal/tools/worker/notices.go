@@ -17,7 +17,8 @@ import (
 // collide, at least one sees the other's. An int then becomes a float, and a float waits for the ints'
 // notices to go and merges. That job is still claimed meanwhile, so the campaign is not over.
 //
-// A dead worker's notice runs out with its lease. If a notice cannot be had, the merge comes after the finish.
+// A dead worker's notice is parked when its lease runs out, where no take or wait meets it, and the next
+// worker to end removes it. If a notice cannot be had, the merge comes after the finish.
 
 const (
 	// noticeReuse is how long a notice serves further jobs, which keeps its cost small for quick ones.
@@ -67,12 +68,27 @@ func (n *notices) hold(ctx context.Context, client *shardline.Client) (drop func
 }
 
 func (n *notices) post(ctx context.Context, client *shardline.Client) (*shardline.Claim, error) {
-	if err := client.Out(ctx, n.tuple); err != nil {
-		return nil, err
+	for wait := noticeReuse; ; wait *= 2 {
+		if err := client.Out(ctx, n.tuple); err != nil {
+			return nil, err
+		}
+		brief, cancel := context.WithTimeout(ctx, wait) // another worker may have swept the tuple away
+		claim, err := client.Claim(brief, shardline.Pattern(n.tuple), shardline.WithMaxAge(noticeMaxAge), shardline.WithTries(1))
+		isLate := err != nil && brief.Err() != nil
+		cancel()
+		if !isLate || wait > noticeMaxAge {
+			return claim, err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, noticeMaxAge) // somebody may have cancelled the tuple
-	defer cancel()
-	return client.Claim(ctx, shardline.Pattern(n.tuple), shardline.WithMaxAge(noticeMaxAge))
+}
+
+// sweep removes the notices that nobody holds. They only matter while held, so it keeps its errors.
+func (n *notices) sweep(ctx context.Context, client *shardline.Client) {
+	pattern := shardline.Pattern(n.tuple)
+	if counts, _ := client.Count(ctx, pattern); counts.Waiting+counts.Parked > 0 {
+		_, _ = client.Requeue(ctx, pattern)
+		_, _ = client.Cancel(ctx, pattern)
+	}
 }
 
 // retire keeps further jobs from using a notice, which is the fresh one if it is nil.

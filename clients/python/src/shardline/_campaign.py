@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
@@ -166,6 +167,22 @@ class Campaign:
         except ShardlineError:
             return None
         return counts
+
+    def parked_errors(self) -> Steps[list[str]]:
+        """Return the last line of each parked job's error, as far as the cluster answers."""
+        request: Message = {"op": _wire.SCAN, "pattern": self.options.pattern, "area": _wire.PARKED}
+        errors: list[str] = []
+        with suppress(ShardlineError):
+            while True:
+                call = new_call(self.options.space, dict(request), dict)
+                call.timeout = COUNT_SECONDS
+                page = yield call
+                for job in _operations.with_history(page):
+                    errors.append("".join(job.error.rpartition("\n")[1:]))
+                if not page.get("cursor"):
+                    break
+                request["cursor"] = page["cursor"]
+        return errors
 
     def _await_first_jobs(self) -> Steps[None]:
         """Note which stages have begun. If one has not, pause."""

@@ -370,8 +370,10 @@ class BaseJob(Results):
             )
             if verdict is not Verdict.CHARGE:
                 call = self._release(None, delay)
-            elif way is _Way.CAUGHT:
-                call.request["delay_ms"] = loop.back_off_millis(self)
+            else:
+                call.request["error"] = loop.with_report(self, call.request["error"])
+                if way is _Way.CAUGHT:
+                    call.request["delay_ms"] = loop.back_off_millis(self)
             if aside := loop.aside_millis(self):
                 call.request["delay_ms"] = max(aside, call.request.get("delay_ms", 0))
         call.timeout = None if timeout is None else seconds("timeout", timeout)

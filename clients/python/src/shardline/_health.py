@@ -7,8 +7,10 @@ from __future__ import annotations
 
 import enum
 import math
+import re
+import secrets
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from typing import NamedTuple
 
 from ._operations import Counts
@@ -26,6 +28,12 @@ _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
 _QUICK_SECONDS = 1.0
 _PAUSE_SECONDS, _REPEAT_PAUSE_SECONDS = 0.025, 1.0
+# No worker of a fleet sees enough to judge the campaign's end, so each adds its counts to the
+# errors of the jobs that it parks. Go writes the same line.
+_REPORT = "\nworker {} after {} runs: {} failed jobs in doubt, {} explained"
+_REPORT_AT_END = re.compile(_REPORT.format("([0-9a-f]+)", *["([0-9]{1,18})"] * 3) + "$")
+# This allows for workers that have explained jobs, but parked none.
+_EXPLAINED_PER_UNREPORTED = 4
 
 
 class Verdict(enum.Enum):
@@ -73,6 +81,10 @@ class Health:
         # broke ends a streak, but says nothing about these.
         self._strangers: dict[Hashable, Failure] = {}
         self._parked_strangers: set[Hashable] = set()
+        self._charged_strangers: set[Hashable] = set()
+        self._name = f"{secrets.randbits(32):x}"
+        # How many jobs became known while they were still new, and so look new to others.
+        self._explained = self._reported = 0
         self._end_streak()
 
     def _end_streak(self) -> None:
@@ -106,9 +118,12 @@ class Health:
         self._known.update(dict.fromkeys(earlier - self._parked_strangers, 0.0))
         self._known.update(item for item in self._delays.items() if item[0] in self._known)
         self._known.pop(job, None)
+        passed_over = earlier - self._charged_strangers - {job}
+        self._explained += sum(self._strangers[each].is_new for each in passed_over)
         for cleared in (*earlier, job):
             self._strangers.pop(cleared, None)
             self._parked_strangers.discard(cleared)
+            self._charged_strangers.discard(cleared)
         self._end_streak()
 
     def note_failure(self, failure: Failure) -> Doubt | None:
@@ -121,6 +136,9 @@ class Health:
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
         is_known = failure.job in self._known
         charged = by_rule_2 or (times == 1 and (by_rule_1 or (failure.is_urgent and is_known)))
+        # Other workers might otherwise park all the jobs, and never get this one's report.
+        seems_bad = is_known or (failure.is_last_try and not failure.is_new)
+        charged |= seems_bad and self._explained > self._reported
         if times == 1:
             self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
         if not is_known:
@@ -133,7 +151,10 @@ class Health:
 
     def _charge(self, failure: Failure) -> Verdict:
         self._strangers_charged += failure.is_new and failure.job not in self._known
+        if failure.job in self._strangers:
+            self._charged_strangers.add(failure.job)
         if failure.is_last_try:
+            self._reported = self._explained
             self._known.pop(failure.job, None)
             if failure.job in self._strangers:
                 self._parked_strangers.add(failure.job)
@@ -153,7 +174,7 @@ class Health:
             if self.is_disproved(sum(counts) + held - 1):  # its other jobs may have just finished
                 return Verdict.STOP
             self._note_progress(sum(counts), now)
-            self._had_company |= counts.claimed > held
+            self._had_company |= counts.claimed > held or others_wait
             # Waiting claims are served in order, and at most one of them is this worker's.
             had_their_turn = doubt.times > min(self._jobs_at_once, 2)
             alone = counts.claimed <= held and (had_their_turn or not others_wait)
@@ -187,10 +208,40 @@ class Health:
         return self._delays.get(job) or self._known.get(job, 0.0)
 
     @property
-    def has_ended_failing(self) -> bool:
-        """Whether more than a few new jobs have failed, and no later one has succeeded."""
+    def report(self) -> str:
+        """What must end the error of a job that is being parked."""
+        if not (self._explained or (self._had_company and self._doubts)):
+            return ""
+        return _REPORT.format(self._name, self._runs, self._doubts, self._explained)
+
+    @property
+    def needs_reports(self) -> bool:
+        return self._had_company and self._new_strangers >= _TRUSTED_FAILURES
+
+    def has_ended_failing(self, parked_errors: Iterable[str]) -> bool:
+        """Whether no success explains more than a few failures, here or in the whole fleet.
+
+        The errors matter only if the worker `needs_reports`.
+        """
+        latest: dict[str, tuple[int, ...]] = {}
+        for found in map(_REPORT_AT_END.search, parked_errors):
+            if found and found[1] != self._name:
+                counts = tuple(map(int, found.groups()[1:]))
+                latest[found[1]] = max(counts, latest.get(found[1], ()))
+        doubts = self._doubts + sum(each[1] for each in latest.values())
+        explained = sum(each[2] for each in latest.values())
+        unexplained = max(self._new_strangers, doubts - self._explained) - explained
+        return unexplained > _FIRST_ALLOWANCE + explained // _EXPLAINED_PER_UNREPORTED
+
+    @property
+    def _new_strangers(self) -> int:
         new_jobs = sum(failure.is_new for failure in self._strangers.values())
-        return max(new_jobs, self._strangers_charged) > _FIRST_ALLOWANCE + self._known_to_others
+        return max(new_jobs, self._strangers_charged)
+
+    @property
+    def _doubts(self) -> int:
+        """A job loses only one first try, so these counts of several workers add up."""
+        return self._strangers_charged if self._strangers_charged >= _TRUSTED_FAILURES else 0
 
     def is_disproved(self, unfinished: int) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""

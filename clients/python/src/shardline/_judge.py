@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Callable
 
-from . import _survey, _wire
+from . import _blame, _survey, _wire
 from ._call import Steps
 from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed
@@ -64,6 +64,11 @@ class Judge:
         self._campaign.expect_job_in(delay / 1000)
         return max(delay, self.aside_millis(job))
 
+    def with_report(self, job: Claimed, reason: str) -> str:
+        """Return the error to store for a job that is being failed."""
+        report = self._health.report if job.failures + 1 >= self._tries else ""
+        return _blame.clip(reason, _wire.MAX_ERROR_BYTES - len(report)) + report
+
     def set_aside(self, job: Claimed) -> int:
         """Return the delay of an urgent job whose slot is doubted."""
         self._health.set_aside(job.identity)
@@ -79,7 +84,8 @@ class Judge:
         """Raise if the loop may not end as done."""
         counts = yield from self._campaign.check_end()
         is_disproved = counts is not None and self._health.is_disproved(sum(counts))
-        if is_disproved or self._health.has_ended_failing:
+        errors = (yield from self._campaign.parked_errors()) if self._health.needs_reports else []
+        if is_disproved or self._health.has_ended_failing(errors):
             raise self.failing()
 
     def failing(self) -> WorkerFailing:

@@ -189,6 +189,9 @@ class JobLoop:
     def back_off_millis(self, job: BaseJob) -> int:
         return self._judge.back_off_millis(job._claimed)
 
+    def with_report(self, job: BaseJob, reason: str) -> str:
+        return self._judge.with_report(job._claimed, reason)
+
     def aside_millis(self, job: BaseJob) -> int:
         return self._judge.aside_millis(job._claimed)
 

@@ -186,19 +186,28 @@ def rank(
         call.timeout = None if timeout is None else max(0.0, deadline - time.monotonic())
         return call
 
-    def both_kinds(fields: Fields) -> Steps[list[Tuple]]:
+    def both_kinds(fields: Fields, index: int) -> Steps[list[Tuple]]:
         found: list[Tuple] = []
-        for ranked in kinds:
-            found += yield ask([*fields[:position], ranked, *fields[position + 1 :]])
-        return sorted(found, key=lambda each: each[position], reverse=not lowest)[:limit]
+        for kind in _both_kinds(pattern[index]):
+            found += yield from find([*fields[:index], kind, *fields[index + 1 :]])
+        return found
+
+    def find(fields: Fields) -> Steps[list[Tuple]]:
+        """Split an open field by kind only once it lets a foreign tuple in."""
+        found: list[Tuple] = list((yield ask(fields)))
+        for i in floats:
+            if fields[i] is ANY and not all(_fits_as_number(pattern[i], t[i]) for t in found):
+                return (yield from both_kinds(fields, i))
+        return found
 
     kinds = _both_kinds(pattern[position])
     if not kinds:
         return list((yield ask(pattern)))
-    floats = [i for i, each in enumerate(pattern) if each is float and i != position]
-    best = yield from both_kinds([ANY if i in floats else f for i, f in enumerate(pattern)])
-    if any(type(found[i]) not in _OTHER_NUMBER for found in best for i in floats):
-        best = yield from both_kinds(pattern)
+    floats = [i for i, f in enumerate(pattern) if getattr(f, "kind", f) is float and i != position]
+    best = yield from both_kinds(
+        [ANY if i in floats else f for i, f in enumerate(pattern)], position
+    )
+    best = sorted(best, key=lambda each: each[position], reverse=not lowest)[:limit]
     wanted: dict[int, object] = dict.fromkeys(floats, float)
     if pattern[position] is not ANY:
         wanted[position] = getattr(kinds[0], "kind", kinds[0])
@@ -209,6 +218,10 @@ def rank(
                 "float; shardline.ANY in that field ranks both"
             )
     return best
+
+
+def _fits_as_number(wild: object, value: object) -> bool:
+    return type(value) in _OTHER_NUMBER and (not isinstance(wild, Range) or value in wild)
 
 
 def _both_kinds(ranked: object) -> Fields:

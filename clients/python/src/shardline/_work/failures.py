@@ -93,7 +93,8 @@ class Failures:
 
     async def _charge(self, job: Held, reason: str) -> None:
         delay = self._judge.back_off_millis(job.claimed)
-        await self._finisher.end(job, _wire.FAIL, error=reason, delay_ms=delay)
+        error = self._judge.with_report(job.claimed, reason)
+        await self._finisher.end(job, _wire.FAIL, error=error, delay_ms=delay)
 
     async def _pass_over(self, job: Held, pause: float, delay_millis: int = 0) -> None:
         await self._finisher.end(job, _wire.RELEASE, delay_ms=delay_millis)
