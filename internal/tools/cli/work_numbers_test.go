@@ -1,7 +1,8 @@
 package cli_test
 
 import (
-	"encoding/json"
+	"context"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,14 +44,21 @@ func firstFloatWaitsForAnIntOnItsWay(s *shell) {
 
 func lostNoticeIsNoTuple(s *shell) {
 	const notices = `("` + wire.MergeNotice + `", ?string, ?bool)`
-	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
+	alive, die := context.WithCancel(s.Context())
+	defer die()
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithDialer(func(_ context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(alive, "tcp", addr)
+		if err == nil {
+			context.AfterFunc(alive, func() { _ = conn.Close() })
+		}
+		return conn, err
+	}))
 	require.NoError(s, err)
 	defer client.Close()
 	merger := worker.NewMerger(client.Space(s.space), worker.Rules{Add: map[string]int{"done": 1}})
 	merger.Widen(s.Context(), []shardline.Tuple{{"done", int64(1)}})
-	var held struct{ ID string }
-	require.NoError(s, json.Unmarshal([]byte(s.ok("held", notices, "--json")), &held))
-	s.ok("fail", held.ID) // which costs a try, like the end of a dead worker's lease
+	die()
+	s.untilPrints(`"claimed":0`, "count", notices, "--json")
 	s.counts(notices, 0, 0, 1)
 
 	s.ok("out", `("job", 1, "a")`)
