@@ -36,12 +36,18 @@ A generator cannot both repeat a plain loop and differ between children. A lone 
 The program's state never advances, so a second call of `work` would repeat the first, and its child is seeded too. Sending states back was rejected, since a crash sends none.
 The functions of the `random` module are left to Python, which seeds them in every fork. Restoring them would let a child draw the same request IDs as its parent.
 
+Seeding everything anew spoiled streams that jobs derive from a generator, and lists with a generator for each job. Sparing seeded generators would bring back equal draws,
+and running a job again once it is seen to have drawn would double its effects. So each of NumPy's wrappers gets a newly seeded bit generator, which shows the program's state
+until it is used. NumPy takes a lock before each draw, and the first such lock asks a shared file whether any process has gone on from that state. If none has, this one does.
+Code that skips the lock just gets new numbers. NumPy's global generator is only seeded anew, since libraries save and restore it.
+
 ## What went wrong
 
 - Forking from the caller's thread would have broken OpenMP, which keeps its helpers by thread, and so had worked by accident. They are now stopped before the fork. The
   old `libgomp` of many wheels cannot do that, so its children run inside a region of one thread, where later regions start their own.
 - `rdBase.SeedRandomNumberGenerator` does not reach the generator behind `EmbedMolecule`: three children still made one conformer.
 - The first deadlock check spared only the connection's thread, and missed every child that had called the space. The library's threads now carry a name.
+- Keeping all thread-local values gave every child the program's database connection and event loop. Only those that hold settings are kept now.
 - A gevent program's greenlets ran on in the template, which now drops the hub.
 - Giving every readable file its own position would make children overwrite each other's lines in a log that was opened with `w+`. Such a file is reopened only at its first read.
 
@@ -59,5 +65,6 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 ## Not covered
 
 A file that native code opened for both reading and writing keeps one position, as do pipes and Unix sockets. Generators inside other native libraries are copied.
+So is a bit generator that jobs draw from directly although it has a wrapper. An event loop in a variable, or a connection in a context variable, is shared.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

@@ -14,7 +14,9 @@ import site
 import subprocess
 import sys
 import sysconfig
-from contextlib import suppress
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from multiprocessing.connection import Connection
 from types import ModuleType
 from typing import Any
@@ -22,7 +24,7 @@ from typing import Any
 import cloudpickle
 
 from ..errors import Invalid
-from . import child, inheritance
+from . import child, generators, inheritance
 from .child import Ends, Task
 from .queue import temporary_file
 
@@ -39,7 +41,7 @@ class Parcel:
         settings = decimal.getcontext(), numpy and (numpy.geterr(), numpy.get_printoptions())
         variables = {name: _portable_variables(module, own) for name, module in own.items()}
         try:
-            contents = _pickle((task, variables, settings), own)
+            contents = _pickle((task, variables, settings, warnings.filters), own)
         except Exception as error:
             raise Invalid(
                 "Polars does not work in a forked process, and the function cannot be sent to a "
@@ -79,7 +81,7 @@ def main() -> None:
         sys.argv, own, contents = pickle.load(opened)
     os.close(parcel)
     sys.modules.update({name: ModuleType(name) for name in own})
-    task, variables, (context, numpy_settings) = _Unpickler(io.BytesIO(contents)).load()
+    task, variables, (context, numpy_settings), filters = _Unpickler(io.BytesIO(contents)).load()
     for name in own:
         vars(sys.modules[name]).update(variables[name])
     decimal.setcontext(context)
@@ -88,8 +90,11 @@ def main() -> None:
 
         numpy.seterr(**numpy_settings[0])
         numpy.set_printoptions(**numpy_settings[1])
-    inheritance.reseed(inheritance.instances(*inheritance.generator_kinds()))
-    child.main(task, ends, supervisor_gone)
+    copied = generators.Generators(inheritance.instances(*generators.kinds()))
+    copied.reseed()
+    warnings.resetwarnings()
+    vars(warnings)["filters"].extend(filters)
+    child.main(task, ends, supervisor_gone, check=copied.check)
 
 
 def _is_own(name: str, module: object) -> bool:
@@ -122,11 +127,26 @@ def _pickle(value: object, own: dict[str, ModuleType]) -> bytes:
     for name in by_reference:
         cloudpickle.register_pickle_by_value(own[name])
     try:
-        _Pickler(pickled := io.BytesIO(), own).dump(value)
+        with _whole_molecules():
+            _Pickler(pickled := io.BytesIO(), own).dump(value)
     finally:
         for name in by_reference:
             cloudpickle.unregister_pickle_by_value(own[name])
     return pickled.getvalue()
+
+
+@contextmanager
+def _whole_molecules() -> Iterator[None]:
+    """By default RDKit pickles no properties, and rounds coordinates."""
+    if not (chem := sys.modules.get("rdkit.Chem")):
+        yield
+        return
+    before, options = chem.GetDefaultPickleProperties(), chem.PropertyPickleOptions
+    chem.SetDefaultPickleProperties(options.AllProps | options.CoordsAsDouble)
+    try:
+        yield
+    finally:
+        chem.SetDefaultPickleProperties(before)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]

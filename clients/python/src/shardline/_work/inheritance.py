@@ -3,25 +3,42 @@
 from __future__ import annotations
 
 import ctypes
+import enum
 import fcntl
 import gc
 import io
 import itertools
 import os
-import random
+import select
 import socket
 import stat
+import struct
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
 
-from . import procfs
+from . import generators, per_thread, procfs
 
 _WRITERS = io.BufferedWriter, io.BufferedRandom
 # What a closed, detached or broken stream raises. The program hears of that by itself.
 _STREAM_ERRORS = OSError, ValueError, RuntimeError, AttributeError
 _OMP_PAUSE_SOFT = 1
+# Python 3.12 freezes a few hundred objects by itself.
+_FROZEN_AT_START = 2000
+# From Linux's tcp_info: the milliseconds since data was last sent, and received.
+_TCP_SILENCES = struct.Struct("=44xI4xI")
+
+
+class Role(enum.IntFlag):
+    """What a child goes on with, as the function would in the program itself."""
+
+    NOTHING = 0
+    CONNECTIONS = enum.auto()
+    RANDOM_STATES = enum.auto()
+    # An earlier child had the connections, and may have left a request unanswered.
+    AFTER_CRASH = enum.auto()
+    AFTER_KILL = enum.auto()
 
 
 class _Place(NamedTuple):
@@ -36,9 +53,11 @@ class Inheritance:
     """Make it on the thread that will fork, just before that."""
 
     def __init__(self) -> None:
-        generators = generator_kinds()
-        found = instances(io.TextIOWrapper, *_WRITERS, io.FileIO, *generators)
-        self._generators = [each for each in found if isinstance(each, generators)]
+        kinds = generators.kinds()
+        found = instances(io.TextIOWrapper, *_WRITERS, io.FileIO, per_thread.Local, *kinds)
+        self.generators = generators.Generators([each for each in found if isinstance(each, kinds)])
+        self.generators.offer_states()
+        self._thread_locals = [each for each in found if isinstance(each, per_thread.Local)]
         self._raw_files = [each for each in found if isinstance(each, io.FileIO)]
         # A text stream comes before the buffer that it is flushed into.
         streams: list[Any] = [each for each in found if isinstance(each, io.TextIOWrapper)]
@@ -79,19 +98,22 @@ class Inheritance:
                     writer.flush()
                 del raw.write
 
-    def enter_child(self, keeps_connections: bool, keeps_random_states: bool) -> None:
+    def enter_child(self, role: Role) -> None:
         for fd, place in self._places.items():
             if place.flags & os.O_ACCMODE == os.O_RDONLY or place.flags & os.O_APPEND:
                 _reopen(fd, place)
         for raw in self._raw_files:
             if not raw.closed and raw.fileno() in self._places and raw.writable():
                 _reopen_at_first_read(raw, self._places[raw.fileno()])
-        if not keeps_connections:
-            for fd, file in self._connections.items():
-                with suppress(OSError):
-                    _hang_up(fd, file)
-        if not keeps_random_states:
-            reseed(self._generators)
+        for fd, file in self._connections.items():
+            with suppress(OSError):
+                _hang_up(fd, file, role)
+        if Role.RANDOM_STATES in role:
+            self.generators.keep_states()
+        else:
+            self.generators.reseed()
+        per_thread.forget_connections(self._thread_locals)
+        per_thread.forget_executors()
         for library in self._old_openmps:
             # Inside this region of one thread, others are nested, and start threads of their own.
             library.GOMP_parallel_start(None, None, 1)
@@ -115,11 +137,6 @@ def drop_green_threads() -> None:
         hub.destroy(destroy_loop=True)
 
 
-def generator_kinds() -> tuple[type, ...]:
-    numpy = sys.modules.get("numpy.random")
-    return random.Random, *((numpy.RandomState, numpy.BitGenerator) if numpy else ())
-
-
 def instances(*bases: type) -> list[Any]:
     kinds = list(bases)
     for kind in kinds:
@@ -129,7 +146,14 @@ def instances(*bases: type) -> list[Any]:
         itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()]))
     )
     is_wanted = frozenset(map(id, kinds)).__contains__
-    return list(itertools.compress(objects, map(is_wanted, map(id, map(type, again)))))
+    was_frozen = gc.get_freeze_count() > _FROZEN_AT_START
+    try:
+        if was_frozen:  # the collector does not list frozen objects
+            gc.unfreeze()
+        return list(itertools.compress(objects, map(is_wanted, map(id, map(type, again)))))
+    finally:
+        if was_frozen:
+            gc.freeze()
 
 
 def _writing_end(stream: Any) -> Any:
@@ -155,21 +179,30 @@ def _reopen_at_first_read(raw: io.FileIO, place: _Place) -> None:
     """Children that only write must go on sharing a position, or they would overwrite lines."""
 
     def guard(name: str) -> Callable[..., object]:
-        def call(*arguments: int) -> object:
-            if name != "seek" or arguments[1:] in ((), (os.SEEK_SET,)):
-                for each in names:
-                    vars(raw).pop(each, None)
-                _reopen(raw.fileno(), place)
-            return getattr(type(raw), name)(raw, *arguments)
+        def call(*arguments: Any) -> object:
+            nonlocal place
+            method = getattr(type(raw), name)
+            if name == "seek" and arguments == (0, os.SEEK_CUR):
+                return method(raw, *arguments)
+            if name == "write" or (name == "seek" and arguments == (0, os.SEEK_END)):
+                result = method(raw, *arguments)
+                place = place._replace(offset=raw.tell())
+                return result
+            for each in names:
+                vars(raw).pop(each, None)
+            _reopen(raw.fileno(), place)
+            return method(raw, *arguments)
 
         return call
 
-    names = "seek", "read", "readall", "readinto"
+    names = "seek", "read", "readall", "readinto", "write"
     vars(raw).update({name: guard(name) for name in names})
 
 
-def _hang_up(fd: int, file: os.stat_result) -> None:
-    """Make a TCP connection look closed here, where it could get another process's replies."""
+def _hang_up(fd: int, file: os.stat_result, role: Role) -> None:
+    """Make a TCP connection look closed here, if it could get another process's replies."""
+    if Role.CONNECTIONS in role and Role.AFTER_CRASH not in role:
+        return
     is_standard = any(os.path.samestat(os.fstat(each), file) for each in range(3))
     if is_standard or not os.path.samestat(os.fstat(fd), file):
         return
@@ -179,26 +212,22 @@ def _hang_up(fd: int, file: os.stat_result) -> None:
         if shared.proto != socket.IPPROTO_TCP:
             return
         shared.getpeername()  # which raises for a listener
+        if Role.CONNECTIONS in role and _is_answered(shared, Role.AFTER_KILL in role):
+            return
     near, far = socket.socketpair()
     with near, far:
         os.dup2(near.fileno(), fd, os.get_inheritable(fd))
 
 
-def reseed(generators: list[Any]) -> None:
-    for each in generators:
-        with suppress(TypeError, NotImplementedError):  # a kind of the program's own
-            if isinstance(each, random.Random):
-                each.seed()
-            elif hasattr(each, "get_state"):  # it keeps a spare normal deviate
-                each.set_state(each.get_state(legacy=False) | {"has_gauss": 0})
-            else:
-                each.state = type(each)().state
-    if rdkit := sys.modules.get("rdkit.rdBase"):
-        rdkit.SeedRandomNumberGenerator(random.getrandbits(31))
-    if chem := sys.modules.get("rdkit.Chem"):  # only this seeds the generator behind conformers
-        chem.MolToRandomSmilesVect(chem.Mol(), 0, randomSeed=random.randrange(1, 1 << 31))
-    if torch := sys.modules.get("torch"):
-        torch.default_generator.seed()
+def _is_answered(connection: socket.socket, was_killed: bool) -> bool:
+    """Return whether the peer spoke last, and all that it said has been read."""
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_SILENCES.size)
+    since_sent, since_received = _TCP_SILENCES.unpack(info)
+    unread = select.poll()
+    unread.register(connection, select.POLLIN)
+    # Within one tick the order is unknown. A process that waits may be killed, but does not crash.
+    spoke_last = since_received < since_sent or (since_received == since_sent and not was_killed)
+    return spoke_last and not unread.poll(0)
 
 
 def _stop_openmp_threads() -> list[ctypes.CDLL]:

@@ -16,7 +16,8 @@ from .._log import warn
 from ..errors import Invalid
 from . import child, procfs
 from .child import Ends, Task
-from .template import Role, Template
+from .inheritance import Role
+from .template import Forked, Template
 
 if TYPE_CHECKING:
     from .fresh import Parcel
@@ -47,7 +48,8 @@ class Nursery:
     ) -> None:
         self._task, self._on_caller = task, on_caller
         self._forks = _forks()
-        self._is_lone = processes == 1
+        self._role = Role.CONNECTIONS if processes == 1 else Role.NOTHING
+        self._last_forked: Forked | None = None
         self._templates: list[Template] = []
         self._parcel: Parcel | None = None
         self._wants_parcel = self._is_closed = False
@@ -78,7 +80,8 @@ class Nursery:
             for template in self._templates[:-1]:
                 if template.is_idle:
                     template.close()
-            for template in self._templates:
+            # News may start a renewal, whose template belongs to the caller's thread at first.
+            for template in self._templates.copy():
                 template.hear()
 
     def can_start(self) -> bool:
@@ -90,7 +93,8 @@ class Nursery:
     def start(self, ends: Ends) -> tuple[Started, Template | None]:
         """Return the child, and the template if it is forked from one."""
         if self._forks and self._parcel is None:
-            return self._templates[-1].fork(ends, self._next_role()), self._templates[-1]
+            self._last_forked = self._templates[-1].fork(ends, self._next_role())
+            return self._last_forked, self._templates[-1]
         try:
             started = self._spawn(ends)
         finally:
@@ -144,12 +148,16 @@ class Nursery:
 
     def _next_role(self) -> Role:
         global _random_states_are_spent
-        role = Role.CONNECTIONS if self._is_lone else Role.NOTHING
-        if self._is_lone and not _random_states_are_spent:
-            role |= Role.RANDOM_STATES
-            _random_states_are_spent = True
-        self._is_lone = False
-        return role
+        if Role.CONNECTIONS not in self._role:
+            return self._role
+        if self._last_forked is not None and (code := self._last_forked.exitcode) != 0:
+            self._role |= Role.AFTER_CRASH
+            if code in (None, -signal.SIGKILL, -signal.SIGTERM):
+                self._role |= Role.AFTER_KILL
+        if _random_states_are_spent:
+            return self._role
+        _random_states_are_spent = True
+        return self._role | Role.RANDOM_STATES
 
     def _spawn(self, ends: Ends) -> Started:
         # A new process inherits the mask of this thread, which takes no signals.

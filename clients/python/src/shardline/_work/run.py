@@ -106,6 +106,9 @@ class Run:
     def wait(self) -> None:
         while errand := self._errands.get():
             errand()
+        is_exiting = threading.current_thread().daemon and not threading.main_thread().is_alive()
+        if is_exiting and isinstance(self.ended.exception(), Closed):
+            raise SystemExit  # Python aborts if it ends while a daemon thread prints a traceback
         self.ended.result()
 
     def note_cause(self, error: BaseException) -> None:

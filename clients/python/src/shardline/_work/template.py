@@ -7,7 +7,6 @@ thread and runs none of the program's code, so every child starts from the same 
 from __future__ import annotations
 
 import asyncio
-import enum
 import multiprocessing
 import os
 import select
@@ -24,7 +23,7 @@ from typing import NoReturn
 
 from . import child, procfs, quiet
 from .child import Ends, Task
-from .inheritance import Inheritance, drop_green_threads
+from .inheritance import Inheritance, Role, drop_green_threads
 
 # An order is a seat and a Role, with a child's descriptors; or minus the ID of a spawned child.
 # News is the ID of the child that was last ordered, or 0 and an errno; or minus an ID and its code.
@@ -33,14 +32,6 @@ _DESCRIPTORS = 4
 # A process that the program has forked may keep the supervisor's end of the socket open.
 _ORPHAN_CHECK_SECONDS = 0.2
 _EXIT_SECONDS = 2.0
-
-
-class Role(enum.IntFlag):
-    """What a child goes on with, as the function would in the program itself."""
-
-    NOTHING = 0
-    CONNECTIONS = enum.auto()
-    RANDOM_STATES = enum.auto()
 
 
 class Forked:
@@ -89,7 +80,8 @@ class Template:
 
     def listen(self, on_news: Callable[[], object]) -> None:
         self._events, self._on_news = asyncio.get_running_loop(), on_news
-        self._events.add_reader(self._socket, self.hear)
+        if not self.is_closed:
+            self._events.add_reader(self._socket, self.hear)
 
     def fork(self, ends: Ends, role: Role) -> Forked:
         """Order a child. Orders go one at a time, so a stuck template cannot block the sender."""
@@ -240,5 +232,6 @@ class _Server:
         self._orders.close()
         for end in self._woken, self._waker:
             os.close(end)
-        self._inheritance.enter_child(Role.CONNECTIONS in role, Role.RANDOM_STATES in role)
-        child.main(self._task, ends, flush=self._inheritance.flush)
+        self._inheritance.enter_child(role)
+        flush, check = self._inheritance.flush, self._inheritance.generators.check
+        child.main(self._task, ends, flush=flush, check=check)

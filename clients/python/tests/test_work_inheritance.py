@@ -1,0 +1,208 @@
+"""What the children of `space.work` take over from the program, and what they make anew."""
+
+import asyncio
+import copy
+import gc
+import os
+import random
+import socket
+import sys
+import threading
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy
+import pytest
+
+from shardline._work.nursery import Nursery
+from test_work_children import JOB, load, once_in_each_child, results, run, work_off
+
+__all__ = ["run"]
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux forks the children")
+
+
+def test_each_child_opens_its_own_thread_local_connection(space):
+    class State(threading.local):
+        def __init__(self, name, *, port):
+            self.address, self.database = f"{name}:{port}", None
+
+    def connect(_):
+        if state.database is None:
+            state.database = SimpleNamespace(ends=socket.socketpair(), owner=os.getpid())
+        return f"{state.database.owner == os.getpid()} {state.address} {settings.chosen.name}"
+
+    state, settings = State("db", port=1), threading.local()
+    settings.chosen = SimpleNamespace(name="6LU7")
+    expected = connect(0)
+    with state.database.ends[0], state.database.ends[1]:
+        assert once_in_each_child(space, connect) == [expected] * 3
+
+
+def test_no_child_has_the_program_s_event_loop(space, run):
+    load(space, 1)
+    run("""
+        import asyncio
+        asyncio.set_event_loop(events := asyncio.new_event_loop())
+        def dock(job):
+            try:
+                job.out("result", 0, asyncio.get_event_loop() is events)
+            except RuntimeError:  # Python 3.14 makes none
+                job.out("result", 0, False)
+        space.work(dock, "job", int, until_done=True)
+    """)
+    assert results(space) == [False]
+
+
+def test_no_child_has_joblib_s_executor(space, monkeypatch):
+    module = type(asyncio)("joblib.externals.loky.reusable_executor")
+    module._executor = object()
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    assert work_off(space, lambda _: module._executor is None, 1) == [True]
+
+
+def test_streams_derived_from_the_program_s_generators_repeat(space):
+    def simulate(n):
+        streams = [
+            numpy.random.Generator(bits.jumped(n)),
+            numpy.random.Generator(generator.bit_generator.jumped(n)),
+            numpy.random.default_rng([n, generator.bit_generator.seed_seq.entropy]),
+            numpy.random.default_rng(seeds),
+            *map(copy.deepcopy, (generator, legacy, shuffler)),
+        ]
+        return repr([each.random() for each in streams])
+
+    bits, generator = numpy.random.PCG64(1), numpy.random.default_rng(2)
+    legacy, shuffler = numpy.random.RandomState(3), random.Random(4)
+    seeds = numpy.random.SeedSequence(5)
+    assert once_in_each_child(space, simulate) == list(map(simulate, range(3)))
+
+
+@pytest.mark.parametrize("make", [numpy.random.default_rng, numpy.random.RandomState])
+def test_a_generator_for_each_job_repeats_once(space, make):
+    def simulate(n):
+        return repr([streams[n].normal(size=3), streams[n].permutation(9), streams[n].random()])
+
+    streams = [make(n) for n in range(3)]
+    first, second = (once_in_each_child(space, simulate) for _ in range(2))
+    assert first == list(map(simulate, range(3)))
+    assert len({*first, *second}) == 6
+
+
+def test_draws_from_a_bare_bit_generator_are_never_stored_twice(space):
+    bits = numpy.random.PCG64(1)
+    load(space, 4)
+    draw = lambda job: job.out("result", job.tuple[1], int(bits.random_raw()) >> 1)  # noqa: E731
+    space.work(draw, *JOB, processes=2, until_done=True)
+    assert len({*results(space), int(bits.random_raw()) >> 1}) == 5
+
+
+def test_spawned_and_frozen_generators_differ_between_children(space):
+    generator, seeds = numpy.random.default_rng(1), numpy.random.SeedSequence(2)
+    draws = (
+        generator.random,
+        lambda: generator.spawn(1)[0].random(),
+        lambda: numpy.random.default_rng(seeds.spawn(1)[0]).random(),
+    )
+    gc.freeze()
+    try:
+        drawn = once_in_each_child(space, lambda _: " ".join(str(draw()) for draw in draws))
+    finally:
+        gc.unfreeze()
+    assert len(set(" ".join(drawn).split())) == 9
+
+
+@pytest.mark.parametrize("buffering", [0, -1])
+@pytest.mark.parametrize(
+    "seeks", [[(-2, os.SEEK_END)], [(2, os.SEEK_CUR)], [(0, os.SEEK_END), (-3, os.SEEK_CUR)]]
+)
+def test_a_relative_seek_holds_for_the_first_read(space, tmp_path, seeks, buffering):
+    def look_up(_):
+        for each in seeks:
+            file.seek(*each)
+        return file.read(1)
+
+    (tmp_path / "records").write_bytes(b"abcdefgh")
+    with open(tmp_path / "records", "r+b", buffering) as file:
+        assert once_in_each_child(space, look_up) == [look_up(0)] * 3
+
+
+@pytest.mark.parametrize("ending", ["failures", "crash", "unread reply", "time limit"])
+def test_a_lone_child_s_successor_has_the_connection_unless_a_reply_is_owed(space, ending):
+    def dock(job):
+        if job.failures < (3 if ending == "failures" else 1):
+            if ending == "failures":
+                raise ValueError
+            if ending == "time limit":
+                shared.sendall(b"?")
+                time.sleep(600)
+            shared.sendall(b"!")
+            shared.recv(1, socket.MSG_PEEK if ending == "unread reply" else 0)
+            os._exit(1)
+        with suppress(BrokenPipeError):
+            shared.sendall(b"a")
+        job.out("result", 0, shared.recv(1))
+
+    def echo():
+        with suppress(ConnectionError):
+            while question := service.recv(1):
+                service.sendall(question.strip(b"?"))
+
+    load(space, 1)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as shared,
+        listener.accept()[0] as service,
+    ):
+        (server := threading.Thread(target=echo, daemon=True)).start()
+        limit = 1 if ending == "time limit" else 30
+        space.work(dock, *JOB, tries=5, time_limit=limit, until_done=True)
+        shared.shutdown(socket.SHUT_WR)
+        server.join()
+    assert results(space) == [b"a" if ending in ("failures", "crash") else b""]
+
+
+def test_a_template_that_is_being_made_is_not_heard():
+    nursery, old, new = Nursery(Mock(), 2, Mock()), Mock(), Mock()
+    old.hear = lambda: nursery._templates.append(new)
+    nursery._templates.append(old)
+    nursery.hear()
+    new.hear.assert_not_called()
+
+
+def test_a_new_interpreter_has_whole_molecules_and_warning_filters(space, run):
+    load(space, 1)
+    run("""
+        import polars, warnings
+        from rdkit import Chem
+        from shardline._work import pool
+        pool._STALL_SECONDS = 0.1
+        molecule = Chem.MolFromSmiles("CO")
+        molecule.SetProp("_Name", "methanol")
+        poses = polars.DataFrame({"id": [0, 1] * 1000})
+        poses.group_by("id").len()
+        warnings.simplefilter("error", RuntimeWarning)
+        def dock(job):
+            poses.group_by("id").len()
+            try:
+                warnings.warn("overflow", RuntimeWarning)
+            except RuntimeWarning:
+                job.out("result", 0, molecule.GetProp("_Name"))
+        space.work(dock, "job", int, tries=1, time_limit=30, until_done=True)
+    """)
+    assert results(space) == ["methanol"]
+
+
+def test_a_loop_on_a_daemon_thread_prints_nothing_at_exit(space, run):
+    load(space, 1)
+    printed = run("""
+        import multiprocessing.util, sys, threading, time
+        sys.stderr = sys.stdout
+        dock = lambda job: (space.out("running"), time.sleep(600))
+        loop = threading.Thread(target=space.work, args=(dock, "job", int), daemon=True)
+        loop.start()
+        space.take("running")
+        multiprocessing.util.Finalize(None, loop.join, exitpriority=0)
+    """)
+    assert "Traceback" not in printed
