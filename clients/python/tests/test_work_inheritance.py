@@ -16,6 +16,7 @@ from unittest.mock import Mock
 import numpy
 import pytest
 
+from shardline._work import procfs
 from shardline._work.nursery import Nursery
 from test_work_children import JOB, load, once_in_each_child, results, run, work_off
 
@@ -206,3 +207,10 @@ def test_a_loop_on_a_daemon_thread_prints_nothing_at_exit(space, run):
         multiprocessing.util.Finalize(None, loop.join, exitpriority=0)
     """)
     assert "Traceback" not in printed
+
+
+def test_a_child_is_killed_before_its_programs(monkeypatch):
+    monkeypatch.setattr(procfs, "_families", lambda _: {1, 2, 3})
+    monkeypatch.setattr(procfs, "os", system := Mock())
+    procfs.kill_with_programs({2})
+    assert system.kill.call_args_list[0].args[0] == 2

@@ -41,7 +41,9 @@ def kill_with_programs(children: Collection[int]) -> None:
     """
     for _ in range(_KILL_ROUNDS if children else 0):
         doomed = _families(children)
-        for pid in *doomed, *(-child for child in children):
+        # A child that saw its program die could still report the job as done.
+        in_order = sorted(doomed, key=lambda pid: pid not in children)
+        for pid in *in_order, *(-child for child in children):
             with suppress(ProcessLookupError, PermissionError):
                 os.kill(pid, signal.SIGKILL)
         if doomed <= set(children):
