@@ -8,7 +8,7 @@
 
 **Fix.** Before each batch, the gateway asks the leader of shard 0 for the move's turn. A move waits for an earlier one if either's target is the other's source, their targets differ and their patterns may overlap.
 A turn ends with its move, or after 3 idle seconds. A lock on each shard would not do: in a keyed space the rivals would swap shards.
-Turns are not replicated. After an election the first to ask goes first, and while that leader is silent moves go on without turns, so a dead shard stops no other.
+Turns are not replicated. After an election the first to ask goes first, and while that leader is silent moves go on without turns, so a dead shard stops no other. Bugs [257](257-feeder-blocks-other-moves.md) and [261](261-moves-chase-without-shard-0.md) changed both rules.
 
 **Tests.** `leader.TestRivalMovesTakeTurns` and `gateway.TestAMoveWaitsForItsTurnButNotForASilentLeader`.
 

@@ -17,8 +17,10 @@ import (
 //  3. After the take, "none" waits for the batches that earlier requests have left on their way to that space.
 
 const (
-	// A move that must wait asks for its turn every turnPoll. It goes on without one if that leader is silent for turnTimeout.
+	// A move that must wait asks for its turn every turnPoll. It asks the next shard if a leader is silent for turnTimeout.
 	turnPoll, turnTimeout = 50 * time.Millisecond, time.Second
+	// After this many silent leaders it goes on without a turn.
+	mostSilentLeaders = 3
 )
 
 // moveSteps stands in for its request's operation until the take starts, and from when that has found none.
@@ -26,6 +28,8 @@ type moveSteps struct {
 	operation
 	// targets are the shards that the tuples may go to, if they change their space.
 	targets []uint32
+	// Rivals meet at the first of the cluster's shards that answers. turnShard is the last one asked.
+	shardCount, turnShard uint32
 	// isTaking is set once the take has started, and foundNone once it has ended without a match.
 	isTaking, foundNone bool
 	// refusal is that of a target. It replaces the time-out of the take, which is cancelled to learn whether an earlier copy has won.
@@ -37,7 +41,7 @@ func (p *preparer) addMoveSteps(r *Request) {
 	if r.move == nil || p.view.ClusterVersion < wire.Version3 {
 		return
 	}
-	r.steps = &moveSteps{operation: r.operation}
+	r.steps = &moveSteps{operation: r.operation, shardCount: p.view.Shards}
 	r.operation = r.steps
 	if to, _ := p.view.SpaceByID(r.move.Space); to.ID != r.Space {
 		placement := tuple.Placement{Space: to.ID, Shards: p.view.Shards, Keys: to.Keys}
@@ -68,30 +72,41 @@ func (s *moveSteps) isWaiting() bool { return !s.isTaking && !s.request().ended 
 // askTurn reports whether there may be an answer. The call outlives its request, so that a shard which is down comes to count as stuck.
 func (s *moveSteps) askTurn(ends bool, handler link.Handler) bool {
 	r := s.request()
-	if r.gateway.links.IsStuck(command.TurnShard) {
+	if r.gateway.links.IsStuck(s.turnShard) {
 		return false
 	}
-	r.gateway.call(command.TurnShard, &command.Turn{From: r.Space, To: r.move.Space, Pattern: r.Pattern, Priority: r.move.Priority, Ends: ends}, handler)
+	r.gateway.call(s.turnShard, &command.Turn{From: r.Space, To: r.move.Space, Pattern: r.Pattern, Priority: r.move.Priority, Ends: ends}, handler)
 	return true
 }
 
-func (s *moveSteps) awaitTurn() {
+func (s *moveSteps) awaitTurn() { s.awaitTurnFrom(command.TurnShard, 0) }
+
+// awaitTurnFrom asks the first shard from this one on that is not stuck. silent counts the earlier ones that gave no answer.
+func (s *moveSteps) awaitTurnFrom(shard uint32, silent int) {
+	if !s.isWaiting() {
+		return
+	}
 	r, isDecided := s.request(), false
-	decide := func(mustWait bool) {
-		switch {
-		case isDecided || !s.isWaiting():
-		case mustWait:
-			r.after(turnPoll, s.awaitTurn)
-		default:
-			s.checkTargets()
+	decide := func(next func()) {
+		if !isDecided && s.isWaiting() {
+			isDecided = true
+			next()
 		}
-		isDecided = true
 	}
-	if s.isWaiting() && s.askTurn(false, func(a *command.Answer) { decide(a.Outcome.Status == command.Missed) }) {
-		r.after(turnTimeout, func() { decide(false) })
-	} else {
-		decide(false)
+	answered := func(a *command.Answer) {
+		if a.Outcome.Status == command.Missed {
+			decide(func() { r.after(turnPoll, s.awaitTurn) })
+		} else {
+			decide(s.checkTargets)
+		}
 	}
+	for ; shard < s.shardCount && silent < mostSilentLeaders; shard++ {
+		if s.turnShard = shard; s.askTurn(false, answered) {
+			r.after(turnTimeout, func() { decide(func() { s.awaitTurnFrom(shard+1, silent+1) }) })
+			return
+		}
+	}
+	s.checkTargets()
 }
 
 func (s *moveSteps) checkTargets() {

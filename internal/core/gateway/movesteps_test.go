@@ -71,9 +71,22 @@ func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
 	r, _ := startMove(t)
 	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
 	r.pass(2 * turnPoll)
+	for shard := range uint32(mostSilentLeaders) {
+		_, call := expectCall[*command.Turn](r)
+		require.Equal(t, shard, call.shard)
+		r.expectNoCall()
+		r.pass(turnTimeout)
+	}
+	expectCall[*command.Room](r)
+}
+
+func TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent(t *testing.T) {
+	r, _ := startMove(t)
 	expectCall[*command.Turn](r)
-	r.expectNoCall()
-	r.pass(turnTimeout)
+	r.pass(turnTimeout + turnPoll)
+	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
+	r.pass(2 * turnPoll)
+	answerNext[*command.Turn](r, doneOutcome)
 	expectCall[*command.Room](r)
 }
 

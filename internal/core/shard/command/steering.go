@@ -10,7 +10,7 @@ type Room struct{ Space uint64 }
 // Arrivals is answered once all the tuples that the shard has moved to Space so far are stored there.
 type Arrivals struct{ Space uint64 }
 
-// TurnShard is the shard whose leader keeps the turns of all moves.
+// TurnShard is the shard whose leader keeps the turns of all moves. While it is down, the next one that answers does.
 const TurnShard = 0
 
 // Turn asks whether a move may make its next batch, and is answered with Done, or with Missed while a rival has its turn.

@@ -25,8 +25,8 @@ func (l *leader) awaitArrivals(c *call) {
 	l.awaitDelivery(c, &command.Outcome{Status: command.Done, Receipts: l.machine.MovedTo(c.Space)}, nil, 0)
 }
 
-// Two moves are rivals if one can make new matches for the other. Side by side they might never end, so the later
-// waits for the earlier. No tuple's safety depends on that, so turns are not replicated.
+// Moves are rivals if they can pass a tuple around in a circle. Side by side they might never end, so the latest
+// waits for the others. No tuple's safety depends on that, so turns are not replicated.
 
 const (
 	// A turn lapses if its move has not asked for this long.
@@ -47,8 +47,25 @@ func (t *turn) hasTargetOf(other *command.Turn) bool {
 		(t.Priority == nil) == (other.Priority == nil) && (t.Priority == nil || *t.Priority == *other.Priority)
 }
 
-func (t *turn) isRival(other *turn) bool {
-	return (t.To == other.From || t.From == other.To) && !t.hasTargetOf(&other.Turn) && t.pattern.MayOverlap(other.pattern)
+// feeds reports whether t can make new matches for another move.
+func (t *turn) feeds(other *turn) bool {
+	return t.To == other.From && !t.hasTargetOf(&other.Turn) && t.pattern.MayOverlap(other.pattern)
+}
+
+// closesCircle reports whether the earlier moves can bring a tuple that t has moved back to it.
+func (t *turn) closesCircle(earlier []*turn) bool {
+	isReached := make([]bool, len(earlier))
+	for reached := []*turn{t}; len(reached) > 0; reached = reached[1:] {
+		for i, next := range earlier {
+			if !isReached[i] && reached[0].feeds(next) {
+				if next.feeds(t) {
+					return true
+				}
+				isReached[i], reached = true, append(reached, next)
+			}
+		}
+	}
+	return false
 }
 
 func (l *leader) serveTurn(c *call, asked *command.Turn) {
@@ -61,7 +78,7 @@ func (l *leader) serveTurn(c *call, asked *command.Turn) {
 	}
 	if place >= 0 {
 		l.turns[place].askedAt = l.now()
-		if slices.ContainsFunc(l.turns[:place], l.turns[place].isRival) {
+		if l.turns[place].closesCircle(l.turns[:place]) {
 			status = command.Missed
 		}
 	}

@@ -61,6 +61,19 @@ func TestRivalMovesTakeTurns(t *testing.T) {
 	require.True(t, mayGo(within(low, 3)), "a silent move has kept its turn")
 }
 
+func TestOnlyAMoveThatClosesACircleWaits(t *testing.T) {
+	r := newRig(t, 1)
+	mayGo := func(from, to uint64) bool {
+		return r.do(&command.Turn{From: from, To: to, Pattern: anyItem, Priority: new(uint8(5))}).Outcome.Status == command.Done
+	}
+	require.True(t, mayGo(1, 2))
+	require.True(t, mayGo(1, 1), "another priority in a feeder's source")
+	require.True(t, mayGo(2, 2), "another priority in its target")
+	require.True(t, mayGo(2, 3), "the next stage of a chain")
+	require.False(t, mayGo(3, 1))
+	require.True(t, mayGo(1, 2))
+}
+
 func TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain(t *testing.T) {
 	for seed := range uint64(8) {
 		r := newRig(t, seed)

@@ -9,8 +9,10 @@ import (
 	"github.com/google/btree"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -25,8 +27,10 @@ const (
 	// A view lasts for viewIdle after its latest page. Once all its pages are served, viewLinger is for a lost reply's retry.
 	viewIdle, viewLinger = 10 * time.Minute, 10 * time.Second
 	viewSweepEvery       = 100 * time.Millisecond
-	// A node's views may take this part of its memory. Then moves wait for up to moveHold, and updates, which never wait, may add half as much again.
+	// A node's views may take this part of its memory. Then moves wait for up to moveHold in all, and updates, which never wait, may add half as much again.
 	viewsShare, moveHold = 8, 20 * time.Second
+	// No move waits for a view that has not been read for viewAbandoned, since a reader that has gone leaves no word.
+	viewAbandoned = 3 * time.Second
 	// viewEntryBytes is about what a run, a tail or a cursor takes beyond its own bytes.
 	viewEntryBytes = 256
 )
@@ -38,7 +42,7 @@ type views struct {
 	byName map[viewName]*view
 	// byUse has the view that was read longest ago first.
 	byUse list.List
-	// heldMoves wait for memory, and have since heldSince.
+	// heldMoves wait for memory. Their wait until heldSince has been added to the views' held.
 	heldMoves []*call
 	heldSince time.Duration
 	sweepAt   time.Duration
@@ -63,6 +67,8 @@ type view struct {
 	unserved map[string]bool
 	bytes    int
 	readAt   time.Duration
+	// held is how long moves have waited for memory since the view was opened.
+	held time.Duration
 	// place is nil once the view has been dropped.
 	place *list.Element
 }
@@ -88,6 +94,10 @@ func (l *leader) viewAt(c *call, at command.Cursor) *view {
 		v = &view{pager: l.newPager(&call{Query: command.Query{Space: c.Space, Area: c.Area, Pattern: []byte(name.pattern)}}, nil), host: l.host, name: name}
 		v.replacements, v.tails.horizon = l.machine.Replacements(c.Space, c.Area, v.pager.asked), l.store.Horizon()
 		if at.View != 0 && (at.Replacements == 0 || at.Replacements != v.replacements) {
+			return nil
+		}
+		// A cursor without a view is from before version 3, so every replacement that has been counted is later.
+		if at.View == 0 && len(at.Signature) > 0 && v.replacements > machine.NoReplacements {
 			return nil
 		}
 		l.openView(v)
@@ -238,12 +248,25 @@ func (l *leader) largestView() (largest *view) {
 	return largest
 }
 
+func (l *leader) isAbandoned(v *view) bool { return l.now()-v.readAt > viewAbandoned }
+
+// viewToDrop is largestView, but prefers an abandoned view that is not much smaller.
+func (l *leader) viewToDrop() *view {
+	largest := l.largestView()
+	for place := l.views.byUse.Front(); largest != nil && place != nil; place = place.Next() {
+		if v := place.Value.(*view); l.isAbandoned(v) && 4*v.bytes >= largest.bytes {
+			return v
+		}
+	}
+	return largest
+}
+
 // limitViews keeps the node's views within their bound.
 func (l *leader) limitViews() {
 	if h := l.host; h.viewBytes > h.viewRoom() {
 		l.dropViews((*view).isServed)
 		if h.viewBytes > h.viewRoom()+h.viewRoom()/2 {
-			if v := l.largestView(); v != nil {
+			if v := l.viewToDrop(); v != nil {
 				l.dropView(v)
 			}
 		}
@@ -253,7 +276,7 @@ func (l *leader) limitViews() {
 // holdsMove puts a move aside while its tuples' copies would have no room, so that the scans can end first.
 func (l *leader) holdsMove(c *call) bool {
 	s, move := &l.views, c.Command.(*command.Take).Move
-	if move == nil || move.Space != c.Space || !l.lacksRoomForCopies(c) {
+	if move == nil || move.Space != c.Space || l.makesRoomForCopies(c) {
 		return false
 	}
 	if len(s.heldMoves) == 0 {
@@ -264,12 +287,29 @@ func (l *leader) holdsMove(c *call) bool {
 	return true
 }
 
-func (l *leader) lacksRoomForCopies(move *call) bool {
-	if l.host.viewBytes <= l.host.viewRoom() {
-		return false
+// makesRoomForCopies drops the views in a move's way that it should not wait for, and reports whether it may go on.
+func (l *leader) makesRoomForCopies(move *call) bool {
+	for l.host.viewBytes > l.host.viewRoom() && l.isCopiedByAView(move) {
+		switch v := l.viewToDrop(); {
+		case v == nil:
+			return true
+		case l.isAbandoned(v) || v.held > moveHold:
+			l.dropView(v)
+		default:
+			return v.name.space != move.Space
+		}
 	}
-	v := l.largestView()
-	return v != nil && v.name.space == move.Space
+	return true
+}
+
+func (l *leader) isCopiedByAView(move *call) bool {
+	pattern := tuple.MustParsePattern(move.Pattern)
+	for place := l.views.byUse.Front(); place != nil; place = place.Next() {
+		if v := place.Value.(*view); v.name.space == move.Space && v.pager.asked.MayOverlap(pattern) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *leader) tickViews() {
@@ -283,10 +323,11 @@ func (l *leader) tickViews() {
 		return idle > viewIdle || idle > viewLinger && v.isServed() || l.machine.Dropped(v.name.space)
 	})
 	l.limitViews()
-	if len(s.heldMoves) > 0 && l.now()-s.heldSince > moveHold {
-		if v := l.largestView(); v != nil {
-			l.dropView(v)
+	if len(s.heldMoves) > 0 {
+		for place := s.byUse.Front(); place != nil; place = place.Next() {
+			place.Value.(*view).held += l.now() - s.heldSince
 		}
+		s.heldSince = l.now()
 	}
 	held := s.heldMoves
 	s.heldMoves = nil
@@ -295,7 +336,7 @@ func (l *leader) tickViews() {
 		case c.withdrawn:
 			l.decline(c.Token)
 			c.answer(command.Outcome{Status: command.Cancelled})
-		case l.lacksRoomForCopies(c):
+		case !l.makesRoomForCopies(c):
 			s.heldMoves = append(s.heldMoves, c)
 		default:
 			l.serveTake(c)

@@ -167,11 +167,13 @@ func TestAScanOutlivesItsLeaderUnlessMatchesWereReplaced(t *testing.T) {
 		meanwhile command.Command
 		code      errcode.Code
 	}{
-		"another bag's update": {steeredPatterns[1], addOne("a", 1), ""},
-		"an update":            {steeredPatterns[1], addOne("b", 1), errcode.ScanLost},
-		"an open first field":  {anyItem, addOne("b", 1), errcode.ScanLost},
-		"an open type":         {encode("b", tuple.Any, tuple.Int), addOne("b", 1), errcode.ScanLost},
-		"a move":               {steeredPatterns[1], moveTo(1, encode("b", 20, tuple.Int), 1), errcode.ScanLost},
+		"another bag's update":                  {steeredPatterns[1], addOne("a", 1), ""},
+		"an update":                             {steeredPatterns[1], addOne("b", 1), errcode.ScanLost},
+		"an open first field":                   {anyItem, addOne("b", 1), errcode.ScanLost},
+		"an open type":                          {encode("b", tuple.Any, tuple.Int), addOne("b", 1), errcode.ScanLost},
+		"an open type and another bag's update": {encode("b", tuple.Any, tuple.Int), addOne("a", 1), ""},
+		"only the first type":                   {encode(tuple.String, tuple.Any, tuple.Int), addOne("a", 1), errcode.ScanLost},
+		"a move":                                {steeredPatterns[1], moveTo(1, encode("b", 20, tuple.Int), 1), errcode.ScanLost},
 	} {
 		s := newSteered(t, 1, 30)
 		scan := command.Scan{Query: queryOf(test.pattern), Max: 9}
@@ -221,6 +223,50 @@ func TestAMoveWaitsWhileAScansCopiesFillTheirMemory(t *testing.T) {
 			require.EqualValues(t, errcode.ScanLost, r.do(&scan).Outcome.Code)
 		}
 		require.EqualValues(t, 1, move.Outcome.Count)
+	}
+}
+
+func TestAScanFromBeforeVersion3GoesOnUnlessMatchesWereReplaced(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(item{"a", 1, 0}, item{"a", 2, 0}, item{"a", 3, 0})))
+	scan := command.Scan{Query: queryOf(anyItem), Max: 1}
+	scan.Cursor = r.do(&scan).Cursor
+	at, _ := command.ReadCursor(scan.Cursor)
+	require.Zero(t, at.View)
+	r.raiseVersion()
+	require.EqualValues(t, 1, r.do(&scan).Outcome.Count)
+	r.do(r.request(moveTo(1, anyItem, 3)))
+	require.EqualValues(t, errcode.ScanLost, r.do(&scan).Outcome.Code)
+}
+
+func TestAMovesWaitDoesNotGrowWithTheNumberOfScans(t *testing.T) {
+	for areRead, most := range map[bool]time.Duration{false: 4 * time.Second, true: 22 * time.Second} {
+		r := newRig(t, 1)
+		r.host.MemoryBytes = 8 << 20
+		r.raiseVersion()
+		for key := range 20 {
+			large := encode("a", key, bytes.Repeat([]byte{1}, 100_000))
+			r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: large}}}}))
+		}
+		pattern := encode("a", tuple.Int, tuple.Bytes)
+		scans := make([]command.Scan, 4)
+		for i := range scans {
+			scans[i] = command.Scan{Query: queryOf(pattern), Max: 1}
+			scans[i].Cursor = r.do(&scans[i]).Cursor
+		}
+		var waited time.Duration
+		for range 20 {
+			move := r.do(r.request(moveTo(1, pattern, 1)))
+			for ; move.Outcome.Status == command.Undecided; waited += time.Second {
+				require.Less(t, waited, most)
+				for i := 0; areRead && i < len(scans); i++ {
+					r.do(&scans[i])
+				}
+				r.pass(time.Second, 100*time.Millisecond)
+			}
+			require.EqualValues(t, 1, move.Outcome.Count)
+		}
+		require.Equal(t, areRead, waited >= 20*time.Second)
 	}
 }
 

@@ -15,16 +15,21 @@ import (
 // in the order of a scan. A leader hides that from its scans. The ledger counts replacements from version 3 on,
 // so that a later leader can tell whether a scan may go on without that help.
 
-// shapeBucket is for the patterns that several signatures can match. shape is an arity, and then the types unless a pattern leaves some open.
+// shapeBucket is for the patterns that several signatures can match. shape is an arity, and then the types, or at most the first if a pattern leaves some open.
 func shapeBucket(space uint64, shape []byte) bagBucket {
 	return bagBucket{space, bagBuckets + uint16(xxhash.Sum64(shape)%bagBuckets)}
+}
+
+// nameBucket is for the patterns that give their first field, whose key is first, but leave a type open.
+func nameBucket(space uint64, arity int, first []byte) bagBucket {
+	return bagBucket{space, 2*bagBuckets + uint16((xxhash.Sum64(first)+uint64(arity))%bagBuckets)}
 }
 
 func shapeOf(pattern *tuple.Pattern) []byte {
 	shape := []byte{byte(len(pattern.Fields))}
 	for i := range pattern.Fields {
 		if pattern.Fields[i].Kind == tuple.Any {
-			return shape[:1]
+			return shape[:min(len(shape), 2)]
 		}
 		shape = append(shape, byte(pattern.Fields[i].Kind))
 	}
@@ -45,24 +50,31 @@ func (m *Machine) removing(bag store.BagKey, span command.Span) {
 		shape := bag.Signature().Shape()
 		m.ledger.replacements[shapeBucket(bag.Space(), shape)]++
 		m.ledger.replacements[shapeBucket(bag.Space(), shape[:1])]++
+		m.ledger.replacements[shapeBucket(bag.Space(), shape[:2])]++
+		m.ledger.replacements[nameBucket(bag.Space(), int(shape[0]), bag.Signature().First())]++
 	}
 	if m.OnRemove != nil {
 		m.OnRemove(bag, span, m.isReplacing)
 	}
 }
 
+// NoReplacements is what Replacements returns until it first grows.
+const NoReplacements = 1
+
 // Replacements returns a number that grows whenever a match of a pattern is replaced, and at some other times.
 // It is zero while the shard does not count them.
 func (m *Machine) Replacements(space uint64, area wire.Area, pattern *tuple.Pattern) uint64 {
 	switch bag := store.OnlyBag(space, area, pattern); {
 	case area != wire.Waiting:
-		return 1
+		return NoReplacements
 	case m.Version() < wire.Version3:
 		return 0
 	case bag != "":
-		return 1 + m.ledger.replacements[signatureBucket(bag)]
+		return NoReplacements + m.ledger.replacements[signatureBucket(bag)]
+	case !pattern.Fields[0].Wild:
+		return NoReplacements + m.ledger.replacements[nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil))]
 	default:
-		return 1 + m.ledger.replacements[shapeBucket(space, shapeOf(pattern))]
+		return NoReplacements + m.ledger.replacements[shapeBucket(space, shapeOf(pattern))]
 	}
 }
 
