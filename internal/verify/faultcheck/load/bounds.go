@@ -63,7 +63,7 @@ func wakeByRanges(r *Run, l layout, round int64) {
 	paid := c.owe("blocked takes by range of", pattern(shardline.Float))
 	taking.Wait()
 	paid()
-	if left := c.cancel(pattern(shardline.Float)); left != strays {
+	if left := c.cancel(pattern(shardline.Float), strays); left != strays {
 		r.Violate(verdict.Linearizable, "bounds %s: round %d left %d tuples, not %d", l.kind, round, left, strays)
 	}
 }

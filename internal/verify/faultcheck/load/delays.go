@@ -148,7 +148,7 @@ func (p *postponed) cancel() (began time.Duration) {
 		pause(p.run.ctx, p.latest-p.run.Now()+rand.N(40*time.Millisecond))
 	}
 	began = p.run.Now()
-	if removed := pick(p.clients).cancel(anyPostponed(p.name)); removed != len(p.left) {
+	if removed := pick(p.clients).cancel(anyPostponed(p.name), len(p.left)); removed != len(p.left) {
 		p.run.Violate(verdict.Linearizable, "%s: a cancel from %.6f on removed %d of %d delayed tuples", p.name, began.Seconds(), removed, len(p.left))
 	}
 	return began

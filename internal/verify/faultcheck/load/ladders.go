@@ -119,7 +119,7 @@ func (l *ladder) tick() int64 {
 func (l *ladder) grow(s selection) {
 	c := pick(l.clients)
 	if len(l.rungs) > ladderHeight {
-		if removed := c.cancel(s.pattern); removed != len(s.matches) {
+		if removed := c.cancel(s.pattern, len(s.matches)); removed != len(s.matches) {
 			l.run.Violate(verdict.Linearizable, "%s: a cancel of %v removed %d, not %d", l.name, s.pattern, removed, len(s.matches))
 		}
 		for _, r := range s.matches {
@@ -318,7 +318,7 @@ func (l *ladder) move(s selection) {
 	}
 	to := destination{priority: rand.IntN(priorities)}
 	s.matches = slices.DeleteFunc(s.matches, func(r *rung) bool { return r.priority == to.priority })
-	if moved := pick(l.clients).move(s.pattern, to); moved != len(s.matches) {
+	if moved := pick(l.clients).move(s.pattern, to, len(s.matches)); moved != len(s.matches) {
 		l.run.Violate(verdict.Linearizable, "%s: a move of %v to priority %d changed %d, not %d", l.name, s.pattern, to.priority, moved, len(s.matches))
 	}
 	now := l.tick()

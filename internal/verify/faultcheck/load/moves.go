@@ -80,7 +80,7 @@ func (s *shipment) ship() {
 	interrupted := pick([]func() bool{func() bool { return false }, s.giveUp, s.kill})()
 	var moved atomic.Int64
 	move := func() {
-		moved.Add(int64(pick(s.from).move(shipped(s.name), s.destination())))
+		moved.Add(int64(pick(s.from).move(shipped(s.name), s.destination(), s.size)))
 	}
 	atOnce(slices.Repeat([]func(){move}, 1+rand.IntN(2))...)
 	if n := int(moved.Load()); s.run.ctx.Err() == nil && (n > s.size || n < s.size && !interrupted) {

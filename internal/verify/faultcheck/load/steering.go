@@ -180,17 +180,17 @@ func (c *client) outScheduled(tuples []shardline.Tuple, s schedule) {
 	})
 }
 
-// insistInSteps is insist for a request that is many, one after another. Each is owed at once.
-func (c *client) insistInSteps(op string, argument any, do func(ctx context.Context, step func()) (any, error)) {
-	for {
-		if _, err := c.try(0, op, argument, c.inSteps(op, argument, do)); err == nil {
-			return
-		}
-	}
+// A move or cancel makes request after request, and each may find only one tuple. So its end is
+// owed only after timePerTuple for each.
+const timePerTuple = 250 * time.Millisecond
+
+// insistInSteps is insist for a request that is many, one after another, on at most this many tuples. Each is owed at once.
+func (c *client) insistInSteps(most int, op string, argument any, do func(ctx context.Context, step func()) (any, error)) {
+	c.insistAfter(time.Duration(most)*timePerTuple, op, argument, c.inSteps(op, argument, do))
 }
 
-// move runs a move to its end.
-func (c *client) move(p shardline.Pattern, to destination) (moved int) {
+// move runs a move of at most this many tuples to its end. A library hides its batches, so half of the others go through the run's session.
+func (c *client) move(p shardline.Pattern, to destination, most int) (moved int) {
 	if d, ok := c.door.(httpDoor); ok {
 		for n := -1; n != 0; {
 			c.insist("move", []any{p, to}, func(ctx context.Context) (_ any, err error) {
@@ -201,7 +201,15 @@ func (c *client) move(p shardline.Pattern, to destination) (moved int) {
 		}
 		return moved
 	}
-	c.insistInSteps("move", []any{p, to}, func(ctx context.Context, step func()) (_ any, err error) {
+	if oneIn(2) {
+		c.insistAfter(time.Duration(most)*timePerTuple, "move", []any{p, to}, func(ctx context.Context) (any, error) {
+			n, err := c.door.move(ctx, p, to)
+			moved += n
+			return n, err
+		})
+		return moved
+	}
+	c.insistInSteps(most, "move", []any{p, to}, func(ctx context.Context, step func()) (_ any, err error) {
 		var request wire.Request
 		if to.priority != samePriority {
 			request.ToPriority = new(uint8(to.priority))
@@ -220,9 +228,9 @@ func (c *client) move(p shardline.Pattern, to destination) (moved int) {
 	return moved
 }
 
-// cancel runs the code of `shardline cancel`.
-func (c *client) cancel(p shardline.Pattern) (removed int) {
-	c.insistInSteps("cancel", p, func(ctx context.Context, step func()) (any, error) {
+// cancel runs the code of `shardline cancel`, on at most this many tuples.
+func (c *client) cancel(p shardline.Pattern, most int) (removed int) {
+	c.insistInSteps(most, "cancel", p, func(ctx context.Context, step func()) (any, error) {
 		space, pattern, err := c.encode(ctx, withRanges(p))
 		if err != nil {
 			return nil, err
