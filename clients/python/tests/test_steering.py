@@ -136,6 +136,18 @@ def test_cancel_asks_for_the_version_before_it_skips_delayed_jobs(old_space, pro
     assert old_space.cancel(*JOB) == 1
 
 
+def test_top_is_not_refused_for_large_worse_scores_of_the_other_kind(either_api):
+    space = either_api
+    for n in range(5):
+        space.out("result", n + 0.5, "x" * 1_000_000)
+    space.out_many([("result", 100 + n, "small") for n in range(5)])
+    for limit in 5, 7:
+        best = space.top("result", shardline.ANY, str, field=1, limit=limit)
+        assert [each[1] for each in best] == [104, 103, 102, 101, 100, 4.5, 3.5][:limit]
+    with pytest.raises(shardline.TooLarge):
+        space.top("result", shardline.ANY, str, field=1, limit=10)
+
+
 def test_top_never_leaves_out_a_better_score_of_the_other_kind(either_api):
     space = either_api
     space.out_many([("score", -7.5), ("score", -30), ("pose", -8.5, 0), ("pose", -7.5, 0.5)])

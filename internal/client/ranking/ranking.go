@@ -53,7 +53,7 @@ func All(request wire.Request, call Call) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(s.best(found)...), nil
+	return s.best(found)
 }
 
 func mayBeEitherKind(f tuple.Field) bool { return f.Wild && (f.Kind.IsNumber() || f.Kind == tuple.Any) }
@@ -65,8 +65,15 @@ type search struct {
 	call    Call
 }
 
+// candidate is a tuple that may be among the best.
+type candidate struct {
+	tuple []byte
+	// rest is the refusal of its search's worse tuples, if it is the last that fits.
+	rest error
+}
+
 // bothKinds searches with each kind of number in a field, the wanted one first.
-func (s search) bothKinds(pattern []tuple.Field, field int) (all [][]byte, err error) {
+func (s search) bothKinds(pattern []tuple.Field, field int) (all []candidate, err error) {
 	kinds := []tuple.Kind{tuple.Float, tuple.Int}
 	if s.wanted[field].Kind == tuple.Int {
 		slices.Reverse(kinds)
@@ -85,22 +92,45 @@ func (s search) bothKinds(pattern []tuple.Field, field int) (all [][]byte, err e
 }
 
 // find returns the best matches that are not foreign, and perhaps further ones.
-func (s search) find(pattern []tuple.Field) ([][]byte, error) {
+func (s search) find(pattern []tuple.Field) (found []candidate, _ error) {
 	s.request.Pattern = tuple.AppendFields(nil, pattern)
-	reply, err := s.call(s.request)
-	if err != nil {
+	fitting, err := s.mostThatFit()
+	if len(fitting) == 0 {
 		return nil, err
 	}
-	found := split(reply.Tuples)
-	for _, t := range found {
+	for _, t := range split(fitting) {
+		found = append(found, candidate{tuple: t})
 		for i, value := range tuple.Fields(t, nil) {
 			if pattern[i].Kind == tuple.Any && s.wanted[i].Kind == tuple.Float && !fitsAsNumber(s.wanted[i], value) {
 				return s.bothKinds(pattern, i)
 			}
 		}
 	}
+	found[len(found)-1].rest = err
 	return found, nil
 }
+
+// mostThatFit returns the request's tuples. If they are too large, it returns as many of the best as fit with the refusal, since another search may outrank the rest.
+func (s search) mostThatFit() (batch []byte, _ error) {
+	reply, refusal := s.call(s.request)
+	if refusal == nil {
+		return reply.Tuples, nil
+	}
+	for fitting, excessive := uint32(0), s.request.Max; isTooLarge(refusal) && fitting+1 < excessive; {
+		s.request.Max = (fitting + excessive) / 2
+		switch reply, err := s.call(s.request); {
+		case err == nil:
+			fitting, batch = s.request.Max, reply.Tuples
+		case isTooLarge(err):
+			excessive = s.request.Max
+		default:
+			return nil, err
+		}
+	}
+	return batch, refusal
+}
+
+func isTooLarge(err error) bool { return err != nil && errcode.From(err).Code == errcode.TooLarge }
 
 // fitsAsNumber reports whether a value is a number of either kind within a wildcard's bounds.
 func fitsAsNumber(wild, value tuple.Field) bool {
@@ -112,25 +142,29 @@ func fitsAsNumber(wild, value tuple.Field) bool {
 	return err == nil && bounds.Matches(tuple.AppendFields(nil, []tuple.Field{{Kind: tuple.Bool}, value}))
 }
 
-// best keeps the order of equals.
-func (s search) best(found [][]byte) (best [][]byte) {
+// best keeps the order of equals. It fails if tuples that were too large may belong in the answer.
+func (s search) best(found []candidate) (best []byte, _ error) {
 	type scored struct {
-		tuple []byte
+		candidate
 		score *big.Float // which holds either kind exactly
 	}
 	var all []scored
-	for _, t := range found {
-		score := scoreOf(tuple.Fields(t, nil)[s.request.Field])
+	for _, c := range found {
+		score := scoreOf(tuple.Fields(c.tuple, nil)[s.request.Field])
 		if !s.request.Lowest {
 			score.Neg(score)
 		}
-		all = append(all, scored{t, score})
+		all = append(all, scored{c, score})
 	}
 	slices.SortStableFunc(all, func(a, b scored) int { return a.score.Cmp(b.score) })
-	for _, each := range all[:min(len(all), int(max(s.request.Max, 1)))] {
-		best = append(best, each.tuple)
+	most := int(max(s.request.Max, 1))
+	for i, each := range all[:min(len(all), most)] {
+		if each.rest != nil && i+1 < most {
+			return nil, each.rest
+		}
+		best = append(best, each.tuple...)
 	}
-	return best
+	return best, nil
 }
 
 // scoreOf needs no care for NaN, which nodes skip.

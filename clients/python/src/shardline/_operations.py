@@ -181,10 +181,32 @@ def rank(
     position = top(space, pattern, field, limit, lowest).request["field"]
     deadline = math.inf if timeout is None else time.monotonic() + seconds("timeout", timeout)
 
-    def ask(fields: Fields) -> Call[list[Tuple]]:
-        call = top(space, fields, position, limit, lowest)
+    # For each search that was too large, this has the last tuple that fits, and the refusal.
+    cuts: list[tuple[Tuple, TooLarge]] = []
+
+    def ask(fields: Fields, most: int = limit) -> Call[list[Tuple]]:
+        call = top(space, fields, position, most, lowest)
         call.timeout = None if timeout is None else max(0.0, deadline - time.monotonic())
         return call
+
+    def most_that_fit(fields: Fields) -> Steps[list[Tuple]]:
+        """Return as many of the best as fit, since another search may outrank the rest."""
+        try:
+            return list((yield ask(fields)))
+        except TooLarge as error:
+            refusal = error
+        found: list[Tuple] = []
+        fitting, excessive = 0, limit
+        while fitting + 1 < excessive:
+            most = (fitting + excessive) // 2
+            try:
+                fitting, found = most, list((yield ask(fields, most)))
+            except TooLarge:
+                excessive = most
+        if not found:
+            raise refusal
+        cuts.append((found[-1], refusal))
+        return found
 
     def both_kinds(fields: Fields, index: int) -> Steps[list[Tuple]]:
         found: list[Tuple] = []
@@ -194,7 +216,7 @@ def rank(
 
     def find(fields: Fields) -> Steps[list[Tuple]]:
         """Split an open field by kind only once it lets a foreign tuple in."""
-        found: list[Tuple] = list((yield ask(fields)))
+        found = yield from most_that_fit(fields)
         for i in floats:
             if fields[i] is ANY and not all(_fits_as_number(pattern[i], t[i]) for t in found):
                 return (yield from both_kinds(fields, i))
@@ -208,6 +230,9 @@ def rank(
         [ANY if i in floats else f for i, f in enumerate(pattern)], position
     )
     best = sorted(best, key=lambda each: each[position], reverse=not lowest)[:limit]
+    for last, refusal in cuts:
+        if any(each is last for each in best[: limit - 1]):
+            raise refusal
     wanted: dict[int, object] = dict.fromkeys(floats, float)
     if pattern[position] is not ANY:
         wanted[position] = getattr(kinds[0], "kind", kinds[0])
