@@ -155,7 +155,7 @@ func (s *moveSteps) take() {
 // holdsBack sees the request's reply, which it may change, and reports whether it will reply itself later.
 func (s *moveSteps) holdsBack(reply *wire.Reply) bool {
 	r := s.request()
-	if s.refusal != nil && reply.Code == string(errcode.Timeout) {
+	if s.refusal != nil && (reply.Code == string(errcode.Timeout) || reply.Code == s.refusal.Code) {
 		*reply = *s.refusal
 	}
 	if s.foundNone || reply.Count > 0 {

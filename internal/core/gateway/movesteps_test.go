@@ -60,7 +60,7 @@ func TestAMoveToAFullShardIsRefusedUnlessAnEarlierCopyHasWon(t *testing.T) {
 		r, w := startMove(t)
 		answerNext[*command.Turn](r, doneOutcome)
 		answerNext[*command.Room](r, command.Refuse(errcode.New(errcode.DiskFull, "full")))
-		answerNext[*command.Close](r, closed)
+		require.Equal(t, command.TargetFull, answerNext[*command.Close](r, closed).Ending)
 		reply := w.expectReply()
 		require.EqualValues(t, code, reply.Code)
 		require.Equal(t, closed.Count, reply.Count)

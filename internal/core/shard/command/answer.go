@@ -26,6 +26,8 @@ const (
 	Cancelled
 	// Dry is a notice that the call has started to wait. Its answer is still to come.
 	Dry
+	// TargetFull is only the Ending of a Close, from version 3 on. It refuses a move whose target has no room.
+	TargetFull
 )
 
 // Outcome is the part of an answer that a shard records for retries.

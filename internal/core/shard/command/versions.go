@@ -32,6 +32,9 @@ func Needs(command Command) uint32 {
 	case *Acknowledge:
 		later = c.Name == ""
 	case *Close:
+		if c.Ending == TargetFull {
+			return wire.Version3
+		}
 		later = c.Ending == Refused
 	case *Elapse, *Spill, *Promote, *Urgency, *BagVersions, *Top, *Held:
 		later = true

@@ -34,6 +34,15 @@ func TestArrivalsWaitsForTheBatchesOfEarlierMoves(t *testing.T) {
 	require.EqualValues(t, errcode.DiskFull, r.do(&command.Room{Space: 9}).Outcome.Code)
 }
 
+func TestTheRetryOfAMoveThatAFullTargetRefusedLearnsWhy(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(outOf(item{"a", 1, 0})))
+	retry := r.request(moveTo(1, anyItem, 1))
+	require.EqualValues(t, errcode.DiskFull, r.do(&command.Close{Request: *command.RequestOf(retry), Ending: command.TargetFull}).Outcome.Code)
+	r.restart()
+	require.EqualValues(t, errcode.DiskFull, r.do(retry).Outcome.Code)
+}
+
 func TestRivalMovesTakeTurns(t *testing.T) {
 	r := newRig(t, 1)
 	low, high := encode("job", tuple.Where(tuple.Int).Lt(5)), encode("job", tuple.Where(tuple.Int).Ge(5))

@@ -199,6 +199,10 @@ func (m *Machine) run(logged *command.Logged) command.Outcome {
 			return command.Refuse(errcode.New(errcode.Overloaded,
 				"the claimed jobs fill their share of the memory of shard %d's node; finish some, or raise --memory", m.shard))
 		}
+		if c.Ending == command.TargetFull {
+			return command.Refuse(errcode.New(errcode.DiskFull,
+				"a disk of a shard that the tuples may go to is nearly full; take tuples out, drop a space or free some room"))
+		}
 		return command.Outcome{Status: c.Ending}
 	case *command.Keep:
 		return command.Outcome{}
