@@ -31,17 +31,26 @@ It was run once with every change of address counted as a change of machine, for
 
 Two seeds still do not mend in that build, by design. In one a holder is lost while all others move, which needs `node vouch` as after reboots. In the other a folder from before a whole move comes back where it was.
 
+## Why it stays
+
+A tester found three bugs that came with branches, [265](bugs/265-original-set-aside.md), [266](bugs/266-vouch-shuts-out.md) and [267](bugs/267-moved-beside-dead-node.md), and one gap, [264](bugs/264-upgrade-rehearsal.md).
+All four are fixed. The costs below remain, and are waits that an operator can end. Without branches, a rehearsal silently destroyed confirmed tuples of its original, which is worse.
+
 ## Cost
 
 Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` and `boot`, and nodes have two more kinds of message. A folder in a branch is marked with version 3.
 
 - A copied or moved node waits half a second before it takes part.
 - A whole move serves only once all nodes with replicas are up. Before, the shards whose replicas were all there served.
-- A copied folder needs `node vouch` if most of one of its groups are copies or down, as when two of three folders are copied at once.
+- A copied folder needs `node vouch` if most of one of its groups are copies or down, as when two of three folders are copied at once. One folder that keeps its address and boot does not.
 - A folder that a whole move left behind is ignored, where it used to catch up. It cannot be told from the original of a rehearsal.
+- If two of three nodes are vouched into a branch, the third is shut out, and must be emptied to join.
+- A disk from before a whole move waits instead of rejoining if it is a block-level clone, or starts together with another such disk.
 
 ## What is still not told apart
 
 - Block-level clones that keep their addresses, in a network of their own. They look like a reboot.
 - Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
+- An original's folder that was itself moved to another file system, and starts alone where a running branch expects that node. It joins the branch, and keeps its data in `other-branch-*`.
+- Copies of an earlier release's folders, started one by one while each one's own original is down and another node of that release answers. That is also an upgrade with a move.
 - Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.

@@ -215,7 +215,7 @@ func (c *Cluster) vouch(body []byte) error {
 	}
 	c.host.Vouch()
 	if c.settler != nil {
-		c.settler.vouch(consent.AcceptLoss)
+		return c.settler.vouch(consent.AcceptLoss)
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ import (
 //
 //   - It stays in its branch, if nodes that are no copies say that its original is silent. A copied folder needs
 //     half of each of its groups to say so, since the originals of the rest could go on without them.
+//     One folder that has only changed disks needs one such node.
 //   - It founds a new branch with the other copies, if they are all the nodes that hold replicas.
 //
 // A folder that is where it was never leaves its branch while that needs it. So an original loses nothing.
@@ -38,6 +39,9 @@ type copyState struct {
 	Nonce uint64 `json:"nonce"`
 	// Strict is set if the folder is known to be a copy. Otherwise it may be the same disk on another machine.
 	Strict bool `json:"strict,omitempty"`
+	// InPlace is set if it has only run at its original's address, with no reboot since that did. The two cannot
+	// run at once, and the mirror tells which of them is behind.
+	InPlace bool `json:"in_place,omitempty"`
 }
 
 // branchID is what envelopes have for the cluster.
@@ -54,11 +58,15 @@ func (c *Cluster) notePlace(me *identity, formerAddr string) {
 	place, boot := c.place(dataName), c.bootID()
 	copied := me.Place != "" && place != "" && me.Place != place
 	cloned := formerAddr != "" && formerAddr != me.Addr && boot != me.Boot
+	inPlace := formerAddr == me.Addr && boot == me.Boot && (me.Copy == nil || me.Copy.InPlace)
 	switch {
 	case !me.Joined:
 		me.Copy = nil
 	case copied || cloned && me.Copy == nil:
 		me.Copy = &copyState{Nonce: max(c.env.Random(), 1), Strict: copied}
+	}
+	if me.Copy != nil {
+		me.Copy.InPlace = inPlace
 	}
 	me.Place, me.LogPlace, me.Boot = place, c.place(dataName, logName), boot
 }
@@ -135,7 +143,8 @@ func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
 			answer.Listed = member.Addr
 		}
 		// A node that was left behind itself must not draw others away.
-		if !c.outOfTouch() && (!m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version) {
+		answer.InTouch = !c.outOfTouch()
+		if answer.InTouch && (!m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version) {
 			answer.State = c.encodedState()
 		}
 	default:
@@ -198,7 +207,7 @@ func (c *Cluster) follow(m *testimony) {
 	})
 }
 
-// rejoin gives up this node's data, which may be of another history, to join b as an empty node.
+// rejoin sets aside this node's data for good, since it may be of another history, to join b as an empty node.
 func (c *Cluster) rejoin(b *branch) {
 	c.me.Branch = b
 	c.condemn(errOtherBranch)

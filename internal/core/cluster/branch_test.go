@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 // placed founds a cluster of one shard whose folders know their place, and counts once.
@@ -149,6 +152,10 @@ func TestMovedClusterTakesInGatewaysNewNodesAndOldDisks(t *testing.T) {
 	require.NoError(t, r.admin(moved[1], admin.RemoveNode, admin.NodeRef{Addr: moved[0].Addr()}, nil))
 	r.whole(30 * time.Second)
 	assert.EqualValues(t, 2, restored.counters[0].value)
+	r.Run(time.Minute)
+	names, err := restored.Disk.FS().List(r.base.Dir)
+	require.NoError(t, err)
+	assert.Contains(t, strings.Join(names, " "), "other-branch-", "no other node is known to have that history")
 }
 
 func TestFoldersThatMoveOneByOneStayInTheirBranch(t *testing.T) {
@@ -231,5 +238,119 @@ func TestAnEmptyLogFolderIsRepairedOnlyIfItIsTheSameFolder(t *testing.T) {
 	n.config.PlaceOf = mounted
 	n.Start()
 	r.whole(20 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+// moveInPlace stands for moving each stopped node's folder to another disk of its machine.
+func moveInPlace(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.config.PlaceOf = func(string) string { return "the second disk" }
+	}
+}
+
+func TestOriginalsKeepTheirDataBesideABranchThatTheyAreToldToJoin(t *testing.T) {
+	for name, test := range map[string]struct {
+		clone               bool
+		survivors, starters int
+	}{
+		"one original on a new machine":        {clone: true, survivors: 2, starters: 1},
+		"two moved originals":                  {survivors: 2, starters: 2},
+		"a moved original and a lone survivor": {survivors: 1, starters: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, originals := placed(t, 3)
+			r.kill(originals...)
+			rehearsal := r.copies(false, originals...)
+			r.start(rehearsal...)
+			r.whole(10 * time.Second)
+			r.count(0)
+			r.kill(rehearsal[test.survivors:]...)
+			moved := r.copies(test.clone, originals...)
+			for _, n := range moved[:test.starters] {
+				n.config.Join = append(slices.Clone(n.config.Join), rehearsal[0].Addr())
+				n.Start()
+			}
+			r.Run(6 * time.Second)
+			for i, n := range moved[:test.starters] {
+				require.Equal(t, originals[i].Self(), n.Self(), "the folder was set aside")
+			}
+			r.kill(rehearsal[:test.survivors]...)
+			r.start(moved[test.starters:]...)
+			r.whole(10 * time.Second)
+			assert.EqualValues(t, 2, r.count(0))
+		})
+	}
+}
+
+func TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed(t *testing.T) {
+	r := found(t, 5, cluster.Config{Shards: 8, PlaceOf: func(string) string { return "the first disk" }})
+	r.count(0)
+	r.Run(10 * time.Second)
+	r.whole(10 * time.Second)
+	r.kill(r.nodes...)
+	moveInPlace(r.nodes[:3]...)
+	r.start(r.nodes[:3]...)
+	r.Run(2 * time.Second)
+	for _, n := range r.nodes[:3] {
+		assert.ErrorContains(t, r.admin(n, admin.VouchNode, nil, nil), "--accept-loss")
+	}
+	r.Run(2 * time.Second)
+	r.start(r.nodes[3:]...)
+	r.whole(10 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestFolderMovedWithinItsMachineServesBesideADeadNode(t *testing.T) {
+	r, nodes := placed(t, 3)
+	r.kill(nodes[2])
+	r.kill(nodes[1])
+	moveInPlace(nodes[1])
+	nodes[1].Start()
+	r.Run(2 * time.Second)
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+// olderProgram knows none of the kinds of message that come without a stamp.
+type olderProgram struct{ *cluster.Cluster }
+
+func (p olderProgram) Receive(from string, msg []byte) {
+	if msg[0] < wire.Version2 {
+		msg = slices.Clone(msg)
+		msg[1] = 255
+	}
+	p.Cluster.Receive(from, msg)
+}
+
+func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2})
+	originals := slices.Clone(r.nodes)
+	r.count(0)
+	r.Run(2 * time.Second)
+	r.kill(originals...)
+	copies := r.copies(true, originals...)
+	for _, n := range originals {
+		open := n.Open
+		n.Open = func(e env.Env) (world.Process, error) {
+			_, err := open(e)
+			return olderProgram{n.Cluster}, err
+		}
+		n.Start()
+	}
+	r.whole(10 * time.Second)
+	for _, n := range copies {
+		n.config.Supports = wire.LatestVersion
+		n.Start()
+		r.Run(3 * time.Second)
+	}
+	r.kill(originals...)
+	r.whole(10 * time.Second)
+	r.count(0)
+	r.kill(copies[2])
+	originals[2].config.Join = copies[0].config.Join
+	r.start(originals[2])
+	r.Run(5 * time.Second)
+	r.kill(copies[:2]...)
+	r.start(originals[:2]...)
+	r.whole(10 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
 }

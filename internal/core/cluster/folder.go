@@ -26,6 +26,8 @@ const (
 	storeName    = "store"
 	catalogName  = "catalog"
 	asidePrefix  = "set-aside-"
+	// otherBranchPrefix names data that no other node may have, which is never deleted.
+	otherBranchPrefix = "other-branch-"
 	// copySuffix names the second copy of the identity and of the catalog.
 	copySuffix = ".copy"
 	// newSuffix names a file until it is complete.
@@ -210,11 +212,11 @@ func (f *folder) hasData() bool {
 func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
 
 // setAside moves the data out of the way, and keeps it in case no other copy is left.
-func (f *folder) setAside(tag uint64) error {
+func (f *folder) setAside(to string) error {
 	if !f.hasData() {
 		return nil
 	}
-	if err := f.fs.Rename(f.path(dataName), f.asidePath(tag)); err != nil {
+	if err := f.fs.Rename(f.path(dataName), to); err != nil {
 		return err
 	}
 	return durable.SyncDir(f.fs, f.dir)

@@ -212,7 +212,11 @@ func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 		return me, err
 	}
 	me.Condemned = ""
-	return me, c.folder.setAside(uint64(me.ID))
+	to := c.folder.asidePath(uint64(me.ID))
+	if damage.Error() == errOtherBranch.Error() { // The identity keeps only the text.
+		to = c.folder.path(fmt.Sprintf("%s%016x", otherBranchPrefix, uint64(me.ID)))
+	}
+	return me, c.folder.setAside(to)
 }
 
 // refuseRepair keeps the data in place if the cluster cannot go on without it.

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -71,6 +73,10 @@ func (s *settler) originalRuns() bool { return s.originalAt != 0 && s.recent(s.o
 
 func (s *settler) noteCaller(addr string, e envelope) {
 	s.leads[addr] = s.c.awake
+	if e.from == s.c.me.ID && e.cluster == s.c.me.branchID() && e.kind == kindStranger && addr != s.c.me.Addr {
+		s.originalAt, s.metOriginal = max(s.c.awake, 1), true // See provokeOriginal.
+		return
+	}
 	if _, known := s.ignoredSince[e.from]; !known && e.cluster == s.c.me.branchID() && e.kind != kindHello {
 		s.ignoredSince[e.from] = s.c.awake
 	}
@@ -112,9 +118,15 @@ func (s *settler) hearOtherBranch(addr string, m *testimony) {
 		s.decide(b)
 	case c.holdsNothing():
 		c.follow(m)
-	case len(s.witnesses) == 0 && c.awake > rejoinPatience && c.me.Replicas >= defaultReplicas:
+	case m.InTouch && s.isStray() && c.me.Replicas >= defaultReplicas:
 		c.rejoin(b)
 	}
+}
+
+// isStray reports whether the folder is known to be a copy, and has looked in vain for any other node of its branch.
+// One that has only changed machines, or has company, may be part of the original, with the only copy of its history.
+func (s *settler) isStray() bool {
+	return s.c.me.Copy.Strict && len(s.witnesses) == 0 && len(s.copies) == 0 && s.c.awake > rejoinPatience
 }
 
 func (s *settler) tick() {
@@ -126,10 +138,11 @@ func (s *settler) tick() {
 	if c.awake >= s.nextInquiry {
 		s.nextInquiry = c.awake + inquiryGap
 		s.inquire()
+		s.provokeOriginal()
 	}
 	if b := s.newBranch(); b != nil {
 		s.decide(b)
-	} else if obstacle := s.staysObstacle(); obstacle == "" {
+	} else if obstacle := s.staysObstacle(); obstacle == "" || s.vouched && s.keepsAddress() && !s.metOriginal && s.wouldStay() {
 		s.decide(c.me.Branch)
 	} else if c.awake >= s.nextNote {
 		s.nextNote = c.awake * 2
@@ -186,8 +199,18 @@ func (s *settler) inquire() {
 	}
 }
 
+// provokeOriginal finds out whether the original runs an earlier release. That ignores
+// inquiries, and all else from its own ID, but tells a node of another cluster who it is.
+func (s *settler) provokeOriginal() {
+	c := s.c
+	member := s.state.Member(uint64(c.me.ID))
+	if c.me.Marked < wire.Version3 && len(s.ignoredSince) > 0 && member != nil && member.Addr != c.me.Addr {
+		c.env.Send(member.Addr, env.Fast, envelope{kindPull, c.me.Copy.Nonce, c.me.ID, 0}.appendTo(nil)[stampBytes:])
+	}
+}
+
 // newBranch returns one if this node is to found it now. On an
-// operator's word, most of the nodes that hold replicas stand for all.
+// operator's word, most of the voters of each group stand for all.
 func (s *settler) newBranch() *branch {
 	present := s.present()
 	if present[0].id != s.c.me.ID || !present[0].Holds {
@@ -200,29 +223,41 @@ func (s *settler) newBranch() *branch {
 		founders, here[uint64(other.id)] = append(founders, founder{uint64(other.id), other.Nonce}), true
 		vouched, acceptLoss = vouched || other.Vouched, acceptLoss || other.AcceptLoss
 	}
-	holders, missing := map[uint64]bool{}, 0
-	for _, group := range s.state.Groups {
-		for _, id := range group.Holders() {
-			if s.state.Member(id).State == catalog.Replaced { // Its folder was lost.
-				continue
-			}
-			if !holders[id] && !here[id] {
-				missing++
-			}
-			holders[id] = true
-		}
-	}
-	if enough := missing == 0 || vouched && (acceptLoss || 2*missing < len(holders)); !enough {
+	complete := !slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool {
+		// The folder of a replaced member was lost.
+		return slices.ContainsFunc(group.Holders(), func(id uint64) bool { return !here[id] && s.state.Member(id).State != catalog.Replaced })
+	})
+	if enough := complete || vouched && (acceptLoss || !s.needsMissingNodes()); !enough {
 		return nil
 	}
 	b := &branch{ID: max(s.c.env.Random(), 1), Ancestors: []uint64{s.c.me.branchID()}, Founders: founders}
 	if old := s.c.me.Branch; old != nil {
 		b.Ancestors = append(b.Ancestors, old.Ancestors[:min(len(old.Ancestors), keptAncestors-1)]...)
 	}
-	if missing == 0 {
+	if complete {
 		b.Version = s.state.Version
 	}
 	return b
+}
+
+// needsMissingNodes reports whether some group would have no majority in a branch of the copies that are present.
+func (s *settler) needsMissingNodes() bool {
+	present := s.present()
+	return slices.ContainsFunc(s.state.Groups, func(group catalog.Group) bool {
+		here := 0
+		for _, other := range present {
+			if slices.Contains(group.Voters, uint64(other.id)) {
+				here++
+			}
+		}
+		return 2*here <= len(group.Voters)
+	})
+}
+
+// keepsAddress reports whether the node is where its catalog lists it.
+func (s *settler) keepsAddress() bool {
+	member := s.state.Member(uint64(s.c.me.ID))
+	return member != nil && member.Addr == s.c.me.Addr
 }
 
 // sponsors returns the nodes that were heard lately, are no copies, and have no copy that is waiting with this one.
@@ -249,7 +284,7 @@ func (s *settler) staysObstacle() string {
 		return ""
 	case len(sponsors) == 0:
 		return "some nodes that hold replicas do not answer" + remedy
-	case !s.self().Strict:
+	case !s.self().Strict, s.c.me.Copy.InPlace && !s.metOriginal && len(s.present()) == 1:
 		return ""
 	}
 	for number, group := range s.state.Groups {
@@ -281,13 +316,24 @@ func (s *settler) meetsOlderProgram() bool {
 }
 
 // vouch takes an operator's word that the missing nodes are gone. If the node's branch is in reach, or no
-// folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes.
-func (s *settler) vouch(acceptLoss bool) {
-	strict := slices.ContainsFunc(s.present(), func(other heardCopy) bool { return other.Strict })
-	if s.decided == nil && !s.originalRuns() && (len(s.sponsors()) > 0 || !strict) {
+// folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes, unless
+// it would need them. The word then holds until they return, for a node that has kept its address.
+func (s *settler) vouch(acceptLoss bool) error {
+	if s.decided == nil && s.wouldStay() {
 		s.decide(s.c.me.Branch)
 	}
 	s.vouched, s.acceptLoss = s.decided == nil, s.acceptLoss || acceptLoss
+	if s.vouched && !s.acceptLoss && s.needsMissingNodes() {
+		return errcode.New(errcode.Invalid, "this node's folder was copied or moved, and it still waits: going on now would shut out nodes that some "+
+			"shards need. Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, add --accept-loss")
+	}
+	return nil
+}
+
+// wouldStay reports whether an operator's word keeps the node in its branch.
+func (s *settler) wouldStay() bool {
+	strict := slices.ContainsFunc(s.present(), func(other heardCopy) bool { return other.Strict })
+	return !s.originalRuns() && (len(s.sponsors()) > 0 || !strict)
 }
 
 func (s *settler) decide(b *branch) {

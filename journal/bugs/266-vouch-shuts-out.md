@@ -1,0 +1,14 @@
+# 266. A plain vouch shut out nodes that shards needed
+
+**Found by** the tester of the fix of [93](93-copied-cluster.md).
+
+**How it showed.** Three of five folders moved to new disks and were vouched for. The other two nodes came back as strangers, and 3 of 8 shards stayed down.
+
+**Cause.** A majority of all holders could found a branch, though some groups had no majority in it.
+
+**Fix.** Each group needs a majority of its voters among the founders, or else `--accept-loss`. Otherwise `node vouch` fails and says so. A node that has kept its address remembers the operator's word, and goes on when the others return.
+Letting late nodes follow the branch was rejected: they may be a rehearsal's originals, with a later history.
+
+**Tests.** `cluster.TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed`.
+
+**Cost.** No shard serves until one of the missing nodes is back or the loss is accepted. In 0.2 some did.
