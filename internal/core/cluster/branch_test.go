@@ -322,17 +322,20 @@ func (p olderProgram) Receive(from string, msg []byte) {
 }
 
 func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
-	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2})
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2, PlaceOf: func(string) string { return "the first disk" }})
 	originals := slices.Clone(r.nodes)
 	r.count(0)
 	r.Run(2 * time.Second)
 	r.kill(originals...)
-	copies := r.copies(true, originals...)
+	copies := r.copies(false, originals...)
 	for _, n := range originals {
 		open := n.Open
 		n.Open = func(e env.Env) (world.Process, error) {
-			_, err := open(e)
-			return olderProgram{n.Cluster}, err
+			p, err := open(e)
+			if n.config.Supports == wire.Version2 {
+				p = olderProgram{n.Cluster}
+			}
+			return p, err
 		}
 		n.Start()
 	}
@@ -346,7 +349,9 @@ func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
 	r.whole(10 * time.Second)
 	r.count(0)
 	r.kill(copies[2])
-	originals[2].config.Join = copies[0].config.Join
+	for _, n := range originals {
+		n.config.Supports, n.config.Join = wire.LatestVersion, copies[0].config.Join
+	}
 	r.start(originals[2])
 	r.Run(5 * time.Second)
 	r.kill(copies[:2]...)
