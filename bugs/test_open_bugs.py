@@ -20,10 +20,6 @@ SECONDS, LONG_SECONDS = 420, 2400
 ISOLATED = ["unshare", "--net", "--mount-proc", "--pid", "--fork", "--kill-child"]
 
 
-class BugShown(AssertionError):
-    """A case reached its verdict, and that was against the product."""
-
-
 def number_of(case):
     return int(case.name.partition("_")[0])
 
@@ -72,7 +68,7 @@ def runs(request):
 STRICT = bool(os.environ.get("STRICT"))
 
 
-@pytest.mark.xfail(reason="an open bug", raises=BugShown if STRICT else None, strict=STRICT)
+@pytest.mark.xfail(reason="an open bug", raises=pytest.xfail.Exception if STRICT else None, strict=STRICT)
 @pytest.mark.parametrize(
     "case",
     [pytest.param(c, id=c.stem, marks=[pytest.mark.long] * is_long(c)) for c in CASES],
@@ -80,7 +76,7 @@ STRICT = bool(os.environ.get("STRICT"))
 def test_open_bug(case, runs):
     code, output = runs[case].result()
     if code == BUG_SHOWN:
-        raise BugShown(output.splitlines()[-1])
+        pytest.xfail(output.splitlines()[-1])
     assert code == 0, f"the case broke before its verdict:\n{output[-4000:]}"
 
 
