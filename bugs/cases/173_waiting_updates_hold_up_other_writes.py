@@ -8,7 +8,7 @@ import os
 import threading
 import time
 
-from harness.cluster import INT, STRING, Cluster, threads
+from harness.cluster import BUG_SHOWN, INT, STRING, Cluster, threads
 
 import shardline
 
@@ -61,4 +61,4 @@ with Cluster("--memory", "256MiB", nodes=5, shards=16) as c:
         f"an out to a healthy shard took up to {max(waits):.1f} s; {endings.count('outcome_unknown')} of {CALLERS} waiting writes were turned away",
         flush=True,
     )
-os._exit(max(waits) > 5)  # the library is still waiting
+os._exit(BUG_SHOWN if max(waits) > 5 else 0)  # the library is still waiting

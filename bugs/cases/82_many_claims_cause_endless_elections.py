@@ -26,6 +26,7 @@ with Cluster() as c:
         return sum(c.metric(i, "shardline_unplanned_elections_total") for i in range(3))
 
     say("all claimed; unplanned elections since the founding ones:", unplanned() - 65)
+    count = None
     with Watch(c, "until they run out and are back") as w:
         before = unplanned()
         while time.time() < due + 90:

@@ -132,12 +132,13 @@ func TestEffectsOnALargeBagAreNotSearchedForAtApply(t *testing.T) {
 	r.log = nil
 	r.restart()
 	r.loopReads.Store(0)
+	r.openingReads.Store(0)
 	r.replica.Follow()
 	for _, entry := range log {
 		r.replica.Apply(0, entry)
 	}
 	r.replica.Lead(2)
-	require.Less(t, r.loopReads.Load(), int64(15), "of about 100 blocks")
+	require.Less(t, r.loopReads.Load()-r.openingReads.Load(), int64(15), "of about 100 blocks")
 	r.applied = 0
 	for key, want := range map[int64]int64{present: 2, present + 1: 1, absent: 102} {
 		require.Equal(t, []item{{"a", key, want}}, r.probe(key))

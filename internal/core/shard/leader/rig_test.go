@@ -36,6 +36,8 @@ type rig struct {
 	work []background
 	// loopReads counts reads of tables that were not made by work off the loop.
 	loopReads atomic.Int64
+	// openingReads counts those among them that opened a table, which Pebble races to do in the background.
+	openingReads atomic.Int64
 	offLoop   atomic.Bool
 
 	engine  *store.Engine
@@ -63,6 +65,9 @@ func newRig(t testing.TB, seed uint64) *rig {
 		// Pebble's own goroutines read tables too.
 		if op.Kind == errorfs.OpFileReadAt && !r.offLoop.Load() && bytes.Contains(debug.Stack(), []byte("testing.tRunner")) {
 			r.loopReads.Add(1)
+			if bytes.Contains(debug.Stack(), []byte("sstable.NewReader(")) {
+				r.openingReads.Add(1)
+			}
 		}
 		return nil
 	}))
