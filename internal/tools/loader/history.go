@@ -72,7 +72,7 @@ func (h *history) meet(p *plan) {
 	case byValues && p.Values.Digest == h.trail.sum(), !byValues && p.Digest == h.textDigest.sum():
 		h.starts[p.ID] = p.Rows
 	case byValues && p.Done && (p.File == h.file || p.Rows > 1) && p.Unended != nil && p.Unended.Before == h.beforeLast &&
-		(h.continues(p.Unended) || h.wasCompleted(p)):
+		(h.continues(p.Unended) || p.Rows > 1 && h.wasCompleted(p)):
 		h.starts[p.ID] = p.Rows - 1
 	default:
 		return

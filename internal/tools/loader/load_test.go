@@ -232,7 +232,8 @@ func TestLoads(t *testing.T) {
 	space := startSpace(t)
 	for name, test := range map[string]func(lab){
 		"again": againGivesNewNumbers, "moved jobs": numbersFollowOtherJobs, "swapped headers": swappedHeaders, "release": plansOfTheRelease,
-		"open file": fileThatIsBeingWritten, "cut row": rowThatWasCutShort, "stopped": stoppedWhileChecking, "picked rows": pickedRows,
+		"open file": fileThatIsBeingWritten, "cut row": rowThatWasCutShort, "lone rows": loneRowsWithoutAnEnd,
+		"stopped": stoppedWhileChecking, "picked rows": pickedRows,
 		"types": typesExcuseOnlyThemselves, "respelled": respelledFileOfTheRelease, "redirected": redirectedFileThatIsBeingWritten,
 		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows,
 	} {
@@ -325,6 +326,14 @@ func rowThatWasCutShort(l lab) {
 	require.Contains(l, strings.Join(result.Notes, ""), `cancel the job of ("CN")`)
 	l.mustLoad(l.save("a.csv", "name\nCCO\nCNC\nCO\nCS\n"), header())
 	require.Equal(l, map[string][]uint64{"CCO": {0}, "CN": {1}, "CNC": {2}, "CO": {3}, "CS": {4}}, l.jobs())
+}
+
+func loneRowsWithoutAnEnd(l lab) {
+	plain := Options{Options: tabular.Options{Header: new(false)}}
+	l.mustLoad(l.save("a.csv", "CCO"), plain)
+	l.mustLoad(l.save("a.csv", "CCOC"), plain)
+	require.Empty(l, l.mustLoad(l.save("a.csv", "CN\nCS\n"), plain).Notes)
+	require.Len(l, l.jobs(), 4)
 }
 
 func stoppedWhileChecking(l lab) {
