@@ -276,12 +276,16 @@ func (p *reservationPool) tick() {
 	p.explore(1) // even takers that the known shards keep busy must reach the others in the end
 	p.startProbes()
 	switch {
-	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger+poolLingerPerShard*time.Duration(len(p.sources)):
+	case p.takers.Len() == 0 && now-p.usedAt >= poolLinger+poolLingerPerShard*time.Duration(len(p.sources)) && !p.awaitsTour():
 		p.close()
 	case p.takers.Len() == 0 || p.fresh > 0 || len(p.probers)+len(p.collection.resting) > 0:
 		p.keepTicking()
 	}
 }
+
+// awaitsTour reports whether workers are claiming past the pool. It must then remember which shards
+// have matches, since in a new pool the nearest shard would answer first at every tour.
+func (p *reservationPool) awaitsTour() bool { return p.gateway.stockTables[p.key] != nil }
 
 func (p *reservationPool) close() {
 	p.closed = true

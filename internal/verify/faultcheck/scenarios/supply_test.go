@@ -5,6 +5,7 @@ package scenarios
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,8 +13,15 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
+func TestALoneJobOnAFarShardIsNotPassedOverForEver(t *testing.T) { claimUntilTheLoneJob(t, 0) }
+
+// With jobs this long, tours are further apart than an unused pool lasts.
+func TestALoneJobIsNotPassedOverBetweenSlowTours(t *testing.T) {
+	claimUntilTheLoneJob(t, 6*time.Millisecond)
+}
+
 // A worker's own node leads a shard that never runs low, and one job lies elsewhere.
-func TestALoneJobOnAFarShardIsNotPassedOverForEver(t *testing.T) {
+func claimUntilTheLoneJob(t *testing.T, jobLength time.Duration) {
 	const warmUp, maxWait = 100, 256 * (shards + 1)
 	c := start(t, 3)
 	keys := map[string]int{"job": 1}
@@ -48,6 +56,7 @@ func TestALoneJobOnAFarShardIsNotPassedOverForEver(t *testing.T) {
 			t.Logf("claimed after %d others", claims-warmUp)
 			return
 		}
+		time.Sleep(jobLength)
 		require.NoError(t, claim.Finish(c.inTime(), shardline.Effects{}))
 	}
 	require.Fail(t, "the lone job was never claimed")
