@@ -68,7 +68,9 @@ def runs(request):
 STRICT = bool(os.environ.get("STRICT"))
 
 
-@pytest.mark.xfail(reason="an open bug", raises=pytest.xfail.Exception if STRICT else None, strict=STRICT)
+@pytest.mark.xfail(
+    reason="an open bug", raises=pytest.xfail.Exception if STRICT else None, strict=STRICT
+)
 @pytest.mark.parametrize(
     "case",
     [pytest.param(c, id=c.stem, marks=[pytest.mark.long] * is_long(c)) for c in CASES],

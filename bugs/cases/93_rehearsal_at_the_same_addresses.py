@@ -1,0 +1,83 @@
+"""A remainder that journal/branches.md admits. An upgrade is tried on copies of an earlier
+release's folders, at the same addresses, while the original is stopped. The original is then
+upgraded. Later one used copy starts while its own original is down. Right: the original keeps
+exactly its own tuples (P1, P5, P103). CONTROL=1 makes the original with this release."""
+
+import os
+import shutil
+import time
+
+from harness.cluster import INT, STRING, Cluster, verdict
+from harness.release import released_program
+
+RIGHT = {"job": 100, "result": 100, "rehearsed": 0}
+ORIGINAL, COPY = (0, 1, 2), (3, 4, 5)
+
+
+def write(h, kind, count):
+    for n in range(count):
+        h.must("out", tuple=[f"bag{n % 20}", kind, n], timeout_ms=8000)
+
+
+def census(h):
+    for _ in range(4):
+        answers = {
+            kind: h.post("count", pattern=[STRING, kind, INT], timeout_ms=1200) for kind in RIGHT
+        }
+        if all(status == 200 for status, _ in answers.values()):
+            return {kind: body["waiting"] for kind, (_, body) in answers.items()}
+    return "no answer"
+
+
+def rehearse(h):
+    write(h, "rehearsed", 300)
+    while h.must("inp", pattern=[STRING, "job", INT], timeout_ms=8000)["tuple"]:
+        pass
+
+
+def one_round():
+    with Cluster(
+        shards=8,
+        bins={} if os.environ.get("CONTROL") else dict.fromkeys(ORIGINAL, released_program()),
+    ) as c:
+
+        def start(nodes):
+            for i in nodes:
+                c.start(i)
+            return c.ready(6)
+
+        def stop(nodes):
+            for i in nodes:
+                c.kill(i)
+
+        write(c.http(), "job", 100)
+        stop(ORIGINAL)
+        c.bins.clear()
+        for i in ORIGINAL:
+            shutil.copytree(c.folder(i), c.folder(i + 3))
+        for _ in range(3):
+            start(COPY)
+            rehearse(c.http())
+            stop(COPY)
+        start(ORIGINAL)
+        write(c.http(), "result", 100)
+        assert census(c.http()) == RIGHT
+        c.kill(2)
+        time.sleep(1.5)
+        c.start(5)
+        time.sleep(3)
+        stop((0, 1))
+        start((0, 1))
+        time.sleep(2)
+        stop((0, 1, 5))
+        start(ORIGINAL)
+        return census(c.http())
+
+
+rounds, end = 0, time.time() + 35
+while (found := one_round()) == RIGHT and time.time() < end:
+    rounds += 1
+verdict(
+    found == RIGHT,
+    f"in round {rounds + 1} the original, alone again, holds {found}; its own clients left {RIGHT}",
+)
