@@ -6,8 +6,10 @@
 
 **Cause.** A majority of all holders could found a branch, though some groups had no majority in it.
 
-**Fix.** Each group needs a majority of its voters among the founders, or else `--accept-loss`. Otherwise `node vouch` fails and says so. A node that has kept its address remembers the operator's word, and goes on when the others return.
+**Fix.** Each group needs a majority of its voters among the founders, or else `--accept-loss`. Otherwise `node vouch` fails and says so.
 Letting late nodes follow the branch was rejected: they may be a rehearsal's originals, with a later history.
+
+At first a refused node remembered the operator's word, which lost data ([302](302-refused-vouch.md)). Without that, the operator must vouch again once the others are back, which is what remains of this bug.
 
 **Tests.** `cluster.TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed`.
 

@@ -1,6 +1,7 @@
 """What the children of `space.work` take over from the program, and what they make anew."""
 
 import asyncio
+import contextvars
 import copy
 import gc
 import os
@@ -39,6 +40,23 @@ def test_each_child_opens_its_own_thread_local_connection(space):
     expected = connect(0)
     with state.database.ends[0], state.database.ends[1]:
         assert once_in_each_child(space, connect) == [expected] * 3
+
+
+def test_each_child_opens_its_own_connection_in_a_context_variable(space):
+    def connect(_):
+        if database.get() is None:
+            database.set(SimpleNamespace(ends=socket.socketpair(), owner=os.getpid()))
+        return f"{database.get().owner == os.getpid()} {receptor.get()}"
+
+    def work():
+        receptor.set("6LU7")
+        expected = connect(0)
+        with database.get().ends[0], database.get().ends[1]:
+            assert once_in_each_child(space, connect) == [expected] * 3
+
+    database = contextvars.ContextVar("database", default=None)
+    receptor = contextvars.ContextVar("receptor")
+    contextvars.copy_context().run(work)
 
 
 def test_no_child_has_the_program_s_event_loop(space, run):

@@ -209,13 +209,17 @@ func (c *Cluster) vouch(body []byte) error {
 			"confirmed writes. Start the missing nodes, which have them. If their disks are gone for good, restore a backup, "+
 			"or give up those writes with --accept-loss and never start those disks again", older)
 	}
+	if c.settler != nil && !consent.AcceptLoss && c.settler.wouldShutOut() {
+		return errcode.New(errcode.Invalid, "this node's folder was copied or moved, and going on now would shut out nodes that some shards need. "+
+			"Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, add --accept-loss")
+	}
 	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
 	if consent.AcceptLoss {
 		c.host.ReviveLost()
 	}
 	c.host.Vouch()
 	if c.settler != nil {
-		return c.settler.vouch(consent.AcceptLoss)
+		c.settler.vouch(consent.AcceptLoss)
 	}
 	return nil
 }

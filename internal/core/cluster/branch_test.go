@@ -296,8 +296,29 @@ func TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed(t *testing.T) 
 	}
 	r.Run(2 * time.Second)
 	r.start(r.nodes[3:]...)
+	r.Run(2 * time.Second)
+	for _, n := range r.nodes[:3] {
+		assert.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
+	}
 	r.whole(10 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestARefusedVouchChangesNothing(t *testing.T) {
+	r, nodes := placed(t, 3)
+	r.kill(nodes...)
+	moveInPlace(nodes[:2]...)
+	nodes[0].Start()
+	r.Run(2 * time.Second)
+	assert.ErrorContains(t, r.admin(nodes[0], admin.VouchNode, nil, nil), "--accept-loss")
+	nodes[1].Start()
+	r.Run(5 * time.Second) // with the refused word, these two would found a branch without the third
+	nodes[2].Start()
+	r.Run(2 * time.Second)
+	for _, n := range nodes[:2] {
+		assert.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
+	}
+	r.whole(10 * time.Second)
 }
 
 func TestFolderMovedWithinItsMachineServesBesideADeadNode(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -316,18 +315,17 @@ func (s *settler) meetsOlderProgram() bool {
 }
 
 // vouch takes an operator's word that the missing nodes are gone. If the node's branch is in reach, or no
-// folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes, unless
-// it would need them. The word then holds until they return, for a node that has kept its address.
-func (s *settler) vouch(acceptLoss bool) error {
+// folder is known to be a copy, it stays there. Otherwise the copies found a branch without those nodes.
+func (s *settler) vouch(acceptLoss bool) {
 	if s.decided == nil && s.wouldStay() {
 		s.decide(s.c.me.Branch)
 	}
 	s.vouched, s.acceptLoss = s.decided == nil, s.acceptLoss || acceptLoss
-	if s.vouched && !s.acceptLoss && s.needsMissingNodes() {
-		return errcode.New(errcode.Invalid, "this node's folder was copied or moved, and it still waits: going on now would shut out nodes that some "+
-			"shards need. Start those nodes, and vouch again if `shardline status` asks for it. If their disks are gone for good, add --accept-loss")
-	}
-	return nil
+}
+
+// wouldShutOut reports whether an operator's word would found a branch without nodes that some group needs.
+func (s *settler) wouldShutOut() bool {
+	return s.decided == nil && !s.acceptLoss && !s.wouldStay() && s.needsMissingNodes()
 }
 
 // wouldStay reports whether an operator's word keeps the node in its branch.

@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import contextvars
 import gc
 import sys
 from _thread import _local as Local
 from types import FunctionType, ModuleType
 from typing import Any
 
-__all__ = ["Local", "forget_connections", "forget_executors"]
+__all__ = ["Local", "context_without_connections", "forget_connections", "forget_executors"]
 
 # Anything larger is no mere setting.
 _MOST_OBJECTS = 100_000
@@ -35,6 +36,15 @@ def forget_connections(thread_locals: list[Any]) -> None:
                 at = max(n for n, each in enumerate(parts) if type(each) is tuple)
                 *keywords, _ = (each for each in parts[at:] if type(each) is dict)
                 type(local).__init__(local, *parts[at], **(keywords[0] if keywords else {}))
+
+
+def context_without_connections() -> contextvars.Context:
+    """Return the present context, less the variables that hold a connection or an event loop."""
+    context = contextvars.Context()
+    for variable, value in contextvars.copy_context().items():
+        if not _holds_connection(value):
+            context.run(variable.set, value)
+    return context
 
 
 def forget_executors() -> None:

@@ -21,7 +21,7 @@ from contextlib import suppress
 from multiprocessing.process import BaseProcess
 from typing import NoReturn
 
-from . import child, procfs, quiet
+from . import child, per_thread, procfs, quiet
 from .child import Ends, Task
 from .inheritance import Inheritance, Role, drop_green_threads
 
@@ -234,4 +234,5 @@ class _Server:
             os.close(end)
         self._inheritance.enter_child(role)
         flush, check = self._inheritance.flush, self._inheritance.generators.check
-        child.main(self._task, ends, flush=flush, check=check)
+        context = per_thread.context_without_connections()
+        context.run(child.main, self._task, ends, flush=flush, check=check)
