@@ -38,7 +38,7 @@ type rig struct {
 	loopReads atomic.Int64
 	// openingReads counts those among them that opened a table, which Pebble races to do in the background.
 	openingReads atomic.Int64
-	offLoop   atomic.Bool
+	offLoop      atomic.Bool
 
 	engine  *store.Engine
 	shard   *store.Shard
