@@ -10,7 +10,9 @@ import (
 
 func TestWorkersOfOneNodeSpreadOverAllAndKeepTheirClaims(t *testing.T) {
 	t.Parallel()
-	const workers, share = 60, 20
+	// These are the fewest that are worth spreading. With more, a plan could come before the last had
+	// connected, and the cluster rightly moves nobody for the small difference that is left.
+	const workers, share = 46, 15
 	f := start(t, 3)
 	loader, claims := f.connect(), make([]*shardline.Claim, workers)
 	for i := range claims {
