@@ -59,6 +59,15 @@ def test_each_child_opens_its_own_connection_in_a_context_variable(space):
     contextvars.copy_context().run(work)
 
 
+def test_children_keep_a_large_table_in_a_context_variable(space):
+    def work():
+        table.set([n / 2 for n in range(120_000)])
+        assert once_in_each_child(space, lambda _: str(len(table.get()))) == ["120000"] * 3
+
+    table = contextvars.ContextVar("table", default=())
+    contextvars.copy_context().run(work)
+
+
 def test_no_child_has_the_program_s_event_loop(space, run):
     load(space, 1)
     run("""

@@ -42,7 +42,8 @@ def context_without_connections() -> contextvars.Context:
     """Return the present context, less the variables that hold a connection or an event loop."""
     context = contextvars.Context()
     for variable, value in contextvars.copy_context().items():
-        if not _holds_connection(value):
+        # Without a large table, a job would use the variable's default in silence.
+        if not _holds_connection(value, if_large=False):
             context.run(variable.set, value)
     return context
 
@@ -55,14 +56,16 @@ def forget_executors() -> None:
             vars(module)["_executor"] = None
 
 
-def _holds_connection(values: object) -> bool:
+def _holds_connection(values: object, *, if_large: bool = True) -> bool:
     found, seen = [values], set()
     for each in found:
         kind = type(each)
         if id(each) in seen or issubclass(kind, (type, ModuleType)):
             continue
         seen.add(id(each))
-        if len(found) > _MOST_OBJECTS or any(hasattr(kind, n) for n in _SIGNS_OF_A_CONNECTION):
+        if any(hasattr(kind, n) for n in _SIGNS_OF_A_CONNECTION):
             return True
+        if len(found) > _MOST_OBJECTS:
+            return if_large
         found += (each.__closure__ or ()) if type(each) is FunctionType else gc.get_referents(each)
     return False
