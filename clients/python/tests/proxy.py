@@ -82,10 +82,13 @@ class Proxy:
 
     @staticmethod
     def _pump(source, sink, passes):
-        with suppress(OSError, ValueError), source, source.makefile("rb") as frames:
+        with suppress(OSError, ValueError), source.makefile("rb") as frames:
             while header := frames.read(4):
                 message = msgpack.unpackb(frames.read(int.from_bytes(header, "big")))
                 if passes(message):
                     sink.sendall(_wire.frame(message))
-        with suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
+        # Closing ends no connection of which a forked child has a copy.
+        for sock in source, sink:
+            with suppress(OSError):
+                sock.shutdown(socket.SHUT_RDWR)
+        source.close()

@@ -24,6 +24,7 @@ from shardline._work.depth import Depth
 from shardline._work.finisher import Finisher
 from shardline._work.own_calls import OwnCalls
 from shardline._work.queue import JobQueue
+from shardline._work.supervisor import Supervisor
 from support import eventually
 
 JOB = ("job", int)
@@ -78,6 +79,29 @@ class Gate:
         return [number for number, times in enumerate(self._starts) if times]
 
 
+@pytest.fixture
+def stuck_on(monkeypatch):
+    """The jobs on which a loop has been stuck, with no other job held, asked for or wanted.
+
+    A count cannot tell that from the moment between a hand-back and the claim that replaces it.
+    """
+
+    def watch(supervisor):
+        now = time.monotonic()
+        advance(supervisor)
+        finisher, patience = supervisor._finisher, supervisor._depth._lasting(depth._STUCK_GAPS)
+        if (
+            len(finisher.held) == 1
+            and not finisher.asked
+            and now > supervisor._last_start + patience
+        ):
+            numbers.update(job.claimed.fields[1] for job in supervisor._active.values())
+
+    numbers, advance = set(), Supervisor._advance
+    monkeypatch.setattr(Supervisor, "_advance", watch)
+    return numbers
+
+
 def settles(proxy):
     return [request for request in list(proxy.requests.queue) if request.get("op") == _wire.SETTLE]
 
@@ -111,7 +135,7 @@ def test_ahead_limits_the_unstarted_jobs(behind_proxy, proxy, space):
     assert max(request.get("max", 1) for request in settles(proxy)) <= 3
 
 
-def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
+def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space, stuck_on):
     def dock(job):
         if job.tuple[1] == 10_000:
             ctypes.PyDLL(None).sleep(600)
@@ -120,18 +144,20 @@ def test_nothing_waits_behind_a_job_that_holds_the_interpreter_lock(space):
     load(space, 16_000)
     with working(space, dock):
         eventually(lambda: space.count("result", int).waiting == 10_000)
-        eventually(lambda: space.count(*JOB) == (5999, 1, 0))
+        eventually(lambda: 10_000 in stuck_on)
+        assert space.count(*JOB) == (5999, 1, 0)
         returned = [job for _ in range(3) for job in space.claim_many(*JOB, limit=1000)]
         assert sorted(job.tuple[1] for job in returned) == list(range(10_001, 13_001))
         assert not any(job.failures or job._claimed.losses for job in returned)
 
 
-def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space):
+def test_a_job_that_was_cancelled_or_taken_back_does_not_start(space, stuck_on):
     load(space, 3000)
     gate = Gate(1000)
     with working(space, gate, until_done=True) as loop:
         gate.await_job()
-        eventually(lambda: space.count(*JOB).claimed == 1)
+        eventually(lambda: 1000 in stuck_on)
+        assert space.count(*JOB).claimed == 1
         assert len(space.try_take_many(*JOB, limit=5000)) == 1999
         gate.open()
         loop.result()
