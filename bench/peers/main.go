@@ -19,14 +19,16 @@ import (
 )
 
 var (
-	peerName   = flag.String("peer", "", "valkey or postgres")
-	workload   = flag.String("workload", "campaign", "campaign, single, hot-take or hot-incr")
-	workers    = flag.Int("w", 64, "workers")
-	duration   = flag.Duration("d", 8*time.Second, "time for which workers start new operations")
-	preload    = flag.Int("jobs", 500_000, "campaign: jobs preloaded into each group's bag")
-	batch      = flag.Int("batch", 0, "campaign: one commit finishes this many jobs and takes as many, with their parameters")
-	think      = flag.Duration("think", 0, "campaign: mean length of a job, log-normal with sigma 0.6")
-	groups     = flag.Int("groups", 1, "campaign, single: independent clusters; worker i uses cluster i mod groups")
+	peerName = flag.String("peer", "", "valkey or postgres")
+	workload = flag.String("workload", "campaign", "campaign, single, hot-take or hot-incr")
+	workers  = flag.Int("w", 64, "workers")
+	duration = flag.Duration("d", 8*time.Second, "time for which workers start new operations")
+	preload  = flag.Int("jobs", 500_000, "campaign: jobs preloaded into each group's bag")
+	batch    = flag.Int("batch", 0, "campaign: one commit finishes this many jobs and takes as many, with their parameters")
+	think    = flag.Duration("think", 0, "campaign: mean length of a job, log-normal with sigma 0.6")
+	groups   = flag.Int("groups", 1, "campaign, single: independent clusters; worker i uses cluster i mod groups")
+	// This shows what syncing costs Valkey; no figure is recorded. It is off because Shardline confirms only
+	// synced writes. Turn it on to see Valkey's ceiling. No journal entry covers it.
 	unsafeSync = flag.Bool("unsafe", false, "valkey: acknowledge writes before they are fsynced")
 	serverCPUs = flag.String("server-cpus", "", "CPU range for all servers, such as 0-11")
 	clientCPUs = flag.String("client-cpus", "", "CPU range for the load generator, such as 12-23")

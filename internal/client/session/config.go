@@ -17,6 +17,8 @@ import (
 const DefaultAddr = "127.0.0.1:7400"
 
 // trustVariable, set to 1, lets a client without TLS use the nodes of this machine's other users.
+// That spares a shared cluster its credentials, a gain that was not measured. It is off because another user
+// could pose as the cluster. Set it where you trust every account. See journal/bugs/59-another-users-node.md.
 const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
 
 // clusterVariable has, in hexadecimal, the cluster of the client on whose behalf this program runs.

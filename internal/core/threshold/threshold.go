@@ -11,6 +11,9 @@ import "os"
 const Variable = "SHARDLINE_TEST_SMALL_THRESHOLDS"
 
 // Small reports whether this process uses the small thresholds.
+// Those let small tests reach the code for large data. They are off because they split work that is quicker
+// done at once, by a cost that was not measured. Turn them on only in tests. See
+// journal/checking-the-fast-paths.md.
 var Small = os.Getenv(Variable) != ""
 
 // Of returns the value of a threshold in this process.

@@ -51,13 +51,25 @@ it again completes the file, with each tuple exactly once.`,
 	set.StringVarP(&f.output, "output", "o", "", "write to this `file`; a name that ends in .gz is gzipped")
 	set.StringVar((*string)(&f.Format), "format", "", "csv, tsv, jsonl or parquet (default: by the file's name, else csv)")
 	set.StringSliceVar(&f.Names, "names", nil, "a name for each field, for a header, JSON keys or Parquet columns")
+	// Verbatim text reaches other programs unchanged; there is no figure to measure. It is off because a
+	// spreadsheet would run a cell such as =1+1. Turn it on for files that only programs read. See
+	// journal/reading-files.md.
 	set.BoolVar(&f.Verbatim, "verbatim", false, "in CSV and TSV, put no apostrophe before text that a spreadsheet would run")
 	set.IntVar(&f.top, "top", 0, "keep only the best `N`, best first")
 	set.IntVar(&f.by, "by", 0, "the `field` that --top ranks by, counted from 0 (default: the last)")
 	set.BoolVar(&f.lowest, "lowest", false, "for --top, lower is better")
 	set.BoolVar(&f.drain, "drain", false, "remove the tuples that are written; needs --output")
+	// This lets a drain empty a bag that has priorities; there is no figure to measure. It is off because the rows
+	// would load back without them. Turn it on if the order no longer matters. See
+	// journal/bugs/50-export-loads-back.md.
 	set.BoolVar(&f.forgetPriorities, "forget-priorities", false, "let --drain remove tuples that have a priority, which rows do not hold")
+	// Salvaging frees the rows of a drain that cannot be resumed; there is no figure to measure. It is off because
+	// a mistyped name or address would look the same, and end a drain that could go on. Turn it on once the space
+	// is gone for good. See journal/bugs/101-parquet-drain-strands-spool.md.
 	set.BoolVar(&f.salvage, "salvage", false, "with --drain, end an unfinished drain whose space or cluster is gone, and keep what it had received")
+	// Strict types export exactly what the pattern matches; there is no figure to measure. They are off because a
+	// score printed as -11 would be left out beside -11.5. Turn them on if ints and floats mean different things.
+	// See journal/bugs/189-drain-misses-later-bag.md.
 	set.BoolVar(&f.strictTypes, "strict-types", false, "leave out tuples that have an int for a ?float, or a float for an ?int")
 	set.IntVar(&f.priority, "priority", 0, "write only the tuples of this priority (default: all)")
 	cmd.MarkFlagsMutuallyExclusive("top", "drain")

@@ -83,6 +83,9 @@ writes could be lost. A node that knows its folder to be damaged or out of date 
 	}
 	flags := addClientFlags(cmd)
 	var consent admin.Consent
+	// Accepting a loss restarts shards whose only reachable copy is unsound; there is no figure to measure. It is
+	// off because confirmed writes may vanish. Turn it on once the missing disks are gone for good. See
+	// journal/bugs/3-vouch-for-a-known-bad-disk.md.
 	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false,
 		"vouch even for a damaged or outdated folder, and lose the confirmed writes that only the missing nodes have; never start their disks again")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -103,6 +106,9 @@ start every node that still has its disk. Without --accept-loss, this only says 
 	}
 	flags := addClientFlags(cmd)
 	var consent admin.Consent
+	// Accepting a loss brings back a catalog that has no majority; there is no figure to measure. It is off
+	// because confirmed changes may vanish. Turn it on once the missing disks are gone for good. See
+	// journal/bugs/11-catalog-majority-lost.md.
 	cmd.Flags().BoolVar(&consent.AcceptLoss, "accept-loss", false, "go ahead, and lose the changes to spaces, tokens and members that only the missing nodes know")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		return flags.withOperator(cmd, giveConsent(cmd, flags, admin.RebuildCatalog, consent))

@@ -10,6 +10,9 @@ import sys
 
 from . import errors
 
+# Set to 1, this spares a shared cluster its credentials, a gain that was not measured. It is off
+# because another user could pose as the cluster. Set it where you trust every account. See
+# journal/bugs/59-another-users-node.md.
 TRUST_VARIABLE = "SHARDLINE_TRUST_LOCAL_USERS"
 
 # These are from sock_diag(7).
