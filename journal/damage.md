@@ -51,5 +51,5 @@ The run with random bits was not repeated.
   deletes the later tables. The replicas are repaired all the same, but that store is not set aside.
 - A salvage copies the whole store for one bad block, and drops its indexes. It was not timed on a large store.
 - Only the store's tables are checked while idle, and through the page cache. The log and the small files are checked at a start.
-- Damage to the log's very last batch looks like a torn write, and counts as a rollback.
+- Damage to the log's very last batch looks like a torn write, and counts as a rollback. Only a lone node keeps a [receipt](receipts.md).
 - A sector that fails every read with `EIO` stops its node and is not taken for damage, since a passing fault on all nodes would then discard sound data.

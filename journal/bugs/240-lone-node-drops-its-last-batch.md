@@ -9,7 +9,7 @@
 **Fix.** `wal/tail.go`. The only copy refuses to start, and leaves its log as it is, if the mirror shows that the batch was synced, or if it is one bit of an entry away from sound.
 Without the mirror, one bad bit in its header or a state is corrected instead, because a tear can look like that and a power cut must not stop the node.
 
-Without a mirror, wider damage of the very last batch still passes for a tear, and so does a bit of an entry that is over 16 KiB or has a blank sector.
+Those guesses erred both ways, and [receipts](../receipts.md) have replaced them.
 
 **Tests.** `wal.TestTheOnlyCopyOfALogNeverDropsItsLastBatchForOneBadBit`. `TestDamageIsNeverTakenForATornTail` exempted the last batch, and no longer does.
 

@@ -110,6 +110,7 @@ func (c *Cluster) openReplicas() error {
 	c.host, err = consensus.Open(c.env, consensus.Config{
 		Self: c.me.ID, Dir: f.path(dataName, logName), Create: !c.me.Joined, Resumed: !c.me.fresh,
 		Repair: c.me.mayRepair(), Headers: headers, SaveHeaders: f.writeHeaders,
+		OnlyCopy:  func() bool { return c.state != nil && c.state.Replicas == 1 },
 		MemoryDir: c.mirrorDir(c.me), Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
 		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),

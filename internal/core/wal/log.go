@@ -29,6 +29,8 @@ type Options struct {
 	Create bool
 	// Salvage has Open read around damaged records, where it would give ErrDamaged.
 	Salvage bool
+	// OnlyCopy, if set, is asked before each write whether the log needs a receipt; see receipt.go.
+	OnlyCopy func() bool
 	// Retained has Open also tell of the entries that were kept only for members that lag.
 	Retained bool
 	// SegmentBytes is the size that segments grow to under load, up to MostSegmentBytes.
@@ -46,8 +48,9 @@ type batch struct {
 	offset, size int64
 	records      []record
 	// opens is set on a segment's first batch.
-	opens    *opening
-	failures int
+	opens        *opening
+	failures     int
+	needsReceipt bool
 }
 
 // Log appends records and tells when they are durable.
@@ -174,6 +177,7 @@ func (l *Log) takePending() {
 	b := l.pending
 	l.writing, l.pending = b, nil
 	b.segment.end = b.offset + alignUp(b.size)
+	b.needsReceipt = l.options.OnlyCopy != nil && l.options.OnlyCopy()
 }
 
 // write may be repeated after any failure. It writes the whole batch again, so it
@@ -224,5 +228,5 @@ func (l *Log) Tick() {
 
 // Close drops what has not been written. All env.Go work must have ended.
 func (l *Log) Close() error {
-	return errors.Join(l.writer.closeSegment(), l.writer.mirror.close())
+	return errors.Join(l.writer.closeSegment(), l.writer.closeReceipt(), l.writer.mirror.close())
 }

@@ -29,6 +29,20 @@ type mark struct {
 	salt, sequence uint64
 }
 
+// put seals the mark into the first markBytes of b.
+func (m mark) put(b []byte) {
+	le.PutUint64(b[4:], m.salt)
+	le.PutUint64(b[12:], m.sequence)
+	seal(0, b[:markBytes])
+}
+
+func parseMark(b []byte) (m mark, ok bool) {
+	if len(b) < markBytes || !sealed(0, b[:markBytes]) {
+		return mark{}, false
+	}
+	return mark{le.Uint64(b[4:]), le.Uint64(b[12:])}, true
+}
+
 const (
 	// markBytes hold a sealed mark. The mirror's place follows them, unless release 0.1 wrote it.
 	markBytes, mirrorBytes = 20, 28
@@ -112,11 +126,9 @@ func (m *mirror) read() (seen mark, isCopy, ok bool) {
 	}
 	b := m.buffer[:]
 	n, _ := m.file.ReadAt(b, 0)
-	if n < markBytes || !sealed(0, b[:markBytes]) {
-		return mark{}, false, false
-	}
+	seen, ok = parseMark(b[:n])
 	copied := n == mirrorBytes && le.Uint64(b[markBytes:]) != m.place
-	return mark{le.Uint64(b[4:]), le.Uint64(b[12:])}, copied, true
+	return seen, copied, ok
 }
 
 // names reports whether the mirror shows that this batch was synced.
@@ -147,9 +159,7 @@ func (m *mirror) write(at mark) error {
 		return nil
 	}
 	b := m.buffer[:]
-	le.PutUint64(b[4:], at.salt)
-	le.PutUint64(b[12:], at.sequence)
-	seal(0, b[:markBytes])
+	at.put(b)
 	le.PutUint64(b[markBytes:], m.place)
 	_, err := m.file.WriteAt(b, 0)
 	return err

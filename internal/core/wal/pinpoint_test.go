@@ -193,25 +193,3 @@ func TestALogIsOlderWhileItsDamageMayHideALatestState(t *testing.T) {
 		}
 	}
 }
-
-func TestTheOnlyCopyOfALogNeverDropsItsLastBatchForOneBadBit(t *testing.T) {
-	sound := newRig(t)
-	sound.writeThreeGroups(2)
-	s := sound.log.current()
-	for offset := int64(sound.positions[3].Offset) - batchHeaderBytes; offset < s.end; offset++ {
-		for _, rebooted := range []bool{false, true} {
-			r := sound.copy()
-			if rebooted {
-				r.memory = vfs.NewMem()
-			}
-			r.flipBit(s.number, offset, int(offset%8))
-			if err := r.open(1, false); err != nil {
-				require.ErrorIs(t, err, ErrDamaged)
-				continue
-			}
-			require.Equal(t, sound.positions, r.positions, "byte %d", offset)
-			require.NoError(t, r.log.Close())
-			require.NoError(t, r.open(1, false), "the second start, byte %d", offset)
-		}
-	}
-}

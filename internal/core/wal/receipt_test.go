@@ -1,0 +1,116 @@
+package wal
+
+import (
+	"bytes"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+func newOnlyCopy(t *testing.T) *rig {
+	r := newRig(t)
+	r.log.options.OnlyCopy = func() bool { return true }
+	return r
+}
+
+// rebooted is copy without the mirror.
+func (r *rig) rebooted() *rig {
+	next := r.copy()
+	next.memory = vfs.NewMem()
+	return next
+}
+
+func TestTheOnlyCopyOfALogNeverDropsItsLastBatchForOneBadBit(t *testing.T) {
+	sound := newOnlyCopy(t)
+	sound.writeThreeGroups(2)
+	s := sound.log.current()
+	for offset := int64(sound.positions[3].Offset) - batchHeaderBytes; offset < s.end; offset++ {
+		for _, r := range []*rig{sound.copy(), sound.rebooted()} {
+			r.flipBit(s.number, offset, int(offset%8))
+			if err := r.open(1, false); err != nil {
+				require.ErrorIs(t, err, ErrDamaged)
+				continue
+			}
+			require.Equal(t, sound.positions, r.positions, "byte %d", offset)
+			require.NoError(t, r.log.Close())
+			require.NoError(t, r.open(1, false), "the second start, byte %d", offset)
+		}
+	}
+}
+
+func TestTheOnlyCopyOfALogNoticesAnyDamageToItsEndAfterAReboot(t *testing.T) {
+	sound := newOnlyCopy(t)
+	sound.write(1)
+	at := sound.log.Append(7, Entry{Index: 3, Term: 3, Data: bytes.Repeat([]byte{'C'}, 20_000)})
+	sound.drain()
+	first, end := int64(at.Offset)-batchHeaderBytes, sound.log.current().end
+	for sector := first; sector < end; sector += sectorBytes {
+		for _, last := range []int64{sector, end - sectorBytes} {
+			r := sound.rebooted()
+			for offset := sector; offset <= last; offset += sectorBytes {
+				r.patch(at.Segment, offset, func(b []byte) { clear(b) })
+			}
+			if err := r.open(1, false); sector == first {
+				require.NoError(t, err, "nothing of the batch is left, as in an older copy of the file")
+				require.Equal(t, Older, r.log.Trust())
+			} else {
+				require.ErrorIs(t, err, ErrDamaged, "bytes %d to %d", sector, last)
+			}
+		}
+	}
+}
+
+func TestTheOnlyCopyOfALogDropsATornWriteThatIsOneBitFromSound(t *testing.T) {
+	sound := newOnlyCopy(t)
+	sound.write(1)
+	var torn *rig
+	sound.before = func(op errorfs.Op) error {
+		if torn == nil && op.Kind == errorfs.OpFileSyncData {
+			torn = sound.on(sound.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: sound.random}))
+		}
+		return nil
+	}
+	sound.write(1)
+	at := sound.positions[2]
+	torn.memory = vfs.NewMem()
+	torn.flipBit(at.Segment, int64(at.Offset+at.Size-1), 0)
+	require.NoError(t, torn.open(1, false))
+	require.Equal(t, Unknown, torn.log.Trust())
+	require.EqualValues(t, 2, torn.last())
+}
+
+func TestAReceiptCoversWhatWasReportedAndNoMoreAtAnyPowerCut(t *testing.T) {
+	r := newOnlyCopy(t)
+	r.write(1)
+	check := func(errorfs.Op) error {
+		disk := r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.random.IntN(101), RNG: r.random})
+		synced, err := readReceipt(disk, "log")
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, synced, r.log.Durable())
+		crashed := r.on(disk)
+		log, err := Open(crashed, Options{Dir: "log", Owner: 1, Log: slog.New(slog.DiscardHandler)}, crashed)
+		require.NoError(t, err)
+		require.Equal(t, Unknown, log.Trust())
+		return nil
+	}
+	r.before = check
+	r.write(30)
+}
+
+func TestADamagedReceiptDoesNotStopASoundLog(t *testing.T) {
+	sound := newOnlyCopy(t)
+	sound.write(2)
+	for _, content := range [][]byte{nil, slices.Repeat([]byte{0xff}, markBytes)} {
+		r := sound.copy()
+		file, err := r.disk.Create("log/"+receiptName, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(content)
+		require.NoError(t, err)
+		require.NoError(t, r.open(1, false))
+		require.Equal(t, Current, r.log.Trust())
+	}
+}
