@@ -69,6 +69,10 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
 		"if it is gone for good, add another node and run `shardline node remove ADDR`.")
+	lastMajorities := inLastMajorities(groups, members)
+	each(func(m surveyed) bool { return m.condition != nil && lastMajorities[m.Addr] },
+		"Do not reboot %s until the missing nodes are back or rebuilt, since shards would then stop until those return. "+
+			"Restarting `shardline serve` alone stops them only while it is down.")
 	if leaderless > 0 || catalogDown {
 		each(func(m surveyed) bool { return m.condition != nil && m.Unvouched > 0 && m.Older == 0 },
 			"Waiting after a reboot to check its disk against the other replicas: %s. Start the missing nodes; "+
@@ -118,6 +122,20 @@ func lacksOnlyVoter(state *catalog.State, members []surveyed) bool {
 		return len(group.Settled.Replicas) == 1 &&
 			!slices.ContainsFunc(members, func(m surveyed) bool { return m.condition != nil && group.SettledOn(m.Member.ID) })
 	})
+}
+
+// inLastMajorities returns the voters of each group that has lost all that it can spare. Only a
+// missing voter could vouch for one of the others after a reboot.
+func inLastMajorities(groups []admin.ShardStatus, members []surveyed) map[string]bool {
+	addrs := map[string]bool{}
+	for _, group := range groups {
+		if live := liveCopies(group, members); live < len(group.Replicas) && live == len(group.Replicas)/2+1 {
+			for _, addr := range group.Replicas {
+				addrs[addr] = true
+			}
+		}
+	}
+	return addrs
 }
 
 // liveCopies counts a shard's voters that answered. members is sorted by compareAddrs.

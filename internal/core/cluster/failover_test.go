@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,27 @@ func TestStatusNamesVouchWhenItIsNeeded(t *testing.T) {
 	assert.Contains(t, strings.Join(status.Advice, "\n"), "shardline node vouch")
 	require.NoError(t, r.admin(r.nodes[1], admin.VouchNode, nil, nil))
 	assert.EqualValues(t, 2, r.count(3))
+}
+
+func TestStatusNamesTheNodesThatMustNotReboot(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(strconv.Itoa(replicas), func(t *testing.T) {
+			r := found(t, replicas, cluster.Config{Shards: 4, Replicas: replicas})
+			alive := r.nodes
+			for len(alive) > replicas/2+1 {
+				assert.NotContains(t, strings.Join(r.status(alive[0]).Advice, "\n"), "Do not reboot")
+				alive[len(alive)-1].PowerOff()
+				alive = alive[:len(alive)-1]
+				r.Run(5 * time.Second)
+			}
+			status := r.status(alive[0])
+			var addrs []string
+			for _, node := range status.Nodes[:len(alive)] {
+				addrs = append(addrs, node.Addr)
+			}
+			assert.Contains(t, strings.Join(status.Advice, "\n"), "Do not reboot "+strings.Join(addrs, ", ")+" until")
+		})
+	}
 }
 
 func TestNearlyFullDiskIsSeenByEveryLeader(t *testing.T) {
