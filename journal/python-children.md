@@ -36,10 +36,31 @@ A generator cannot both repeat a plain loop and differ between children. A lone 
 The program's state never advances, so a second call of `work` would repeat the first, and its child is seeded too. Sending states back was rejected, since a crash sends none.
 The functions of the `random` module are left to Python, which seeds them in every fork. Restoring them would let a child draw the same request IDs as its parent.
 
-Seeding everything anew spoiled streams that jobs derive from a generator, and lists with a generator for each job. Sparing seeded generators would bring back equal draws,
-and running a job again once it is seen to have drawn would double its effects. So each of NumPy's wrappers gets a newly seeded bit generator, which shows the program's state
-until it is used. NumPy takes a lock before each draw, and the first such lock asks a shared file whether any process has gone on from that state. If none has, this one does.
-Code that skips the lock just gets new numbers. NumPy's global generator is only seeded anew, since libraries save and restore it.
+One rule covers the generators that a program makes: the first process to use one goes on from its state, and every later one seeds its copy anew just before it uses it.
+A byte in a shared file says who was first. No object is replaced, and no state changes before a use.
+
+| Option | Verdict |
+|---|---|
+| Seed all anew | Tried. It spoiled streams that jobs derive from a generator, and lists with a generator for each job. |
+| Spare the seeded ones | One `default_rng(42)` for all jobs would give every child the same numbers. |
+| Compare states after each job, and run it again on a clash | It doubles a job's effects, and each job would pay for every generator. |
+| Give each wrapper a newly seeded stand-in that shows the old state | Tried. Every way to a generator that the stand-in did not imitate became a bug: `spawn`, `state`, `advance`, a bare bit generator, `random.Random`. |
+| Leave the objects alone, and watch for the first use | Chosen. |
+
+A `random.Random` is watched by attributes of the instance. NumPy's types are native, so the template puts a guard in the field of the lock that every draw takes, and wraps
+the few attributes that skip it. The guard removes itself at the first use, so draws cost what they did. Setting a state removes it too. A native method that the program
+has stored, as in `draw = rng.random` of a `random.Random`, cannot be watched, so its generator counts as used when a child starts.
+NumPy's global generator is only seeded anew, since libraries save and restore it.
+
+## Connections
+
+What keeps answers apart is done to the descriptors: in a child, every inherited TCP connection and every connection to a named Unix socket looks closed, wherever it is kept.
+Connecting the descriptor again was rejected. The new session would lack its login and its chosen database, and a server such as Redis would answer from another in silence.
+
+A function that connects at first use and keeps the connection for its thread would then fail every job, though it worked in 0.2. So such a value is forgotten, with a line in the log.
+The first search took anything with `close` for a connection and gave up at 100,000 objects, and so was wrong both ways. This one has no limit, stays out of what all threads
+share (modules, classes, loggers), and asks sockets and files what their descriptor is. Only a native object, which hides that, is known by its methods. A miss now ends
+in an error. A context variable with a real default is never forgotten, since a job would compute with that default.
 
 ## What went wrong
 
@@ -64,7 +85,7 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 
 ## Not covered
 
-A file that native code opened for both reading and writing keeps one position, as do pipes and Unix sockets. Generators inside other native libraries are copied.
-So is a bit generator that jobs draw from directly although it has a wrapper. An event loop in a variable, or a connection in a context variable, is shared.
+A file that native code opened for both reading and writing keeps one position, as do pipes, socket pairs and datagram sockets. Generators inside other native libraries are copied.
+A job that puts back the program's own state of a generator is taken to mean it. An event loop in a variable is shared.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

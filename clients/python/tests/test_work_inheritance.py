@@ -4,9 +4,11 @@ import asyncio
 import contextvars
 import copy
 import gc
+import logging
 import os
 import random
 import socket
+import sqlite3
 import sys
 import threading
 import time
@@ -68,6 +70,51 @@ def test_children_keep_a_large_table_in_a_context_variable(space):
     contextvars.copy_context().run(work)
 
 
+def test_a_connection_beside_a_large_table_is_opened_anew_with_a_notice(space, caplog):
+    def work():
+        near, far = socket.socketpair()
+        with near, far:
+            helper.set(SimpleNamespace(table=[[n] for n in range(120_000)], ends=[[near]]))
+            assert once_in_each_child(space, lambda _: helper.get() is None) == [True] * 3
+
+    helper = contextvars.ContextVar("large helper", default=None)
+    contextvars.copy_context().run(work)
+    assert "without the context variable 'large helper'" in caplog.text
+
+
+def test_settings_are_kept_whatever_they_refer_to(space, tmp_path):
+    def work():
+        near, far = socket.socketpair()
+        with near, far, open(tmp_path / "log", "w") as file:
+            others = [logging.getLogger(), sys.__stderr__, file, space, (n for n in "ab")]
+            local.settings, local.database = (1, others), sqlite3.connect(":memory:")
+            optional.set((2, others))
+            with_default.set((3, near))
+            assert once_in_each_child(space, look) == ["1 2 3 False"] * 3
+            local.database.close()
+
+    def look(_):
+        numbers = local.settings[0], optional.get()[0], with_default.get()[0]
+        return " ".join(map(str, (*numbers, hasattr(local, "database"))))
+
+    local, optional = threading.local(), contextvars.ContextVar("optional", default=None)
+    with_default = contextvars.ContextVar("with_default", default=(0, None))
+    contextvars.copy_context().run(work)
+
+
+def test_only_a_lone_child_may_use_a_unix_connection_and_all_may_use_a_pair(space):
+    near, far = socket.socketpair()
+    with near, far, socket.socket(socket.AF_UNIX) as listener, socket.socket(socket.AF_UNIX) as own:
+        listener.bind("")
+        listener.listen()
+        own.connect(listener.getsockname())
+        with listener.accept()[0] as service:
+            service.sendall(b"abcd")
+            assert once_in_each_child(space, lambda _: own.recv(near.send(b"x"))) == [b""] * 3
+            assert work_off(space, lambda _: own.recv(1), 2) == [b"a", b"b"]
+        assert far.recv(9) == b"xxx"
+
+
 def test_no_child_has_the_program_s_event_loop(space, run):
     load(space, 1)
     run("""
@@ -118,12 +165,82 @@ def test_a_generator_for_each_job_repeats_once(space, make):
     assert len({*first, *second}) == 6
 
 
+def test_every_way_to_seed_from_the_job_repeats(space):
+    def program():
+        def simulate(n):
+            bits.state = numpy.random.PCG64(1).state
+            legacy.seed(1)
+            shuffler.seed(1)
+            advanced[n].bit_generator.advance(1000 * n)
+            streams = [
+                *(generator, second, legacy, shuffler, advanced[n], shufflers[n]),
+                numpy.random.default_rng(seeds[n].spawn(2)[0]),
+                numpy.random.default_rng(bare[n]),
+                advanced[n].spawn(1)[0],
+            ]
+            return repr([each.random() for each in streams])
+
+        bits, legacy = numpy.random.PCG64(1), numpy.random.RandomState(1)
+        generator, second = numpy.random.Generator(bits), numpy.random.Generator(bits)
+        shuffler, shufflers = random.Random(1), [random.Random(n) for n in range(3)]
+        advanced = [numpy.random.default_rng(1) for _ in range(3)]
+        seeds, bare = numpy.random.SeedSequence(1).spawn(3), [bits.jumped(n) for n in range(3)]
+        return simulate
+
+    for _ in range(2):  # new generators may get the addresses of the old ones
+        assert once_in_each_child(space, program()) == list(map(program(), range(3)))
+
+
+def test_no_way_to_draw_from_a_shared_generator_repeats(space):
+    def native():
+        interface = for_native.ctypes
+        return interface.next_double(interface.state)
+
+    legacy, shuffler, normal = numpy.random.RandomState(1), random.Random(1), random.Random(2)
+    legacy.normal(), normal.gauss(0, 1)  # each has now kept a number back
+    for_native, advanced, bits = (numpy.random.PCG64(n) for n in range(3))
+    spawn = numpy.random.SeedSequence(1).spawn
+    draws = (
+        legacy.normal,
+        native,
+        numpy.random.Generator(bits).random,
+        numpy.random.Generator(bits).random,
+        bits.random_raw,
+        lambda: shuffler.randrange(1 << 60),
+        lambda: normal.gauss(0, 1),
+        lambda: advanced.advance(5).random_raw(),
+        lambda: numpy.random.default_rng(spawn(1)[0]).random(),
+    )
+    drawn = once_in_each_child(space, lambda _: " ".join(str(draw()) for draw in draws))
+    assert len(set(" ".join(drawn).split())) == 3 * len(draws)
+
+
+def test_new_interpreters_keep_a_job_s_own_generator_and_part_a_shared_one(space, run):
+    load(space, 4)
+    run("""
+        import numpy, polars, random
+        from shardline._work import pool
+        pool._STALL_SECONDS = 0.1
+        poses = polars.DataFrame({"id": [0, 1] * 1000})
+        poses.group_by("id").len()
+        own, shared = [random.Random(n) for n in range(4)], numpy.random.default_rng(1)
+        def dock(job):
+            poses.group_by("id").len()
+            job.out("result", job.tuple[1], f"{own[job.tuple[1]].random()} {shared.random()}")
+        for _ in range(2):
+            space.work(dock, "job", int, limit=2, time_limit=30)
+    """)
+    own, shared = zip(*map(str.split, results(space)), strict=True)
+    assert own == tuple(str(random.Random(n).random()) for n in range(4))
+    assert len(set(shared)) == 4
+
+
 def test_draws_from_a_bare_bit_generator_are_never_stored_twice(space):
     bits = numpy.random.PCG64(1)
     load(space, 4)
     draw = lambda job: job.out("result", job.tuple[1], int(bits.random_raw()) >> 1)  # noqa: E731
     space.work(draw, *JOB, processes=2, until_done=True)
-    assert len({*results(space), int(bits.random_raw()) >> 1}) == 5
+    assert len(set(results(space))) == 4
 
 
 def test_spawned_and_frozen_generators_differ_between_children(space):

@@ -59,7 +59,8 @@ class Fresh:
         supervisor_gone, lifeline = os.pipe()
         self._lifeline = Connection(lifeline)
         with Connection(supervisor_gone):
-            descriptors = [supervisor_gone, parcel.file.fileno(), *ends.descriptors]
+            files = parcel.file.fileno(), generators.claims_file()
+            descriptors = [supervisor_gone, *files, *ends.descriptors]
             numbers = ",".join(map(str, (ends.access.seat, *descriptors)))
             self._process = subprocess.Popen(
                 [sys.executable, "-c", _START, numbers, *map(str, sys.path)],
@@ -74,14 +75,16 @@ class Fresh:
 
 
 def main() -> None:
-    seat, supervisor_gone, parcel, *descriptors = map(int, sys.argv[1].split(","))
+    seat, supervisor_gone, parcel, claims, *descriptors = map(int, sys.argv[1].split(","))
     ends = Ends.adopt(seat, descriptors)
-    os.set_inheritable(supervisor_gone, False)
+    for descriptor in supervisor_gone, claims:
+        os.set_inheritable(descriptor, False)
     with open(f"/proc/self/fd/{parcel}", "rb") as opened:
         sys.argv, own, contents = pickle.load(opened)
     os.close(parcel)
     sys.modules.update({name: ModuleType(name) for name in own})
-    task, variables, (context, numpy_settings), filters = _Unpickler(io.BytesIO(contents)).load()
+    unpickler = _Unpickler(io.BytesIO(contents))
+    task, variables, (context, numpy_settings), filters = unpickler.load()
     for name in own:
         vars(sys.modules[name]).update(variables[name])
     decimal.setcontext(context)
@@ -90,11 +93,11 @@ def main() -> None:
 
         numpy.seterr(**numpy_settings[0])
         numpy.set_printoptions(**numpy_settings[1])
-    copied = generators.Generators(inheritance.instances(*generators.kinds()))
-    copied.reseed()
+    generators.guard(unpickler.load(), inheritance.instances(*generators.kinds()), claims)
+    generators.enter_child(keeps_globals=False)
     warnings.resetwarnings()
     vars(warnings)["filters"].extend(filters)
-    child.main(task, ends, supervisor_gone, check=copied.check)
+    child.main(task, ends, supervisor_gone)
 
 
 def _is_own(name: str, module: object) -> bool:
@@ -123,12 +126,15 @@ def _portable_variables(module: ModuleType, own: dict[str, ModuleType]) -> dict[
 
 
 def _pickle(value: object, own: dict[str, ModuleType]) -> bytes:
+    """Return two pickles: the value, and the offers of the random generators in it."""
     by_reference = own.keys() - cloudpickle.list_registry_pickle_by_value()
     for name in by_reference:
         cloudpickle.register_pickle_by_value(own[name])
     try:
         with _whole_molecules():
-            _Pickler(pickled := io.BytesIO(), own).dump(value)
+            pickler = _Pickler(pickled := io.BytesIO(), own)
+            pickler.dump(value)
+            pickler.dump(generators.offer(pickler.random_parts))
     finally:
         for name in by_reference:
             cloudpickle.unregister_pickle_by_value(own[name])
@@ -154,12 +160,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def __init__(self, file: io.BytesIO, own: dict[str, ModuleType]) -> None:
         super().__init__(file)
+        self.random_parts: list[object] = []
+        self._random_kinds = generators.kinds()
         self._names: dict[int, tuple[str, bool]] = {}
         for name, module in own.items():
             stand_in = self.globals_ref[id(vars(module))] = {"__name__": name}
             self._names |= {id(module): (name, False), id(stand_in): (name, True)}
 
     def persistent_id(self, value: object) -> tuple[str, bool] | None:
+        if issubclass(type(value), self._random_kinds):
+            self.random_parts.append(value)
         return self._names.get(id(value))
 
 

@@ -1,8 +1,8 @@
-"""Gives a child its own random numbers, and keeps the streams that jobs derive from the program's.
+"""Keeps children from drawing each other's random numbers, by one rule.
 
-Until a generator is first drawn from, it goes on showing the program's state. So copies and jumps
-of it are those of a plain loop. The first process to draw from one of NumPy's goes on from that
-state, so a generator for each job repeats too.
+The first process to use one of the program's generators goes on from its state, and each later
+one seeds its copy anew just before it uses it. Nothing else changes a generator, so one that
+belongs to a single job, that a job seeds, or that is only copied or jumped acts as in a plain loop.
 """
 
 from __future__ import annotations
@@ -14,189 +14,312 @@ import os
 import pickle
 import random
 import sys
-from collections.abc import Callable
-from contextlib import suppress
-from typing import Any
+import threading
+import weakref
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from types import BuiltinMethodType, MethodType
+from typing import Any, NamedTuple
 
-from ..errors import Invalid
+from . import hooks
 from .queue import temporary_file
 
-# What a kind of the program's own may raise.
-_UNSEEDABLE = TypeError, NotImplementedError
-_DRAWN_FROM = (
-    "the job drew from a NumPy bit generator of the program's, as other processes would too; "
-    "wrap it in numpy.random.Generator before space.work, or use its jumped()"
-)
-# For each generator and state that children were offered, its byte in the file of claims.
-_slots: dict[tuple[int, bytes], int] = {}
-_claims_file = functools.cache(temporary_file)
+# What a kind without a state, or one of the program's own, may raise.
+_UNSEEDABLE = TypeError, NotImplementedError, AttributeError, pickle.PicklingError
+_METHODS = BuiltinMethodType, MethodType
+
+claims_file = functools.cache(temporary_file)
+
+
+class Offer(NamedTuple):
+    """A generator, and its byte in the file of claims, which the first process to use it sets."""
+
+    generator: Any
+    slot: int
+
+
+# The program's generators do not advance, so a later loop must find the same slots. By the ID of
+# a generator, these are its anchor, the digest of its state, and its slot.
+_offered: dict[int, tuple[weakref.ref[Any], bytes, int]] = {}
+# In a child, by the ID of the generator.
+_guards: dict[int, _Guard] = {}
+_lock = threading.RLock()
+os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 def kinds() -> tuple[type, ...]:
+    """Return the kinds of object that `offer` and `guard` need to be shown."""
     if numpy := sys.modules.get("numpy.random"):
-        return random.Random, *_wrappers(), numpy.BitGenerator, numpy.SeedSequence
-    return (random.Random,)
+        wrappers = numpy.Generator, numpy.RandomState
+        return random.Random, *_METHODS, *wrappers, numpy.BitGenerator, numpy.SeedSequence
+    return random.Random, *_METHODS
 
 
-def _wrappers() -> tuple[type, ...]:
-    numpy = sys.modules["numpy.random"]
-    return numpy.Generator, numpy.RandomState
+def offer(found: Iterable[Any]) -> list[Offer]:
+    """Call this in the program. Wrappers count too, as NumPy 1 pickles no bit generator."""
+    offers = []
+    claims_file()  # which must be open before the fork
+    for given in found:
+        each = _unwrapped(given)
+        if kind := _guard_kind(each):
+            with suppress(*_UNSEEDABLE):
+                anchor, digest = kind.anchor(each), kind.digest(each)
+                known = _offered.get(id(each))
+                if known is None or known[0]() is not anchor or known[1] != digest:
+                    forget = functools.partial(_offered.pop, id(each))
+                    known = weakref.ref(anchor, forget), digest, _new_slot()
+                    _offered[id(each)] = known
+                offers.append(Offer(given, known[2]))
+    return offers
 
 
-class Generators:
-    def __init__(self, found: list[Any]) -> None:
-        self._found = found
-        # Bit generators with no wrapper cannot hide a new state, so they keep theirs.
-        self._bare: list[tuple[Any, bytes]] = []
-        self._offered: dict[int, int] = {}
-
-    def offer_states(self) -> None:
-        """Call this in the program, whose generators do not advance from one loop to the next."""
-        if numpy := sys.modules.get("numpy.random"):
-            found: list[Any] = [each for each in self._found if isinstance(each, _wrappers())]
-            for each in found:
-                if each is not numpy.mtrand._rand:
-                    with suppress(*_UNSEEDABLE):
-                        state = hashlib.sha256(pickle.dumps(each._bit_generator.state)).digest()
-                        self._offered[id(each)] = _slots.setdefault((id(each), state), len(_slots))
-                        _claims_file()
-
-    def keep_states(self) -> None:
-        """Go on from all of the program's states, so that no later child does."""
-        for slot in self._offered.values():
-            _claim(slot)
-
-    def reseed(self) -> None:
-        for each in self._found:
-            if isinstance(each, random.Random):
-                with suppress(*_UNSEEDABLE):
-                    _reseed_python(each)
-        if numpy := sys.modules.get("numpy.random"):
-            self._reseed_numpy(numpy)
-        if rdkit := sys.modules.get("rdkit.rdBase"):
-            rdkit.SeedRandomNumberGenerator(random.getrandbits(31))
-        if chem := sys.modules.get("rdkit.Chem"):  # only this seeds the one behind conformers
-            chem.MolToRandomSmilesVect(chem.Mol(), 0, randomSeed=random.randrange(1, 1 << 31))
-        if torch := sys.modules.get("torch"):
-            torch.default_generator.seed()
-
-    def check(self) -> None:
-        """Fail a job whose numbers a sibling may have drawn too. Later jobs get their own."""
-        drawn = [bits for bits, state in self._bare if pickle.dumps(bits.state) != state]
-        if drawn:
-            self._bare = [each for each in self._bare if each[0] not in drawn]
-            for bits in drawn:
-                bits.state = type(bits)().state
-            raise Invalid(_DRAWN_FROM)
-
-    def _reseed_numpy(self, numpy: Any) -> None:
-        wrapped = set()
-        for kind in _wrappers():
-            for each in [each for each in self._found if isinstance(each, kind)]:
-                bits: Any = each._bit_generator  # type: ignore[attr-defined]
-                wrapped.add(id(bits))
-                with suppress(*_UNSEEDABLE):
-                    # Libraries save and restore the global state, which must stay the child's.
-                    is_global = each is numpy.mtrand._rand
-                    own = type(bits)() if is_global else _stand_in_for(bits, numpy)
-                    wrap = functools.partial(kind.__init__, each, own)  # type: ignore[misc]
-                    if id(each) in self._offered:
-                        own.lock = _FirstDraw(own, self._offered[id(each)], wrap)
-                    wrap()
-                    if id(each) in self._offered:
-                        own.lock.is_armed = True  # wrapping may take the lock too
-        for each in self._found:
-            if isinstance(each, numpy.SeedSequence):  # only what it spawns changes
-                settings = each.state | {"n_children_spawned": random.getrandbits(31)}
-                numpy.SeedSequence.__init__(each, **settings)
-            elif isinstance(each, numpy.BitGenerator) and id(each) not in wrapped:
-                with suppress(*_UNSEEDABLE):
-                    self._bare.append((each, pickle.dumps(each.state)))
+def guard(offers: list[Offer], found: list[Any], claims: int) -> None:
+    """Call this in a copy of the program, before it runs a job or forks those that do."""
+    wrappers = defaultdict(list)
+    for each in found:
+        if (bits := _unwrapped(each)) is not each:
+            wrappers[id(bits)].append(each)
+    slots = {id(_unwrapped(each)): (_unwrapped(each), slot) for each, slot in offers}
+    for generator, slot in slots.values():
+        if earlier := _guards.get(id(generator)):  # a job has called `space.work`
+            earlier.stand_down()
+        if kind := _guard_kind(generator):
+            claim = functools.partial(_claim, claims, slot)
+            _guards[id(generator)] = kind(generator, claim, wrappers[id(generator)])
+    for method in found:
+        if isinstance(method, _METHODS) and (known := _guards.get(id(method.__self__))):
+            known.can_be_bypassed |= getattr(method, "__name__", "") in known.direct_uses
 
 
-def _claim(slot: int) -> bool:
+def enter_child(keeps_globals: bool) -> None:
+    """Settle the generators whose first use cannot be seen."""
+    for each in _guards.values():
+        if each.can_be_bypassed:
+            each.before_use()
+    if keeps_globals:
+        return
+    if numpy := sys.modules.get("numpy.random"):  # libraries save and restore this one's state
+        numpy.mtrand._rand._bit_generator.lock._at_fork_reinit()
+        _reseed_bits(numpy.mtrand._rand._bit_generator, [numpy.mtrand._rand])
+    if rdkit := sys.modules.get("rdkit.rdBase"):
+        rdkit.SeedRandomNumberGenerator(random.getrandbits(31))
+    if chem := sys.modules.get("rdkit.Chem"):  # only this seeds the one behind conformers
+        chem.MolToRandomSmilesVect(chem.Mol(), 0, randomSeed=random.randrange(1, 1 << 31))
+    if torch := sys.modules.get("torch"):
+        torch.default_generator.seed()
+
+
+def _unwrapped(each: Any) -> Any:
+    numpy = sys.modules.get("numpy.random")
+    is_wrapper = numpy and issubclass(type(each), (numpy.Generator, numpy.RandomState))
+    return each._bit_generator if is_wrapper else each
+
+
+def _guard_kind(each: object) -> type[_Guard] | None:
+    kind = type(each)
+    if issubclass(kind, random.Random):  # Python seeds the module's own in every fork
+        return None if each is vars(random)["_inst"] else _PythonGuard
+    if numpy := sys.modules.get("numpy.random"):
+        if issubclass(kind, numpy.SeedSequence):
+            return _SeedsGuard
+        if issubclass(kind, numpy.BitGenerator) and each is not numpy.mtrand._rand._bit_generator:
+            return _BitsGuard
+    return None
+
+
+@contextmanager
+def _alone_in(file: int) -> Iterator[None]:
+    with _lock:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        try:
+            yield
+        finally:
+            fcntl.lockf(file, fcntl.LOCK_UN)
+
+
+def _new_slot() -> int:
+    with _alone_in(file := claims_file()):  # forks of the program share the file
+        slot = os.fstat(file).st_size
+        os.ftruncate(file, slot + 1)
+        return slot
+
+
+def _claim(file: int, slot: int) -> bool:
     """Return whether this process is the first to ask."""
-    file = _claims_file()
-    fcntl.lockf(file, fcntl.LOCK_EX, 1, slot)
-    try:
+    with _alone_in(file):
         is_first = os.pread(file, 1, slot) != b"x"
         os.pwrite(file, b"x", slot)
         return is_first
-    finally:
-        fcntl.lockf(file, fcntl.LOCK_UN, 1, slot)
 
 
-class _FirstDraw:
-    """Stands in for the lock that NumPy takes before every draw, until the first."""
+class _Guard:
+    """Watches one generator until this process first uses it or sets its state."""
 
-    def __init__(self, bits: Any, slot: int, wrap: Callable[[], object]) -> None:
-        self._bits, self._slot, self._wrap, self._lock = bits, slot, wrap, bits.lock
-        self.is_armed = False
+    # The methods that no hook sees if the program has stored them in variables.
+    direct_uses: tuple[str, ...] = ()
 
-    def acquire(self, *arguments: Any) -> object:
-        if self.is_armed:
-            self.is_armed = False
-            if self._bits.is_unused() and _claim(self._slot):
-                self._bits.state = self._bits.unused[1]
-            # The draw that is under way may hold no reference to this object.
-            self._bits.lock, self._bits.first_draw = self._lock, self
-            self._wrap()
-        return self._lock.acquire(*arguments)
+    def __init__(self, generator: Any, claim: Callable[[], bool], wrappers: list[Any]) -> None:
+        self.can_be_bypassed, self._is_watching = False, True
+        self._generator, self._claim, self._wrappers = generator, claim, wrappers
+        self._program_s: bytes | None = self.digest(generator)
+        self._hook()
+
+    @classmethod
+    def digest(cls, generator: Any) -> bytes:
+        return hashlib.sha256(pickle.dumps(cls._state(generator))).digest()
+
+    def before_use(self) -> None:
+        self._settle(is_use=True)
+
+    def stand_down(self) -> None:
+        self._settle(is_use=False)
+
+    def _settle(self, is_use: bool) -> None:
+        if not self._is_watching:
+            return
+        with _lock:
+            program_s, self._program_s = self._program_s, None
+            if program_s is None:  # another thread came first, or the calls below came back here
+                return
+            if is_use and program_s == self.digest(self._generator) and not self._claim():
+                self._reseed()
+            self._unhook()
+            self._is_watching = False
+
+    @staticmethod
+    def anchor(generator: Any) -> object:
+        """Return an object that lives as long as the generator, and takes weak references."""
+        return generator
+
+    @staticmethod
+    def _state(generator: Any) -> object:
+        return generator.state
+
+    def _hook(self) -> None:
+        raise NotImplementedError
+
+    def _unhook(self) -> None:
+        """Take away what slows the generator down."""
+
+    def _reseed(self) -> None:
+        raise NotImplementedError
+
+
+class _PythonGuard(_Guard):
+    direct_uses = "random", "getrandbits"
+    _USES = *direct_uses, "gauss"  # which keeps every second number for its next call
+    _SETTERS = "seed", "setstate"
+
+    @staticmethod
+    def _state(generator: Any) -> object:
+        return generator.getstate()
+
+    def _hook(self) -> None:
+        for names, first in (self._USES, self.before_use), (self._SETTERS, self.stand_down):
+            for name in names:
+                hook = functools.partial(self._call, first, name)
+                vars(self._generator).setdefault(name, hook)
+
+    def _call(self, first: Callable[[], None], name: str, *values: Any, **named: Any) -> object:
+        first()
+        return getattr(type(self._generator), name)(self._generator, *values, **named)
+
+    def _unhook(self) -> None:
+        own = vars(self._generator)
+        for name in *self._USES, *self._SETTERS:
+            if getattr(own.get(name), "func", None) == self._call:
+                own.pop(name, None)
+
+    def _reseed(self) -> None:
+        type(self._generator).seed(self._generator, int.from_bytes(os.urandom(32), "big"))
+
+
+class _BitsGuard(_Guard):
+    """Stands in for the lock that NumPy takes before every draw."""
+
+    direct_uses = ("advance",)
+
+    @staticmethod
+    def anchor(generator: Any) -> object:
+        return generator.lock
+
+    def acquire(self, *values: Any, **named: Any) -> object:
+        self.before_use()
+        return self._lock.acquire(*values, **named)
 
     def release(self, *_: object) -> None:
         self._lock.release()
 
     __enter__, __exit__ = acquire, release
 
+    def _hook(self) -> None:
+        self._lock = self._generator.lock
+        self._lock._at_fork_reinit()  # another thread of the program may have been drawing
+        _hook_bits_kind(type(self._generator))
+        for holder in self._generator, *self._wrappers:
+            hooks.replace_field(holder, self._lock, self)
 
-def _reseed_python(generator: random.Random) -> None:
-    real_state = functools.partial(type(generator).getstate, generator)
-    program_s = real_state()
-    generator.seed()
-    own = real_state()
-    # The module's own functions are bound already, so they show the real state.
-    vars(generator)["getstate"] = lambda: program_s if real_state() == own else real_state()
+    def _unhook(self) -> None:
+        for holder in self._generator, *self._wrappers:
+            hooks.replace_field(holder, self, self._lock)
+
+    def _reseed(self) -> None:
+        _reseed_bits(self._generator, self._wrappers)
 
 
-def _stand_in_for(bits: Any, numpy: Any) -> Any:
-    seeds = bits._seed_seq
-    if isinstance(seeds, numpy.SeedSequence):  # a job may derive its seed from the entropy
-        key = *seeds.spawn_key, random.getrandbits(128)
-        seeds = numpy.SeedSequence(seeds.entropy, spawn_key=key, pool_size=seeds.pool_size)
-    else:
-        seeds = None
-    kind: Any = type(bits)
-    stand_in = _stand_in_kind(kind)(seeds)
-    stand_in.unused = pickle.dumps(stand_in.state), bits.state
-    return stand_in
+class _SeedsGuard(_Guard):
+    """Only what a sequence spawns must differ, so another one spawns in its place."""
+
+    direct_uses = ("spawn",)
+
+    @staticmethod
+    def anchor(generator: Any) -> object:
+        return generator.pool
+
+    def _hook(self) -> None:
+        self.spawner = self._generator
+        _hook_spawn()
+
+    def _reseed(self) -> None:
+        seeds, kind = self._generator, sys.modules["numpy.random"].SeedSequence
+        longer_key = *seeds.spawn_key, int.from_bytes(os.urandom(16), "big")
+        self.spawner = kind(**seeds.state | {"spawn_key": longer_key})
+        if self.can_be_bypassed:
+            kind.__init__(seeds, **self.spawner.state)
+
+
+def _reseed_bits(bits: Any, wrappers: list[Any]) -> None:
+    state = bits.state | type(bits)().state
+    bits.state = state
+    for each in wrappers:
+        if hasattr(each, "set_state"):  # it keeps every second normal number for its next call
+            each.set_state(state | {"has_gauss": 0, "gauss": 0.0})
 
 
 @functools.cache
-def _stand_in_kind(kind: Any) -> Any:
-    class StandIn(kind):  # type: ignore[misc]
-        # Its first state, and the program's that is shown for it.
-        unused: tuple[bytes, object] = b"", None
-        lock: object = None  # which makes it writable
+def _hook_bits_kind(kind: type) -> None:
+    def before_use(bits: object) -> None:
+        if known := _guards.get(id(bits)):
+            known.before_use()
 
-        def __init__(self, seed: object = None) -> None:
-            super().__init__(seed)
-            self.lock = kind.lock.__get__(self)
+    def stand_down(bits: object) -> None:
+        if known := _guards.get(id(bits)):
+            known.stand_down()
 
-        def is_unused(self) -> bool:
-            return self.unused[0] == pickle.dumps(kind.state.__get__(self))
+    # Numba and other native code draw through the last three, and take no lock.
+    for name in "advance", "capsule", "cffi", "ctypes":
+        hooks.watch(kind, name, on_get=before_use)
+    hooks.watch(kind, "_legacy_seeding", on_get=stand_down)
+    hooks.watch(kind, "state", on_set=stand_down)
 
-        @property
-        def state(self) -> object:
-            return self.unused[1] if self.is_unused() else kind.state.__get__(self)
 
-        @state.setter
-        def state(self, value: object) -> None:
-            kind.state.__set__(self, value)
+@functools.cache
+def _hook_spawn() -> None:
+    def spawner(seeds: object) -> object:
+        if not isinstance(known := _guards.get(id(seeds)), _SeedsGuard):
+            return None
+        known.before_use()
+        return known.spawner
 
-        def __reduce__(self) -> Any:
-            plain = kind(self._seed_seq)
-            plain.state = self.state
-            return plain.__reduce__()
-
-    StandIn.__name__ = kind.__name__  # a state carries this name
-    return StandIn
+    hooks.watch(sys.modules["numpy.random"].SeedSequence, "spawn", on_get=spawner)

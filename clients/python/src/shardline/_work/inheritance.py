@@ -55,9 +55,11 @@ class Inheritance:
     def __init__(self) -> None:
         kinds = generators.kinds()
         found = instances(io.TextIOWrapper, *_WRITERS, io.FileIO, per_thread.Local, *kinds)
-        self.generators = generators.Generators([each for each in found if isinstance(each, kinds)])
-        self.generators.offer_states()
-        self._thread_locals = [each for each in found if isinstance(each, per_thread.Local)]
+        self._random_parts = [each for each in found if isinstance(each, kinds)]
+        self._offers = generators.offer(self._random_parts)
+        self.per_thread = per_thread.PerThread(
+            [each for each in found if isinstance(each, per_thread.Local)]
+        )
         self._raw_files = [each for each in found if isinstance(each, io.FileIO)]
         # A text stream comes before the buffer that it is flushed into.
         streams: list[Any] = [each for each in found if isinstance(each, io.TextIOWrapper)]
@@ -98,6 +100,9 @@ class Inheritance:
                     writer.flush()
                 del raw.write
 
+    def enter_template(self) -> None:
+        generators.guard(self._offers, self._random_parts, generators.claims_file())
+
     def enter_child(self, role: Role) -> None:
         for fd, place in self._places.items():
             if place.flags & os.O_ACCMODE == os.O_RDONLY or place.flags & os.O_APPEND:
@@ -108,11 +113,7 @@ class Inheritance:
         for fd, file in self._connections.items():
             with suppress(OSError):
                 _hang_up(fd, file, role)
-        if Role.RANDOM_STATES in role:
-            self.generators.keep_states()
-        else:
-            self.generators.reseed()
-        per_thread.forget_connections(self._thread_locals)
+        generators.enter_child(keeps_globals=Role.RANDOM_STATES in role)
         per_thread.forget_executors()
         for library in self._old_openmps:
             # Inside this region of one thread, others are nested, and start threads of their own.
@@ -200,19 +201,20 @@ def _reopen_at_first_read(raw: io.FileIO, place: _Place) -> None:
 
 
 def _hang_up(fd: int, file: os.stat_result, role: Role) -> None:
-    """Make a TCP connection look closed here, if it could get another process's replies."""
+    """Make a connection look closed here, if it could get another process's replies."""
     if Role.CONNECTIONS in role and Role.AFTER_CRASH not in role:
         return
-    is_standard = any(os.path.samestat(os.fstat(each), file) for each in range(3))
-    if is_standard or not os.path.samestat(os.fstat(fd), file):
+    if per_thread.is_standard_stream(file) or not os.path.samestat(os.fstat(fd), file):
         return
     was_blocking = os.get_blocking(fd)
     with socket.socket(fileno=os.dup(fd)) as shared:
         os.set_blocking(fd, was_blocking)  # a default time-out has changed that for everybody
-        if shared.proto != socket.IPPROTO_TCP:
+        # A listener raises. A pair has no names, and is made for talking with children.
+        has_name = shared.getpeername() or shared.getsockname()
+        if shared.type not in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET) or not has_name:
             return
-        shared.getpeername()  # which raises for a listener
-        if Role.CONNECTIONS in role and _is_answered(shared, Role.AFTER_KILL in role):
+        may_go_on = Role.CONNECTIONS in role and shared.proto == socket.IPPROTO_TCP
+        if may_go_on and _is_answered(shared, Role.AFTER_KILL in role):
             return
     near, far = socket.socketpair()
     with near, far:

@@ -1,51 +1,84 @@
-"""Lets a child make for itself what the program keeps for one thread or process."""
+"""Lets a child open for itself the connections that the program keeps for one thread.
+
+Nothing here keeps answers apart: `inheritance` hangs up the sockets themselves. This only spares
+a function that connects at first use from failing on a closed connection.
+"""
 
 from __future__ import annotations
 
 import contextvars
 import gc
+import io
+import logging
+import mmap
+import os
+import socket
+import stat
 import sys
 from _thread import _local as Local
+from collections.abc import AsyncGenerator, Coroutine, Generator
+from multiprocessing.connection import Connection
 from types import FunctionType, ModuleType
 from typing import Any
 
-__all__ = ["Local", "context_without_connections", "forget_connections", "forget_executors"]
+from .._client import Client
+from .._log import warn
 
-# Anything larger is no mere setting.
-_MOST_OBJECTS = 100_000
-_SIGNS_OF_A_CONNECTION = "close", "disconnect", "fileno"
+__all__ = ["Local", "PerThread", "forget_executors", "is_standard_stream"]
+
+# All threads share these, and what they lead to is no part of a thread's value.
+_SHARED = type, ModuleType, logging.Logger, logging.Handler, Client, Local, contextvars.Context
+_ATOMS = frozenset({int, float, str, bytes, bool, type(None)})
+# A native object hides its descriptor. It is a handle if it has one of these methods.
+_HANDLE_METHODS = "close", "disconnect", "finish", "fileno"
+_NO_HANDLES = io.IOBase, mmap.mmap, Generator, AsyncGenerator, Coroutine
+# What these keep for a thread is their event loop and nothing of the program's.
+_EVENT_LOOP_PACKAGES = "asyncio", "gevent", "uvloop"
 _EXECUTOR_MODULES = "joblib.externals.loky.reusable_executor", "loky.reusable_executor"
 
 # A finalizer could end the program's session with its server.
 _kept_alive: list[object] = []
+_announced: set[str] = set()
 
 
-def forget_connections(thread_locals: list[Any]) -> None:
-    """Start each `threading.local` that holds a connection or an event loop as on a new thread."""
-    for local in thread_locals:
-        # Only the collector shows the constructor's arguments, and whether this thread has values.
-        parts = [each for each in gc.get_referents(local) if each is not type(local)]
-        dicts = [each for each in parts if type(each) is dict]
-        if not any(type(values) is dict for each in dicts for values in each.values()):
-            continue
-        values = Local.__getattribute__(local, "__dict__")
-        if _holds_connection(values):
-            _kept_alive.append(values.copy())
-            values.clear()
-            if type(local).__init__ is not Local.__init__:
-                at = max(n for n, each in enumerate(parts) if type(each) is tuple)
-                *keywords, _ = (each for each in parts[at:] if type(each) is dict)
-                type(local).__init__(local, *parts[at], **(keywords[0] if keywords else {}))
+class PerThread:
+    """The calling thread's values that hold a connection. Make it in the program."""
 
+    def __init__(self, thread_locals: list[Any]) -> None:
+        self._attributes = [
+            (local, name)
+            for local in thread_locals
+            for name, value in _values(local).copy().items()
+            if _holds_connection(value)
+        ]
+        self._variables = [
+            variable
+            for variable, value in contextvars.copy_context().items()
+            # With another default, a job would compute with that and never notice.
+            if _default(variable) is None and _holds_connection(value)
+        ]
+        for local, name in self._attributes:
+            if type(local) is Local:
+                _announce(f"the attribute {name!r} of a threading.local")
+            elif type(local).__module__.partition(".")[0] not in _EVENT_LOOP_PACKAGES:
+                _announce(f"the values of the threading.local {type(local).__qualname__}")
+        for variable in self._variables:
+            _announce(f"the context variable {variable.name!r}")
 
-def context_without_connections() -> contextvars.Context:
-    """Return the present context, less the variables that hold a connection or an event loop."""
-    context = contextvars.Context()
-    for variable, value in contextvars.copy_context().items():
-        # Without a large table, a job would use the variable's default in silence.
-        if not _holds_connection(value, if_large=False):
-            context.run(variable.set, value)
-    return context
+    def enter_child(self) -> contextvars.Context:
+        """Forget those values, and return the context for jobs."""
+        renewed = set()
+        for local, name in self._attributes:
+            if type(local) is Local:
+                _kept_alive.append(_values(local).pop(name, None))
+            elif id(local) not in renewed:  # a class's attributes belong together
+                renewed.add(id(local))
+                _start_anew(local)
+        context = contextvars.Context()
+        for variable, value in contextvars.copy_context().items():
+            if variable not in self._variables:
+                context.run(variable.set, value)
+        return context
 
 
 def forget_executors() -> None:
@@ -56,16 +89,87 @@ def forget_executors() -> None:
             vars(module)["_executor"] = None
 
 
-def _holds_connection(values: object, *, if_large: bool = True) -> bool:
-    found, seen = [values], set()
-    for each in found:
+def is_standard_stream(file: os.stat_result) -> bool:
+    for fd in range(3):
+        try:
+            if os.path.samestat(os.fstat(fd), file):
+                return True
+        except OSError:  # it is closed
+            continue
+    return False
+
+
+def _announce(what: str) -> None:
+    if what not in _announced:
+        _announced.add(what)
+        warn(f"jobs start without {what}, as on a new thread, since no connection can be shared")
+
+
+def _default(variable: contextvars.ContextVar[Any]) -> object:
+    try:
+        default = contextvars.Context().run(variable.get)
+    except LookupError:
+        return None
+    return None if type(default) is object else default
+
+
+def _parts(local: Any) -> list[Any]:
+    """Only the collector shows the constructor's arguments, and whether any thread has values."""
+    return [each for each in gc.get_referents(local) if each is not type(local)]
+
+
+def _values(local: Any) -> dict[str, object]:
+    dicts = [each for each in _parts(local) if type(each) is dict]
+    if not any(type(values) is dict for each in dicts for values in list(each.values())):
+        return {}
+    values: dict[str, object] = Local.__getattribute__(local, "__dict__")
+    return values
+
+
+def _start_anew(local: Any) -> None:
+    parts, values = _parts(local), _values(local)
+    _kept_alive.append(values.copy())
+    values.clear()
+    if type(local).__init__ is not Local.__init__:
+        at = max(n for n, each in enumerate(parts) if type(each) is tuple)
+        *keywords, _ = (each for each in parts[at:] if type(each) is dict)
+        type(local).__init__(local, *parts[at], **(keywords[0] if keywords else {}))
+
+
+def _holds_connection(value: object) -> bool:
+    modules = list(sys.modules.values())
+    seen = {id(vars(each)) for each in modules if type(each) is ModuleType}
+    is_handle: dict[type, bool] = {}
+    found = [value]
+    while found:
+        each = found.pop()
         kind = type(each)
-        if id(each) in seen or issubclass(kind, (type, ModuleType)):
+        if kind in _ATOMS or id(each) in seen or issubclass(kind, _SHARED):
             continue
         seen.add(id(each))
-        if any(hasattr(kind, n) for n in _SIGNS_OF_A_CONNECTION):
+        if issubclass(kind, (socket.socket, io.FileIO, Connection)):
+            if _is_open_connection(each):
+                return True
+            continue
+        if kind not in is_handle:
+            is_handle[kind] = _is_native_handle(kind)
+        if is_handle[kind]:
             return True
-        if len(found) > _MOST_OBJECTS:
-            return if_large
         found += (each.__closure__ or ()) if type(each) is FunctionType else gc.get_referents(each)
     return False
+
+
+def _is_open_connection(end: Any) -> bool:
+    try:
+        file = os.fstat(end.fileno())
+    except (OSError, ValueError):  # it is closed
+        return False
+    # The pipes of multiprocessing's queues are made to be shared.
+    is_pipe = stat.S_ISFIFO(file.st_mode) and not isinstance(end, Connection)
+    return (is_pipe or stat.S_ISSOCK(file.st_mode)) and not is_standard_stream(file)
+
+
+def _is_native_handle(kind: type) -> bool:
+    methods = (getattr(kind, name, None) for name in _HANDLE_METHODS)
+    is_native = any(callable(each) and not isinstance(each, FunctionType) for each in methods)
+    return is_native and not issubclass(kind, _NO_HANDLES)

@@ -21,7 +21,7 @@ from contextlib import suppress
 from multiprocessing.process import BaseProcess
 from typing import NoReturn
 
-from . import child, per_thread, procfs, quiet
+from . import child, procfs, quiet
 from .child import Ends, Task
 from .inheritance import Inheritance, Role, drop_green_threads
 
@@ -155,6 +155,7 @@ def _serve(
         os.close(other_end.detach())
         descriptor = orders.detach()  # gevent ties a socket to the hub that is dropped here
         drop_green_threads()
+        inheritance.enter_template()
         _Server(task, inheritance, socket.socket(fileno=descriptor)).run()
     except BaseException:
         traceback.print_exc()
@@ -233,6 +234,5 @@ class _Server:
         for end in self._woken, self._waker:
             os.close(end)
         self._inheritance.enter_child(role)
-        flush, check = self._inheritance.flush, self._inheritance.generators.check
-        context = per_thread.context_without_connections()
-        context.run(child.main, self._task, ends, flush=flush, check=check)
+        context = self._inheritance.per_thread.enter_child()
+        context.run(child.main, self._task, ends, flush=self._inheritance.flush)
