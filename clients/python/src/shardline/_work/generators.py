@@ -256,7 +256,7 @@ class _BitsGuard(_Guard):
     def _hook(self) -> None:
         self._lock = self._generator.lock
         self._lock._at_fork_reinit()  # another thread of the program may have been drawing
-        _hook_bits_kind(type(self._generator))
+        _hook_bits_kind(self._generator.__class__)
         for holder in self._generator, *self._wrappers:
             hooks.replace_field(holder, self._lock, self)
 
