@@ -51,7 +51,14 @@ func (l Layout) Joint(file io.Reader, p *tuple.Pattern) (_ []byte, err error) {
 		return nil, err
 	}
 	end := lastByte{'\n'}
-	if _, err = io.Copy(&end, transform.NewReader(text, encoding.UTF8Validator)); errors.Is(err, encoding.ErrInvalidUTF8) {
+	rest := newLines(io.TeeReader(transform.NewReader(text, encoding.UTF8Validator), &end), 0)
+	rest.raw = true
+	if l.Format == JSONLines {
+		err = l.checkJSONRows(rest, len(p.Fields))
+	} else {
+		err = l.checkRecords(rest, len(p.Fields))
+	}
+	if errors.Is(err, encoding.ErrInvalidUTF8) {
 		return nil, errors.New("its text is not UTF-8")
 	}
 	if err != nil || end[0] == '\n' {
@@ -77,13 +84,12 @@ func (l Layout) checkHead(s sample, p *tuple.Pattern) error {
 	case jsonStart.Match(s.text), (line[0] == '[' || line[0] == '{') && json.Valid(line):
 		return fmt.Errorf("it is JSON Lines or JSON, and not %s", l.Format)
 	default:
-		return l.checkTable(s, len(p.Fields))
+		return l.checkTable(s, p)
 	}
 }
 
 // checkJSONLine looks at a file's first line, or at the start of a long one.
 func (l Layout) checkJSONLine(line []byte, whole bool, p *tuple.Pattern) error {
-	var object map[string]json.RawMessage
 	switch isObject := line[0] == '{'; {
 	case !isObject && line[0] != '[', whole && !json.Valid(line), p.Fields[0].Kind == tuple.String && nestedStart.Match(line):
 		return errors.New("it is not JSON Lines")
@@ -91,18 +97,55 @@ func (l Layout) checkJSONLine(line []byte, whole bool, p *tuple.Pattern) error {
 		return errors.New("its rows are objects, which need --names")
 	case !isObject && l.Names != nil:
 		return errors.New("its rows are arrays, and --names makes objects")
-	case isObject && json.Unmarshal(line, &object) == nil && !slices.ContainsFunc(l.Names, func(name string) bool { return object[name] != nil }):
-		return errors.New("its first object has none of the names")
 	}
 	return nil
+}
+
+// checkJSONRows reads every row, since any may be of another kind, or cut short.
+func (l Layout) checkJSONRows(text *lines, width int) error {
+	rows := jsonRows{lines: text, index: map[string]int{}}
+	for {
+		row, err := rows.next()
+		switch {
+		case errors.Is(err, io.EOF) && len(rows.keys) > 0 && len(rows.keys) < len(l.Names):
+			return fmt.Errorf("its keys are %.200q, and not those of --names", rows.keys)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("it has a broken row at %w", err)
+		case l.Names == nil && len(row) != width:
+			return fmt.Errorf("line %d has %d values, and not %d", rows.line(), len(row), width)
+		case slices.ContainsFunc(rows.keys, func(key string) bool { return !slices.Contains(l.Names, key) }):
+			return fmt.Errorf("its keys are %.200q, and not those of --names", rows.keys)
+		}
+	}
+}
+
+// checkRecords reads every record, since any below the title may have another width, or end inside its quotes.
+func (l Layout) checkRecords(text *lines, width int) error {
+	rows := records{lines: text, delimiter: l.delimiter()}
+	for inTable := false; ; {
+		row, err := rows.next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return fmt.Errorf("it has a broken row at %w", err)
+		case isComment(row):
+		case len(row) == width:
+			inTable = true
+		case inTable:
+			return fmt.Errorf("line %d has %d cells, and not %d", rows.start, len(row), width)
+		}
+	}
 }
 
 // nestedStart is how a JSON document starts that holds all its rows in one array.
 var nestedStart = regexp.MustCompile(`\A\[\s*[\[{]`)
 
 // checkTable compares the delimiter, the width and the header of a CSV or TSV file with the layout's.
-func (l Layout) checkTable(s sample, width int) error {
-	rows := sampleRecords(s, l.delimiter())
+func (l Layout) checkTable(s sample, p *tuple.Pattern) error {
+	rows, width := sampleRecords(s, l.delimiter()), len(p.Fields)
 	if found := findDelimiter(s, l.Format); found != l.delimiter() && slices.ContainsFunc(rows, func(row sampled) bool {
 		return len(row.quoted) == 0 && strings.IndexByte(strings.Join(row.cells, ""), found) >= 0
 	}) {
@@ -111,7 +154,7 @@ func (l Layout) checkTable(s sample, width int) error {
 	rows = withoutComments(rows)
 	top := slices.IndexFunc(rows, func(row sampled) bool { return len(row.cells) == width })
 	switch {
-	case top < 0 && (len(rows) == 0 || len(rows) == 1 && len(rows[0].cells) == 1): // at most a title
+	case top < 0 && (len(rows) == 0 || len(rows) == 1 && isLoneTitle(rows[0], width)):
 		return nil
 	case top < 0:
 		return fmt.Errorf("its rows do not have %d cells that are split by %q", width, l.delimiter())
@@ -126,10 +169,28 @@ func (l Layout) checkTable(s sample, width int) error {
 			moved = true
 		}
 	}
-	if verdict := judgeHeader(first, rows[top+1:]); same < width && (verdict == isHeader || verdict == unsure && moved) {
+	if verdict := judgeHeader(first, rows[top+1:]); same < width && (verdict == isHeader || verdict == unsure && (moved || !mayBeMatch(first, p))) {
 		return fmt.Errorf("its columns are %.200q, and not those of --names", first.text())
 	}
 	return nil
+}
+
+// isLoneTitle reports whether a file's only row is one cell that no other delimiter would split into a header.
+func isLoneTitle(row sampled, width int) bool {
+	return len(row.cells) == 1 && (row.hashed() || !strings.ContainsAny(row.cell(0), "|;,\t") && len(strings.Fields(row.cell(0))) != width)
+}
+
+// mayBeMatch reports whether a row has numbers where p does, and has at least one of those or p's name.
+func mayBeMatch(row sampled, p *tuple.Pattern) bool {
+	fits := !p.Fields[0].Wild && row.cell(0) == string(p.Fields[0].Data)
+	for i, field := range p.Fields {
+		if field.Kind.IsNumber() {
+			if fits = isValue(row.cell(i)); !fits {
+				break
+			}
+		}
+	}
+	return fits
 }
 
 // lastByte keeps the last byte that is written to it.

@@ -37,7 +37,21 @@ func TestRowsFollowOnlyAFileOfTheirKind(t *testing.T) {
 		{arrays, `[{"kind": "r"}]`, "not JSON Lines"},
 		{arrays, `{"kind": "r"}`, "are objects"},
 		{objects, `["r",1,"a"]`, "are arrays"},
-		{objects, `{"rows": []}`, "none of the names"},
+		{objects, `{"rows": []}`, "its keys are"},
+
+		{named, "kind,id,name\nr,1,\"two\nlines\x00\"\n# done\n", ""},
+		{objects, `{"kind":"r","id":1}` + "\n" + `{"kind":"r","id":2,"name":"a"}`, ""},
+		{objects, `{"id":1,"name":"x","energy":2.5}`, "its keys are"},
+		{objects, `{"id":1,"name":"x"}`, "its keys are"},
+		{objects, `{"kind":"r","id":1,"name":"` + long + `","energy":2.5}`, "its keys are"},
+		{arrays, `["r",1]`, "line 1 has 2 values"},
+		{arrays, `["r",1,"a"]` + "\n" + `["r",2,"b`, "broken row at line 2"},
+		{named, "a,b,c\n", "its columns are"},
+		{named, "r,b,c\n", "its columns are"},
+		{named, "kind|id|name\n", "do not have 3 cells"},
+		{named, "kind id name\n", "do not have 3 cells"},
+		{csv, "r,1,water\nr,2,\"InChI=1S/h3H,", "a quote is never closed"},
+		{csv, strings.Repeat("r,1,water\n", headBytes) + "r,2", "has 2 cells"},
 	} {
 		_, err := c.Joint(strings.NewReader(c.file), pattern(t, `("r", ?int, ?string)`))
 		if c.refusal == "" {

@@ -8,7 +8,7 @@ import (
 
 // fixedDecimal is the decimal mark that the options or the format dictate, or 0.
 func (s *survey) fixedDecimal() byte {
-	if o := s.options; o.Decimal == 0 && (o.Delimiter == ',' || o.Format == JSONLines || o.Format == SMILES) {
+	if o := s.options; o.Decimal == 0 && o.Format == JSONLines {
 		return '.'
 	}
 	return s.options.Decimal
@@ -21,6 +21,8 @@ func (s *survey) decimal(t *tally) (byte, error) {
 	switch own := t.ownDecimal(); {
 	case s.fixedDecimal() != 0:
 		return s.fixedDecimal(), nil
+	case s.options.Delimiter == ',' || s.options.Format == SMILES:
+		return s.pointUnlessInDoubt(t)
 	case own == ',' && !t.given && t.withComma.line == 0:
 		_, notAddress := netip.ParseAddr(t.withPoint.text)
 		if notAddress == nil || s.proves('.') || !semicolons && !s.proves(',') {
@@ -52,6 +54,22 @@ func (s *survey) decimal(t *tally) (byte, error) {
 	default:
 		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
 	}
+}
+
+// pointUnlessInDoubt is for files that seldom have decimal commas, so that only the user's word makes a comma one.
+func (s *survey) pointUnlessInDoubt(t *tally) (byte, error) {
+	switch own := t.ownDecimal(); {
+	case own == ',' && t.given:
+		return ',', nil
+	case own == ',' && t.withComma.line != 0:
+		s.note("%s is text; give --decimal , if %s is a number", &t.Column, t.withComma.text)
+	case !t.point.numeric() || !t.comma.numeric():
+	case t.withComma.line != 0 && (!s.proves('.') || s.proves(',')):
+		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
+	case t.withPoint.line != 0 && !s.proves('.') && s.proves(','):
+		return 0, askAboutMark(t, t.withPoint, "the point in %s may be decimal or mark thousands")
+	}
+	return '.', nil
 }
 
 // proves reports whether some column has fractions that are numbers only with that decimal mark.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 )
 
@@ -68,13 +69,13 @@ func (f *noteFilter) end() error {
 // of totals counts too.
 func (f *noteFilter) isBare(row []cell) bool {
 	if first := row[0].text; len(row) > 1 && isSummary(first) && bytes.Contains(bytes.ToLower(first), []byte("total")) {
-		return true
+		return !f.hasMolecule(row)
 	}
 	molecules, numbers := false, false
 	for i, traits := range f.traits {
 		switch text := cellAt(row, i).text; {
 		case traits.holds == nil, traits.words:
-		case traits.molecules && hasOnlyAtoms(text), !traits.molecules && bytes.ContainsAny(text, "0123456789") && isNumeric(text):
+		case traits.molecules && (hasOnlyAtoms(text) || substituent.Match(text)), !traits.molecules && bytes.ContainsAny(text, "0123456789") && isNumeric(text):
 			return false
 		default:
 			molecules, numbers = molecules || traits.molecules, true
@@ -82,6 +83,9 @@ func (f *noteFilter) isBare(row []cell) bool {
 	}
 	return molecules || numbers && filledWidth(row) == 1 && !f.traits[0].spaced && bytes.IndexByte(row[0].text, ' ') >= 0
 }
+
+// substituent matches the short names of groups, such as OMe, which stand among molecules in a table of R groups.
+var substituent = regexp.MustCompile(`^(\d-|[inst]-?)?((Me|Et|Pr|Bu|Ph|Bn|Bz|Ac|Ts|Ms|Tf|Boc|Cl|Br|[HCNOSF])\d?)+$`)
 
 func isNumeric(text []byte) bool {
 	return text[0] >= '0' && text[0] <= '9' || isValue(string(text)) || isCensored(string(text))

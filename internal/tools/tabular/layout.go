@@ -165,6 +165,9 @@ func (t *Table) openDelimited(s sample, lines *lines) (rowReader, error) {
 	if len(rows) == 1 && len(s.text) == headBytes && !header && o.Header == nil && !slices.ContainsFunc(rows[0].cells, isValue) {
 		return nil, askAboutHeader(rows[0]) // the rows below it are too long to sample
 	}
+	if header && o.Header == nil && !provesHeader(rows[top], rows[top+1:]) {
+		return nil, askAboutHeader(rows[top])
+	}
 	if top > 0 {
 		t.note("skipped what is above line %d as a title", rows[top].line)
 	}

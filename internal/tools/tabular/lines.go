@@ -20,6 +20,8 @@ type lines struct {
 	unended, growing bool
 	// decoded is set behind a decoder, which writes U+FFFD for the bytes that it cannot read.
 	decoded bool
+	// raw lets a NUL pass, which an export writes as it is.
+	raw bool
 }
 
 func newLines(r io.Reader, skip int) *lines {
@@ -71,7 +73,7 @@ func (l *lines) next() ([]byte, error) {
 		if l.decoded && bytes.Contains(line, []byte("\ufffd")) {
 			return nil, lineError(l.number, "some bytes are not text in the file's encoding, so it is damaged or needs another --encoding")
 		}
-		if bytes.IndexByte(line, 0) >= 0 {
+		if !l.raw && bytes.IndexByte(line, 0) >= 0 {
 			return nil, lineError(l.number, "there is a NUL byte, so the file is damaged, is not text, or needs --encoding utf-16le")
 		}
 		end := len(line)

@@ -32,8 +32,8 @@ type noteFilter struct {
 	table  *Table
 	body   []sampled // the rows of the file's head that have a number or a molecule
 	traits []columnTraits
-	// molecules is the last column of molecules, or 0.
-	molecules int
+	// molecules are the columns after the first that surely hold molecules.
+	molecules []int
 	// headings are the names that start a header which stands among the rows.
 	headings []string
 	// leading holds until the first row of data.
@@ -66,8 +66,10 @@ func (t *Table) withoutNotes(rows rowReader, head []sampled) rowReader {
 		if holdsValues(body, i) {
 			traits.holds = isValue
 		} else if holdsMolecules(body, i) {
-			traits.holds, traits.molecules, f.molecules = isMolecule, true, i
-			traits.words = !showsMolecules(head, i)
+			traits.holds, traits.molecules, traits.words = isMolecule, true, !showsMolecules(head, i)
+			if i > 0 && !traits.words {
+				f.molecules = append(f.molecules, i)
+			}
 		}
 		f.traits = append(f.traits, traits)
 	}
@@ -122,8 +124,7 @@ func (f *noteFilter) skip(line int) {
 func (f *noteFilter) isNote(cells []cell) bool {
 	first := cells[0].text
 	if len(cells) > 1 && len(first) <= len(longestSummary+":") && len(first) > 2 && first[0] > '9' && isSummary(first) {
-		named := f.molecules > 0 && !f.traits[f.molecules].words && isMolecule(string(cellAt(cells, f.molecules).text))
-		return !named && (f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 }))
+		return !f.hasMolecule(cells) && (f.traits[0].holds != nil || slices.ContainsFunc(cells, func(c cell) bool { return len(c.text) == 0 }))
 	}
 	if f.lacksIDAndMolecule(cells) {
 		return true
@@ -153,9 +154,13 @@ func (f *noteFilter) isNote(cells []cell) bool {
 	return seen.overValues > 0 && seen.alike+seen.values == 0
 }
 
+func (f *noteFilter) hasMolecule(cells []cell) bool {
+	return slices.ContainsFunc(f.molecules, func(i int) bool { return isMolecule(string(cellAt(cells, i).text)) })
+}
+
 // lacksIDAndMolecule reports whether a row has neither, in a table that starts with a number and has molecules.
 func (f *noteFilter) lacksIDAndMolecule(cells []cell) bool {
-	return f.molecules > 0 && f.molecules < len(cells) && len(cells[f.molecules].text) == 0 &&
+	return len(f.molecules) > 0 && !slices.ContainsFunc(f.molecules, func(i int) bool { return i >= len(cells) || len(cells[i].text) > 0 }) &&
 		f.traits[0].holds != nil && !f.traits[0].holds(string(cells[0].text))
 }
 

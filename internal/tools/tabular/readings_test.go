@@ -100,6 +100,82 @@ func TestTheFirstRowIsNotGuessed(t *testing.T) {
 	})
 }
 
+func TestNoWordForANumberMakesARowAHeader(t *testing.T) {
+	for _, table := range []struct{ first, body string }{
+		{"aspirin,%s", "caffeine,6.5\nnaproxen,7.2\n"},
+		{"aspirin,%s", "Z1,6.5\nZ2,7.2\n"},
+		{"aspirin,%s", "Z1,CCO\nZ2,CCN\n"},
+		{"test compound,%s", "caffeine,6.5\nnaproxen,7.2\n"},
+		{"ligand1,%s", "ligand2,6.5\nligand3,7.2\n"},
+		{"%s,aspirin", "6.5,caffeine\n7.2,naproxen\n"},
+		{"aspirin,%s,untested", "caffeine,6.5,1\nnaproxen,7.2,2\n"},
+		{"aspirin,%[1]s,%[1]s,%[1]s", "caffeine,6.5,1,4\nnaproxen,7.2,2,5\n"},
+		{"%s", "6.5\n7.2\n"},
+	} {
+		for _, word := range []string{"oops", "toxic", "no value", "no_value", "wrong structure", "poor solubility", "insoluble (DMSO)", "n.a.", "TODO"} {
+			for _, title := range []string{"", "Screen 4\n\n"} {
+				file := title + fmt.Sprintf(table.first, word) + "\n" + table.body
+				if _, schema, err := read(t, file, Options{}); err == nil {
+					assert.GreaterOrEqual(t, schema.Rows, uint64(3), "%q", file)
+				} else {
+					assert.ErrorContains(t, err, "cannot tell whether", "%q", file)
+				}
+			}
+		}
+	}
+}
+
+func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
+	for body, headers := range map[string][]string{
+		"caffeine,6.5\nnaproxen,7.2\n":        {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
+		"1,6.5\n2,7.2\n":                      {"x,y"},
+		"setosa,5.1,3,1\nvirginica,6.3,2,6\n": {"species,sepal,petal,stem"},
+	} {
+		want, _, err := read(t, body, Options{})
+		require.NoError(t, err)
+		for _, header := range headers {
+			checkOutcomes(t, []outcome{{file: header + "\n" + body, rows: want}})
+		}
+	}
+}
+
+func TestACommaInACommaFileIsNotTakenForThousands(t *testing.T) {
+	const scores = "name,score\naspirin,\"-7,523\"\nurea,\"-3,250\"\n"
+	checkOutcomes(t, []outcome{
+		{file: scores, refusal: askDecimal},
+		{file: scores + "water,-2\n", refusal: askDecimal},
+		{file: scores, Options: Options{Decimal: ','}, rows: `("aspirin", -7.523)("urea", -3.25)`},
+		{file: scores, Options: Options{Decimal: '.'}, rows: `("aspirin", -7523)("urea", -3250)`},
+		{file: "CCO\t-7,523\nCCN\t-3,250\n", Options: Options{Format: SMILES}, refusal: askDecimal},
+		{file: "\"0,5\",2.125\n\"1,5\",3.250\n", refusal: askDecimal},
+		{file: "0.5,\"2,125\"\n1.5,950\n", rows: "(0.5, 2125)(1.5, 950)"},
+		{file: "1,\"2,125,000\"\n2,\"3,250\"\n", rows: "(1, 2125000)(2, 3250)"},
+		{file: "1,2.125\n2,3.250\n", rows: "(1, 2.125)(2, 3.25)"},
+		{file: "0.5,\"12,15\"\n1.5,\"4,7\"\n", rows: `(0.5, "12,15")(1.5, "4,7")`},
+	})
+}
+
+func TestARowWithItsMoleculeIsNoNote(t *testing.T) {
+	for _, table := range []struct{ header, row, odd string }{
+		{"id,smiles,toxic,score", "%d,CCO,no,1.5", "12a,c1ccccc1,,3.5"},
+		{"id,toxic,smiles,score", "%d,no,CCO,1.5", "12a,,c1ccccc1,3.5"},
+		{"id,smiles,toxic,score", "m%d,CCO,no,1.5", "total,c1ccccc1,,3.5"},
+		{"id,smiles,product,score", "%d,CCO,CCCl,1.5", "12a,c1ccccc1,,3.5"},
+		{"id,file,toxic", "%d,a.pdb,no", "12a,b.pdb,"},
+		{"name,group", "m%d,C(=O)O", "m99,OMe"},
+	} {
+		file := table.header + "\n"
+		for i := range 5 {
+			file += fmt.Sprintf(table.row, i) + "\n"
+		}
+		for _, notes := range []NoteRows{"", SkipNotes} {
+			if _, schema, err := read(t, file+table.odd+"\n", Options{Notes: notes}); assert.NoError(t, err, table.odd) {
+				assert.EqualValues(t, 6, schema.Rows, table.odd)
+			}
+		}
+	}
+}
+
 func TestAnExportWhoseHeaderLooksLikeItsRowsLoadsAgain(t *testing.T) {
 	const first, second = `("job", "fruit")`, `("job", "plum")`
 	for _, format := range []Format{CSV, TSV} {

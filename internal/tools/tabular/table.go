@@ -175,6 +175,12 @@ func (t *Table) next() ([]cell, error) {
 	return t.rows.next()
 }
 
+// RepeatsFirst reads the second row, and reports whether it starts as the first does.
+func (t *Table) RepeatsFirst() bool {
+	row, err := t.rows.next()
+	return err == nil && len(row) > 0 && string(row[0].text) == t.First
+}
+
 // Unended reports whether the last row of a table that has been read lacked its end.
 func (t *Table) Unended() bool { return t.lines != nil && t.lines.unended }
 
