@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -36,29 +37,29 @@ func (o *wait) check(p *preparer) error {
 	}
 	o.work.key = queryKey{space: o.Space, area: o.Area}
 	o.loads.key = queryKey{space: o.Space, area: wire.Loading}
+	o.awaitLoadsOf(admin.AnyName)
 	for _, pattern := range append(slices.Clip(o.After), o.Pattern) {
 		stage, err := p.routeOf(pattern, &o.placement)
 		if err != nil {
 			return err
 		}
 		o.work.include(stage.text, stage.shards)
-		if marker, possible := loadMarker(stage.pattern); possible {
-			shards, _ := o.placement.Candidates(tuple.MustParsePattern(marker))
-			o.loads.include(string(marker), shards)
+		if first := &stage.pattern.Fields[0]; first.Kind == tuple.String && !first.Wild {
+			o.awaitLoadsOf(first.Value())
+		} else {
+			o.awaitLoadsOf(tuple.String)
 		}
 	}
 	return nil
 }
 
-// loadMarker returns the pattern of the tuples that stand for unfinished loads of a stage's jobs.
-// No load can have a marker if the stage's first field is too long to fit in one.
-func loadMarker(stage *tuple.Pattern) (marker []byte, possible bool) {
-	var tag any = tuple.String
-	if first := &stage.Fields[0]; first.Kind == tuple.String && !first.Wild {
-		tag = first.Value()
+// awaitLoadsOf includes the tuples that stand for unfinished loads of a name, or of any if it is a wildcard.
+// No load can have a marker if the name is too long to fit in one.
+func (o *wait) awaitLoadsOf(name any) {
+	if marker, err := tuple.Append(nil, "loading", name, tuple.String); err == nil {
+		shards, _ := o.placement.Candidates(tuple.MustParsePattern(marker))
+		o.loads.include(string(marker), shards)
 	}
-	marker, err := tuple.Append(nil, "loading", tag, tuple.String)
-	return marker, err == nil
 }
 
 func (o *wait) leave() { o.seat.leave() }

@@ -25,7 +25,7 @@ func (f *clientFlags) explain(cmd *cobra.Command, pattern *tuple.Pattern, ended 
 		defer cancel()
 		pending, _ := loader.ListPending(ctx, space)
 		for _, load := range pending {
-			if pattern.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(load.As)}) {
+			if load.As == admin.AnyName || pattern.Fields[0].Accepts(&tuple.Field{Kind: tuple.String, Data: []byte(load.As)}) {
 				cmd.PrintErrln("shardline:", pendingAdvice(load))
 			}
 		}

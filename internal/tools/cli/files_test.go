@@ -21,7 +21,7 @@ func TestFiles(t *testing.T) {
 		"slow pipe": slowPipe, "load during a wait": loadDuringWait, "killed pipe": killedPipe, "export": export, "top": top, "drain": drain,
 		"drain after a full disk": drainAfterFullDisk, "drain replays old answers": drainReplaysOldAnswers,
 		"files agree": filesAgree, "concurrent loads share no number": concurrentLoadsShareNoNumber, "interrupted again": interruptedAgain,
-		"paused pipe": pausedPipe, "pipe without a name": pipeWithoutName,
+		"paused pipe": pausedPipe, "pipe without a name": pipeWithoutName, "silent pipe": silentPipe,
 		"ints beside floats": intsBesideFloats, "signals to a take": signalsToATake,
 	})
 }
@@ -199,6 +199,27 @@ func pipeWithoutName(s *shell) {
 	slow.exits(0)
 	s.prints("3", "cancel", jobs)
 	require.NotContains(s, s.ok("status", "--json"), "unfinished_loads")
+}
+
+func silentPipe(s *shell) {
+	const nameless = `"unfinished_loads":[{"as":"","file":"stdin"}]`
+	slow := s.start("load")
+	s.untilPrints(nameless, "status", "--json")
+	s.fails(3, "timed out", "wait", jobs, "--timeout", "200ms")
+	slow.feed(exported(0, 3))
+	s.untilPrints(`"unfinished_loads":[{"as":"job","file":"stdin"}]`, "status", "--json")
+	s.ok("wait", `("other", ?int)`)
+	slow.exits(0)
+	s.prints("3", "cancel", jobs)
+
+	for _, end := range []func(){func() { s.ok("load", "--abandon") }, func() { s.start("load").feed(exported(0, 3)).exits(0) }} {
+		killed := s.start("load")
+		s.untilPrints(nameless, "status", "--json")
+		killed.kill()
+		s.fails(3, "timed out", "wait", jobs, "--timeout", "200ms")
+		end()
+		s.ok("wait", jobs)
+	}
 }
 
 func killedPipe(s *shell) {

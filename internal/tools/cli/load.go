@@ -72,6 +72,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 		if *dryRun {
 			return previewFiles(cmd, flags, paths, o)
 		}
+		o.Warn = func(text string) { cmd.PrintErrln("shardline:", text) }
 		o.Progress = func(stage string, bytes int64) io.WriteCloser {
 			return newProgressBar(cmd, stage, bytes, progressbar.OptionShowBytes(true))
 		}
@@ -198,13 +199,15 @@ func reportLoad(cmd *cobra.Command, flags *clientFlags, r loader.Result) error {
 }
 
 func abandonLoads(cmd *cobra.Command, flags *clientFlags, name string, paths []string) error {
-	if name == "" || len(paths) > 0 {
+	if len(paths) > 0 {
 		return errors.New("--abandon takes --as, and no file")
 	}
 	return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 		found, err := loader.Abandon(ctx, space, name)
 		if err != nil && found {
 			return stoppedPartway(err, "some loads were given up; run it again for the rest")
+		} else if err == nil && !found && name == "" {
+			return errors.New("no load without a name is unfinished; --abandon takes --as for the others")
 		} else if err == nil && !found {
 			cmd.PrintErrf("no load of %q tuples is unfinished\n", name)
 		}

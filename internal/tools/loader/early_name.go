@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/tabular"
@@ -13,39 +14,42 @@ import (
 // guessEvery is how often a load looks for its name in what a pipe has given so far.
 const guessEvery = 20 * time.Millisecond
 
-// markEarly holds back "wait" while a load has no name yet, because its slow pipe has not given
-// enough to settle the layout. It keeps a marker for the name that the lines so far imply.
-// The function that it returns ends the guessing, and returns that marker, if there is one.
-func (l *load) markEarly(ctx context.Context) (end func() *runMarker) {
+// namelessPatience is how long a load holds back every wait before it says so. The pipe's writer may be one of them.
+const namelessPatience = 5 * time.Second
+
+// markEarly holds back "wait" until a load without a name has read enough to settle the layout. Its marker
+// is for every name at first, and for one as soon as the first two rows of a slow pipe agree on that.
+// The function that it returns ends the guessing, and returns the marker, if there is one.
+func (l *load) markEarly(ctx context.Context) (end func() *runMarker, err error) {
 	first := l.files[0]
-	if l.name != "" || first.source.copy == nil {
-		return func() *runMarker { return nil }
+	var marker *runMarker
+	if l.name == "" {
+		marker, err = startMarker(ctx, l.space, admin.AnyName, l.files)
+	}
+	if marker == nil || first.source.copy == nil {
+		return func() *runMarker { return marker }, err
 	}
 	files, options := l.files, l.tableOptions(first)
-	options.Growing = true
 	guessing, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
-	var marker *runMarker
 	go func() {
 		defer close(done)
+		warn, warnAt := l.Warn, time.Now().Add(namelessPatience)
 		for known := 0; pace.Sleep(guessing, guessEvery); {
+			if warn != nil && marker.name == admin.AnyName && time.Now().After(warnAt) {
+				warn("until the pipe's rows show their name, no wait in this space ends; --as holds back only those for one name")
+				warn = nil
+			}
 			head := first.source.head()
 			if len(head) == known {
 				continue
 			}
 			known = len(head)
-			table, err := tabular.Open(bytes.NewReader(head), options)
-			if err != nil && options.Header == nil { // later rows may show that the first is data
-				asData := options
-				asData.Header = new(false)
-				table, err = tabular.Open(bytes.NewReader(head), asData)
-			}
-			if err != nil || table.First == "" || len(table.First) > limits.NameBytes || marker != nil && marker.name == table.First {
-				continue
-			}
-			if better, err := startMarker(ctx, l.space, table.First, files); err == nil {
-				_ = marker.stop(ctx) // a cluster that cannot be reached fails the load
-				marker = better
+			if name := guessName(head, options); name != marker.name {
+				if better, err := startMarker(ctx, l.space, name, files); err == nil {
+					_ = marker.stop(ctx) // a cluster that cannot be reached fails the load
+					marker = better
+				}
 			}
 		}
 	}()
@@ -53,5 +57,19 @@ func (l *load) markEarly(ctx context.Context) (end func() *runMarker) {
 		cancel()
 		<-done
 		return marker
+	}, nil
+}
+
+// guessName returns the name that the start of a pipe implies, or admin.AnyName. One row could still be a title or a header.
+func guessName(head []byte, options tabular.Options) string {
+	options.Growing = true
+	table, err := tabular.Open(bytes.NewReader(head), options)
+	if err != nil && options.Header == nil { // later rows may show that the first is data
+		options.Header = new(false)
+		table, err = tabular.Open(bytes.NewReader(head), options)
 	}
+	if err != nil || len(table.First) > limits.NameBytes || !table.RepeatsFirst() {
+		return admin.AnyName
+	}
+	return table.First
 }

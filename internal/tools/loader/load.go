@@ -44,6 +44,8 @@ type Options struct {
 	// Progress, if set, starts a stage of so many bytes (-1 if unknown). The bytes are
 	// then written to its result as they are read.
 	Progress func(stage string, bytes int64) io.WriteCloser
+	// Warn, if set, is told what the user should know before the load ends. Any goroutine may call it.
+	Warn func(text string)
 }
 
 // Result is what a load found in one file, and did with it.
@@ -177,7 +179,10 @@ func Load(ctx context.Context, space bulk.Space, paths []string, o Options) ([]R
 
 // prepare checks the files, and records the plans for those that have rows.
 func (l *load) prepare(ctx context.Context) error {
-	endGuessing := l.markEarly(ctx)
+	endGuessing, err := l.markEarly(ctx)
+	if err != nil {
+		return err
+	}
 	mark := func() (err error) {
 		if l.name == "" || l.ledger != nil {
 			return nil
@@ -190,8 +195,7 @@ func (l *load) prepare(ctx context.Context) error {
 		l.marker, l.ledger = marker, newLedger(l.name, nil)
 		return guessed.stop(ctx)
 	}
-	err := mark()
-	if err == nil {
+	if err = mark(); err == nil {
 		err = l.surveyAll(ctx, mark)
 	}
 	if l.ledger == nil {

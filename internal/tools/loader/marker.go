@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -137,24 +138,29 @@ func (m *runMarker) supersedes(text string) bool {
 	return alike && !partial || path == m.path && (alike || ended || !namesProcess || !strings.HasPrefix(path, pipeName))
 }
 
-// clearDead removes the markers of loaders that were interrupted while they checked the same input.
+// clearDead removes the markers of loaders that were interrupted while they checked the same input, also before they knew its name.
 func (m *runMarker) clearDead(ctx context.Context) error {
-	var suspects []string
-	markers, err := readNotes(ctx, m.space, markerTag, m.name)
-	for _, marker := range markers {
-		if m.supersedes(marker.text) {
-			suspects = append(suspects, marker.text)
+	var suspects []note
+	for _, name := range namesHolding(m.name) {
+		markers, err := readNotes(ctx, m.space, markerTag, name)
+		if err != nil {
+			return err
 		}
+		suspects = append(suspects, slices.DeleteFunc(markers, func(marker note) bool { return !m.supersedes(marker.text) })...)
 	}
-	if err != nil || suspects == nil {
-		return err
-	}
-	if !pace.Sleep(ctx, staleAfter) {
+	if len(suspects) > 0 && !pace.Sleep(ctx, staleAfter) {
 		return ctx.Err()
 	}
-	_, err = removeMarkers(ctx, m.space, m.name, func(text string) bool { return slices.Contains(suspects, text) })
-	return err
+	for _, marker := range suspects { // a live loader has replaced its own by now
+		if err := removeNote(ctx, m.space, markerTag, marker.name, marker.text); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// namesHolding returns the names of the markers that hold back a wait for name.
+func namesHolding(name string) []string { return slices.Compact([]string{name, admin.AnyName}) }
 
 func removeMarkers(ctx context.Context, space bulk.Space, name string, chosen func(text string) bool) (removed int, err error) {
 	markers, err := readNotes(ctx, space, markerTag, name)
@@ -185,11 +191,16 @@ func ListPending(ctx context.Context, space bulk.Space) (pending []Pending, err 
 	return pending, err
 }
 
-// Abandon stops "wait" from waiting for the interrupted loads of one name, and
-// reports whether there were any. They can still be resumed.
-func Abandon(ctx context.Context, space bulk.Space, name string) (bool, error) {
-	removed, err := removeMarkers(ctx, space, name, func(string) bool { return true })
-	return removed > 0, err
+// Abandon stops "wait" from waiting for the interrupted loads of one name and those that never
+// learned theirs, and reports whether there were any. They can still be resumed.
+func Abandon(ctx context.Context, space bulk.Space, name string) (found bool, err error) {
+	for _, name := range namesHolding(name) {
+		removed, err := removeMarkers(ctx, space, name, func(string) bool { return true })
+		if found = found || removed > 0; err != nil {
+			return found, err
+		}
+	}
+	return found, nil
 }
 
 // note is a (tag, name, text) tuple of the loading area.
