@@ -89,6 +89,22 @@ def test_move_changes_the_priority_or_the_space(either_api, space):
         either_api.move("job", int, int)
 
 
+def test_no_move_gives_two_rows_one_number(either_api, space):
+    jobs = "job", int, str
+    taken, free = (space.create_space(f"{space.name}-{n}") for n in ("taken", "free"))
+    space.load([("CCO",), ("CCN",)], "job", number=True)
+    taken.load([("CO",), ("CN",)], "job", number=True)
+    for number in int, 1, shardline.where(int, gt=0), shardline.ANY:
+        with pytest.raises(shardline.Invalid, match="numbers 0 to 1"):
+            either_api.move("job", number, str, to_space=taken.name)
+    assert either_api.move("job", shardline.where(int, gt=1), str, to_space=taken.name) == 0
+    assert either_api.move("job", 0, str, to_space=free.name) == 1
+    assert either_api.move(*jobs, to_space=free.name) == 1
+    assert free.cancel(*jobs) == 2
+    free.load([("CS",)], "job", number=True)
+    assert free.read(*jobs) == ("job", 2, "CS")
+
+
 def test_a_take_that_is_interrupted_writes_its_tuple_back_with_its_priority(space, monkeypatch):
     def interrupt(*_):
         raise KeyboardInterrupt

@@ -15,7 +15,9 @@ const movedAtOnce = 16384
 // spaces. If it fails after moving some, the error is an OutcomeUnknown.
 func (s *Session) Move(ctx context.Context, request wire.Request, afterBatch func()) (moved int, err error) {
 	request.Op, request.Max = wire.OpMove, movedAtOnce
-	err = s.Require(ctx, wire.Version2)
+	if err = s.Require(ctx, wire.Version2); err == nil {
+		err = s.BringNumbers(ctx, &request)
+	}
 	for err == nil {
 		var reply wire.Reply
 		if reply, err = s.Call(ctx, new(request)); reply.Count == 0 {

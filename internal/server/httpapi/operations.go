@@ -173,7 +173,10 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
 			return &session.Delivery{}, nil
 		default:
-			if reply, err = x.session.Take(ctx, request); !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
+			if err = x.session.BringNumbers(ctx, request); err == nil {
+				reply, err = x.session.Take(ctx, request)
+			}
+			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
 				return reply, err
 			}
 		}

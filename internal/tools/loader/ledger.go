@@ -10,13 +10,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
 )
 
 // planTag starts the ("loaded", name, plan as JSON) tuples of the loading area. A
 // plan is written before its first row, and again with Done after its last.
-const planTag = "loaded"
+const planTag = session.LoadedTag
 
 // ledger holds the plans for one name.
 type ledger struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -11,12 +12,21 @@ import (
 // highestFirstNumber leaves room for the rows of any load.
 const highestFirstNumber = 1 << 62
 
-// firstFreeNumber returns the first number above those of earlier loads, and of the jobs that have
-// come into the load's bag in another way, as by a move.
+// firstFreeNumber returns the first number above those of earlier loads, also of those whose jobs
+// were moved here, and of the jobs that have come into the load's bag in another way.
 func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
 	free := l.ledger.nextNumber()
 	if !l.Number || l.space.Session.ClusterVersion() < wire.Version2 { // version 1 has no moves and no ranges
 		return free, nil
+	}
+	brief, cancel := context.WithTimeout(ctx, l.space.MaxWait)
+	defer cancel()
+	movedIn, err := l.space.Session.ReadNumbers(brief, l.space.ID, l.name, session.MovedInTag)
+	if err != nil {
+		return 0, err
+	}
+	for _, numbers := range movedIn {
+		free = max(free, uint64(numbers.End()))
 	}
 	// No number from free on is in use once the doubling steps have ended, and halving then finds the lowest such.
 	lowest := free

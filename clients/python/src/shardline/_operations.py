@@ -290,6 +290,16 @@ def move(
         finding = lookup(to_space)
         finding.timeout = None if timeout is None else seconds("timeout", timeout)
         request["to_space"] = yield finding
+
+        def ask(where: str, message: Message) -> Call[Message]:
+            call = new_call(where, message, dict)
+            call.timeout = finding.timeout
+            return call
+
+        if to_space != space:
+            from . import _numbers
+
+            yield from _numbers.bring(ask, space, to_space, request["pattern"])
     with Progress("tuples were moved") as moved:
         yield from _repeat(space, request, timeout, moved)
     return moved.count

@@ -1,0 +1,105 @@
+"""The numbers that loads have given out, which a move brings along.
+
+This mirrors internal/client/session/numbers.go, which explains the records.
+"""
+
+from __future__ import annotations
+
+import json
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+from . import _wire
+from ._call import Steps
+from ._fields import ANY, decode_pattern, decode_tuples, encode_pattern, encode_tuple, where
+from ._ranges import Range
+from ._wire import Message
+from .errors import Invalid
+
+# It makes the call for a request to a space.
+Ask = Callable[[str, Message], Any]
+
+_LOADED, _MOVED_IN = "loaded", "moved in"
+
+
+class _Numbers(NamedTuple):
+    name: str
+    start: int
+    rows: int
+    offset: int
+    digest: int
+
+    @property
+    def given(self) -> range:
+        first = (self.offset + self.start) % 2**64
+        return range(first, first + self.rows - self.start)
+
+    def record(self) -> bytes:
+        plan = {"from": self.start, "rows": self.rows, "offset": self.offset, "digest": self.digest}
+        text = json.dumps(plan | {"shape": {"numbered": True}})
+        return encode_tuple((_MOVED_IN, self.name, text))
+
+
+def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
+    """Refuse a move that would give two rows of the new space one number."""
+    pattern = decode_pattern(encoded)
+    if len(pattern) < 3 or not _may_be(pattern[0], str) or not _may_be(pattern[1], int):
+        return
+    name = pattern[0] if isinstance(pattern[0], str) else str
+    if not (here := (yield from _read(ask, space, name))):
+        return
+    there = yield from _read(ask, to_space, name)
+    records = b""
+    for numbers in here - there:
+        if not (picked := _picked(numbers.given, pattern[1])):
+            continue
+        jobs = numbers.name, where(int, ge=picked[0], le=picked[-1]), *pattern[2:]
+        counts = yield ask(space, {"op": _wire.COUNT, "pattern": encode_pattern(jobs)})
+        if not counts.get("count") and not counts.get("claimed"):
+            continue
+        for other in there:
+            first = max(numbers.given.start, other.given.start)
+            last = min(numbers.given[-1], other.given[-1])
+            if other.name == numbers.name and first <= last:
+                raise Invalid(
+                    f"loads in both spaces gave the numbers {first} to {last} to different "
+                    f"{numbers.name!r:.64} rows, so nothing was moved; take these jobs, and load "
+                    "them there with number=True"
+                )
+        records += numbers.record()
+    if records:
+        yield ask(to_space, {"op": _wire.OUT, "area": _wire.LOADING, "tuples": records})
+
+
+def _may_be(field: object, kind: type) -> bool:
+    return field is ANY or getattr(field, "kind", field) is kind or type(field) is kind
+
+
+def _picked(given: range, field: object) -> Sequence[int]:
+    """Return the numbers that a pattern's field matches."""
+    if isinstance(field, Range):
+        above = Range(int, field.gt, field.ge, None, None)
+        given = given[bisect_left(given, True, key=above.__contains__) :]
+        return given[: bisect_left(given, True, key=lambda number: number not in field)]
+    if isinstance(field, int):
+        return [field] if field in given else []
+    return given
+
+
+def _read(ask: Ask, space: str, name: object) -> Steps[set[_Numbers]]:
+    found = set()
+    for tag in _LOADED, _MOVED_IN:
+        pattern = encode_pattern((tag, name, str))
+        request: Message = {"op": _wire.SCAN, "area": _wire.LOADING, "pattern": pattern}
+        page = yield ask(space, dict(request))
+        while True:
+            for _, named, text in decode_tuples(page, page.get("count", 0)):
+                plan = json.loads(text)
+                if plan.get("shape", {}).get("numbered") and plan.get("from", 0) < plan["rows"]:
+                    parts = (plan.get(key, 0) for key in ("from", "rows", "offset", "digest"))
+                    found.add(_Numbers(named, *parts))
+            if not page.get("cursor"):
+                break
+            page = yield ask(space, request | {"cursor": page["cursor"]})
+    return found

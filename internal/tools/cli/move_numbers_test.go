@@ -1,0 +1,56 @@
+package cli_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNoMoveGivesTwoRowsOneNumber(t *testing.T) {
+	runAll(t, map[string]func(*shell){"own load": moveMeetsALoad, "two stagings": movesMeetEachOther})
+}
+
+// loadNumbered makes a space if it is not the shell's, and loads two molecules there.
+func (s *shell) loadNumbered(space, atom string) {
+	if space != s.space && !strings.Contains(s.ok("space", "list"), space) {
+		s.ok("space", "create", space)
+	}
+	s.ok("load", s.write(atom+".csv", "smiles\nCC"+atom+"\nCCC"+atom+"\n"), "--as", "job", "--number", "--space", space)
+}
+
+func moveMeetsALoad(s *shell) {
+	staging := s.space + "-staging"
+	s.loadNumbered(staging, "O")
+	s.loadNumbered(s.space, "N")
+	for _, pattern := range []string{jobs, `(?, ?, ?)`, `("job", 1, ?string)`, `("job", ?int>0, "CCCO")`} {
+		s.fails(2, "numbers 0 to 1", "move", pattern, "--space", staging, "--to-space", s.space)
+	}
+	reply, err := http.Post("http://"+s.cluster.Addrs()[0]+"/v1/spaces/"+staging+"/move", "application/json", //nolint:noctx // the test's limit bounds it
+		strings.NewReader(`{"pattern": ["job", {"any": "int"}, {"any": "string"}], "to_space": "`+s.space+`"}`))
+	require.NoError(s, err)
+	body, err := io.ReadAll(reply.Body)
+	require.NoError(s, errors.Join(err, reply.Body.Close()))
+	s.counts(jobs, 2, 0, 0)
+	require.Contains(s, string(body), "numbers 0 to 1")
+
+	s.loadNumbered(staging, "S")
+	s.prints("2", "move", `("job", ?int>=2, ?string)`, "--space", staging, "--to-space", s.space)
+}
+
+func movesMeetEachOther(s *shell) {
+	first, second := s.space+"-first", s.space+"-second"
+	s.loadNumbered(first, "O")
+	s.loadNumbered(second, "N")
+	s.prints("1", "move", `("job", 0, ?string)`, "--space", first, "--to-space", s.space)
+	s.prints("1", "move", jobs, "--space", first, "--to-space", s.space)
+	s.prints("2", "move", jobs, "--to-space", first)
+	s.prints("2", "move", jobs, "--space", first, "--to-space", s.space)
+	s.prints("2", "cancel", jobs) // their results would still have the numbers
+	s.fails(2, "numbers 0 to 1", "move", jobs, "--space", second, "--to-space", s.space)
+	s.loadNumbered(s.space, "S")
+	s.sameLines("job,2,CCS\njob,3,CCCS", s.ok("export", jobs))
+}
