@@ -1,0 +1,10 @@
+# 299. Jobs that were moved in after a numbered load shared its numbers
+
+- **Found by.** The tester of admitted remainders.
+- **How it showed.** Twenty jobs had ten numbers, and `move` exited with 0.
+- **Cause.** Each space counts from 0, and a move knew nothing of that.
+- **Fix.** Before a move to another space, the client reads which numbers loads have given out in both (`session/numbers.go`, `_numbers.py`). It refuses if a load whose jobs it would move overlaps another there. Otherwise it records that load's numbers in the new space, so that later loads count on from them and later moves meet them, also once those jobs are done.
+- **Not chosen.** Counting across all spaces would make a new space's numbers depend on other users' loads. Giving new numbers in a move would cut jobs off from their earlier results. Comparing the jobs themselves would scan both bags, and miss those that are done.
+- **Tests.** `cli.TestNoMoveGivesTwoRowsOneNumber`, and `test_no_move_gives_two_rows_one_number` in Python.
+- **Cost.** A move between spaces whose second field may be an int makes two scans first, so it also waits for the shards that hold those records. With numbered loads it makes two more, and a count for each load. There is a new kind of record in the loading area, which older releases ignore.
+- **Limit.** The check and the record are two steps. A move is not checked against a load or move into the same space that starts at the same moment.
