@@ -275,6 +275,8 @@ func typesExcuseOnlyThemselves(l lab) {
 	require.ErrorContains(l, err, "make them agree")
 	_, err = l.load(l.Context(), l.save("b.csv", "name,rings,logp\nCN,0,1.5\n"), typed)
 	require.ErrorContains(l, err, "has the columns")
+	_, err = l.load(l.Context(), l.save("c.csv", "mw,rings,name\n31,0,1002\n"), typed) // the same bag, with other meanings
+	require.ErrorContains(l, err, "make them agree")
 	typed.Types = []tuple.Kind{tuple.Float, tuple.Any, tuple.String}
 	_, err = l.load(l.Context(), l.save("a.csv", "mw,rings,name\n46,0,CCO\n32,0.5,CO\n"), typed)
 	require.ErrorContains(l, err, "make them agree")

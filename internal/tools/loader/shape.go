@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -167,6 +168,9 @@ func (l *load) follow(earlier []*plan) (err error) {
 // typesSetApart reports whether the user has given types that put the load in another bag than target's.
 // A column whose type was inferred does not count, since one new row can change that.
 func (l *load) typesSetApart(target shape) bool {
+	if bytes.Equal(l.shape.pattern(l.name), target.pattern(l.name)) {
+		return false
+	}
 	if l.shape.Numbered != target.Numbered || len(l.shape.Fields) != len(target.Fields) {
 		return l.Types != nil
 	}
