@@ -54,6 +54,9 @@ func openParquet(r io.ReaderAt, size int64, wanted []string) (p *parquetRows, er
 	if stated := file.NumRows(); stated != p.total && stated != 0 { // some writers leave it 0
 		return nil, damaged(fmt.Errorf("it should have %d rows, and has %d", stated, p.total))
 	}
+	if err := checkPages(r, size, file); err != nil {
+		return nil, damaged(err)
+	}
 	p.cells = make([]cell, len(p.header))
 	if p.total != 0 {
 		p.reader = parquet.MultiRowGroup(file.RowGroups()...).Rows()
