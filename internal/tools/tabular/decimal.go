@@ -40,10 +40,13 @@ func (s *survey) decimal(t *tally) (byte, error) {
 	grouped := t.withNoMark || slices.ContainsFunc(s.tallies, func(other *tally) bool {
 		return s.ownDecimal(other) != 0 && other.withPoint.line != 0 && other.withComma.line != 0
 	})
+	hasPoints := slices.ContainsFunc(s.tallies, func(other *tally) bool {
+		return !s.quotedAsText(other) && other.point.numeric() && other.withPoint.line != 0
+	})
 	switch {
 	case t.withComma.line == 0 && (point || !comma):
 		return '.', nil
-	case t.withPoint.line == 0 && !point && (comma || semicolons):
+	case t.withPoint.line == 0 && !point && (comma || semicolons && !hasPoints):
 		return ',', nil
 	case point && !comma && (grouped || !semicolons):
 		return '.', nil

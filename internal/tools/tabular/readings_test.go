@@ -217,6 +217,7 @@ func TestADecimalMarkIsNotGuessed(t *testing.T) {
 		{file: "-7.523;12,15\n-9.104;4,7\n", refusal: askDecimal},
 		{file: "-7.523\t12,15\n-9.104\t4,7\n", Options: Options{Decimal: '.'}, rows: `(-7.523, "12,15")(-9.104, "4,7")`},
 		{file: "-7.5\t12,15\n-9.1\t3,10\n", refusal: askDecimal},
+		{file: "-7,523;1.200\n-9,104;950\n", refusal: askDecimal},
 		{file: "-7,523;1.2\n-9,104;1.3\n", refusal: askDecimal},
 		{file: "1\t192.168.100.200\n2\t192.168.100.201\n", refusal: askDecimal},
 		{file: "1;192.168.100.200\n2;192.168.100.201\n", refusal: askDecimal},
