@@ -23,10 +23,12 @@ import (
 //
 //   - It stays in its branch, if nodes that are no copies say that its original is silent. A copied folder needs
 //     half of each of its groups to say so, since the originals of the rest could go on without them.
-//     One folder that has only changed disks needs one such node.
+//     A folder that has only changed disks needs one such node.
 //   - It founds a new branch with the other copies, if they are all the nodes that hold replicas.
 //
-// A folder that is where it was never leaves its branch while that needs it. So an original loses nothing.
+// One rule keeps histories apart: a replica's log enters another branch only at that branch's founding. Any other
+// node, moved or not, comes without one, and only if its own branch is silent and the other answers
+// where it looks for its own (mayFollow). To be called or listed by a branch means nothing, since a rehearsal does that too.
 
 // keptAncestors bounds branch.Ancestors.
 const keptAncestors = 256
@@ -39,8 +41,8 @@ type copyState struct {
 	Nonce uint64 `json:"nonce"`
 	// Strict is set if the folder is known to be a copy. Otherwise it may be the same disk on another machine.
 	Strict bool `json:"strict,omitempty"`
-	// InPlace is set if it has only run at its original's address, with no reboot since that did. The two cannot
-	// run at once, and the mirror tells which of them is behind.
+	// InPlace is set if it has only run with its original's address and memory folder. The two cannot run at
+	// once, and the original's mirror does not outlive the copy's first start.
 	InPlace bool `json:"in_place,omitempty"`
 }
 
@@ -58,7 +60,7 @@ func (c *Cluster) notePlace(me *identity, formerAddr string) {
 	place, boot := c.place(dataName), c.bootID()
 	copied := me.Place != "" && place != "" && me.Place != place
 	cloned := formerAddr != "" && formerAddr != me.Addr && boot != me.Boot
-	inPlace := formerAddr == me.Addr && boot == me.Boot && (me.Copy == nil || me.Copy.InPlace)
+	inPlace := formerAddr == me.Addr && c.config.MemoryDir == me.MemoryDir && (me.Copy == nil || me.Copy.InPlace)
 	switch {
 	case !me.Joined:
 		me.Copy = nil
@@ -68,7 +70,7 @@ func (c *Cluster) notePlace(me *identity, formerAddr string) {
 	if me.Copy != nil {
 		me.Copy.InPlace = inPlace
 	}
-	me.Place, me.LogPlace, me.Boot = place, c.place(dataName, logName), boot
+	me.Place, me.LogPlace, me.Boot, me.MemoryDir = place, c.place(dataName, logName), boot, c.config.MemoryDir
 }
 
 // place tells a subfolder from its copies, or is empty. It blocks.
@@ -139,9 +141,6 @@ func (c *Cluster) onInquiry(addr string, e envelope, m *inquiry) {
 		return
 	case e.cluster != c.me.branchID():
 		answer.Branch = cmp.Or(c.me.Branch, &branch{ID: c.me.Cluster})
-		if member := c.state.Member(uint64(e.from)); member != nil {
-			answer.Listed = member.Addr
-		}
 		// A node that was left behind itself must not draw others away.
 		answer.InTouch = !c.outOfTouch()
 		if answer.InTouch && (!m.Holds || !answer.Branch.hasFounder(e.from) && m.Version <= answer.Branch.Version) {
@@ -176,11 +175,14 @@ func (c *Cluster) onTestimony(addr string, e envelope, m *testimony) {
 	case c.settler != nil && m.Nonce == c.me.Copy.Nonce:
 		c.settler.hearWitness(addr, e.from, m)
 	case c.settler != nil || m.Nonce != 0 || b == nil || b.ID == c.me.branchID() || !c.mayFollow(addr):
-	case c.holdsNothing():
+	case c.hasNoHistoryBeside(b):
 		c.follow(m)
-	case slices.Index(b.Ancestors, c.me.branchID()) == 0 && !b.hasFounder(c.me.ID) && c.state.Version <= b.Version:
-		c.follow(m) // This node was away, and its replicas had been rebuilt on others before the branch began.
 	}
+}
+
+// hasNoHistoryBeside reports whether this node has no replicas, or only such as had been rebuilt on others before b began.
+func (c *Cluster) hasNoHistoryBeside(b *branch) bool {
+	return c.holdsNothing() || slices.Index(b.Ancestors, c.me.branchID()) == 0 && !b.hasFounder(c.me.ID) && c.state.Version <= b.Version
 }
 
 // follow restarts a node that has no history to lose in the witness's branch, with that one's catalog.

@@ -28,9 +28,8 @@ type testimony struct {
 	State []byte
 	// These two are for an inquirer of the same branch.
 	Holds, OriginalRuns bool
-	// These are for one of another branch. Listed is the inquirer's address in the sender's catalog.
+	// These are for one of another branch.
 	Branch *branch
-	Listed string
 	// InTouch is set if the sender hears its catalog's leader.
 	InTouch bool
 }

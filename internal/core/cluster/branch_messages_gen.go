@@ -340,9 +340,9 @@ func (z *inquiry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 7
 	// string "Nonce"
-	o = append(o, 0x88, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
+	o = append(o, 0x87, 0xa5, 0x4e, 0x6f, 0x6e, 0x63, 0x65)
 	o = msgp.AppendUint64(o, z.Nonce)
 	// string "Dialed"
 	o = append(o, 0xa6, 0x44, 0x69, 0x61, 0x6c, 0x65, 0x64)
@@ -367,9 +367,6 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// string "Listed"
-	o = append(o, 0xa6, 0x4c, 0x69, 0x73, 0x74, 0x65, 0x64)
-	o = msgp.AppendString(o, z.Listed)
 	// string "InTouch"
 	o = append(o, 0xa7, 0x49, 0x6e, 0x54, 0x6f, 0x75, 0x63, 0x68)
 	o = msgp.AppendBool(o, z.InTouch)
@@ -441,12 +438,6 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Listed":
-			z.Listed, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Listed")
-				return
-			}
 		case "InTouch":
 			z.InTouch, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -473,6 +464,6 @@ func (z *testimony) Msgsize() (s int) {
 	} else {
 		s += z.Branch.Msgsize()
 	}
-	s += 7 + msgp.StringPrefixSize + len(z.Listed) + 8 + msgp.BoolSize
+	s += 8 + msgp.BoolSize
 	return
 }

@@ -117,7 +117,15 @@ func TestCopiedMajorityCannotTakeOverThroughTheThirdNode(t *testing.T) {
 func TestMoveWithoutOneNodeGoesOnOnceVouchedFor(t *testing.T) {
 	r, originals := placed(t, 3)
 	r.kill(originals...)
-	moved := r.copies(false, originals...)
+	moved := r.copies(false, originals[:2]...)
+	// The third folder is copied later, and has entries whose terms and indexes the branch will use again.
+	r.start(originals...)
+	for range 3 {
+		r.count(0)
+	}
+	r.kill(originals...)
+	moved = append(moved, r.copies(false, originals[2])...)
+	moved[2].config.Join = moved[0].config.Join
 	r.start(moved[:2]...)
 	r.leaderless(moved[:2]...)
 	for _, n := range moved[:2] {
@@ -126,8 +134,12 @@ func TestMoveWithoutOneNodeGoesOnOnceVouchedFor(t *testing.T) {
 	r.Run(3 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
 	r.start(moved[2])
-	r.whole(10 * time.Second)
-	assert.Equal(t, originals[2].Self(), moved[2].Self(), "the late folder was set aside")
+	r.Run(10 * time.Second)
+	r.whole(2 * time.Minute)
+	assert.EqualValues(t, 3, r.count(0))
+	r.Run(time.Second)
+	assert.EqualValues(t, 3, moved[2].counters[0].value)
+	assert.Contains(t, strings.Join(moved[2].Disk.Files(r.base.Dir), " "), "other-branch-")
 }
 
 func TestMovedClusterTakesInGatewaysNewNodesAndOldDisks(t *testing.T) {
@@ -296,10 +308,6 @@ func TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed(t *testing.T) 
 	}
 	r.Run(2 * time.Second)
 	r.start(r.nodes[3:]...)
-	r.Run(2 * time.Second)
-	for _, n := range r.nodes[:3] {
-		assert.NoError(t, r.admin(n, admin.VouchNode, nil, nil))
-	}
 	r.whole(10 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
 }
@@ -331,6 +339,81 @@ func TestFolderMovedWithinItsMachineServesBesideADeadNode(t *testing.T) {
 	assert.EqualValues(t, 2, r.count(0))
 }
 
+func TestMovedFoldersThatAreKnownToBeOlderDoNotGoOnWithAThirdThatLags(t *testing.T) {
+	r, nodes := placed(t, 3)
+	r.kill(nodes[2])
+	first, second := nodes[0].Disk.Backup(), nodes[1].Disk.Backup()
+	r.count(0)
+	r.kill(nodes[:2]...)
+	nodes[0].Disk.Restore(first)
+	nodes[1].Disk.Restore(second)
+	moveInPlace(nodes[:2]...)
+	r.start(nodes...)
+	r.leaderless(nodes...)
+}
+
+func TestCopiesWithMirrorsOfTheirOwnAreNotTakenForMovedFolders(t *testing.T) {
+	r, nodes := placed(t, 3)
+	r.kill(nodes[:2]...)
+	moveInPlace(nodes[:2]...)
+	for _, n := range nodes[:2] {
+		n.config.MemoryDir = "/another"
+		n.Start()
+	}
+	r.leaderless(nodes...)
+}
+
+func TestACopyDoesNotTakeOverFromAClusterThatIsBeingStopped(t *testing.T) {
+	r, originals := placed(t, 3)
+	copies := r.copies(false, originals...)
+	copies[0].Start()
+	r.Run(2 * time.Second)
+	originals[0].Kill()
+	r.Run(400 * time.Millisecond)
+	r.kill(originals[1:]...)
+	r.start(copies[1:]...)
+	r.whole(10 * time.Second)
+}
+
+func TestAMovedNodeStaysOutOfARehearsalThatCallsIt(t *testing.T) {
+	for name, test := range map[string]struct{ gateway, clusterDown bool }{
+		"a gateway": {true, false}, "a gateway whose cluster is down": {true, true},
+		"a voter": {false, false}, "a voter whose cluster is down": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, originals := placed(t, 3)
+			n := originals[2]
+			if test.gateway {
+				n = r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+				r.whole(5 * time.Second)
+				r.Run(time.Second)
+			}
+			others := slices.DeleteFunc(originals, func(other *testNode) bool { return other == n })
+			id, rehearsal := n.Self(), r.copies(false, others...)
+			r.start(rehearsal...)
+			r.Run(2 * time.Second)
+			for _, twin := range rehearsal {
+				require.NoError(t, r.admin(twin, admin.VouchNode, nil, nil))
+			}
+			r.Run(3 * time.Second)
+			r.kill(n)
+			if test.clusterDown {
+				r.kill(others...)
+			}
+			moveInPlace(n)
+			n.Start()
+			r.Run(10 * time.Second)
+			n.Disk.Rewrite("/node/identity", func(identity []byte) { assert.NotContains(t, string(identity), `"branch"`) })
+			r.kill(rehearsal...)
+			if test.clusterDown {
+				r.start(others...)
+			}
+			r.whole(10 * time.Second)
+			assert.Equal(t, id, n.Self())
+		})
+	}
+}
+
 // olderProgram knows none of the kinds of message that come without a stamp.
 type olderProgram struct{ *cluster.Cluster }
 
@@ -343,6 +426,13 @@ func (p olderProgram) Receive(from string, msg []byte) {
 }
 
 func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
+	for name, early := range map[string]int{"all beside the original": 3, "the last once the original has stopped": 2} {
+		t.Run(name, func(t *testing.T) { rehearseUpgrade(t, early) })
+	}
+}
+
+// rehearseUpgrade starts this many of three copies while their originals run.
+func rehearseUpgrade(t *testing.T, early int) {
 	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2, PlaceOf: func(string) string { return "the first disk" }})
 	originals := slices.Clone(r.nodes)
 	r.count(0)
@@ -363,10 +453,13 @@ func TestCopiesBesideOriginalsOfAnOlderReleaseBecomeABranch(t *testing.T) {
 	r.whole(10 * time.Second)
 	for _, n := range copies {
 		n.config.Supports = wire.LatestVersion
+	}
+	for _, n := range copies[:early] {
 		n.Start()
 		r.Run(3 * time.Second)
 	}
 	r.kill(originals...)
+	r.start(copies[early:]...)
 	r.whole(10 * time.Second)
 	r.count(0)
 	r.kill(copies[2])

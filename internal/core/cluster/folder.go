@@ -62,6 +62,8 @@ type identity struct {
 	Place    string `json:"place,omitempty"`
 	LogPlace string `json:"log_place,omitempty"`
 	Boot     uint64 `json:"boot,omitempty"`
+	// MemoryDir is where the mirror was at the last start.
+	MemoryDir string `json:"memory_dir,omitempty"`
 	// Condemned says why the data must be set aside at the next start.
 	Condemned string `json:"condemned,omitempty"`
 	// Marked is the cluster version that a program must support to use the folder. It is

@@ -34,8 +34,6 @@ type settler struct {
 	witnesses map[NodeID]witness
 	// leads are further addresses to ask, with when each was last come across.
 	leads map[string]time.Duration
-	// ignoredSince holds when each member that has never answered an inquiry first sent something else.
-	ignoredSince map[NodeID]time.Duration
 	// originalAt is when the original was last said to run, or zero.
 	originalAt time.Duration
 	// metOriginal is set once it has answered itself, which proves that this is no move.
@@ -56,13 +54,15 @@ type heardCopy struct {
 
 type witness struct {
 	holds bool
-	heard time.Duration
+	// answers is set once it has answered an inquiry, which an earlier release never does. Until then, any message counts.
+	answers           bool
+	firstHeard, heard time.Duration
 }
 
 func newSettler(c *Cluster) *settler {
 	return &settler{
 		c: c, state: c.state, copies: map[NodeID]heardCopy{}, witnesses: map[NodeID]witness{},
-		leads: map[string]time.Duration{}, ignoredSince: map[NodeID]time.Duration{}, nextNote: waitingNoteGap,
+		leads: map[string]time.Duration{}, nextNote: waitingNoteGap,
 	}
 }
 
@@ -76,8 +76,8 @@ func (s *settler) noteCaller(addr string, e envelope) {
 		s.originalAt, s.metOriginal = max(s.c.awake, 1), true // See provokeOriginal.
 		return
 	}
-	if _, known := s.ignoredSince[e.from]; !known && e.cluster == s.c.me.branchID() && e.kind != kindHello {
-		s.ignoredSince[e.from] = s.c.awake
+	if w := s.witnesses[e.from]; !w.answers && e.cluster == s.c.me.branchID() && e.kind != kindHello {
+		s.witnesses[e.from] = witness{holds: s.state.Holding(uint64(e.from)) > 0, firstHeard: cmp.Or(w.firstHeard, s.c.awake), heard: s.c.awake}
 	}
 }
 
@@ -91,7 +91,7 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 		s.hearOtherBranch(addr, m)
 		return
 	}
-	s.witnesses[id] = witness{m.Holds, s.c.awake}
+	s.witnesses[id] = witness{holds: m.Holds, answers: true, heard: s.c.awake}
 	if m.OriginalRuns {
 		s.originalAt, s.metOriginal = max(s.c.awake, 1), s.metOriginal || id == s.c.me.ID
 	}
@@ -100,32 +100,38 @@ func (s *settler) hearWitness(addr string, id NodeID, m *testimony) {
 	}
 }
 
-// hearOtherBranch follows a branch that has grown out of this node's, if this copy is one of its founders or
-// was meant for it. Of any earlier history than that branch's last, this folder may have more than the branch took over.
+// hearOtherBranch enters a branch with this copy's data only if the copy is one of its founders. Any
+// other folder may have entries that the branch has since written anew, under the same terms and indexes.
 func (s *settler) hearOtherBranch(addr string, m *testimony) {
 	c, b := s.c, m.Branch
 	distance := slices.Index(b.Ancestors, c.me.branchID())
-	meant := m.Listed == c.me.Addr || slices.Contains(c.me.Join, m.Dialed) || slices.Contains(c.me.Join, addr)
 	switch {
 	case s.decided != nil:
 	case distance == 0 && slices.Contains(b.Founders, founder{uint64(c.me.ID), c.me.Copy.Nonce}):
 		s.decide(b)
-	case distance < 0 || !meant:
+	case s.hearsOwnBranch() || !c.mayFollow(addr) && !c.mayFollow(m.Dialed):
 		c.noteStranger(addr, "it belongs to a copy of this cluster, or to the original")
-	case len(s.witnesses) > 0 && s.staysObstacle() == "":
-	case distance == 0 && !b.hasFounder(c.me.ID):
-		s.decide(b)
-	case c.holdsNothing():
+	case c.hasNoHistoryBeside(b):
 		c.follow(m)
-	case m.InTouch && s.isStray() && c.me.Replicas >= defaultReplicas:
+	case distance >= 0 && m.InTouch && s.isStray() && c.me.Replicas >= defaultReplicas:
 		c.rejoin(b)
 	}
+}
+
+// hearsOwnBranch reports whether a node with replicas of this copy's branch has been heard within rejoinPatience.
+func (s *settler) hearsOwnBranch() bool {
+	for _, w := range s.witnesses {
+		if w.holds && s.c.awake-w.heard < rejoinPatience {
+			return true
+		}
+	}
+	return false
 }
 
 // isStray reports whether the folder is known to be a copy, and has looked in vain for any other node of its branch.
 // One that has only changed machines, or has company, may be part of the original, with the only copy of its history.
 func (s *settler) isStray() bool {
-	return s.c.me.Copy.Strict && len(s.witnesses) == 0 && len(s.copies) == 0 && s.c.awake > rejoinPatience
+	return s.c.me.Copy.Strict && len(s.witnesses) == 0 && len(s.copies) == 0
 }
 
 func (s *settler) tick() {
@@ -141,7 +147,7 @@ func (s *settler) tick() {
 	}
 	if b := s.newBranch(); b != nil {
 		s.decide(b)
-	} else if obstacle := s.staysObstacle(); obstacle == "" || s.vouched && s.keepsAddress() && !s.metOriginal && s.wouldStay() {
+	} else if obstacle := s.staysObstacle(); obstacle == "" {
 		s.decide(c.me.Branch)
 	} else if c.awake >= s.nextNote {
 		s.nextNote = c.awake * 2
@@ -203,7 +209,7 @@ func (s *settler) inquire() {
 func (s *settler) provokeOriginal() {
 	c := s.c
 	member := s.state.Member(uint64(c.me.ID))
-	if c.me.Marked < wire.Version3 && len(s.ignoredSince) > 0 && member != nil && member.Addr != c.me.Addr {
+	if c.me.Marked < wire.Version3 && len(s.witnesses) > 0 && member != nil && member.Addr != c.me.Addr {
 		c.env.Send(member.Addr, env.Fast, envelope{kindPull, c.me.Copy.Nonce, c.me.ID, 0}.appendTo(nil)[stampBytes:])
 	}
 }
@@ -253,17 +259,19 @@ func (s *settler) needsMissingNodes() bool {
 	})
 }
 
-// keepsAddress reports whether the node is where its catalog lists it.
-func (s *settler) keepsAddress() bool {
-	member := s.state.Member(uint64(s.c.me.ID))
-	return member != nil && member.Addr == s.c.me.Addr
+// counts reports whether a witness shows that the branch goes on without this copy's original. For that it must
+// have outlasted the original, or a cluster that is being stopped would seem to have lost just that node.
+func (s *settler) counts(w witness) bool {
+	runsOlderProgram := s.c.me.Marked < wire.Version3 && w.heard-w.firstHeard > olderProgramPatience
+	outlasted := s.originalAt == 0 || w.heard-s.originalAt >= testimonyLife
+	return s.recent(w.heard) && outlasted && (w.answers || runsOlderProgram)
 }
 
-// sponsors returns the nodes that were heard lately, are no copies, and have no copy that is waiting with this one.
+// sponsors returns the nodes whose word counts, are no copies, and have no copy that is waiting with this one.
 func (s *settler) sponsors() map[uint64]bool {
 	sponsors, holds := map[uint64]bool{}, s.self().Holds
 	for id, w := range s.witnesses {
-		if other, copied := s.copies[id]; s.recent(w.heard) && (w.holds || !holds) && (!copied || !s.recent(other.heard)) {
+		if other, copied := s.copies[id]; s.counts(w) && (w.holds || !holds) && (!copied || !s.recent(other.heard)) {
 			sponsors[uint64(id)] = true
 		}
 	}
@@ -279,11 +287,9 @@ func (s *settler) staysObstacle() string {
 		return "its original is running; stop one of the two"
 	case s.c.awake < copiesGather:
 		return "other copies may yet start"
-	case s.meetsOlderProgram():
-		return ""
 	case len(sponsors) == 0:
 		return "some nodes that hold replicas do not answer" + remedy
-	case !s.self().Strict, s.c.me.Copy.InPlace && !s.metOriginal && len(s.present()) == 1:
+	case !s.self().Strict, s.c.me.Copy.InPlace && !s.metOriginal && s.c.host.KnownOlder() == 0:
 		return ""
 	}
 	for number, group := range s.state.Groups {
@@ -302,16 +308,6 @@ func (s *settler) staysObstacle() string {
 func backedBy(sponsors map[uint64]bool, voters []uint64) bool {
 	others := len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return sponsors[id] }))
 	return len(voters) == 1 || 2*others <= len(voters)
-}
-
-// meetsOlderProgram reports whether the cluster is being upgraded. Starts alone must then tell copies apart.
-func (s *settler) meetsOlderProgram() bool {
-	for id, since := range s.ignoredSince {
-		if _, answers := s.witnesses[id]; !answers && s.c.me.Marked < wire.Version3 && s.c.awake-since > olderProgramPatience {
-			return true
-		}
-	}
-	return false
 }
 
 // vouch takes an operator's word that the missing nodes are gone. If the node's branch is in reach, or no
