@@ -61,6 +61,7 @@ type Log struct {
 	states   map[uint32]State
 	trust    Trust
 	salvaged bool
+	remains  []Run
 
 	// segments are consecutive, oldest first. The last one takes new batches.
 	segments []*segment

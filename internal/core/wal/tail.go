@@ -9,7 +9,11 @@ func (r *replay) badTail(s *segment) (goesOn bool, err error) {
 	next := mark{s.salt, r.last.sequence + 1}
 	if r.log.options.Salvage {
 		next.sequence, _, _ = parseBatchHeader(r.buffer, s.end, s.salt)
-		return r.log.writer.mirror.names(next) && r.pinpoint(s), nil
+		if r.log.writer.mirror.names(next) && r.pinpoint(s) {
+			return true, nil
+		}
+		r.remains = r.gatherRemains(s)
+		return false, nil
 	}
 	if (r.receipt >= next.sequence || r.log.writer.mirror.names(next)) && r.hasTraceOfBatch(s) {
 		return false, damaged("bad batch at byte %d", s.end)
