@@ -107,3 +107,37 @@ func TestALostVoterDoesNotVouchForAnOlderDisk(t *testing.T) {
 	require.Equal(t, 1, older.host.Unvouched())
 	require.Zero(t, w.elections())
 }
+
+func TestTwoVotersRepairEachOthersWideDamageInDifferentGroups(t *testing.T) {
+	for name, unsent := range map[string]bool{"with equal logs": false, "with an entry that was never sent": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 2, 2, 2, repairing())
+			marks := []string{"of group 0", "of group 1"}
+			for group, mark := range marks {
+				w.makeLeader(uint32(group), w.nodes[group])
+				w.writeMark(uint32(group), mark)
+			}
+			w.nodes[0].kill()
+			if unsent {
+				require.True(t, w.nodes[1].machines[1].propose(10))
+				w.nodes[1].flush()
+				w.run(50 * time.Millisecond)
+			}
+			for group, n := range w.nodes {
+				n.kill()
+				n.flipInLog(marks[group], 2)
+				// What a lost replica knows must outlive a restart.
+				n.start()
+				require.Equal(t, []uint32{uint32(group)}, n.host.Damaged())
+				n.kill()
+			}
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.until("the repair", 10*time.Second, w.settled)
+			for group := range uint32(2) {
+				require.Equal(t, 2, w.leader(group).machines[group].count)
+			}
+		})
+	}
+}

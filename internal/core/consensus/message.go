@@ -46,6 +46,8 @@ const (
 	msgStarts
 	// msgGoal has the leader's commit index; see goal.go. Earlier releases ignore it.
 	msgGoal
+	// msgLostAnswer follows a lost replica's empty msgAnswer, with its last entry; see lost_voter.go. Earlier releases ignore it.
+	msgLostAnswer
 )
 
 // The tokens of a heartbeat's response; see message.

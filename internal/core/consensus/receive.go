@@ -57,6 +57,7 @@ func (h *Host) receive(from NodeID, m *message) {
 	case h.storeBusy[m.group]:
 	case m.kind == msgAsk && r == nil && !h.wasRemoved(m.group, m.to):
 		h.send(from, m.reply(msgAnswer))
+		h.answerIfLost(from, m)
 	case m.kind == pb.MsgHeartbeat || m.kind == pb.MsgApp || m.kind == msgHello,
 		h.lost[m.group] && (m.kind == pb.MsgPreVote || m.kind == pb.MsgVote):
 		missing := m.reply(msgMissing)
@@ -92,6 +93,8 @@ func (r *replica) receive(from NodeID, m *message) {
 		r.vouching.receive(from, m)
 	case m.kind == msgAnswer && r.recheck != nil && r.recheck.heeds(m):
 		r.recheck.receive(from, m)
+	case m.kind == msgLostAnswer:
+		r.receiveLostAnswer(from, m)
 	case r.raft != nil:
 		r.receiveRaft(from, m)
 	}

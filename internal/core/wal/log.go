@@ -62,6 +62,8 @@ type Log struct {
 	trust    Trust
 	salvaged bool
 	remains  []Run
+	// spared is as in replay. It is nil unless only damage makes the log Older.
+	spared map[uint32]bool
 
 	// segments are consecutive, oldest first. The last one takes new batches.
 	segments []*segment
@@ -94,6 +96,9 @@ const retryTicks = 10
 
 // Trust says what the mirror made of the log at Open.
 func (l *Log) Trust() Trust { return l.trust }
+
+// Spared reports that the log is Older only because damage may hide a latest State, and that this group's is not among those.
+func (l *Log) Spared(group uint32) bool { return l.spared[group] }
 
 // State returns a group's latest State, durable or not.
 func (l *Log) State(group uint32) (State, bool) {

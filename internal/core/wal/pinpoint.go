@@ -86,9 +86,11 @@ func (r *replay) pinpoint(s *segment) bool {
 	if followed {
 		r.gapIn(next.group)
 	}
+	if resume-bad == stateRecordBytes && !isEntryButForABit(batch[bad:resume], s.salt) {
+		r.loseStates()
+	}
 	r.visitSound(s, batch, resume)
 	r.noteLoss()
-	r.lacksStates = r.lacksStates || resume-bad == stateRecordBytes && !isEntryButForABit(batch[bad:resume], s.salt)
 	r.pass(s, sequence, size)
 	return true
 }
