@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -213,15 +214,28 @@ func (f *folder) hasData() bool {
 
 func (f *folder) makeData() error { return durable.MakeDir(f.fs, f.path(dataName)) }
 
-// setAside moves the data out of the way, and keeps it in case no other copy is left.
+// setAside moves the data out of the way, and keeps it in case no other copy is left. A user's files stay where they are.
 func (f *folder) setAside(to string) error {
-	if !f.hasData() {
-		return nil
-	}
-	if err := f.fs.Rename(f.path(dataName), to); err != nil {
+	names, err := f.contents(dataName)
+	if err != nil {
 		return err
 	}
-	return durable.SyncDir(f.fs, f.dir)
+	own := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(dataNames, baseName(name)) })
+	switch len(own) {
+	case 0:
+		return nil
+	case len(names):
+		return errors.Join(f.fs.Rename(f.path(dataName), to), durable.SyncDir(f.fs, f.dir))
+	}
+	if err := durable.MakeDir(f.fs, to); err != nil {
+		return err
+	}
+	for _, name := range own {
+		if err := f.fs.Rename(f.path(dataName, name), f.fs.PathJoin(to, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(durable.SyncDir(f.fs, to), durable.SyncDir(f.fs, f.path(dataName)))
 }
 
 func (f *folder) asidePath(tag uint64) string {

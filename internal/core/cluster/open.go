@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/core/wal"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -142,7 +143,7 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 	case err != nil:
 		me = identity{ID: c.newID(), fresh: true}
 		if c.folder.hasData() {
-			damage = err
+			damage, me.Replicas = err, c.likelyReplicas()
 		}
 	case me.Marked > c.supports():
 		return nil, unknownFormat(c.folder.path(identityName), me.Marked, c.supports())
@@ -155,8 +156,11 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 		me.ID, me.Former, me.Joined = me.Former, 0, true
 	}
 	if me.Joined {
-		sameLog := me.LogPlace != "" && me.LogPlace == c.place(dataName, logName)
-		if err := cmp.Or(c.refuseRunningOriginal(me), c.folder.refuseMissingDisk(sameLog)); err != nil {
+		same := map[string]bool{
+			dataName: me.Place != "" && me.Place == c.place(dataName),
+			logName:  me.LogPlace != "" && me.LogPlace == c.place(dataName, logName),
+		}
+		if err := cmp.Or(c.refuseRunningOriginal(me), c.folder.refuseMissingDisk(same)); err != nil {
 			return nil, err
 		}
 		if _, err := c.folder.fs.Stat(c.folder.path(dataName, logName)); damage == nil && errors.Is(err, fs.ErrNotExist) {
@@ -193,15 +197,20 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 	return state, c.folder.makeData()
 }
 
+// likelyReplicas stands in for the cluster's number of replicas, if both the identity and the catalog are lost.
+func (c *Cluster) likelyReplicas() int {
+	if wal.IsOnlyCopy(c.folder.fs, c.folder.path(dataName, logName)) {
+		return 1
+	}
+	return c.config.Replicas
+}
+
 func (c *Cluster) newID() NodeID { return NodeID(max(c.env.Random(), 1)) }
 
 // startAfresh gives up an identity and its data. Raft assumes that a member never
 // forgets, so the node can only go on as another one.
 func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 	if err := me.refuseRepair(damage); err != nil {
-		return me, err
-	}
-	if err := c.folder.requireOnlyOwnData(fmt.Sprintf("this node must set its data aside (%v)", damage)); err != nil {
 		return me, err
 	}
 	if me.Joined {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/wal"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -38,7 +39,7 @@ func baseName(name string) string {
 func HoldsNode(disk vfs.FS, dir string) (bool, error) {
 	f := &folder{fs: disk, dir: dir}
 	var failure error
-	for _, path := range []string{f.path(identityName), f.path(dataName, catalogName), f.path(restoringName)} {
+	for _, path := range []string{f.path(identityName), f.path(dataName, catalogName), f.path(dataName, headersName), f.path(restoringName)} {
 		_, err := f.readEither(path)
 		if err == nil {
 			return true, nil
@@ -46,7 +47,7 @@ func HoldsNode(disk vfs.FS, dir string) (bool, error) {
 			failure = err
 		}
 	}
-	return false, failure
+	return failure == nil && wal.IsIn(disk, f.path(dataName, logName)), failure
 }
 
 // refuseForeignFiles fails if the folder holds no node, and a new one would overwrite something.
@@ -120,8 +121,8 @@ func (f *folder) requireOnlyOwnData(need string) error {
 
 // refuseMissingDisk fails if a member's subfolder looks like a disk that is not mounted: a link
 // that leads nowhere, or an empty folder. Damage looks different, and the node may not repair this.
-// If sameLog is set, the log's folder is the very one that was in use, so its files are lost and not out of sight.
-func (f *folder) refuseMissingDisk(sameLog bool) error {
+// same names the subfolders that are the very ones that were in use, so that their files are lost and not out of sight.
+func (f *folder) refuseMissingDisk(same map[string]bool) error {
 	for _, path := range [][]string{{dataName}, {dataName, logName}, {dataName, storeName}} {
 		parent, name := path[:len(path)-1], path[len(path)-1]
 		listed, err := f.contents(parent...)
@@ -131,7 +132,7 @@ func (f *folder) refuseMissingDisk(sameLog bool) error {
 			continue
 		}
 		found, err := f.exists(path...)
-		if found && name != storeName && (name != logName || !sameLog) { // An empty store costs no identity, and a crash can leave one.
+		if found && name != storeName && !same[name] { // An empty store costs no identity, and a crash can leave one.
 			listed, err = f.contents(path...)
 			found = len(listed) > 0
 		}

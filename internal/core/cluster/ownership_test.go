@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,9 +60,53 @@ func TestAUsersFileIsNotSetAsideWithDamagedData(t *testing.T) {
 		n.plant(t, "/node/data/molecules.smi")
 		n.Disk.Delete(logDir)
 	}, n)
-	require.ErrorContains(t, n.err, "did not make /node/data/molecules.smi")
-	n.Disk.Delete("/node/data/molecules.smi")
-	n.Start()
+	r.whole(5 * time.Second)
+	r.within(time.Minute, "the damaged data is deleted", func() bool { return !n.hasSetAside() })
+	assert.Contains(t, n.Disk.Files("/node"), "/node/data/molecules.smi")
+}
+
+var smallFiles = []string{"/node/identity", "/node/identity.copy", "/node/data/catalog", "/node/data/catalog.copy"}
+
+func TestANodeThatLosesItsIdentityAndItsCatalogGoesOnAsAnEmptyOne(t *testing.T) {
+	for name, more := range map[string][]string{"only those": nil, "and its log": {logDir}, "and its headers": {"/node/data/headers"}} {
+		t.Run(name, func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 1})
+			r.count(0)
+			n := r.nodes[1]
+			r.restartAfter(func() {
+				for _, path := range slices.Concat(smallFiles, more) {
+					n.Disk.Delete(path)
+				}
+			}, n)
+			require.NoError(t, n.err)
+			r.whole(5 * time.Second)
+			assert.EqualValues(t, 2, r.count(0))
+		})
+	}
+}
+
+func TestAnOnlyCopyThatLosesItsIdentityAndItsCatalogChangesNothing(t *testing.T) {
+	r := found(t, 1, cluster.Config{Shards: 1, Replicas: 1})
+	r.count(0)
+	n := r.nodes[0]
+	r.restartAfter(func() {
+		n.config.Replicas = 0 // Only a founder is told.
+		for _, path := range smallFiles {
+			n.Disk.Delete(path)
+		}
+	}, n)
+	require.ErrorContains(t, n.err, "left as it is")
+	assert.False(t, n.hasSetAside())
+}
+
+func TestANodeWhoseDataFolderIsEmptiedGoesOnAsAnEmptyOne(t *testing.T) {
+	r, nodes := placed(t, 3)
+	n := nodes[1]
+	r.restartAfter(func() {
+		n.Disk.Delete("/node/data")
+		require.NoError(t, n.Disk.FS().MkdirAll("/node/data", 0o700))
+	}, n)
+	require.NoError(t, n.err)
 	r.whole(5 * time.Second)
 }
 
