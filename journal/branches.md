@@ -11,6 +11,33 @@ Nobody needs to know which it is. Both get a new ID in envelopes, and keep the c
 A node suspects that it is a copy if its `data` folder has another inode or time of birth, or if both its address and its machine's boot ID are new. It then stays silent, and so has no history of its own, until it
 has joined nodes that are no copies, or until all the nodes that hold replicas are such copies and their chair founds a branch.
 
+## The rule
+
+Each round of testing found another road, because each situation had a case of its own. Now there is one rule: **a replica's log enters another branch only at that branch's founding.**
+A node that is no founder comes without its log. Moved or not, it comes only if its own branch is silent and the other answers where it looks for its own. That a branch calls or lists it counts for nothing.
+
+These are all the ways in which a folder gets elsewhere, and what a node can see of them.
+
+| How | The node sees | It is |
+|---|---|---|
+| Renamed, or its disk remounted, or a shared disk on the same machine | Nothing | Itself |
+| `cp`, `rsync`, `tar`, `mv` between file systems, or a restore of files | A new inode | A known copy |
+| The same, with the former address and memory folder, and no mirror that says it is older | That the original cannot run beside it | A copy in place |
+| A block clone or a shared disk, on another machine at another address | A new boot and address | A possible copy |
+| A folder of 0.1 or 0.2 at another address, copied or not | No record | A possible copy, and a known one once its original answers |
+| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk, which starts and vouching handle |
+| `shardline restore` | | Another cluster |
+
+What a copy then does depends only on who answers. A node of 0.2 answers by any message.
+
+| Who answers | A known copy | A possible copy, or one in place |
+|---|---|---|
+| Copies of all the nodes with replicas, whether the originals run or not | Founds a branch | The same |
+| Its original, or a node that hears that | Waits | Waits |
+| Nodes that are no copies, a second after the original was last heard | Stays, if they are half of each of its groups | Stays, if one of them has replicas |
+| Nobody | Waits. On an operator's word, most voters of each group found a branch | Waits. On an operator's word, possible copies stay |
+| Only another branch | Waits, or joins without its log as above | Waits, or follows if it has no replicas |
+
 ## What else was considered
 
 | Idea | Why not |
@@ -42,15 +69,16 @@ Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` a
 
 - A copied or moved node waits half a second before it takes part.
 - A whole move serves only once all nodes with replicas are up. Before, the shards whose replicas were all there served.
-- A copied folder needs `node vouch` if most of one of its groups are copies or down, as when two of three folders are copied at once. One folder that keeps its address and boot does not.
+- A copied folder at a new address needs `node vouch` if most of one of its groups are copies or down, as when two of three folders are copied at once.
 - A folder that a whole move left behind is ignored, where it used to catch up. It cannot be told from the original of a rehearsal.
-- If two of three nodes are vouched into a branch, the third is shut out, and must be emptied to join.
+- If two of three nodes are vouched into a branch, the third is shut out, and must be emptied to join. A lone copy of it empties itself.
 - A disk from before a whole move waits instead of rejoining if it is a block-level clone, or starts together with another such disk.
 
 ## What is still not told apart
 
 - Block-level clones that keep their addresses, in a network of their own. They look like a reboot.
 - Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
-- An original's folder that was itself moved to another file system, and starts alone where a running branch expects that node. It joins the branch, and keeps its data in `other-branch-*`.
+- An original's gateway, or its lone moved folder, while the original is silent and a branch answers at the original's addresses. That is also a whole move. It joins the branch, and keeps any data in `other-branch-*`.
+- Stale copies of most folders, put in place after a reboot. That is also a move to new disks. They count as old disks, and take what the other nodes have.
 - Copies of an earlier release's folders, started one by one while each one's own original is down and another node of that release answers. That is also an upgrade with a move.
 - Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.

@@ -45,11 +45,20 @@ Pebble's iterators was rejected unmeasured: it would skip filters and shadowed b
 The loop starts a step at fixed ticks and learns nothing from it, so a simulation still repeats whatever tables Pebble has made.
 The run with random bits was not repeated.
 
+## A sound store behind the kept log
+
+This is open as bug 242, and no bounded disk can close it. Let one node be away while the others take writes, and then let both their stores be destroyed. What is left is the old store and two logs.
+The writes may be of any size and need not compress, so the logs can restore them only by holding them all. With tuples that are put and taken, that grows without bound while the stores stay small.
+To keep only the net change would be to keep a second store, which the same fault destroys.
+
+So a cluster beside a dead node must at some point refuse writes, which breaks the promise that a majority serves, or release log. It releases log, [late](../docs/cluster.md#catching-up), and rebuilds the replica if
+another node can take it. A higher bound would only move the case. The shard then stops, and gives no wrong answer.
+
 ## Still weak
 
 - Pebble takes a bad record in its manifest for a torn write. If the tables from before it are still there, it opens that older state and
   deletes the later tables. The replicas are repaired all the same, but that store is not set aside.
 - A salvage copies the whole store for one bad block, and drops its indexes. It was not timed on a large store.
 - Only the store's tables are checked while idle, and through the page cache. The log and the small files are checked at a start.
-- Damage to the log's very last batch looks like a torn write, and counts as a rollback. Only a lone node keeps a [receipt](receipts.md).
+- Damage to the log's very last batch looks like a torn write, and counts as a rollback of the groups that it hit. Only a lone node keeps a [receipt](receipts.md).
 - A sector that fails every read with `EIO` stops its node and is not taken for damage, since a passing fault on all nodes would then discard sound data.

@@ -10,7 +10,7 @@
 if it has another size, or is one bit away from an entry. Otherwise each replica is judged by itself (`consensus/gaps.go`): it is lost if it lacks entries, older if some may have been replaced,
 and else as sound as the mirror says. Lost replicas now count as known to be older in `status` and `node vouch`, which had relied on their neighbours' doubt.
 
-A bad sector in the newest segment may hide any group's state, so two of those still add up with two replicas. That is bug 243.
+A bad sector in the newest segment may hide any group's state, so two of those still added up with two replicas, until the fix of [243](243-two-replicas-bad-sectors.md).
 
 **Tests.** `consensus.TestTwoVotersRepairEachOthersBadBitsInDifferentGroups`. `wal.TestOneBadBitAnywhereCostsAtMostItsEntryAndBlamesOnlyItsGroup` demanded the old
 verdict on the whole log. It now demands that the damage is reported and the log stays current.

@@ -9,8 +9,9 @@
 **Fix.** Each group needs a majority of its voters among the founders, or else `--accept-loss`. Otherwise `node vouch` fails and says so.
 Letting late nodes follow the branch was rejected: they may be a rehearsal's originals, with a later history.
 
-At first a refused node remembered the operator's word, which lost data ([302](302-refused-vouch.md)). Without that, the operator must vouch again once the others are back, which is what remains of this bug.
+At first a refused node remembered the operator's word, which lost data ([302](302-refused-vouch.md)). Now no word is needed: folders that keep their addresses and memory folders go on once one unmoved node answers,
+unless their mirrors show that they are older. That was already so for one such folder ([267](267-moved-beside-dead-node.md)).
 
-**Tests.** `cluster.TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed`.
+**Tests.** `cluster.TestVouchingForMovedFoldersDoesNotShutOutNodesThatShardsNeed`, `TestMovedFoldersThatAreKnownToBeOlderDoNotGoOnWithAThirdThatLags` and `TestCopiesWithMirrorsOfTheirOwnAreNotTakenForMovedFolders`.
 
-**Cost.** No shard serves until one of the missing nodes is back or the loss is accepted. In 0.2 some did.
+**Cost.** No shard serves until one of the missing nodes is back or the loss is accepted. In 0.2 some did. `identity` has the key `memory_dir`.

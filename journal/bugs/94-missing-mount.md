@@ -12,4 +12,4 @@ and the mirror and the peers judge the returned disk as they do any other.
 
 **Tests.** `cluster.TestAStartWithoutAMountedDiskChangesNothing`, `TestNodesThatStartedWithoutTheirDataAreThemselvesOnceItIsBack` and `cli.TestDataFolders`.
 
-**Cost.** An operator who empties `data` or `data/log` must also remove it. `identity` has the optional key `former`, which older releases ignore.
+**Cost.** An operator who puts a new empty folder in place of `data` or `data/log` must remove it. The very folder that was in use, once emptied, counts as lost. `identity` has the optional key `former`, which older releases ignore.

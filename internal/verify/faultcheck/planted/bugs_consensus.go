@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 var consensusBugs = []Bug{
 	{
 		Name:   "older-disk-trusted",
-		edits:  []edit{{"internal/core/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, h.starts.doubt)", ""}},
+		edits:  []edit{{"internal/core/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, h.doubtAtOpen(group))", ""}},
 		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
 	},
 	{
