@@ -54,13 +54,28 @@ NumPy's global generator is only seeded anew, since libraries save and restore i
 
 ## Connections
 
-What keeps answers apart is done to the descriptors: in a child, every inherited TCP connection and every connection to a named Unix socket looks closed, wherever it is kept.
+What keeps answers apart is done to the descriptors: in a child, every inherited TCP connection, connection to a named Unix socket, and pipe that is read as a file looks closed, wherever it is kept.
 Connecting the descriptor again was rejected. The new session would lack its login and its chosen database, and a server such as Redis would answer from another in silence.
 
 A function that connects at first use and keeps the connection for its thread would then fail every job, though it worked in 0.2. So such a value is forgotten, with a line in the log.
 The first search took anything with `close` for a connection and gave up at 100,000 objects, and so was wrong both ways. This one has no limit, stays out of what all threads
 share (modules, classes, loggers), and asks sockets and files what their descriptor is. Only a native object, which hides that, is known by its methods. A miss now ends
 in an error. A context variable with a real default is never forgotten, since a job would compute with that default.
+
+## After a crash
+
+A lone child keeps the program's connections, and its successor would like them too. Two jobs look the same from outside: one got its whole reply and then hung, and the
+other got "accepted" and hung before the score came. Going on is right after the first, and after the second gives every later job its predecessor's answer.
+
+| Option | Verdict |
+|---|---|
+| Keep a connection if the peer spoke last and nothing is unread | Tried: 20 of 30 results were wrong with a reply in two parts. |
+| Also ask whether the job was waiting for input as it died | A job that polls with sleeps, or computes between the parts, is still misjudged. |
+| Wait for a quiet time | No time is long enough for every service. |
+| Keep it only if the dead job did not use it | Chosen, as the only one that cannot mix answers. |
+
+The child notes each TCP connection's counters in shared memory after every job. Unix sockets and pipes have no counters, so a crash closes them all.
+The price is that the first kind of job stops the worker, with the cause and with no job parked.
 
 ## What went wrong
 
@@ -85,7 +100,7 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 
 ## Not covered
 
-A file that native code opened for both reading and writing keeps one position, as do pipes, socket pairs and datagram sockets. Generators inside other native libraries are copied.
-A job that puts back the program's own state of a generator is taken to mean it. An event loop in a variable is shared.
+A file that native code opened for both reading and writing keeps one position, as do bare socket pairs, datagram sockets and pipes that no file object holds. Generators inside other native libraries are copied.
+A job that puts back the program's own state of a generator is taken to mean it.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

@@ -9,7 +9,7 @@ from textwrap import dedent
 import pytest
 
 import shardline
-from shardline import _owner
+from shardline import _owner, _program
 
 needs_root = pytest.mark.skipif(
     sys.platform != "linux" or os.geteuid() != 0, reason="acting as a second user needs root"
@@ -34,6 +34,12 @@ def test_a_client_may_be_told_to_trust_other_users(shardline_cluster, monkeypatc
         shardline.connect(shardline_cluster.nodes)
     monkeypatch.setenv("SHARDLINE_TRUST_LOCAL_USERS", "1")
     shardline.connect(shardline_cluster.nodes).close()
+
+
+def test_the_program_is_told_to_trust_other_users_too(space, monkeypatch):
+    monkeypatch.setenv("SHARDLINE_TRUST_LOCAL_USERS", "1")
+    with _program.Command(space._client, space.name, None)._environment() as environment:
+        assert environment["SHARDLINE_TRUST_LOCAL_USERS"] == "1"
 
 
 @needs_root

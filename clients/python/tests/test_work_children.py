@@ -293,10 +293,11 @@ async def yields_later(job):
 
 
 @pytest.mark.parametrize("function", [yields, yields_later])
-def test_a_wrapped_generator_function_finishes_no_job(space, function):
+@pytest.mark.parametrize("counts", [[], [("started",)]])
+def test_a_wrapped_generator_function_finishes_no_job(space, function, counts):
     load(space, 20)
     with pytest.raises(shardline.Invalid, match="must not yield"):
-        space.work(lambda job: function(job), *JOB, until_done=True)
+        space.work(lambda job: job.out_many(counts) or function(job), *JOB, until_done=True)
     assert space.count(*JOB) == (20, 0, 0)
 
 

@@ -5,22 +5,25 @@ import contextvars
 import copy
 import gc
 import logging
+import multiprocessing
 import os
 import random
 import socket
 import sqlite3
+import subprocess
 import sys
 import threading
-import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy
 import pytest
 
+import shardline
 from shardline._work import procfs
 from shardline._work.nursery import Nursery
+from support import assert_all_back
 from test_work_children import JOB, load, once_in_each_child, results, run, work_off
 
 __all__ = ["run"]
@@ -135,6 +138,16 @@ def test_no_child_has_joblib_s_executor(space, monkeypatch):
     module._executor = object()
     monkeypatch.setitem(sys.modules, module.__name__, module)
     assert work_off(space, lambda _: module._executor is None, 1) == [True]
+
+
+def test_no_child_is_inside_joblib_s_parallel_block(space, monkeypatch):
+    module = type(asyncio)("joblib.parallel")
+    module.Parallel = type("Parallel", (), {"_managed_backend": True})
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    parallel = module.Parallel()
+    parallel._backend = SimpleNamespace(_pool="the program's")
+    look = lambda _: f"{parallel._managed_backend} {parallel._backend._pool}"  # noqa: E731
+    assert work_off(space, look, 1) == ["False None"]
 
 
 def test_streams_derived_from_the_program_s_generators_repeat(space):
@@ -273,39 +286,104 @@ def test_a_relative_seek_holds_for_the_first_read(space, tmp_path, seeks, buffer
         assert once_in_each_child(space, look_up) == [look_up(0)] * 3
 
 
-@pytest.mark.parametrize("ending", ["failures", "crash", "unread reply", "time limit"])
-def test_a_lone_child_s_successor_has_the_connection_unless_a_reply_is_owed(space, ending):
-    def dock(job):
-        if job.failures < (3 if ending == "failures" else 1):
-            if ending == "failures":
-                raise ValueError
-            if ending == "time limit":
-                shared.sendall(b"?")
-                time.sleep(600)
-            shared.sendall(b"!")
-            shared.recv(1, socket.MSG_PEEK if ending == "unread reply" else 0)
-            os._exit(1)
-        with suppress(BrokenPipeError):
-            shared.sendall(b"a")
-        job.out("result", 0, shared.recv(1))
+@pytest.fixture
+def service():
+    """A connection to a server that echoes each byte."""
 
     def echo():
         with suppress(ConnectionError):
-            while question := service.recv(1):
-                service.sendall(question.strip(b"?"))
+            while question := far.recv(1):
+                far.sendall(question)
 
-    load(space, 1)
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_connection(listener.getsockname()) as shared,
-        listener.accept()[0] as service,
+        listener.accept()[0] as far,
     ):
         (server := threading.Thread(target=echo, daemon=True)).start()
-        limit = 1 if ending == "time limit" else 30
-        space.work(dock, *JOB, tries=5, time_limit=limit, until_done=True)
+        yield shared
         shared.shutdown(socket.SHUT_WR)
         server.join()
-    assert results(space) == [b"a" if ending in ("failures", "crash") else b""]
+
+
+@pytest.mark.parametrize("ending", ["failures", "crash", "unread reply", "crash after a reply"])
+def test_a_lone_child_s_successor_has_the_connection_unless_the_dead_job_used_it(
+    space, service, ending
+):
+    def dock(job):
+        if job.tuple[1] == 1 and job.failures < (3 if ending == "failures" else 1):
+            if ending == "failures":
+                raise ValueError
+            if ending != "crash":  # the reply may have a second part to come
+                service.sendall(b"!")
+                service.recv(1, socket.MSG_PEEK if ending == "unread reply" else 0)
+            os._exit(1)
+        with suppress(BrokenPipeError):
+            service.sendall(b"a")
+        job.out("result", job.tuple[1], service.recv(1))
+
+    load(space, 2)
+    space.work(dock, *JOB, tries=5, time_limit=30, until_done=True)
+    assert results(space) == [b"a", b"a" if ending in ("failures", "crash") else b""]
+
+
+def test_a_worker_that_a_crash_has_cut_off_stops_and_parks_nothing(space, service):
+    def dock(job):
+        service.sendall(b"a")
+        service.recv(1)
+        os._exit(1)
+
+    load(space, 20)
+    with pytest.raises(shardline.WorkerFailing, match="connect inside the function"):
+        space.work(dock, *JOB, until_done=True)
+    assert_all_back(space, 20)
+
+
+def test_only_a_lone_child_may_ask_the_program_s_helpers(space):
+    def attempt(action):
+        try:
+            return str(action())
+        except OSError:
+            return "refused"
+
+    def ask(_):
+        actions = (lambda: helper.stdin.write(b"a"), lambda: helper.stdout.read(1), near.recv)
+        near.send("progress")
+        return " ".join(map(attempt, actions))
+
+    near, far = multiprocessing.Pipe()
+    pipe = subprocess.PIPE
+    with near, far, subprocess.Popen(["cat"], stdin=pipe, stdout=pipe, bufsize=0) as helper:
+        for _ in range(4):
+            far.send("b")
+        assert once_in_each_child(space, ask) == ["refused refused refused"] * 3
+        assert work_off(space, ask, 1) == ["1 b'a' b"]
+        assert [far.recv() for _ in range(4)] == ["progress"] * 4
+
+
+def test_each_child_has_its_own_workings_for_an_event_loop_in_a_variable(space):
+    def run_loop(_):
+        events.run_until_complete(asyncio.to_thread(int))
+        return os.fstat(events._ssock.fileno()).st_ino
+
+    with closing(asyncio.new_event_loop()) as events:
+        assert len({run_loop(0), *once_in_each_child(space, run_loop), run_loop(0)}) == 4
+
+
+@pytest.mark.parametrize("backend", ["loky", "threading"])
+def test_joblib_works_inside_the_program_s_parallel_block(space, run, backend):
+    pytest.importorskip("joblib")
+    load(space, 1)
+    run(f"""
+        from joblib import Parallel, delayed
+        with Parallel(n_jobs=2, backend={backend!r}) as parallel:
+            score = lambda: sum(parallel(delayed(abs)(n) for n in range(4)))
+            score()
+            dock = lambda job: job.out("result", 0, score())
+            space.work(dock, "job", int, tries=1, time_limit=40, until_done=True)
+            assert score() == 6
+    """)
+    assert results(space) == [6]
 
 
 def test_a_template_that_is_being_made_is_not_heard():

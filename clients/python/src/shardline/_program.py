@@ -21,6 +21,7 @@ from . import _client, errors
 from ._call import seconds
 from ._client import Client
 from ._fields import decode_pattern, encode_pattern
+from ._owner import TRUST_VARIABLE
 from ._ranges import Range
 
 Feed = Callable[[IO[bytes]], object]
@@ -132,6 +133,7 @@ class Command:
             "SHARDLINE_SPACE": self._space,
             "SHARDLINE_TOKEN": target.token,
             "SHARDLINE_CLUSTER": f"{self._client.cluster or 0:x}",
+            TRUST_VARIABLE: os.environ.get(TRUST_VARIABLE, ""),
         }
         if not target.ca:
             yield settings

@@ -9,16 +9,13 @@ import gc
 import io
 import itertools
 import os
-import select
-import socket
 import stat
-import struct
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
 
-from . import generators, per_thread, procfs
+from . import channels, generators, per_thread, pools_and_loops, procfs
 
 _WRITERS = io.BufferedWriter, io.BufferedRandom
 # What a closed, detached or broken stream raises. The program hears of that by itself.
@@ -26,8 +23,6 @@ _STREAM_ERRORS = OSError, ValueError, RuntimeError, AttributeError
 _OMP_PAUSE_SOFT = 1
 # Python 3.12 freezes a few hundred objects by itself.
 _FROZEN_AT_START = 2000
-# From Linux's tcp_info: the milliseconds since data was last sent, and received.
-_TCP_SILENCES = struct.Struct("=44xI4xI")
 
 
 class Role(enum.IntFlag):
@@ -38,7 +33,6 @@ class Role(enum.IntFlag):
     RANDOM_STATES = enum.auto()
     # An earlier child had the connections, and may have left a request unanswered.
     AFTER_CRASH = enum.auto()
-    AFTER_KILL = enum.auto()
 
 
 class _Place(NamedTuple):
@@ -53,8 +47,14 @@ class Inheritance:
     """Make it on the thread that will fork, just before that."""
 
     def __init__(self) -> None:
-        kinds = generators.kinds()
-        found = instances(io.TextIOWrapper, *_WRITERS, io.FileIO, per_thread.Local, *kinds)
+        kinds, renewed = generators.kinds(), pools_and_loops.kinds()
+        found = instances(
+            io.TextIOWrapper, *_WRITERS, per_thread.Local, *channels.KINDS, *kinds, *renewed
+        )
+        self._renewed = [each for each in found if isinstance(each, renewed)]
+        self.channels = channels.Channels(
+            [each for each in found if isinstance(each, channels.KINDS)]
+        )
         self._random_parts = [each for each in found if isinstance(each, kinds)]
         self._offers = generators.offer(self._random_parts)
         self.per_thread = per_thread.PerThread(
@@ -70,7 +70,6 @@ class Inheritance:
                 if writer.seekable():  # a pipe may be full
                     writer.flush()
         self._places: dict[int, _Place] = {}
-        self._connections: dict[int, os.stat_result] = {}
         for fd in procfs.numbers_in("/proc/self/fd"):
             with suppress(OSError):  # it has just been closed, or has no position
                 self._note(fd)
@@ -80,8 +79,6 @@ class Inheritance:
         file, flags = os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
         if stat.S_ISREG(file.st_mode) and flags & os.O_ACCMODE != os.O_WRONLY:
             self._places[fd] = _Place(flags, os.lseek(fd, 0, os.SEEK_CUR), file)
-        elif stat.S_ISSOCK(file.st_mode):
-            self._connections[fd] = file
 
     def after_fork(self) -> None:
         """Free the streams that other threads were using, and drop what the program will write."""
@@ -101,6 +98,7 @@ class Inheritance:
                 del raw.write
 
     def enter_template(self) -> None:
+        self.channels.forget_closed()
         generators.guard(self._offers, self._random_parts, generators.claims_file())
 
     def enter_child(self, role: Role) -> None:
@@ -110,11 +108,9 @@ class Inheritance:
         for raw in self._raw_files:
             if not raw.closed and raw.fileno() in self._places and raw.writable():
                 _reopen_at_first_read(raw, self._places[raw.fileno()])
-        for fd, file in self._connections.items():
-            with suppress(OSError):
-                _hang_up(fd, file, role)
+        self.channels.enter_child(Role.CONNECTIONS in role, Role.AFTER_CRASH in role)
         generators.enter_child(keeps_globals=Role.RANDOM_STATES in role)
-        per_thread.forget_executors()
+        pools_and_loops.renew(self._renewed)
         for library in self._old_openmps:
             # Inside this region of one thread, others are nested, and start threads of their own.
             library.GOMP_parallel_start(None, None, 1)
@@ -126,6 +122,7 @@ class Inheritance:
                 writer.flush()
             except _STREAM_ERRORS:
                 continue
+        self.channels.note_rest()
 
 
 def drop_green_threads() -> None:
@@ -198,38 +195,6 @@ def _reopen_at_first_read(raw: io.FileIO, place: _Place) -> None:
 
     names = "seek", "read", "readall", "readinto", "write"
     vars(raw).update({name: guard(name) for name in names})
-
-
-def _hang_up(fd: int, file: os.stat_result, role: Role) -> None:
-    """Make a connection look closed here, if it could get another process's replies."""
-    if Role.CONNECTIONS in role and Role.AFTER_CRASH not in role:
-        return
-    if per_thread.is_standard_stream(file) or not os.path.samestat(os.fstat(fd), file):
-        return
-    was_blocking = os.get_blocking(fd)
-    with socket.socket(fileno=os.dup(fd)) as shared:
-        os.set_blocking(fd, was_blocking)  # a default time-out has changed that for everybody
-        # A listener raises. A pair has no names, and is made for talking with children.
-        has_name = shared.getpeername() or shared.getsockname()
-        if shared.type not in (socket.SOCK_STREAM, socket.SOCK_SEQPACKET) or not has_name:
-            return
-        may_go_on = Role.CONNECTIONS in role and shared.proto == socket.IPPROTO_TCP
-        if may_go_on and _is_answered(shared, Role.AFTER_KILL in role):
-            return
-    near, far = socket.socketpair()
-    with near, far:
-        os.dup2(near.fileno(), fd, os.get_inheritable(fd))
-
-
-def _is_answered(connection: socket.socket, was_killed: bool) -> bool:
-    """Return whether the peer spoke last, and all that it said has been read."""
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_SILENCES.size)
-    since_sent, since_received = _TCP_SILENCES.unpack(info)
-    unread = select.poll()
-    unread.register(connection, select.POLLIN)
-    # Within one tick the order is unknown. A process that waits may be killed, but does not crash.
-    spoke_last = since_received < since_sent or (since_received == since_sent and not was_killed)
-    return spoke_last and not unread.poll(0)
 
 
 def _stop_openmp_threads() -> list[ctypes.CDLL]:

@@ -150,10 +150,8 @@ class Nursery:
         global _random_states_are_spent
         if Role.CONNECTIONS not in self._role:
             return self._role
-        if self._last_forked is not None and (code := self._last_forked.exitcode) != 0:
+        if self._last_forked is not None and self._last_forked.exitcode != 0:
             self._role |= Role.AFTER_CRASH
-            if code in (None, -signal.SIGKILL, -signal.SIGTERM):
-                self._role |= Role.AFTER_KILL
         if _random_states_are_spent:
             return self._role
         _random_states_are_spent = True

@@ -1,6 +1,6 @@
 """Lets a child open for itself the connections that the program keeps for one thread.
 
-Nothing here keeps answers apart: `inheritance` hangs up the sockets themselves. This only spares
+Nothing here keeps answers apart: `channels` closes the sockets themselves. This only spares
 a function that connects at first use from failing on a closed connection.
 """
 
@@ -23,8 +23,9 @@ from typing import Any
 
 from .._client import Client
 from .._log import warn
+from .channels import is_standard_stream
 
-__all__ = ["Local", "PerThread", "forget_executors", "is_standard_stream"]
+__all__ = ["Local", "PerThread"]
 
 # All threads share these, and what they lead to is no part of a thread's value.
 _SHARED = type, ModuleType, logging.Logger, logging.Handler, Client, Local, contextvars.Context
@@ -34,7 +35,6 @@ _HANDLE_METHODS = "close", "disconnect", "finish", "fileno"
 _NO_HANDLES = io.IOBase, mmap.mmap, Generator, AsyncGenerator, Coroutine
 # What these keep for a thread is their event loop and nothing of the program's.
 _EVENT_LOOP_PACKAGES = "asyncio", "gevent", "uvloop"
-_EXECUTOR_MODULES = "joblib.externals.loky.reusable_executor", "loky.reusable_executor"
 
 # A finalizer could end the program's session with its server.
 _kept_alive: list[object] = []
@@ -79,24 +79,6 @@ class PerThread:
             if variable not in self._variables:
                 context.run(variable.set, value)
         return context
-
-
-def forget_executors() -> None:
-    """joblib would wait for ever for the thread that manages the program's pool."""
-    for name in _EXECUTOR_MODULES:
-        if module := sys.modules.get(name):
-            _kept_alive.append(vars(module).get("_executor"))
-            vars(module)["_executor"] = None
-
-
-def is_standard_stream(file: os.stat_result) -> bool:
-    for fd in range(3):
-        try:
-            if os.path.samestat(os.fstat(fd), file):
-                return True
-        except OSError:  # it is closed
-            continue
-    return False
 
 
 def _announce(what: str) -> None:

@@ -19,7 +19,7 @@ import msgpack
 from .. import _blame
 from .._log import warn
 from ..errors import WorkerFailing
-from . import child, procfs
+from . import child, procfs, reports
 from .child import Ends
 from .nursery import Nursery
 from .queue import JobQueue
@@ -35,6 +35,10 @@ _FORK_SECONDS, _SPAWN_SECONDS, _STARTS_IN_A_ROW = 30.0, 600.0, 3
 _STALL_SECONDS, _WARN_SECONDS = 2.0, 60.0
 # An order holds two more open files until it is carried out.
 _MOST_ORDERS = 16
+_CUT_OFF = (
+    "a job's process died, perhaps in the middle of a reply on one of the program's connections, "
+    "so later jobs cannot use that; run the program again, or connect inside the function"
+)
 
 
 class Awaited(Protocol):
@@ -198,7 +202,10 @@ class Pool:
     def _pass_on(self, speaker: Child, heard: list[Any]) -> None:
         if heard and not speaker.is_ready:
             self._progress_at, self._late_starts = time.monotonic(), 0
-        self._on_reports(speaker, heard)
+        others = [each for each in heard if each[0] != reports.CUT_OFF]
+        self._on_reports(speaker, others)
+        if len(others) < len(heard) and not self._is_closing:
+            self._events.call_exception_handler({"exception": WorkerFailing(_CUT_OFF)})
 
     @property
     def _is_starting(self) -> bool:

@@ -21,9 +21,10 @@ import msgpack
     EXPIRED,  # The job waited too long, and was not started.
     AWAITS_FINISHES,  # The function is about to make a call that could match them.
     AWAITS_BAG,  # The function is about to make a call that could match the loop's jobs.
-    NOT_RUN,  # The function only made a generator.
+    NOT_RUN,  # The function returned a generator.
     LEAVING,  # The child takes no more jobs.
-) = range(9)
+    CUT_OFF,  # Its jobs keep failing on a connection that a crash has closed.
+) = range(10)
 
 
 class Reporter:

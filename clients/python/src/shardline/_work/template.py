@@ -235,4 +235,5 @@ class _Server:
             os.close(end)
         self._inheritance.enter_child(role)
         context = self._inheritance.per_thread.enter_child()
-        context.run(child.main, self._task, ends, flush=self._inheritance.flush)
+        flush, is_cut_off = self._inheritance.flush, self._inheritance.channels.has_lost_any
+        context.run(child.main, self._task, ends, flush=flush, is_cut_off=is_cut_off)
