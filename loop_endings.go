@@ -41,7 +41,9 @@ func (l *loop) conclude(claim *Claim, run jobRun, err error) (health.Verdict, er
 	if err != nil {
 		return l.blame(claim, run, err, "its results were refused")
 	}
-	l.health.Finished(run.started, run.took, claim.jobHash)
+	l.health.Finished(health.Success{
+		Job: claim.jobHash, Retried: claim.Failures > 0 || claim.streak != 0, Streak: claim.streak, Started: run.started, Took: run.took,
+	})
 	return health.Verdict{}, l.ended(claim, JobFinished, nil, nil)
 }
 
@@ -71,21 +73,21 @@ func (l *loop) giveUp(claim *Claim, cause error) error {
 	return cause
 }
 
-func (l *loop) release(claim *Claim, cause error, opts ...Option) error {
-	return l.ended(claim, JobReleased, cause, claim.Release(l.ending, opts...))
+func (l *loop) release(claim *Claim, cause error) error {
+	return l.ended(claim, JobReleased, cause, claim.Release(l.ending))
 }
 
 // interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
 func (l *loop) interrupt(claim *Claim, cause error) error {
-	reply, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: fitError(describeFailure(cause, ""))}, nil)
+	reply, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Interrupted: true, Error: fitError(describeFailure(cause))}, nil)
 	if reply.Changed {
 		return l.ended(claim, JobParked, cause, err)
 	}
 	return l.ended(claim, JobReleased, nil, err)
 }
 
-func (l *loop) fail(claim *Claim, cause error, report string, opts ...Option) error {
-	parked, err := claim.Fail(l.ending, describeFailure(cause, report), opts...)
+func (l *loop) fail(claim *Claim, cause error, opts ...Option) error {
+	parked, err := claim.Fail(l.ending, describeFailure(cause), opts...)
 	if parked {
 		return l.ended(claim, JobParked, cause, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/client/health"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -30,14 +32,14 @@ var hostName = sync.OnceValue(func() string {
 	return name
 })
 
-// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps beside the report.
-func describeFailure(cause error, report string) string {
+// describeFailure returns the first line of an error, the host, and as much of the error's end as a cluster keeps.
+func describeFailure(cause error) string {
 	headline, rest, _ := strings.Cut(cause.Error(), "\n")
 	if len(headline) > headlineBytes {
 		headline, rest = headline[:headlineBytes], cause.Error()[headlineBytes:]
 	}
 	heading := headline + "\non host " + hostName() + "\n"
-	return strings.TrimSpace(heading+rest[max(len(heading)+len(rest)+len(report)-limits.ErrorBytes, 0):]) + report
+	return strings.TrimSpace(heading + rest[max(len(heading)+len(rest)-limits.ErrorBytes, 0):])
 }
 
 // charge ends the claim of a job that failed, at the cost that the worker's record calls for.
@@ -45,11 +47,19 @@ func (l *loop) charge(claim *Claim, run jobRun, cause error) (health.Verdict, er
 	if l.ahead != nil {
 		l.ahead.update(func(time.Duration) { l.ahead.failing = true })
 	}
-	verdict := l.judge(claim, run, cause)
+	failure := l.noteFailure(claim, run, cause)
+	verdict := l.health.Failed(failure, l.census)
+	l.health.Witness(failure, l.tally)
 	if !verdict.CostsTry {
-		return verdict, l.release(claim, cause, l.delay(verdict.Delay))
+		return verdict, l.passOver(claim, cause, verdict)
 	}
-	return verdict, l.fail(claim, cause, verdict.Report, l.delay(max(l.backOff(claim), verdict.Delay)))
+	return verdict, l.fail(claim, cause, l.delay(max(l.backOff(claim), verdict.Delay)))
+}
+
+// passOver hands a failed job back at no cost.
+func (l *loop) passOver(claim *Claim, cause error, verdict health.Verdict) error {
+	_, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Streak: verdict.Streak}, []Option{l.delay(verdict.Delay)})
+	return l.ended(claim, JobReleased, cause, err)
 }
 
 // backOff returns how long a failed job is delayed, since it will then be the next to be served.
@@ -72,17 +82,20 @@ func (l *loop) isLastTry(claim *Claim) bool {
 	return claim.Failures+1 >= int(cmp.Or(l.lease.Tries, limits.DefaultTries))
 }
 
-// judge says what a failure costs. The claim is still held.
-func (l *loop) judge(claim *Claim, run jobRun, cause error) health.Verdict {
+// noteFailure keeps a failure's cause for the loop's error, and describes the failure for its record.
+func (l *loop) noteFailure(claim *Claim, run jobRun, cause error) health.Failure {
 	l.lastFailure.Store(&cause)
-	return l.health.Failed(health.Failure{
-		Job:     claim.jobHash(),
-		New:     claim.Failures == 0,
-		LastTry: l.isLastTry(claim),
-		Urgent:  claim.Priority > 0,
-		Started: run.started,
-		Took:    run.took,
-	}, l.census)
+	markAge := l.client.session.ClusterClock() - time.Duration(claim.passedOver)*time.Millisecond
+	return health.Failure{
+		Job:      claim.jobHash(),
+		New:      claim.Failures == 0,
+		LastTry:  l.isLastTry(claim),
+		Urgent:   claim.Priority > 0,
+		TimedOut: errors.Is(cause, context.DeadlineExceeded),
+		Mark:     health.Mark{Streak: claim.streak, At: clock() - markAge},
+		Started:  run.started,
+		Took:     run.took,
+	}
 }
 
 // census counts the campaign's jobs, or returns nil.
@@ -99,6 +112,20 @@ func (l *loop) census() *health.Census {
 	c.Own = max(own, l.hold(0)) + counts.Delayed
 	c.OthersWait = c.Waiting == 0 && c.Claimed <= c.Own && l.othersWait(ctx)
 	return c
+}
+
+// tally counts the campaign if no job is waiting, or returns nil. A count of a full bag may be a long search.
+func (l *loop) tally() *health.Tally {
+	ctx, cancel := context.WithTimeout(l.working, censusWait)
+	defer cancel()
+	if found, err := l.client.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || found.Count > 0 {
+		return nil
+	}
+	counts, err := l.client.callAtOnce(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
+	if err != nil {
+		return nil
+	}
+	return &health.Tally{Claimed: int64(counts.Count + counts.Claimed), Parked: int64(counts.Parked)}
 }
 
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.
@@ -129,7 +156,7 @@ func (l *loop) obey(verdict health.Verdict) error {
 	if !l.health.Broken() {
 		return nil
 	}
-	err := l.brokenError(leftForOthers)
+	err := l.brokenError()
 	l.stopClaiming(err) // before the other slots can start a job
 	return err
 }
@@ -137,32 +164,47 @@ func (l *loop) obey(verdict health.Verdict) error {
 // checkRecord returns an error if the campaign is over only because the jobs that failed here were
 // done by others, or parked.
 func (l *loop) checkRecord() error {
-	if l.health.Disproved(0) {
-		if c := l.census(); c != nil && l.health.Disproved(c.Waiting+c.Claimed+c.Parked) {
-			return l.brokenError(leftForOthers)
+	if l.health.Disproved(0, 0) {
+		if c := l.census(); c != nil && l.health.Disproved(c.Waiting+c.Claimed, c.Parked) {
+			return l.brokenError()
 		}
 	}
-	if l.health.EndedFailing(l.parkedErrors) {
-		return l.brokenError("has finished none since, so the parked jobs may be sound")
-	}
-	return nil
-}
-
-// parkedErrors yields the errors of the campaign's parked jobs, as far as the cluster answers in time.
-func (l *loop) parkedErrors(yield func(string) bool) {
-	ctx, cancel := context.WithTimeout(l.working, censusWait)
-	defer cancel()
-	for job, err := range l.client.ScanParked(ctx, l.pattern) {
-		if err != nil || !yield(job.Error) {
-			return
-		}
+	switch inDoubt, err := l.endsInDoubt(l.health.Doubts()); {
+	case err != nil:
+		return fmt.Errorf("could not tell whether the jobs that failed here last are parked: %w", errcode.OfLaterStep(err))
+	case inDoubt:
+		return l.withLastFailure(", or the last jobs are bad: they failed one after another and are parked")
+	default:
+		return nil
 	}
 }
 
-const leftForOthers = "has left them for other workers"
+func (l *loop) endsInDoubt(doubts health.Doubts) (bool, error) {
+	if doubts.MostParked >= 0 {
+		if counts, err := l.client.Count(l.working, l.pattern); err != nil || counts.Parked > doubts.MostParked {
+			return true, err
+		}
+	}
+	if len(doubts.Jobs) <= doubts.Tolerated {
+		return false, nil
+	}
+	parked := 0
+	for job, err := range l.client.ScanParked(l.working, l.pattern) {
+		if err == nil && doubts.Jobs[hashJob(job.Tuple)] {
+			parked++
+		}
+		if err != nil || parked > doubts.Tolerated {
+			return true, err
+		}
+	}
+	return false, nil
+}
 
-func (l *loop) brokenError(sequel string) error {
+func (l *loop) brokenError() error {
+	return l.withLastFailure(fmt.Sprintf(": it failed %d jobs in a row, and has left them for other workers", l.health.Streak()))
+}
+
+func (l *loop) withLastFailure(sequel string) error {
 	// The cause is kept as text, because its code would say something false about the loop.
-	return fmt.Errorf("%w: it failed %d jobs in a row, and %s. The last failure: %s",
-		ErrWorkerBroken, l.health.Streak(), sequel, (*l.lastFailure.Load()).Error())
+	return fmt.Errorf("%w%s. The last failure: %s", ErrWorkerBroken, sequel, (*l.lastFailure.Load()).Error())
 }

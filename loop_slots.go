@@ -11,8 +11,10 @@ import (
 var jobSeed = maphash.MakeSeed()
 
 // jobHash tells a loop's jobs apart in its health records.
-func (c *Claim) jobHash() uint64 {
-	encoded, _ := tuple.Append(nil, c.Tuple...) // it came from the cluster
+func (c *Claim) jobHash() uint64 { return hashJob(c.Tuple) }
+
+func hashJob(job Tuple) uint64 {
+	encoded, _ := tuple.Append(nil, job...) // it came from the cluster
 	return maphash.Bytes(jobSeed, encoded)
 }
 
@@ -26,8 +28,6 @@ func (l *loop) chargeInSlot(claim *Claim, slot int, run jobRun, cause error) (he
 		l.stopClaiming(fmt.Errorf("%w: its slot %d fails every job while its other slots succeed. The last failure: %s",
 			ErrWorkerBroken, slot, cause.Error()))
 	}
-	if claim.Priority > 0 && !verdict.Broken {
-		verdict = l.health.SetAside(claim.jobHash())
-	}
-	return health.Verdict{Pause: verdict.Pause}, l.release(claim, cause, l.delay(verdict.Delay))
+	verdict = l.health.FailedInSlot(l.noteFailure(claim, run, cause), verdict)
+	return health.Verdict{Pause: verdict.Pause}, l.passOver(claim, cause, verdict)
 }

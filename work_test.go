@@ -209,6 +209,51 @@ func TestAWorkerThatParksItsLastJobsIsNoSuccess(t *testing.T) {
 	err := s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1))
 	require.ErrorIs(t, err, sl.ErrWorkerBroken)
 	require.ErrorContains(t, err, "parked")
+
+	s.out("job", 1)
+	s.out("job", -1)
+	require.NoError(t, s.Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1)), "the last batch is no concern of this one")
+}
+
+func TestAFleetThatParksOneLastJobEachIsNoSuccess(t *testing.T) {
+	const workers = 9
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(workers)))
+	var started sync.WaitGroup
+	started.Add(workers)
+	var fleet errgroup.Group
+	for range workers {
+		fleet.Go(func() error {
+			return s.Work(s.ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
+				if sl.ClaimOf(ctx).Failures == 0 {
+					started.Done()
+					started.Wait()
+				}
+				return sl.Effects{}, errPoison
+			}, sl.UntilDone(), sl.WithTries(2))
+		})
+	}
+	require.ErrorIs(t, fleet.Wait(), sl.ErrWorkerBroken)
+}
+
+func TestAWorkerTakesOverFromOneThatPassedOverBadJobs(t *testing.T) {
+	const bad, good = 12, 10
+	s := newSpace(t, nil)
+	for id := range bad {
+		s.out("job", -1-id)
+	}
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(good)))
+	ctx, stop := context.WithCancel(s.ctx)
+	require.NoError(t, s.Work(ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		if job.Int(1) == good/2 {
+			stop()
+		}
+		return failNegatives(ctx, job)
+	}, sl.WithTries(1), sl.WithAhead(0)))
+	stop()
+	require.NoError(t, s.another().Work(s.ctx, intJobs, failNegatives, sl.UntilDone(), sl.WithTries(1)))
+	s.requireDoneOnce(good)
+	s.requireCounts(intJobs, sl.Counts{Parked: bad})
 }
 
 func TestAStoppedWorkerIsNotDone(t *testing.T) {

@@ -14,3 +14,5 @@ A report is missing if its worker has left before that. There is none either if 
 **Tests.** "workers that join after bad jobs" in `health.TestVerdicts`, and Python's `test_fleet_reports.py`.
 
 **Cost.** As for 244.
+
+The reports have since been [replaced](../verdicts.md), with their tests.

@@ -5,3 +5,5 @@
 - **Cause.** A group is named by an error's first and last lines, and the last had become the worker's report, which differs for each job.
 - **Fix.** The summary leaves that line out, as it does the host's.
 - **Test.** `dashboard.TestAWorkersReportIsNoPartOfAnErrorsSummary`.
+
+The reports have since been [replaced](../verdicts.md), with their tests.

@@ -1,6 +1,7 @@
 """A loop with until_done returns only once it has seen its campaign done."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -67,3 +68,34 @@ def test_many_other_bags_do_not_hide_whether_a_pattern_had_a_job(space, monkeypa
     space.out("job", 1)
     space.claim("job", int).finish()
     assert list(space.jobs(*pattern, until_done=True)) == []
+
+
+@either_loop
+def test_a_loop_takes_over_from_one_that_passed_over_bad_jobs(space, run):
+    space.out_many([("job", n) for n in range(-12, 10)])
+    for job in space.jobs("job", int, keep_going=True, tries=1):
+        with job:
+            fail_negatives(job)
+        if job.tuple[1] == 5:
+            break
+    run(space, tries=1)
+    assert space.count("job", int) == (0, 0, 12)
+
+
+def test_a_fleet_that_parks_one_last_job_each_is_no_success(space):
+    workers = 9
+    space.out_many([("job", n) for n in range(workers)])
+    all_started = threading.Barrier(workers)
+
+    def work(_):
+        try:
+            for job in space.jobs("job", int, until_done=True, tries=2):
+                if not job.failures:
+                    all_started.wait()
+                job.fail("no licence")
+        except shardline.WorkerFailing:
+            return False
+        return True
+
+    with ThreadPoolExecutor(workers) as threads:
+        assert not all(list(threads.map(work, range(workers))))

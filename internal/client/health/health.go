@@ -4,7 +4,6 @@
 package health
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -20,8 +19,6 @@ const (
 	// A worker's allowance is the most jobs that may be left when it parks them without a
 	// second opinion. It grows with the worker's record.
 	unprovenAllowance, provenAllowance, runsPerAllowedJob = 7, 100, 10
-	// othersKnownJobs is how many known jobs other workers are taken to have for each of this one's.
-	othersKnownJobs = 10
 	// mostKnownJobs bounds a worker's memory.
 	mostKnownJobs = 100_000
 
@@ -43,7 +40,21 @@ type Failure struct {
 	New, LastTry bool
 	// Urgent is set if the job has a priority, so that it comes back ahead of other jobs.
 	Urgent bool
+	// TimedOut is set if the run was stopped for taking too long.
+	TimedOut bool
+	Mark     Mark
 	// Started is a reading of the worker's clock.
+	Started, Took time.Duration
+}
+
+// Success is one run of a job that finished.
+type Success struct {
+	// Job returns a hash of the job's tuple. It is called only after failures.
+	Job func() uint64
+	// Retried is set if the job had failed before, here or elsewhere.
+	Retried bool
+	// Streak is that of the job's [Mark].
+	Streak        uint64
 	Started, Took time.Duration
 }
 
@@ -66,8 +77,8 @@ type Verdict struct {
 	Pause time.Duration
 	// Delay is how long the job is set aside, so that jobs of lower priority get through.
 	Delay time.Duration
-	// Report must end the error of the job, which is being parked. See [Record.EndedFailing].
-	Report string
+	// Streak, unless it is 0, must go into the [Mark] of the job that is released.
+	Streak uint64
 }
 
 // Record is one worker's history. It is safe for concurrent use.
@@ -79,39 +90,25 @@ type Record struct {
 	runs, provenRuns int64
 	longestRun       time.Duration
 	streak           streak
-	// known has the jobs that failed before the worker started and finished another, which speaks
-	// against them and for the worker. With each is its last delay.
-	known map[uint64]time.Duration
-	// strangers has the other failed jobs. A job that was already running when the machine broke
-	// ends a streak, but says nothing about them.
-	strangers map[uint64]stranger
-	// name tells this worker's reports from others'.
-	name uint32
-	// explained counts the jobs that became known while they were still new, and so look new to others.
-	explained, reported int64
-}
-
-type stranger struct {
-	started        time.Duration
-	wasNew, parked bool
-	charged        bool
+	evidence
 }
 
 // streak is what has happened since the worker last finished a job.
 type streak struct {
+	id      uint64
 	jobs    map[uint64]int // how often each has failed
 	newJobs int
 	broken  bool
-	// delays has the last delay of each job that was set aside, and asides counts those failures.
+	// knownJobs counts the jobs that were known, which say nothing against the worker.
+	knownJobs int
+	// uncounted counts the failures of known jobs, and those that set a job aside.
+	uncounted int64
+	// delays has the last delay of each job that was set aside.
 	delays map[uint64]time.Duration
-	asides int64
 	// pass is the time that one slot takes to fail each job once.
 	pass time.Duration
-	// strangersCharged counts the first tries that strangers lost, which tells equal tuples apart.
-	strangersCharged int64
-	// knownAtStart is how many jobs were known, and hadCompany is set once another worker has held or awaited a job.
-	knownAtStart int64
-	hadCompany   bool
+	// parkedBefore is how many jobs are known to have been parked before the streak began.
+	parkedBefore int64
 	// unfinished is the last census's total, and progressAt is when that last fell.
 	unfinished int64
 	progressAt time.Time
@@ -119,100 +116,60 @@ type streak struct {
 
 // NewRecord returns the record of a worker that runs this many jobs at once.
 func NewRecord(slots int) *Record {
-	return &Record{slots: slots, name: rand.Uint32(), known: map[uint64]time.Duration{}, strangers: map[uint64]stranger{}}
+	return &Record{slots: slots, evidence: newEvidence()}
 }
 
-// Finished notes a job that succeeded, which ends the streak. It calls job only after failures.
-func (r *Record) Finished(started, took time.Duration, job func() uint64) {
+// Finished notes a job that succeeded, which ends the streak.
+func (r *Record) Finished(s Success) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.known) > mostKnownJobs {
-		clear(r.known)
-	}
-	if len(r.known)+len(r.strangers) > 0 {
-		r.learn(started, job())
+	r.succeeded(s)
+	for failed, delay := range r.streak.delays {
+		if job, known := r.known[failed]; known {
+			r.known[failed] = knownJob{job.streak, delay}
+		}
 	}
 	r.runs++
-	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, took), streak{knownAtStart: int64(len(r.known))}
-}
-
-// learn notes what the success of a job says about those that failed.
-func (r *Record) learn(started time.Duration, job uint64) {
-	for failed, s := range r.strangers {
-		if s.started > started {
-			continue
-		}
-		delete(r.strangers, failed)
-		if !s.parked {
-			r.known[failed] = 0
-		}
-		if s.wasNew && !s.charged && failed != job {
-			r.explained++
-		}
-	}
-	for failed, delay := range r.streak.delays {
-		if _, known := r.known[failed]; known {
-			r.known[failed] = delay
-		}
-	}
-	delete(r.known, job)
-	delete(r.strangers, job)
+	r.provenRuns, r.longestRun, r.streak = r.runs, max(r.longestRun, s.Took), streak{}
 }
 
 // Failed notes a failure and judges it. It calls count only if it doubts the worker, and
 // count returns nil if the cluster did not answer.
 func (r *Record) Failed(f Failure, count func() *Census) Verdict {
-	believed, times := r.note(f)
-	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && r.knows(f.Job) || r.mustReport(f) {
-		return r.charge(f)
+	believed, known, times := r.note(f)
+	if believed && (times == 1 || f.New) || f.Urgent && times == 1 && known {
+		return r.charge(f, false)
 	}
 	// Failed jobs are served first, so a worker that has just broken would get this one until it
 	// was parked. It is believed again only if there is no other job to try it on.
 	c := count()
 	if believed && c != nil && c.Waiting < int64(r.Streak()) {
-		return r.charge(f)
+		return r.charge(f, true)
 	}
 	if verdict := r.judge(f, times, c); !verdict.CostsTry {
 		return verdict
 	}
-	return r.charge(f)
-}
-
-func (r *Record) knows(job uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, known := r.known[job]
-	return known
+	return r.charge(f, true)
 }
 
 // charge returns the verdict that a failure costs a try.
-func (r *Record) charge(f Failure) Verdict {
+func (r *Record) charge(f Failure, lastResort bool) Verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	delay, known := r.known[f.Job]
-	if f.New && !known {
-		r.streak.strangersCharged++
+	if f.LastTry {
+		r.parked(f.Job, r.streak.id, lastResort)
 	}
-	if s, ok := r.strangers[f.Job]; ok {
-		s.charged, s.parked = true, s.parked || f.LastTry
-		r.strangers[f.Job] = s
-	}
-	if !f.LastTry {
-		return Verdict{CostsTry: true, Delay: delay}
-	}
-	delete(r.known, f.Job)
-	r.reported = r.explained
-	return Verdict{CostsTry: true, Report: r.report()}
+	return Verdict{CostsTry: true, Delay: r.known[f.Job].delay}
 }
 
 // note adds a failure to the streak, and applies rules 1 and 2. Times is how often the job has failed in the streak.
-func (r *Record) note(f Failure) (believed bool, times int) {
+func (r *Record) note(f Failure) (believed, known bool, times int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := &r.streak
 	believed = s.newJobs < trustedFailures && (r.provenRuns > 0 || f.New && !f.LastTry)
 	if s.jobs == nil {
-		s.jobs = map[uint64]int{}
+		s.id, s.jobs = newStreakID(), map[uint64]int{}
 	}
 	s.jobs[f.Job]++
 	times = s.jobs[f.Job]
@@ -223,13 +180,15 @@ func (r *Record) note(f Failure) (believed bool, times int) {
 	if times == 1 {
 		s.pass += f.Took + r.pause()
 	}
-	_, known := r.known[f.Job]
-	if _, seen := r.strangers[f.Job]; !seen && !known {
-		r.strangers[f.Job] = stranger{started: f.Started, wasNew: f.New}
+	if known = r.failed(f); known {
+		s.uncounted++
+		if times == 1 {
+			s.knownJobs++
+		}
 	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)
-	return believed, times
+	return believed, known, times
 }
 
 // judge applies rules 3 to 7.
@@ -243,33 +202,41 @@ func (r *Record) judge(f Failure, times int, c *Census) Verdict {
 	if c != nil {
 		left, stalled := c.Waiting+c.Claimed, r.observe(c, times)
 		switch {
-		case s.disproved(left + c.Parked + c.Own - 1): // the worker's other jobs may have just finished
+		case s.disproved(left+c.Own-1, c.Parked): // the worker's other jobs may have just finished
 			broken = true
 		case stalled && (known || left <= r.allowance()):
 			return Verdict{CostsTry: true}
 		default:
-			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.asides >= left
+			broken = stalled && repeated && !blocksOthers && r.runs-r.provenRuns-s.uncounted >= left
 		}
 	}
+	verdict := Verdict{Pause: r.pause()}
 	switch {
-	case broken || int64(len(s.jobs)) >= longestStreak+r.allowance():
-		s.broken = true
-		return Verdict{Broken: true}
+	case broken || int64(len(s.jobs)-s.knownJobs) >= longestStreak+r.allowance():
+		s.broken, verdict = true, Verdict{Broken: true}
 	case blocksOthers:
-		s.asides++
-		return r.setAside(f.Job)
+		if !known {
+			s.uncounted++
+		}
+		verdict = r.setAside(f.Job)
 	case repeated:
-		return Verdict{Pause: repeatPause}
-	default:
-		return Verdict{Pause: r.pause()}
+		verdict.Pause = repeatPause
 	}
+	verdict.Streak = r.passedOver(f.Job, s.id)
+	return verdict
 }
 
-// SetAside returns the verdict on an urgent job whose slot is doubted. Other slots would otherwise meet nothing else.
-func (r *Record) SetAside(job uint64) Verdict {
+// FailedInSlot notes a failure that [Slots] has judged, and completes its verdict.
+func (r *Record) FailedInSlot(f Failure, verdict Verdict) Verdict {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.setAside(job)
+	r.failed(f)
+	streak := r.passedOver(f.Job, verdict.Streak)
+	if f.Urgent && !verdict.Broken {
+		verdict = r.setAside(f.Job) // other slots would otherwise meet nothing else
+	}
+	verdict.Streak = streak
+	return verdict
 }
 
 func (r *Record) pause() time.Duration { return pausePerSlot * time.Duration(r.slots) }
@@ -281,17 +248,21 @@ func (r *Record) setAside(job uint64) Verdict {
 	if s.delays == nil {
 		s.delays = map[uint64]time.Duration{}
 	}
-	s.delays[job] = max(shortestDelay, 2*s.pass/time.Duration(r.slots), min(2*max(s.delays[job], r.known[job]), longestDoubling))
+	s.delays[job] = max(shortestDelay, 2*s.pass/time.Duration(r.slots), min(2*max(s.delays[job], r.known[job].delay), longestDoubling))
 	return Verdict{Pause: r.pause(), Delay: s.delays[job]}
 }
 
 // observe notes the campaign's progress, and reports whether it is stalled.
 func (r *Record) observe(c *Census, times int) (stalled bool) {
 	s, unfinished := &r.streak, c.Waiting+c.Claimed+c.Parked
+	if s.progressAt.IsZero() {
+		s.parkedBefore = max(0, c.Parked-int64(len(s.jobs)))
+	}
+	s.parkedBefore = min(s.parkedBefore, c.Parked) // they may have been dropped
 	if s.progressAt.IsZero() || unfinished < s.unfinished {
 		s.progressAt = c.At
 	}
-	s.unfinished, s.hadCompany = unfinished, s.hadCompany || c.Claimed > c.Own || c.OthersWait
+	s.unfinished = unfinished
 	maxWait := provenTimeout
 	if r.provenRuns == 0 {
 		maxWait = unprovenTimeout
@@ -305,18 +276,12 @@ func (r *Record) allowance() int64 {
 	if r.provenRuns == 0 {
 		return unprovenAllowance
 	}
-	return provenAllowance + r.provenRuns/runsPerAllowedJob + int64(len(r.known)) + r.streak.knownToOthers()
+	return provenAllowance + r.provenRuns/runsPerAllowedJob + int64(len(r.known))
 }
 
-// knownToOthers is a guess at how many jobs other workers know.
-func (s *streak) knownToOthers() int64 {
-	if s.hadCompany {
-		return othersKnownJobs * s.knownAtStart
-	}
-	return 0
+func (s *streak) disproved(left, parked int64) bool {
+	return int64(len(s.jobs))-left-max(0, parked-s.parkedBefore) >= disproofs
 }
-
-func (s *streak) disproved(unfinished int64) bool { return int64(len(s.jobs))-unfinished >= disproofs }
 
 // Broken reports whether a verdict has found the worker broken, and no job has finished since.
 func (r *Record) Broken() bool {
@@ -325,11 +290,11 @@ func (r *Record) Broken() bool {
 	return r.streak.broken
 }
 
-// Disproved applies rule 3 to a campaign with this many jobs waiting, claimed or parked.
-func (r *Record) Disproved(unfinished int64) bool {
+// Disproved applies rule 3 to a campaign with this many jobs waiting or claimed, and this many parked.
+func (r *Record) Disproved(left, parked int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.streak.disproved(unfinished)
+	return r.streak.disproved(left, parked)
 }
 
 // Streak returns how many different jobs the worker has failed since it last finished one.

@@ -1,7 +1,10 @@
 package health
 
 import (
+	"cmp"
+	"encoding/json"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -9,56 +12,165 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const tries = 5
+// scenario is a row of verdicts.json, which the README beside it explains.
+type scenario struct {
+	Name string
+	Jobs []struct {
+		Good, Bad int
+		Urgent    bool
+	}
+	Repeats, Tries int
+	Workers        []hiring
+	JobMillis      int    `json:"job_ms"`
+	FailMillis     int    `json:"fail_ms"`
+	OutageMillis   [2]int `json:"outage_ms"`
+	SameLengths    bool   `json:"same_lengths"`
+	TimesOut       bool   `json:"times_out"`
+	ParkedBefore   int64  `json:"parked_before"`
+	Expect         map[string][2]int
+}
+
+type hiring struct {
+	Count           int
+	StartsMillis    int  `json:"starts_ms"`
+	BreaksAfter     *int `json:"breaks_after"`
+	KilledAfterRuns int  `json:"killed_after_runs"`
+}
 
 type job struct {
-	id       uint64
-	bad      bool
-	failures int
-	urgent   bool
-	dueAt    time.Duration
+	id          uint64
+	bad, urgent bool
+	failures    int
+	mark        Mark
+	dueAt       time.Duration
 }
 
 type worker struct {
 	*Record
-	// breaksAfter is how many jobs it finishes before it fails all. It is negative for a healthy worker.
-	breaksAfter       int
+	hiring
+	ran, finished     int
 	holding           *job
+	fails             bool
 	startedAt, freeAt time.Duration
-	stopped           bool
+	stopped, killed   bool
 }
 
 // campaign plays workers against one bag on a simulated clock.
 type campaign struct {
-	bag                       []*job
-	workers                   []*worker
-	jobLength, failLength     time.Duration
-	claimed, parked, finished int64
-	healthyCharged            int
-	parkedErrors              []string
+	scenario
+	random            *rand.Rand
+	bag, parked       []*job
+	workers           []*worker
+	claimed, finished int
+	healthyCharged    int
 }
 
-func (c *campaign) add(count int, bad bool) *campaign {
-	for range count {
-		c.bag = append(c.bag, &job{id: uint64(len(c.bag)), bad: bad})
+func millis(n int) time.Duration { return time.Duration(n) * time.Millisecond }
+
+func newCampaign(s scenario, seed uint64) *campaign {
+	s.Tries = cmp.Or(s.Tries, 5)
+	c := &campaign{scenario: s, random: rand.New(rand.NewPCG(seed, 2))}
+	for _, run := range slices.Repeat(s.Jobs, max(s.Repeats, 1)) {
+		for range run.Good + run.Bad {
+			c.bag = append(c.bag, &job{id: uint64(len(c.bag)), bad: run.Bad > 0, urgent: run.Urgent})
+		}
+	}
+	for _, h := range s.Workers {
+		for range h.Count {
+			c.workers = append(c.workers, &worker{Record: NewRecord(1), hiring: h, freeAt: millis(h.StartsMillis)})
+		}
 	}
 	return c
 }
 
-// addUrgent adds jobs with a priority.
-func (c *campaign) addUrgent(count int, bad bool) *campaign {
-	for _, j := range c.add(count, bad).bag[len(c.bag)-count:] {
-		j.urgent = true
+func (c *campaign) play(t *testing.T) {
+	for steps := 0; len(c.bag) > 0 || c.claimed > 0; steps++ {
+		if steps == 1_000_000 {
+			t.Fatal("the campaign never ends")
+		}
+		var w *worker
+		for _, other := range c.workers {
+			if !other.stopped && !other.killed && (w == nil || other.freeAt < w.freeAt) {
+				w = other
+			}
+		}
+		switch {
+		case w == nil:
+			return
+		case w.holding != nil:
+			c.end(w)
+		default:
+			c.claim(w)
+		}
 	}
-	return c
 }
 
-// next returns the index of the job that a claim gets, or -1.
-func (c *campaign) next(now time.Duration) int {
-	if i := slices.IndexFunc(c.bag, func(j *job) bool { return j.urgent && j.dueAt <= now }); i >= 0 {
-		return i
+func (c *campaign) claim(w *worker) {
+	now, failLength := w.freeAt, millis(cmp.Or(c.FailMillis, 10))
+	next := slices.IndexFunc(c.bag, func(j *job) bool { return j.urgent && j.dueAt <= now })
+	if next < 0 {
+		next = slices.IndexFunc(c.bag, func(j *job) bool { return j.dueAt <= now })
 	}
-	return slices.IndexFunc(c.bag, func(j *job) bool { return j.dueAt <= now })
+	if next < 0 {
+		w.freeAt += failLength
+		return
+	}
+	w.holding, w.startedAt = c.bag[next], now
+	c.bag = slices.Delete(c.bag, next, next+1)
+	c.claimed++
+	inOutage := now >= millis(c.OutageMillis[0]) && now < millis(c.OutageMillis[1])
+	w.fails = w.holding.bad || inOutage || w.BreaksAfter != nil && w.finished == *w.BreaksAfter
+	length := millis(cmp.Or(c.JobMillis, 1000))
+	if w.fails {
+		length = failLength
+	}
+	if !c.SameLengths {
+		length -= time.Duration(c.random.Int64N(int64(length / 2)))
+	}
+	w.freeAt += length
+}
+
+func (c *campaign) end(w *worker) {
+	j, now := w.holding, w.freeAt
+	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
+	w.ran++
+	w.killed = w.ran == w.KilledAfterRuns
+	if !w.fails {
+		w.Finished(Success{
+			Job: func() uint64 { return j.id }, Retried: j.failures > 0 || j.mark.Streak != 0, Streak: j.mark.Streak, Started: w.startedAt, Took: now - w.startedAt,
+		})
+		w.finished++
+		c.finished++
+		return
+	}
+	failure := Failure{
+		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, TimedOut: c.TimesOut, Mark: j.mark,
+		Started: w.startedAt, Took: now - w.startedAt,
+	}
+	verdict := w.Failed(failure, func() *Census { return c.census(now) })
+	w.Witness(failure, func() *Tally {
+		if census := c.census(now); census.Waiting == 0 {
+			return &Tally{census.Claimed, census.Parked}
+		}
+		return nil
+	})
+	w.stopped, w.freeAt, j.dueAt = verdict.Broken, now+verdict.Pause, now+verdict.Delay
+	if verdict.Streak != 0 {
+		j.mark = Mark{verdict.Streak, now}
+	}
+	if !verdict.CostsTry {
+		c.bag = append(c.bag, j)
+		return
+	}
+	if !j.bad {
+		c.healthyCharged++
+	}
+	j.dueAt = max(j.dueAt, now+200*time.Millisecond<<j.failures)
+	if j.failures++; j.failures == c.Tries {
+		c.parked = append(c.parked, j)
+	} else {
+		c.bag = slices.Insert(c.bag, 0, j)
+	}
 }
 
 func (c *campaign) census(now time.Duration) *Census {
@@ -68,165 +180,77 @@ func (c *campaign) census(now time.Duration) *Census {
 			delayed++
 		}
 	}
-	return &Census{Waiting: int64(len(c.bag)) - delayed, Claimed: c.claimed + delayed, Parked: c.parked, Own: 1 + delayed, At: time.Unix(0, 0).Add(now)}
+	return &Census{
+		Waiting: int64(len(c.bag)) - delayed, Claimed: int64(c.claimed) + delayed, Parked: c.ParkedBefore + int64(len(c.parked)),
+		Own: 1 + delayed, At: time.Unix(0, 0).Add(now),
+	}
 }
 
-func (c *campaign) hire(count, breaksAfter int) *campaign {
-	for range count {
-		c.workers = append(c.workers, &worker{Record: NewRecord(1), breaksAfter: breaksAfter})
-	}
-	return c
-}
-
-// hireLate adds healthy workers that start after the others.
-func (c *campaign) hireLate(count int, after time.Duration) *campaign {
-	for range count {
-		c.workers = append(c.workers, &worker{Record: NewRecord(1), breaksAfter: -1, freeAt: after})
-	}
-	return c
-}
-
-func (w *worker) fails(j *job) bool { return j.bad || w.breaksAfter == 0 }
-
-// play returns how many workers were found broken, and how many others doubted the campaign's end.
-func (c *campaign) play(t *testing.T) (stopped, endedFailing int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for steps := 0; len(c.bag) > 0 || c.claimed > 0; steps++ {
-		require.Less(t, steps, 1_000_000, "the campaign never ends")
-		var w *worker
-		for _, other := range c.workers {
-			if !other.stopped && (w == nil || other.freeAt < w.freeAt) {
-				w = other
-			}
-		}
-		if w == nil {
-			break
-		}
-		if w.holding != nil {
-			c.end(w)
-		} else if next := c.next(w.freeAt); next < 0 {
-			w.freeAt += c.failLength
-		} else {
-			w.holding, w.startedAt = c.bag[next], w.freeAt
-			c.bag = slices.Delete(c.bag, next, next+1)
-			c.claimed++
-			length := c.length(w)
-			w.freeAt += length/2 + time.Duration(random.Int64N(int64(length/2)))
-		}
-	}
+func (c *campaign) outcome() map[string]int {
+	outcome := map[string]int{"finished": c.finished, "parked": len(c.parked)}
 	for _, w := range c.workers {
-		if w.stopped || w.Disproved(int64(len(c.bag))+c.parked) {
-			stopped++
-		} else if w.EndedFailing(slices.Values(c.parkedErrors)) {
-			endedFailing++
+		doubts, parked := w.Doubts(), c.ParkedBefore+int64(len(c.parked))
+		answeredFor := slices.DeleteFunc(slices.Clone(c.parked), func(j *job) bool { return !doubts.Jobs[j.id] })
+		switch {
+		case w.killed:
+		case w.stopped || w.Disproved(int64(len(c.bag)), parked):
+			outcome["stopped"]++
+		case len(answeredFor) > doubts.Tolerated || doubts.MostParked >= 0 && parked > doubts.MostParked:
+			outcome["doubting"]++
 		}
 	}
-	return stopped, endedFailing
-}
-
-func (c *campaign) length(w *worker) time.Duration {
-	if w.fails(w.holding) {
-		return c.failLength
-	}
-	return c.jobLength
-}
-
-func (c *campaign) end(w *worker) {
-	j, took := w.holding, c.length(w)
-	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
-	if !w.fails(j) {
-		w.Finished(w.startedAt, took, func() uint64 { return j.id })
-		w.breaksAfter--
-		c.finished++
-		return
-	}
-	verdict := w.Failed(Failure{Job: j.id, New: j.failures == 0, LastTry: j.failures == tries-1, Urgent: j.urgent, Started: w.startedAt, Took: took}, func() *Census {
-		return c.census(w.freeAt)
-	})
-	j.dueAt = w.freeAt + verdict.Delay
-	w.stopped, w.freeAt = verdict.Broken, w.freeAt+verdict.Pause
-	if verdict.CostsTry {
-		j.failures++
-		if !j.bad {
-			c.healthyCharged++
-		}
-	}
-	if j.failures == tries {
-		c.parked++
-		c.parkedErrors = append(c.parkedErrors, "failed"+verdict.Report)
-	} else {
-		c.bag = append(c.bag, j)
-	}
+	return outcome
 }
 
 func TestVerdicts(t *testing.T) {
-	const good, bad, healthy = false, true, -1
-	quick := func() *campaign { return &campaign{jobLength: time.Second, failLength: 10 * time.Millisecond} }
-	hanging := func() *campaign { return &campaign{jobLength: time.Second, failLength: 10 * time.Minute} }
-	scattered := func() *campaign {
-		c := quick()
-		for range 200 {
-			c.add(9, good).add(1, bad)
-		}
-		return c
-	}
-	for name, test := range map[string]struct {
-		*campaign
-		finished, parked      int64
-		stopped, endedFailing int
-	}{
-		"a broken worker among healthy ones":   {quick().add(2000, good).hire(8, healthy).hire(1, 0), 2000, 0, 1, 0},
-		"eight broken workers and a small bag": {quick().add(100, good).hire(1, healthy).hire(8, 0), 100, 0, 8, 0},
-		"a worker that breaks midway":          {quick().add(100, good).hire(2, healthy).hire(1, 5), 100, 0, 1, 0},
-		"a broken worker and three jobs":       {quick().add(3, good).hire(1, healthy).hire(1, 0), 3, 0, 0, 0},
-		"a lone broken worker":                 {quick().add(20, good).hire(1, 0), 0, 0, 1, 0},
-		"a lone broken worker and a deep bag":  {quick().add(5000, good).hire(1, 0), 0, 0, 1, 0},
-		"a lone worker that breaks midway":     {quick().add(500, good).hire(1, 5), 5, 0, 1, 0},
-		"a few jobs that are all bad":          {quick().add(5, bad).hire(2, healthy), 0, 5, 0, 0},
-		"bad jobs first":                       {quick().add(500, bad).add(10, good).hire(1, healthy), 10, 500, 0, 0},
-		"bad jobs last":                        {quick().add(10, good).add(100, bad).hire(1, healthy), 10, 100, 0, 1},
-		"a few bad jobs last":                  {quick().add(10, good).add(7, bad).hire(1, healthy), 10, 7, 0, 0},
-		"a worker that breaks after a tenth":   {quick().add(600, good).hire(1, 60), 60, 0, 1, 0},
-		"bad urgent jobs":                      {quick().add(2000, good).addUrgent(50, bad).hire(1, healthy), 2000, 50, 0, 0},
-		"bad urgent jobs and a small bag":      {quick().add(100, good).addUrgent(20, bad).hire(1, healthy), 100, 20, 0, 0},
-		"bad urgent jobs for many workers":     {quick().add(3000, good).addUrgent(300, bad).hire(20, healthy), 3000, 300, 0, 0},
-		"urgent jobs that hang":                {hanging().add(500, good).addUrgent(2, bad).hire(1, healthy), 500, 2, 0, 0},
-		"a lone broken worker and urgent jobs": {quick().addUrgent(20, good).hire(1, 0), 0, 0, 1, 0},
-		"a broken worker and mixed priorities": {quick().add(200, good).addUrgent(20, good).hire(1, 0), 0, 0, 1, 0},
-		"a long run for many workers":          {quick().add(100, good).add(2000, bad).add(100, good).hire(10, healthy), 200, 2000, 0, 0},
-		"jobs that hang until their limit":     {hanging().add(50, good).add(60, bad).add(10000, good).hire(10, healthy), 10050, 60, 0, 0},
-		// These look the same as a licence that all ten have lost, but nobody may be stopped before they are parked.
-		"last jobs that hang":                 {hanging().add(100, good).add(60, bad).hire(10, healthy), 100, 60, 0, 10},
-		"workers that join after bad jobs":    {quick().add(20, good).add(60, bad).add(380, good).hire(3, healthy).hireLate(3, 20*time.Second), 400, 60, 0, 0},
-		"scattered bad jobs for many workers": {scattered().hire(50, healthy), 1800, 200, 0, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			stopped, endedFailing := test.play(t)
-			require.Equal(t, []int64{test.finished, test.parked}, []int64{test.campaign.finished, test.campaign.parked})
-			require.Equal(t, []int{test.stopped, test.endedFailing}, []int{stopped, endedFailing})
-			require.LessOrEqual(t, test.healthyCharged, trustedFailures*max(1, stopped))
+	text, err := os.ReadFile("../../../testdata/scenarios/verdicts.json")
+	require.NoError(t, err)
+	var scenarios []scenario
+	require.NoError(t, json.Unmarshal(text, &scenarios))
+	for _, s := range scenarios {
+		t.Run(s.Name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				c := newCampaign(s, seed)
+				c.play(t)
+				outcome := c.outcome()
+				for what, bounds := range s.Expect {
+					require.True(t, bounds[0] <= outcome[what] && outcome[what] <= bounds[1], "seed %d: %s is not within %v in %v", seed, what, bounds, outcome)
+				}
+				if slices.ContainsFunc(c.parked, func(j *job) bool { return !j.bad }) {
+					require.Positive(t, outcome["stopped"]+outcome["doubting"], "seed %d: healthy jobs were parked", seed)
+				} else if s.OutageMillis[1] == 0 && (len(c.workers) == 1 || len(c.bag) == 0) {
+					require.LessOrEqual(t, c.healthyCharged, trustedFailures*max(1, outcome["stopped"]), "seed %d", seed)
+				}
+			}
 		})
 	}
 }
 
-func TestAJobThatWasAlreadyRunningDoesNotClearAWorker(t *testing.T) {
-	r, finished := NewRecord(2), func() uint64 { return 0 }
-	for id := range uint64(unprovenAllowance + 1) {
-		r.Failed(Failure{Job: 1 + id, New: true, Started: time.Minute}, func() *Census { return nil })
+func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
+	finish := func(r *Record, started time.Duration) {
+		r.Finished(Success{Job: func() uint64 { return 0 }, Started: started})
 	}
-	r.Finished(0, time.Hour, finished)
-	require.True(t, r.EndedFailing(nil))
-	r.Finished(time.Hour, time.Hour, finished)
-	require.False(t, r.EndedFailing(nil))
+	fail := func(r *Record, f Failure) {
+		f.Job, f.New, f.Started = 1, true, time.Minute
+		r.Failed(f, func() *Census { return nil })
+	}
+	r := NewRecord(2)
+	fail(r, Failure{})
+	finish(r, 0)
+	require.NotEmpty(t, r.Doubts().Jobs)
+	finish(r, time.Hour)
+	require.Empty(t, r.Doubts().Jobs)
+
+	for f, clears := range map[Failure]bool{{}: true, {Took: time.Hour}: false, {Took: time.Hour, TimedOut: true}: true} {
+		r := NewRecord(2)
+		finish(r, 2*time.Minute)
+		fail(r, f)
+		require.Equal(t, clears, len(r.Doubts().Jobs) == 0, "the later job finished first, and then came %+v", f)
+	}
 }
 
-func TestAFleetThatParksHealthyJobsIsNoSuccess(t *testing.T) {
-	slow := func() *campaign { return &campaign{jobLength: time.Second, failLength: time.Second} }
-	for name, c := range map[string]*campaign{
-		"a few jobs each": slow().add(100, false).hire(20, 2),
-		"after bad jobs":  slow().add(60, true).add(220, false).hire(2, 30),
-	} {
-		stopped, endedFailing := c.play(t)
-		require.Positive(t, stopped+endedFailing, name)
-	}
+func TestAJobThatADoubtedSlotPassesOverIsAnsweredFor(t *testing.T) {
+	r := NewRecord(2)
+	require.EqualValues(t, 7, r.FailedInSlot(Failure{Job: 1, New: true}, Verdict{Streak: 7}).Streak)
+	require.Equal(t, map[uint64]bool{1: true}, r.Doubts().Jobs)
 }

@@ -25,6 +25,7 @@ type Slots struct {
 
 // slotStreak is what has happened since one slot's last success.
 type slotStreak struct {
+	id   uint64
 	jobs map[uint64]bool // false once another slot has done the job
 	// quick is 0 until another slot succeeds beside a streak that is too long to trust. Then it is
 	// the longest run for which this slot is doubted: a slower one takes few jobs, and they may hang.
@@ -59,14 +60,14 @@ func (s *Slots) Succeeded(slot int, took time.Duration, job func() uint64) {
 	}
 }
 
-// Failed notes a failed run. If it doubts the slot, the verdict stands in place of the
-// Record's, and Broken is final.
+// Failed notes a failed run. If it doubts the slot, the verdict goes to
+// [Record.FailedInSlot], and Broken is final.
 func (s *Slots) Failed(slot int, took time.Duration, job uint64) (verdict Verdict, doubted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	streak := s.streaks[slot]
 	if streak == nil {
-		streak = &slotStreak{jobs: map[uint64]bool{}}
+		streak = &slotStreak{id: newStreakID(), jobs: map[uint64]bool{}}
 		s.streaks[slot] = streak
 		s.failing.Store(true)
 	}
@@ -82,10 +83,10 @@ func (s *Slots) Failed(slot int, took time.Duration, job uint64) (verdict Verdic
 	case streak.quick == 0 || took > streak.quick:
 		return Verdict{}, false
 	case streak.disproofs >= disproofs || streak.rounds >= longestStreak:
-		return Verdict{Broken: true}, true
+		return Verdict{Broken: true, Streak: streak.id}, true
 	case repeated:
-		return Verdict{Pause: repeatPause}, true
+		return Verdict{Pause: repeatPause, Streak: streak.id}, true
 	default:
-		return Verdict{Pause: pausePerSlot * time.Duration(s.count)}, true
+		return Verdict{Pause: pausePerSlot * time.Duration(s.count), Streak: streak.id}, true
 	}
 }

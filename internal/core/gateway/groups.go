@@ -61,6 +61,9 @@ func (o *settle) checkLoneGroup(p *preparer) error {
 	}
 	r := router{preparer: p, placement: &o.placement, parcels: lone.parcels[:0], firstRuns: lone.run[:0]}
 	effects, err := r.checkGroup(&lone.asked[0], o.Tuples, o.Updates)
+	if lone.asked[0].Ending == wire.EndRelease && o.Streak != 0 {
+		lone.asked[0].Ending, lone.asked[0].Error = wire.EndPassOver, command.EncodePassOver(o.Streak, o.Stamp)
+	}
 	o.groups = append(lone.checked[:0], group{Group: &lone.asked[0], effects: effects})
 	o.scheduled = r.scheduled
 	return err

@@ -162,6 +162,8 @@ type Request struct {
 	ToPriority *uint8 `msg:"to_priority,omitempty"`
 	// Interrupted makes an OpRelease an EndInterrupt, with Error. Version 1 ignores it.
 	Interrupted bool `msg:"interrupted,omitempty"`
+	// Streak makes an OpRelease an EndPassOver, unless it is Interrupted. Versions below 3 ignore it.
+	Streak uint64 `msg:"streak,omitempty"`
 	// DelayMillis, in an OpRelease or OpFail, is as in a Group. Version 1 ignores it.
 	DelayMillis uint64 `msg:"delay_ms,omitempty"`
 	// Attempt is the last Reply.Offer that the client accepted.
@@ -204,6 +206,9 @@ const (
 	// EndTakeBack is EndReturn for another client's claims. If their worker ends one later, the
 	// refusal usually has Reply.TakenBack, so that its loop can tell this from a fault.
 	EndTakeBack
+	// EndPassOver is EndRelease for a job that failed on a worker which doubts itself. It sets the job's
+	// Note.Streak and Note.PassedOver. Only an OpRelease asks for it.
+	EndPassOver
 )
 
 // Group is claims that end together, or are refused together.
@@ -359,6 +364,9 @@ type Note struct {
 	Losses uint32 `msg:"losses,omitempty"`
 	// Interruptions counts the job's free endings by EndInterrupt.
 	Interruptions uint32 `msg:"interruptions,omitempty"`
+	// Streak and PassedOver are the Streak and Stamp of the last request that passed the job over.
+	Streak     uint64 `msg:"streak,omitempty"`
+	PassedOver uint64 `msg:"passed_over,omitempty"`
 }
 
 // Holding describes a claim in force.

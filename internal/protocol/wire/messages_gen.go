@@ -852,8 +852,8 @@ func (z *Lease) Msgsize() (s int) {
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(5)
-	var zb0001Mask uint8 /* 5 bits */
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
 	_ = zb0001Mask
 	if z.Index == 0 {
 		zb0001Len--
@@ -870,6 +870,14 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Interruptions == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10
+	}
+	if z.Streak == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20
+	}
+	if z.PassedOver == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -898,6 +906,16 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "interruptions"
 			o = append(o, 0xad, 0x69, 0x6e, 0x74, 0x65, 0x72, 0x72, 0x75, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendUint32(o, z.Interruptions)
+		}
+		if (zb0001Mask & 0x20) == 0 { // if not omitted
+			// string "streak"
+			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
+			o = msgp.AppendUint64(o, z.Streak)
+		}
+		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "passed_over"
+			o = append(o, 0xab, 0x70, 0x61, 0x73, 0x73, 0x65, 0x64, 0x5f, 0x6f, 0x76, 0x65, 0x72)
+			o = msgp.AppendUint64(o, z.PassedOver)
 		}
 	}
 	return
@@ -951,6 +969,18 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Interruptions")
 				return
 			}
+		case "streak":
+			z.Streak, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Streak")
+				return
+			}
+		case "passed_over":
+			z.PassedOver, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PassedOver")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -965,7 +995,7 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Note) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size
+	s = 1 + 6 + msgp.Uint32Size + 9 + msgp.Uint32Size + 6 + msgp.StringPrefixSize + len(z.Error) + 7 + msgp.Uint32Size + 14 + msgp.Uint32Size + 7 + msgp.Uint64Size + 12 + msgp.Uint64Size
 	return
 }
 
@@ -1910,8 +1940,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(35)
-	var zb0001Mask uint64 /* 35 bits */
+	zb0001Len := uint32(36)
+	var zb0001Mask uint64 /* 36 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2013,33 +2043,37 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.DelayMillis == 0 {
+	if z.Streak == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Attempt == nil {
+	if z.DelayMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Fresh == false {
+	if z.Attempt == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Offers == false {
+	if z.Fresh == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.PatienceMillis == 0 {
+	if z.Offers == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Cancel == false {
+	if z.PatienceMillis == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Kept == 0 {
+	if z.Cancel == false {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
+	}
+	if z.Kept == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2222,11 +2256,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Interrupted)
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "streak"
+			o = append(o, 0xa6, 0x73, 0x74, 0x72, 0x65, 0x61, 0x6b)
+			o = msgp.AppendUint64(o, z.Streak)
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "delay_ms"
 			o = append(o, 0xa8, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint64(o, z.DelayMillis)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "attempt"
 			o = append(o, 0xa7, 0x61, 0x74, 0x74, 0x65, 0x6d, 0x70, 0x74)
 			if z.Attempt == nil {
@@ -2239,27 +2278,27 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Attempt.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "fresh"
 			o = append(o, 0xa5, 0x66, 0x72, 0x65, 0x73, 0x68)
 			o = msgp.AppendBool(o, z.Fresh)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "offers"
 			o = append(o, 0xa6, 0x6f, 0x66, 0x66, 0x65, 0x72, 0x73)
 			o = msgp.AppendBool(o, z.Offers)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "patience_ms"
 			o = append(o, 0xab, 0x70, 0x61, 0x74, 0x69, 0x65, 0x6e, 0x63, 0x65, 0x5f, 0x6d, 0x73)
 			o = msgp.AppendUint32(o, z.PatienceMillis)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "cancel"
 			o = append(o, 0xa6, 0x63, 0x61, 0x6e, 0x63, 0x65, 0x6c)
 			o = msgp.AppendBool(o, z.Cancel)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
@@ -2544,6 +2583,12 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Interrupted")
 				return
 			}
+		case "streak":
+			z.Streak, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Streak")
+				return
+			}
 		case "delay_ms":
 			z.DelayMillis, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -2657,7 +2702,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint8Size
 	}
-	s += 12 + msgp.BoolSize + 9 + msgp.Uint64Size + 8
+	s += 12 + msgp.BoolSize + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size + 8
 	if z.Attempt == nil {
 		s += msgp.NilSize
 	} else {

@@ -5,11 +5,10 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
-from ._call import Call, Steps, ignore, seconds
+from ._call import Steps, ignore, seconds
 from ._claims import Claimed
 from ._fields import as_fields, encode_pattern
 from ._log import warn
@@ -86,10 +85,6 @@ def _seconds_until(deadline: float) -> float | None:
     return None if deadline == math.inf else max(0.0, deadline - time.monotonic())
 
 
-def _count(space: str, pattern: bytes) -> Call[Counts]:
-    return new_call(space, {"op": _wire.COUNT, "pattern": pattern}, _operations.counts)
-
-
 def _encode_stages(after: Stages) -> list[bytes]:
     given = as_fields(after)
     is_one = bool(given) and not isinstance(given[0], (tuple, list))
@@ -160,7 +155,7 @@ class Campaign:
 
     def count(self, timeout: float = COUNT_SECONDS) -> Steps[Counts | None]:
         """Count the campaign's jobs, or return None if the cluster does not answer."""
-        call = _count(self.options.space, self.options.pattern)
+        call = _survey.count(self.options.space, self.options.pattern)
         call.timeout = timeout
         try:
             counts: Counts = yield call
@@ -168,21 +163,17 @@ class Campaign:
             return None
         return counts
 
-    def parked_errors(self) -> Steps[list[str]]:
-        """Return the last line of each parked job's error, as far as the cluster answers."""
-        request: Message = {"op": _wire.SCAN, "pattern": self.options.pattern, "area": _wire.PARKED}
-        errors: list[str] = []
-        with suppress(ShardlineError):
-            while True:
-                call = new_call(self.options.space, dict(request), dict)
-                call.timeout = COUNT_SECONDS
-                page = yield call
-                for job in _operations.with_history(page):
-                    errors.append("".join(job.error.rpartition("\n")[1:]))
-                if not page.get("cursor"):
-                    break
-                request["cursor"] = page["cursor"]
-        return errors
+    def count_unless_waiting(self) -> Steps[Counts | None]:
+        """Return None if a job is waiting, since a count of a full bag may be a long search."""
+        call = new_call(
+            self.options.space, {"op": _wire.RDP, "pattern": self.options.pattern}, dict
+        )
+        call.timeout = COUNT_SECONDS
+        try:
+            found = yield call
+        except ShardlineError:
+            return None
+        return None if found.get("count") else (yield from self.count())
 
     def _await_first_jobs(self) -> Steps[None]:
         """Note which stages have begun. If one has not, pause."""

@@ -66,15 +66,22 @@ class Claimed(NamedTuple):
     # The lease in seconds, or 0 if the claim is detached or named, and so can outlive its job.
     lease: float = 0
     priority: int = 0
+    # The streak that last passed the job over, and when by `time.monotonic`.
+    streak: int = 0
+    passed_over_at: float = 0
 
     @property
     def identity(self) -> int:
-        """The same for equal tuples, and different for 1, 1.0 and True."""
-        return hash((self.space, repr(self.fields)))
+        return identity_of(self.space, self.fields)
 
     @property
     def is_suspect(self) -> bool:
         return self.losses >= _SUSPECT_LOSSES
+
+
+def identity_of(space: int, fields: Tuple) -> int:
+    """The same for equal tuples, and different for 1, 1.0 and True."""
+    return hash((space, repr(fields)))
 
 
 def wanted(pattern: bytes, limit: int, terms: Message, reads: Reads | None) -> Message:
@@ -185,6 +192,9 @@ def granted(reply: Message) -> list[Claimed]:
     for note in reply.get("notes", ()):
         index = note.get("index", 0)
         jobs[index] = jobs[index]._replace(failures=note["failures"], losses=note.get("losses", 0))
+        if "streak" in note:
+            passed_over_at = (note.get("passed_over", 0) - reply["stamp_at_zero"]) / 1000
+            jobs[index] = jobs[index]._replace(streak=note["streak"], passed_over_at=passed_over_at)
     return jobs
 
 
@@ -370,10 +380,9 @@ class BaseJob(Results):
             )
             if verdict is not Verdict.CHARGE:
                 call = self._release(None, delay)
-            else:
-                call.request["error"] = loop.with_report(self, call.request["error"])
-                if way is _Way.CAUGHT:
-                    call.request["delay_ms"] = loop.back_off_millis(self)
+                call.request["streak"] = loop.pass_over(self)
+            elif way is _Way.CAUGHT:
+                call.request["delay_ms"] = loop.back_off_millis(self)
             if aside := loop.aside_millis(self):
                 call.request["delay_ms"] = max(aside, call.request.get("delay_ms", 0))
         call.timeout = None if timeout is None else seconds("timeout", timeout)

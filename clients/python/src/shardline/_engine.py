@@ -201,6 +201,8 @@ class Engine:
                 stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
                 self.clock.after(stay, partial(self._move, self.stream, call))
             else:
+                if "notes" in reply:
+                    reply["stamp_at_zero"] = self._stamp_at_zero
                 self._answered(call, reply)
 
     def tick(self) -> float:

@@ -7,12 +7,11 @@ from __future__ import annotations
 
 import enum
 import math
-import re
-import secrets
 from collections import Counter
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable
 from typing import NamedTuple
 
+from ._evidence import QUICK_SECONDS, Evidence, Failure, new_streak_id
 from ._operations import Counts
 
 # A worker is believed until it has failed this many new jobs in a row.
@@ -20,20 +19,10 @@ _TRUSTED_FAILURES = 3
 # It is broken once others have finished this many of the jobs that it failed.
 _DISPROOFS = 8
 _FIRST_ALLOWANCE, _BASE_ALLOWANCE, _RUNS_PER_ALLOWED_JOB = 7, 100, 10
-# Other workers are taken to have this many known jobs for each of this one's.
-_OTHERS_KNOWN_JOBS = 10
-_MOST_KNOWN_JOBS = 100_000
 _SHORTEST_DELAY_SECONDS, _LONGEST_DOUBLING_SECONDS = 1.0, 60.0
 _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
-_QUICK_SECONDS = 1.0
 _PAUSE_SECONDS, _REPEAT_PAUSE_SECONDS = 0.025, 1.0
-# No worker of a fleet sees enough to judge the campaign's end, so each adds its counts to the
-# errors of the jobs that it parks. Go writes the same line.
-_REPORT = "\nworker {} after {} runs: {} failed jobs in doubt, {} explained"
-_REPORT_AT_END = re.compile(_REPORT.format("([0-9a-f]+)", *["([0-9]{1,18})"] * 3) + "$")
-# This allows for workers that have explained jobs, but parked none.
-_EXPLAINED_PER_UNREPORTED = 4
 
 
 class Verdict(enum.Enum):
@@ -42,18 +31,6 @@ class Verdict(enum.Enum):
     CHARGE = "a try"
     PASS_OVER = "nothing: the job goes back, and the worker pauses"
     STOP = "nothing: the job goes back, and the worker stops"
-
-
-class Failure(NamedTuple):
-    """One failed run of a job."""
-
-    job: Hashable
-    seconds: float
-    is_new: bool
-    is_last_try: bool
-    # The job has a priority, so it comes back ahead of other jobs.
-    is_urgent: bool
-    started_at: float
 
 
 class Doubt(NamedTuple):
@@ -71,59 +48,45 @@ class Health:
 
     def __init__(self, jobs_at_once: int) -> None:
         self._jobs_at_once = jobs_at_once
-        self._runs = 0
+        self._runs = self._finished = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
-        # The jobs that failed before the worker started and finished another, which speaks
-        # against them and for the worker. With each is its last delay.
-        self._known: dict[Hashable, float] = {}
-        # The first failure of each other job. A job that was already running when the machine
-        # broke ends a streak, but says nothing about these.
-        self._strangers: dict[Hashable, Failure] = {}
-        self._parked_strangers: set[Hashable] = set()
-        self._charged_strangers: set[Hashable] = set()
-        self._name = f"{secrets.randbits(32):x}"
-        # How many jobs became known while they were still new, and so look new to others.
-        self._explained = self._reported = 0
+        self.evidence = Evidence()
         self._end_streak()
 
     def _end_streak(self) -> None:
         self.streak: Counter[Hashable] = Counter()
+        self.streak_id = new_streak_id()
         self._new_jobs = 0
+        # How many of its jobs were known, and so say nothing against the worker.
+        self._known_jobs = 0
+        # The failures of known jobs, and those that set a job aside.
+        self._uncounted = 0
+        # How many jobs are known to have been parked before it began.
+        self._parked_before = 0
         self._unfinished = math.inf
         self._fell_at = 0.0
-        # The last delay of each job that was set aside, and how many failures led to one.
+        # The last delay of each job that was set aside.
         self._delays: dict[Hashable, float] = {}
-        self._asides = 0
         # The time that one slot takes to fail each job once.
         self._pass_seconds = 0.0
-        # The first tries that strangers lost, which tells equal tuples apart.
-        self._strangers_charged = 0
-        self._known_at_start = len(self._known)
-        self._had_company = False
 
     @property
     def remembers_failures(self) -> bool:
-        return bool(self.streak or self._known or self._strangers)
+        return bool(self.streak or self.evidence.known or self.evidence.strangers)
 
-    def note_finish(self, started_at: float, seconds: float, job: Hashable) -> None:
-        """The job matters only if the worker `remembers_failures`."""
+    def note_finish(
+        self, started_at: float, seconds: float, job: Hashable, streak: int, failures: int
+    ) -> None:
+        """The job matters only if the worker `remembers_failures`. The streak passed it over."""
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
-        if not self.remembers_failures:
+        self._finished += 1
+        self.evidence.note_success(started_at, job, streak, failures)
+        if not (self.streak or self._delays):
             return
-        if len(self._known) > _MOST_KNOWN_JOBS:
-            self._known.clear()
-        earlier = {f.job for f in self._strangers.values() if f.started_at <= started_at}
-        self._known.update(dict.fromkeys(earlier - self._parked_strangers, 0.0))
-        self._known.update(item for item in self._delays.items() if item[0] in self._known)
-        self._known.pop(job, None)
-        passed_over = earlier - self._charged_strangers - {job}
-        self._explained += sum(self._strangers[each].is_new for each in passed_over)
-        for cleared in (*earlier, job):
-            self._strangers.pop(cleared, None)
-            self._parked_strangers.discard(cleared)
-            self._charged_strangers.discard(cleared)
+        for failed in self._delays.keys() & self.evidence.known.keys():
+            self.evidence.known[failed].delay_seconds = self._delays[failed]
         self._end_streak()
 
     def note_failure(self, failure: Failure) -> Doubt | None:
@@ -134,30 +97,21 @@ class Health:
         trusted = self._new_jobs < _TRUSTED_FAILURES
         by_rule_1 = trusted and self._has_finished
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
-        is_known = failure.job in self._known
+        is_known = self.evidence.note_failure(failure)
+        self._uncounted += is_known
         charged = by_rule_2 or (times == 1 and (by_rule_1 or (failure.is_urgent and is_known)))
-        # Other workers might otherwise park all the jobs, and never get this one's report.
-        seems_bad = is_known or (failure.is_last_try and not failure.is_new)
-        charged |= seems_bad and self._explained > self._reported
         if times == 1:
             self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
-        if not is_known:
-            self._strangers.setdefault(failure.job, failure)
+            self._known_jobs += is_known
         # Equal tuples are different jobs if each was new and cost a try.
         self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
         if charged:
-            self._charge(failure)
+            self._charge(failure, is_last_resort=False)
         return None if charged else Doubt(times, by_rule_1, failure)
 
-    def _charge(self, failure: Failure) -> Verdict:
-        self._strangers_charged += failure.is_new and failure.job not in self._known
-        if failure.job in self._strangers:
-            self._charged_strangers.add(failure.job)
+    def _charge(self, failure: Failure, is_last_resort: bool = True) -> Verdict:
         if failure.is_last_try:
-            self._reported = self._explained
-            self._known.pop(failure.job, None)
-            if failure.job in self._strangers:
-                self._parked_strangers.add(failure.job)
+            self.evidence.note_parked(failure.job, self.streak_id, is_last_resort)
         return Verdict.CHARGE
 
     def judge(
@@ -168,27 +122,27 @@ class Health:
         counts were taken while this worker held `held` jobs, and are None if that failed.
         """
         failure, blocks_others = doubt.failure, _blocks_others(doubt, counts)
+        is_known = failure.job in self.evidence.known
         if counts is not None:
             if doubt.is_trusted and self._has_seen_all(counts):
                 return self._charge(failure)
-            if self.is_disproved(sum(counts) + held - 1):  # its other jobs may have just finished
+            self._note_counts(counts, now)
+            if self.is_disproved(counts, held - 1):  # its other jobs may have just finished
                 return Verdict.STOP
-            self._note_progress(sum(counts), now)
-            self._had_company |= counts.claimed > held or others_wait
             # Waiting claims are served in order, and at most one of them is this worker's.
             had_their_turn = doubt.times > min(self._jobs_at_once, 2)
             alone = counts.claimed <= held and (had_their_turn or not others_wait)
             stalled = alone or now - self._fell_at >= self._stall_seconds
             left = counts.waiting + counts.claimed
-            if stalled and (failure.job in self._known or left <= self._allowance):
+            if stalled and (is_known or left <= self._allowance):
                 return self._charge(failure)
-            in_a_row = self._runs - self._runs_at_last_finish - self._asides
+            in_a_row = self._runs - self._runs_at_last_finish - self._uncounted
             if stalled and doubt.times > 1 and not blocks_others and in_a_row >= left:
                 return Verdict.STOP
-        if len(self.streak) >= self._allowance + _MOST_PASSED_OVER:
+        if len(self.streak) - self._known_jobs >= self._allowance + _MOST_PASSED_OVER:
             return Verdict.STOP
         if blocks_others:
-            self._asides += 1
+            self._uncounted += not is_known
             self.set_aside(failure.job)
         return Verdict.PASS_OVER
 
@@ -205,47 +159,39 @@ class Health:
 
     def delay_seconds(self, job: Hashable) -> float:
         """How long a failed job is set aside, so that jobs of lower priority get through."""
-        return self._delays.get(job) or self._known.get(job, 0.0)
+        known = self.evidence.known.get(job)
+        return self._delays.get(job) or (known.delay_seconds if known else 0.0)
+
+    def needs_tally(self, failure: Failure) -> bool:
+        """Whether `note_tally` should follow a failure, if no job is waiting."""
+        stranger = self.evidence.strangers.get(failure.job)
+        # Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
+        is_telling = not failure.timed_out or self._new_jobs >= _TRUSTED_FAILURES
+        is_first = failure.is_new and self.streak[failure.job] == 1
+        is_answered_for = stranger is not None and stranger.is_answered_for
+        return is_first and is_telling and is_answered_for and self._new_jobs <= _FIRST_ALLOWANCE
+
+    def note_tally(self, job: Hashable, counts: Counts) -> None:
+        stranger = self.evidence.strangers.get(job)
+        if stranger is not None and counts.waiting + counts.claimed > _FIRST_ALLOWANCE:
+            stranger.unfinished = sum(counts)
 
     @property
-    def report(self) -> str:
-        """What must end the error of a job that is being parked."""
-        if not (self._explained or (self._had_company and self._doubts)):
-            return ""
-        return _REPORT.format(self._name, self._runs, self._doubts, self._explained)
+    def tolerated(self) -> int:
+        """How many of the jobs that the worker answers for may be parked at the campaign's end."""
+        earned = 0 if self.evidence.parked_in_faults() else self._finished
+        return min(_FIRST_ALLOWANCE, max(earned, _TRUSTED_FAILURES - 1))
 
     @property
-    def needs_reports(self) -> bool:
-        return self._had_company and self._new_strangers >= _TRUSTED_FAILURES
+    def most_parked(self) -> float:
+        """With more, nobody has finished a job since one failed here, though many were left."""
+        totals = (stranger.unfinished for stranger in self.evidence.strangers.values())
+        return min(totals, default=math.inf) - 1
 
-    def has_ended_failing(self, parked_errors: Iterable[str]) -> bool:
-        """Whether no success explains more than a few failures, here or in the whole fleet.
-
-        The errors matter only if the worker `needs_reports`.
-        """
-        latest: dict[str, tuple[int, ...]] = {}
-        for found in map(_REPORT_AT_END.search, parked_errors):
-            if found and found[1] != self._name:
-                counts = tuple(map(int, found.groups()[1:]))
-                latest[found[1]] = max(counts, latest.get(found[1], ()))
-        doubts = self._doubts + sum(each[1] for each in latest.values())
-        explained = sum(each[2] for each in latest.values())
-        unexplained = max(self._new_strangers, doubts - self._explained) - explained
-        return unexplained > _FIRST_ALLOWANCE + explained // _EXPLAINED_PER_UNREPORTED
-
-    @property
-    def _new_strangers(self) -> int:
-        new_jobs = sum(failure.is_new for failure in self._strangers.values())
-        return max(new_jobs, self._strangers_charged)
-
-    @property
-    def _doubts(self) -> int:
-        """A job loses only one first try, so these counts of several workers add up."""
-        return self._strangers_charged if self._strangers_charged >= _TRUSTED_FAILURES else 0
-
-    def is_disproved(self, unfinished: int) -> bool:
+    def is_disproved(self, counts: Counts, uncounted: int = 0) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""
-        return len(self.streak) >= unfinished + _DISPROOFS
+        parked = max(0, counts.parked - self._parked_before)
+        return len(self.streak) >= counts.waiting + counts.claimed + parked + uncounted + _DISPROOFS
 
     def pause_seconds(self, doubt: Doubt, counts: Counts | None) -> float:
         """A job that came straight back, ahead of jobs not yet tried, is no reason to slow down."""
@@ -261,7 +207,11 @@ class Health:
         self._runs += 1
         self._longest_run = max(self._longest_run, seconds)
 
-    def _note_progress(self, unfinished: int, now: float) -> None:
+    def _note_counts(self, counts: Counts, now: float) -> None:
+        if self._unfinished == math.inf:
+            self._parked_before = max(0, counts.parked - len(self.streak))
+        self._parked_before = min(self._parked_before, counts.parked)  # some may have been dropped
+        unfinished = sum(counts)
         if unfinished < self._unfinished:
             self._fell_at = now
         self._unfinished = unfinished
@@ -280,11 +230,7 @@ class Health:
         if not self._has_finished:
             return _FIRST_ALLOWANCE
         earned = self._runs_at_last_finish // _RUNS_PER_ALLOWED_JOB
-        return _BASE_ALLOWANCE + earned + len(self._known) + self._known_to_others
-
-    @property
-    def _known_to_others(self) -> int:
-        return _OTHERS_KNOWN_JOBS * self._known_at_start if self._had_company else 0
+        return _BASE_ALLOWANCE + earned + len(self.evidence.known)
 
 
 def _blocks_others(doubt: Doubt, counts: Counts | None) -> bool:
@@ -296,6 +242,7 @@ class _SlotStreak:
     """What has happened since one slot's last success."""
 
     def __init__(self) -> None:
+        self.id = new_streak_id()
         # Each job that it has failed, and whether no other slot has done that job yet.
         self.jobs: dict[Hashable, bool] = {}
         # The longest run for which the slot is doubted: a slower one takes few jobs.
@@ -321,7 +268,7 @@ class Slots:
         for streak in self.streaks.values():
             if len(streak.jobs) >= _TRUSTED_FAILURES:
                 streak.is_outdone = True
-                streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
+                streak.quick_seconds = max(streak.quick_seconds, QUICK_SECONDS, 2 * seconds)
                 if streak.jobs.get(job):
                     streak.jobs[job] = False
                     streak.disproofs += 1

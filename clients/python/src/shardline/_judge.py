@@ -2,14 +2,19 @@
 
 from __future__ import annotations
 
+import itertools
+import math
 import time
 from collections.abc import Callable
 
-from . import _blame, _survey, _wire
+from . import _survey, _wire
 from ._call import Steps
 from ._campaign import COUNT_SECONDS, Campaign
-from ._claims import Claimed
-from ._health import Doubt, Failure, Health, Verdict
+from ._claims import Claimed, identity_of
+from ._evidence import Failure
+from ._fields import Tuple
+from ._health import Doubt, Health, Verdict
+from ._operations import Counts
 from .errors import WorkerFailing
 
 _FIRST_BACK_OFF_MILLIS, _LONGEST_BACK_OFF_MILLIS = 200, 2000
@@ -23,23 +28,56 @@ class Judge:
         self._campaign = campaign
         self._tries = campaign.options.terms.get("tries", _wire.DEFAULT_TRIES)
         self._last_reason = ""
+        # The ID that the space had at the last failure.
+        self._space = 0
 
     @property
     def has_streak(self) -> bool:
         return bool(self._health.streak)
 
-    def note_finish(self, job: Claimed, seconds: float) -> None:
+    def note_finish(self, job: Claimed, started_at: float, seconds: float) -> None:
         identity = self._health.remembers_failures and job.identity
-        self._health.note_finish(time.monotonic() - seconds, seconds, identity)
+        self._health.note_finish(started_at, seconds, identity, job.streak, job.failures)
         self.must_stop = False
 
-    def note_failure(self, job: Claimed, seconds: float, reason: str) -> Doubt | None:
+    def describe(
+        self, job: Claimed, started_at: float, seconds: float, reason: str, timed_out: bool = False
+    ) -> Failure:
+        """Keep a failure's reason for the loop's error, and describe the failure for its record."""
+        self._last_reason, self._space = reason, job.space
+        return Failure(
+            job.identity,
+            seconds,
+            is_new=job.failures == 0,
+            is_last_try=job.failures + 1 >= self._tries,
+            is_urgent=job.priority > 0,
+            started_at=started_at,
+            timed_out=timed_out,
+            streak=job.streak,
+            passed_over_at=job.passed_over_at,
+        )
+
+    def note_failure(self, failure: Failure) -> Doubt | None:
         """Return None if the failure costs a try, and otherwise a doubt for `weigh`."""
-        self._last_reason = reason
-        is_last_try = job.failures + 1 >= self._tries
-        is_new, started_at = job.failures == 0, time.monotonic() - seconds
-        failure = Failure(job.identity, seconds, is_new, is_last_try, job.priority > 0, started_at)
         return self._health.note_failure(failure)
+
+    def witness(self, failure: Failure) -> Steps[None]:
+        """Note how the campaign stands, after `note_failure` and while the job is still held."""
+        if self._health.needs_tally(failure):
+            counts = yield from self._campaign.count_unless_waiting()
+            if counts is not None:
+                self._health.note_tally(failure.job, counts)
+
+    def note_failure_of_slot(self, failure: Failure) -> None:
+        """Note a failure that costs nothing, because its slot is doubted."""
+        self._health.evidence.note_failure(failure)
+        if failure.is_urgent:
+            self._health.set_aside(failure.job)
+
+    def pass_over(self, job: Claimed, slot_streak: int = 0) -> int:
+        """Return the streak with which to release a failed job."""
+        streak = slot_streak or self._health.streak_id
+        return self._health.evidence.note_passed_over(job.identity, streak)
 
     def weigh(self, doubt: Doubt, count_held: Callable[[], int]) -> Steps[tuple[Verdict, float]]:
         """While the job is still held, return what its failure costs and how long to pause."""
@@ -64,16 +102,6 @@ class Judge:
         self._campaign.expect_job_in(delay / 1000)
         return max(delay, self.aside_millis(job))
 
-    def with_report(self, job: Claimed, reason: str) -> str:
-        """Return the error to store for a job that is being failed."""
-        report = self._health.report if job.failures + 1 >= self._tries else ""
-        return _blame.clip(reason, _wire.MAX_ERROR_BYTES - len(report)) + report
-
-    def set_aside(self, job: Claimed) -> int:
-        """Return the delay of an urgent job whose slot is doubted."""
-        self._health.set_aside(job.identity)
-        return self.aside_millis(job)
-
     def aside_millis(self, job: Claimed) -> int:
         """Return how long a failed job must be delayed, so as not to block lower priorities."""
         delay = self._health.delay_seconds(job.identity) if job.priority else 0
@@ -83,10 +111,29 @@ class Judge:
     def check_end(self) -> Steps[None]:
         """Raise if the loop may not end as done."""
         counts = yield from self._campaign.check_end()
-        is_disproved = counts is not None and self._health.is_disproved(sum(counts))
-        errors = (yield from self._campaign.parked_errors()) if self._health.needs_reports else []
-        if is_disproved or self._health.has_ended_failing(errors):
+        if counts is not None and self._health.is_disproved(counts):
             raise self.failing()
+        if (yield from self._ends_in_doubt()):
+            raise WorkerFailing(
+                "the last jobs failed one after another and are parked, so either they are bad or "
+                f"this machine or program is broken; the last failure was {self._last_reason}"
+            )
+
+    def _ends_in_doubt(self) -> Steps[bool]:
+        health, options = self._health, self._campaign.options
+        if health.most_parked < math.inf:
+            counts: Counts = yield _survey.count(options.space, options.pattern)
+            if counts.parked > health.most_parked:
+                return True
+        doubtful, parked = health.evidence.answered_for(), itertools.count(1)
+        if len(doubtful) <= health.tolerated:
+            return False
+
+        def is_one_too_many(job: Tuple) -> bool:
+            return identity_of(self._space, job) in doubtful and next(parked) > health.tolerated
+
+        found = yield from _survey.find_parked(options.space, options.pattern, is_one_too_many)
+        return found is not None
 
     def failing(self) -> WorkerFailing:
         return WorkerFailing(

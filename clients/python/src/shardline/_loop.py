@@ -169,7 +169,7 @@ class JobLoop:
             self._job_ended_at = time.monotonic()
 
     def note_finish(self, job: BaseJob) -> None:
-        self._judge.note_finish(job._claimed, time.monotonic() - job._started_at)
+        self._judge.note_finish(job._claimed, job._started_at, time.monotonic() - job._started_at)
 
     def judge(self, job: BaseJob, reason: str, may_end_loop: bool) -> Steps[Verdict]:
         """Decide what a failure costs.
@@ -178,7 +178,10 @@ class JobLoop:
         charged. Otherwise a bad job would stop such workers for ever.
         """
         is_first = not self._judge.has_streak
-        doubt = self._judge.note_failure(job._claimed, time.monotonic() - job._started_at, reason)
+        seconds = time.monotonic() - job._started_at
+        failure = self._judge.describe(job._claimed, job._started_at, seconds, reason)
+        doubt = self._judge.note_failure(failure)
+        yield from self._judge.witness(failure)
         if doubt is None or (is_first and may_end_loop):
             return Verdict.CHARGE
         verdict, pause = yield from self._judge.weigh(doubt, self._count_held)
@@ -189,8 +192,8 @@ class JobLoop:
     def back_off_millis(self, job: BaseJob) -> int:
         return self._judge.back_off_millis(job._claimed)
 
-    def with_report(self, job: BaseJob, reason: str) -> str:
-        return self._judge.with_report(job._claimed, reason)
+    def pass_over(self, job: BaseJob) -> int:
+        return self._judge.pass_over(job._claimed)
 
     def aside_millis(self, job: BaseJob) -> int:
         return self._judge.aside_millis(job._claimed)

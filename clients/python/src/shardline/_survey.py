@@ -5,12 +5,14 @@ from __future__ import annotations
 import base64
 import dataclasses
 import itertools
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from . import _operations, _wire
-from ._call import Steps
+from ._call import Call, Steps
 from ._fields import ANY, Tuple, decode_pattern, encode_pattern
-from ._operations import Fields
+from ._operations import Counts, Fields
 from ._ranges import Range
 from .errors import ShardlineError
 
@@ -22,22 +24,40 @@ _PASTS = {1: False, 3: True}
 _MOST_SPELLED_OUT = 4
 
 
+def count(space: str, pattern: bytes) -> Call[Counts]:
+    return _operations.new_call(space, {"op": _wire.COUNT, "pattern": pattern}, _operations.counts)
+
+
 def find_twin(space: str, pattern: bytes) -> Steps[Tuple | None]:
     """Return a waiting tuple that differs from pattern only by int against float."""
     wanted = decode_pattern(pattern)
     if not any(_kind(field) in _NUMBERS for field in wanted):
         return None
     for loosened in itertools.product(*_spellings(wanted)):
-        cursor: bytes | None = b""
-        while cursor is not None:
-            call = _operations.scan(space, loosened, _wire.WAITING)
-            if cursor:
-                call.request["cursor"] = cursor
-            page = yield call
-            for found in _operations.many(page):
-                if _is_twin(wanted, found):
-                    return found
-            cursor = page.get("cursor") or None
+        twin = yield from _find(space, loosened, _wire.WAITING, partial(_is_twin, wanted))
+        if twin is not None:
+            return twin
+    return None
+
+
+def find_parked(space: str, pattern: bytes, fits: Callable[[Tuple], bool]) -> Steps[Tuple | None]:
+    """Return a parked job that fits."""
+    return _find(space, decode_pattern(pattern), _wire.PARKED, fits)
+
+
+def _find(
+    space: str, pattern: Fields, area: int, fits: Callable[[Tuple], bool]
+) -> Steps[Tuple | None]:
+    cursor: bytes | None = b""
+    while cursor is not None:
+        call = _operations.scan(space, pattern, area)
+        if cursor:
+            call.request["cursor"] = cursor
+        page = yield call
+        for found in _operations.many(page):
+            if fits(found):
+                return found
+        cursor = page.get("cursor") or None
     return None
 
 

@@ -22,6 +22,9 @@ func Needs(command Command) uint32 {
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
 	case *Settle:
+		if c.passesOver() {
+			return wire.Version3
+		}
 		later = c.Lease.Shared || c.Lease.Ahead || !c.fitsV1()
 	case *Renew:
 		later = c.Alone
@@ -57,6 +60,9 @@ func (d *Decision) Needs() uint32 {
 // FitTo drops the options that a cluster version ignores. A gateway must refuse a request
 // whose command still needs more, or do it in another way.
 func FitTo(command Command, version uint32) {
+	if c, ok := command.(*Settle); ok && version < wire.Version3 {
+		c.releaseInsteadOfPassingOver()
+	}
 	if version >= wire.Version2 {
 		return
 	}

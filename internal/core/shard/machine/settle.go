@@ -124,6 +124,10 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 			parked = m.fail(claim, group.Error, group.DelayMillis) || parked
 		case group.Ending == wire.EndInterrupt:
 			parked = m.interrupt(claim, group.Error, group.DelayMillis) || parked
+		case group.Ending == wire.EndPassOver:
+			note := claim.Note()
+			note.Streak, note.PassedOver = group.PassOver()
+			m.handBack(claim, claim.Bag(), note, group.DelayMillis, 0)
 		case group.Ending == wire.EndTakeBack:
 			m.takenBack.add(secret)
 			fallthrough

@@ -28,11 +28,8 @@ export const percent = (part, total) => `${Math.floor((1000 * part) / total) / 1
 const COLOUR_CODES = /\x1b\[[0-9;]*[A-Za-z]/g;
 export const plainError = (error = "") => error.replace(COLOUR_CODES, "").trim();
 
-// A worker may add a line of counts for other workers, which differs for each job.
-const WORKER_REPORT = /^worker [0-9a-f]+ after \d+ runs: /;
-
 // A library's error starts with its kind and its host, and ends with the end of its traceback or output.
 export function errorSummary(error) {
-  const lines = plainError(error).split("\n").filter((line) => line.trim() && !line.startsWith("on host ") && !WORKER_REPORT.test(line));
+  const lines = plainError(error).split("\n").filter((line) => line.trim() && !line.startsWith("on host "));
   return [...new Set([lines[0], lines.at(-1)])].join(" … ");
 }

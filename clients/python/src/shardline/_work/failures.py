@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 
-from .. import _wire
+from .. import _blame, _wire
+from .._evidence import Failure
 from .._health import Doubt, Slots, Verdict
 from .._judge import Judge
 from ..errors import WorkerFailing
@@ -39,14 +40,16 @@ class Failures:
         return WorkerFailing(self._broken_slot) if self._broken_slot else self._judge.failing()
 
     def note_success(self, job: Held) -> None:
-        self._judge.note_finish(job.claimed, job.seconds)
+        self._judge.note_finish(job.claimed, job.turn_at, job.seconds)
         if self._slots.streaks:
             self._slots.note_success(job.seat, job.seconds, job.claimed.identity)
 
     def fail(self, job: Held, reason: str) -> None:
         self._warn(job, f"failed: {reason}")
-        identity, is_urgent = job.claimed.identity, job.claimed.priority > 0
-        against_slot = self._slots.note_failure(job.seat, job.seconds, identity, is_urgent)
+        failure = self._judge.describe(job.claimed, job.turn_at, job.seconds, reason, job.timed_out)
+        against_slot = self._slots.note_failure(
+            job.seat, job.seconds, failure.job, failure.is_urgent
+        )
         if against_slot is not None:
             verdict, pause = against_slot
             if verdict is Verdict.STOP:
@@ -55,12 +58,12 @@ class Failures:
                     f"device may be broken; the last failure was {reason}"
                 )
             self._rest()
-            delay = self._judge.set_aside(job.claimed) if is_urgent else 0
-            self._tasks.spawn(self._pass_over(job, pause, delay))
+            self._judge.note_failure_of_slot(failure)
+            self._tasks.spawn(self._pass_over(job, pause, self._slots.streaks[job.seat].id))
             return
-        doubt = self._judge.note_failure(job.claimed, job.seconds, reason)
+        doubt = self._judge.note_failure(failure)
         if doubt is None:
-            self._tasks.spawn(self._charge(job, reason))
+            self._tasks.spawn(self._witness_and_charge(job, reason, failure))
         else:
             self._rest()
             self._tasks.spawn(self._weigh(job, reason, doubt))
@@ -75,7 +78,7 @@ class Failures:
         """End a job that failed because of the cluster's own trouble."""
         self._warn(job, f"goes back at no cost: {reason}")
         self._rest()
-        self._tasks.spawn(self._pass_over(job, _TROUBLE_PAUSE_SECONDS))
+        self._tasks.spawn(self._release(job, _TROUBLE_PAUSE_SECONDS))
 
     def _rest(self) -> None:
         self.resting += 1
@@ -83,21 +86,33 @@ class Failures:
 
     async def _weigh(self, job: Held, reason: str, doubt: Doubt) -> None:
         finisher = self._finisher
+        await self._tasks.drive(self._judge.witness(doubt.failure))
         steps = self._judge.weigh(doubt, lambda: len(finisher.held) + finisher.asked)
         verdict, pause = await self._tasks.drive(steps)
         if verdict is Verdict.CHARGE:
             self.resting -= 1
             self._tasks.spawn(self._charge(job, reason))
         else:
-            await self._pass_over(job, pause, self._judge.aside_millis(job.claimed))
+            await self._pass_over(job, pause)
+
+    async def _witness_and_charge(self, job: Held, reason: str, failure: Failure) -> None:
+        await self._tasks.drive(self._judge.witness(failure))
+        await self._charge(job, reason)
 
     async def _charge(self, job: Held, reason: str) -> None:
         delay = self._judge.back_off_millis(job.claimed)
-        error = self._judge.with_report(job.claimed, reason)
-        await self._finisher.end(job, _wire.FAIL, error=error, delay_ms=delay)
+        await self._finisher.end(job, _wire.FAIL, error=_blame.clip(reason), delay_ms=delay)
 
-    async def _pass_over(self, job: Held, pause: float, delay_millis: int = 0) -> None:
-        await self._finisher.end(job, _wire.RELEASE, delay_ms=delay_millis)
+    def _pass_over(
+        self, job: Held, pause: float, slot_streak: int = 0
+    ) -> Coroutine[None, None, None]:
+        streak = self._judge.pass_over(job.claimed, slot_streak)
+        return self._release(
+            job, pause, streak=streak, delay_ms=self._judge.aside_millis(job.claimed)
+        )
+
+    async def _release(self, job: Held, pause: float, **keys: int) -> None:
+        await self._finisher.end(job, _wire.RELEASE, **keys)
         self._tasks.wake()
         await self._tasks.sleep(pause)
         self.resting -= 1

@@ -20,12 +20,15 @@ class Held:
     # While it is queued or running.
     extent: Extent | None = None
     queued_at = 0.0
+    # A time that is no later than its start, and is in the order of the starts.
+    turn_at = 0.0
     # The bytes of its fields and reads, and later of its results.
     size = 0
 
     # Once it has run.
     seconds = 0.0
     seat = 0
+    timed_out = False
     tuples = b""
     updates: Sequence[Message] = ()
     child: Child | None = None

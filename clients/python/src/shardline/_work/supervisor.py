@@ -53,6 +53,8 @@ if TYPE_CHECKING:
 # With this many unstarted jobs, they are so short that waking for each report costs too much.
 _DEEP, _NAP_SECONDS = 64, 0.001
 _MOST_UNSTORED_BYTES = 16 << 20
+# This tells apart the turns of jobs that are queued together.
+_TURN_SECONDS = 1e-6
 # No job starts later than this after its claim, so its reads are fresh.
 _LATEST_START_SECONDS = 1.9
 _STAND_ASIDE_SECONDS = 1.0
@@ -107,6 +109,7 @@ class Supervisor:
         self._nursery = nursery
         self._pool = Pool(nursery, self._queue, self._on_reports, self._on_death)
         self._bar: Bar | None = None
+        self._last_turn_at = 0.0
         self._starts_within = min(_LATEST_START_SECONDS, _wire.lease_seconds(options.terms))
 
         # The jobs that are queued or running, by serial.
@@ -390,6 +393,7 @@ class Supervisor:
         self._next_serial += queued
         for index, job in enumerate(jobs[:queued]):
             job.extent, job.queued_at, job.size = extent, now, len(encoded[index])
+            job.turn_at = self._last_turn_at = max(now, self._last_turn_at + _TURN_SECONDS)
             self._active[first + index] = job
         self._finisher.hand_back(jobs[queued:])
         self._tasks.events.call_later(self._depth.hold_limit, self._check_start, first + queued - 1)
@@ -515,6 +519,7 @@ class Supervisor:
             if child.is_deadlocked:
                 cause = _DEADLOCK
             elif child.overran is not None:
+                job.timed_out = True
                 cause = f"the job ran past its time limit of {self._settings.time_limit:g} s"
             reason = pool.describe_death(cause, traceback)
             forked_from = child.template if child.is_deadlocked else None

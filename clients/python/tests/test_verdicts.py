@@ -1,0 +1,163 @@
+"""Plays the campaigns of verdicts.json against the rules of a loop, on a simulated clock."""
+
+import json
+import random
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import pytest
+
+from shardline._evidence import Evidence, Failure
+from shardline._health import Health, Verdict
+from shardline._operations import Counts
+
+SCENARIOS = json.loads((Path(__file__).parents[3] / "testdata/scenarios/verdicts.json").read_text())
+
+
+@dataclass(eq=False)
+class Job:
+    is_bad: bool
+    is_urgent: bool
+    failures: int = 0
+    mark: tuple = (0, 0)
+    due_at: float = 0
+
+
+@dataclass
+class Worker:
+    terms: dict
+    free_at: float
+    health: Health = field(default_factory=lambda: Health(1))
+    ran: int = 0
+    finished: int = 0
+    holding: Job | None = None
+    fails: bool = False
+    started_at: float = 0
+    ending: str = ""
+
+
+class Campaign:
+    def __init__(self, scenario, seed):
+        self.scenario, self.random = scenario, random.Random(seed)
+        self.bag = [
+            Job("bad" in run, "urgent" in run)
+            for run in scenario["jobs"] * scenario.get("repeats", 1)
+            for _ in range(run.get("good") or run["bad"])
+        ]
+        self.tries = scenario.get("tries", 5)
+        self.has_urgent = any(job.is_urgent for job in self.bag)
+        self.workers = [
+            Worker(terms, terms.get("starts_ms", 0) / 1000)
+            for terms in scenario["workers"]
+            for _ in range(terms["count"])
+        ]
+        self.parked, self.delayed, self.claimed, self.healthy_charged = [], set(), 0, 0
+
+    def play(self):
+        for _ in range(1_000_000):
+            alive = [worker for worker in self.workers if not worker.ending]
+            if not (alive and (self.bag or self.claimed)):
+                return
+            worker = min(alive, key=lambda each: each.free_at)
+            (self.end if worker.holding else self.claim)(worker)
+        pytest.fail("the campaign never ends")
+
+    def claim(self, worker):
+        scenario, now = self.scenario, worker.free_at
+        urgent = (job for job in self.bag if job.is_urgent and job.due_at <= now)
+        job = next(urgent, None) if self.has_urgent else None
+        job = job or next((job for job in self.bag if job.due_at <= now), None)
+        millis = scenario.get("fail_ms", 10)
+        if job is not None:
+            self.bag.remove(job)
+            self.claimed += 1
+            begins, ends = scenario.get("outage_ms", (0, 0))
+            is_broken = worker.finished == worker.terms.get("breaks_after")
+            worker.holding, worker.started_at = job, now
+            worker.fails = job.is_bad or is_broken or begins <= 1000 * now < ends
+            millis = millis if worker.fails else scenario.get("job_ms", 1000)
+            millis *= 1 if "same_lengths" in scenario else self.random.uniform(0.5, 1)
+        worker.free_at += millis / 1000
+
+    def end(self, worker):
+        job, seconds = worker.holding, worker.free_at - worker.started_at
+        if worker.fails:
+            facts = job.failures == 0, job.failures == self.tries - 1, job.is_urgent
+            run = worker.started_at, "times_out" in self.scenario
+            self.fail(worker, job, Failure(job, seconds, *facts, *run, *job.mark))
+        else:
+            worker.health.note_finish(worker.started_at, seconds, job, job.mark[0], job.failures)
+            worker.finished += 1
+        worker.holding = None
+        worker.ran += 1
+        self.claimed -= 1
+        if worker.ran == worker.terms.get("killed_after_runs"):
+            worker.ending = "killed"
+
+    def fail(self, worker, job, failure):
+        health, now, verdict = worker.health, worker.free_at, Verdict.CHARGE
+        if doubt := health.note_failure(failure):
+            counts = self.count(now)
+            verdict = health.judge(doubt, counts, 1 + len(self.delayed), False, now)
+        if health.needs_tally(failure) and not self.count(now).waiting:
+            health.note_tally(job, self.count(now))
+        job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
+        if verdict is not Verdict.CHARGE:
+            if streak := health.evidence.note_passed_over(job, health.streak_id):
+                job.mark = streak, now
+            worker.free_at += health.pause_seconds(doubt, counts)
+            worker.ending = "stopped" if verdict is Verdict.STOP else ""
+            self.bag.append(job)
+        else:
+            self.healthy_charged += not job.is_bad
+            job.due_at = max(job.due_at, now + 0.2 * 2**job.failures)
+            job.failures += 1
+            if job.failures == self.tries:
+                self.parked.append(job)
+                return
+            self.bag.insert(0, job)
+        self.delayed.add(job)
+
+    def count(self, now):
+        self.delayed = {job for job in self.delayed if job.due_at > now}
+        parked = len(self.parked) + self.scenario.get("parked_before", 0)
+        return Counts(len(self.bag) - len(self.delayed), self.claimed + len(self.delayed), parked)
+
+    def ending(self, worker):
+        health, counts = worker.health, self.count(float("inf"))
+        if worker.ending or health.is_disproved(counts):
+            return worker.ending or "stopped"
+        parked = len(health.evidence.answered_for() & {*self.parked})
+        in_doubt = parked > health.tolerated or counts.parked > health.most_parked
+        return "doubting" if in_doubt else "done"
+
+
+@pytest.mark.parametrize("scenario", SCENARIOS, ids=lambda scenario: scenario["name"])
+@pytest.mark.parametrize("seed", range(2))
+def test_verdicts(scenario, seed):
+    campaign = Campaign(scenario, seed)
+    campaign.play()
+    endings = [campaign.ending(worker) for worker in campaign.workers]
+    outcome = {
+        "finished": sum(worker.finished for worker in campaign.workers),
+        "parked": len(campaign.parked),
+        "stopped": endings.count("stopped"),
+        "doubting": endings.count("doubting"),
+    }
+    for what, (least, most) in scenario["expect"].items():
+        assert least <= outcome[what] <= most, outcome
+    if not all(job.is_bad for job in campaign.parked):
+        assert outcome["stopped"] + outcome["doubting"]
+    elif "outage_ms" not in scenario and (len(endings) == 1 or not campaign.bag):
+        assert campaign.healthy_charged <= 3 * max(1, outcome["stopped"])
+
+
+@pytest.mark.parametrize(
+    ("seconds", "timed_out", "later_start", "is_cleared"),
+    [(0, False, 50, False), (0, False, 70, True), (99, False, 70, False), (99, True, 70, True)],
+)
+def test_a_job_that_finished_before_a_failure(seconds, timed_out, later_start, is_cleared):
+    evidence = Evidence()
+    evidence.note_success(later_start, "good", 0, 0)
+    evidence.note_failure(Failure("bad", seconds, True, False, False, 60, timed_out))
+    assert bool(evidence.answered_for()) != is_cleared

@@ -1,0 +1,38 @@
+# A worker's exit code: what counts as evidence
+
+The verdict at a campaign's end had been patched three times: an allowance of 7 jobs (bug 30), counts in parked jobs' errors (244), and counts to subtract from those (245).
+Counts are tied to no job, so they outlived their batch (281, 286), died with their worker (294), and were too small to add up (292, 293).
+
+## The rule
+
+The only evidence against a job is that it failed, and that a worker then started another and finished it. Whoever fails a new job answers for it until it has that evidence.
+A few bad last jobs never get any, so the end is an error only if it looks as a fault does, in which everything fails: many such jobs on one worker, or many left and none finished by anybody since.
+
+A job that is passed over stays new, and goes to the back, where it looks like a machine that broke. So it carries a mark: a random name of the streak, and the request's stamp.
+Whoever has finished a job that it started after that stamp has the evidence. Whoever finishes a job with a streak's mark knows that the streak was a machine's fault, and ignores its other marks.
+
+| Option | Why not |
+|---|---|
+| Run a finished job again as a control | It alone tells bad last jobs from a machine that broke. But a program's own writes would be doubled with no crash, and Python's `for job in jobs` would yield a job that is none. |
+| Allow no parked job without evidence | It was built first, and closes 293 whole. But it fails a healthy campaign whose last job is bad or fails slowly: see the rates below. The project's own example failed so, and so did five of 0.2's tests. |
+| Count the campaign at every failure | A count of a large bag with a value in its pattern is a long search. |
+| Fail whenever a job is parked | Every real library has bad molecules. |
+| Charge a try for passing over | A broken worker would cost a thousand jobs a try. |
+| A mark without a time | When a shared licence goes, each worker takes the others' marks for evidence. |
+| The time at which the streak began | Machines seldom break at one instant. The last to break would trust all that the others pass over later, and park it. |
+| A mark that names the worker | One outage would void all that the worker finds afterwards. |
+
+## What it costs
+
+Up to 7 last jobs may still be parked by a broken worker that succeeds (293), unless they outnumber its successes. Only a control run could tell those from bad jobs.
+The model's "last jobs that hang" expected success in 0.2. That was bug 30 itself: ten workers whose licence server stops answering see exactly those runs. The row still demands that nobody is stopped before all are parked.
+
+The model found one more road. A short outage among a lone worker's last 100 jobs parked 77 of them, and the success of the survivors then cleared it. A job that was parked on a guess is now cleared only by a job that had never failed.
+
+## Limits
+
+- The promise is of the fleet, and so is lost if the workers that had the doubts are killed. A worker that only gives later tries to a job may succeed.
+- A fault that hits exactly the jobs which an earlier fault passed over, and begins before this worker has finished one of those, looks like bad jobs.
+- In a fleet, bad jobs that a broken worker had passed over can lose their evidence when its marks are refuted. If they are then last, the workers end with an error.
+- Marks need cluster version 3. Before it, a worker knows only the jobs that it has failed itself.
+- A Python loop whose jobs run in a pool of processes does not see their failures, and so does not judge the end.
