@@ -49,6 +49,11 @@ type pipeline struct {
 	// stock is the unstarted jobs, oldest first, and asked is how many more may be on their way.
 	stock []*Claim
 	asked int
+	// asking is the request for those. overdue counts the unanswered ones that have been given up, and isAstray is set
+	// from then until the loop has a shard to claim on again. See loop_overdue.go.
+	asking   *settlement
+	overdue  int
+	isAstray bool
 	// probing is set while the shard of a stale job is asked whether it answers.
 	probing bool
 
@@ -110,7 +115,9 @@ func (p *pipeline) unlockAndFlush() {
 // waiting on its shard, so the loop may begin to claim ahead there.
 func (p *pipeline) resume(claim *Claim) {
 	if claim.terms.session.ClusterVersion() >= wire.Version2 {
-		p.update(func(now time.Duration) { p.terms, p.shard, p.lastStart = claim.terms, claim.id.Shard, now })
+		p.update(func(now time.Duration) {
+			p.terms, p.shard, p.lastStart, p.isAstray = claim.terms, claim.id.Shard, now, false
+		})
 	}
 }
 
@@ -121,7 +128,7 @@ func (p *pipeline) finish(claim *Claim, effects encodedEffects, run jobRun) (tak
 	defer p.mu.Unlock()
 	p.failing = false
 	p.gauge.Job(run.took, claim.size+effects.size())
-	if len(p.stock)+p.asked == 0 && (p.open == nil || !p.gauge.InBursts()) {
+	if len(p.stock)+p.asked+p.overdue == 0 && (p.open == nil || !p.gauge.InBursts()) {
 		return false
 	}
 	p.add(ending{claim, wire.EndFinish, effects, run})
@@ -183,6 +190,7 @@ func (p *pipeline) returnStock() {
 
 // advance sends what is due, and sets the timer for what will be.
 func (p *pipeline) advance(now time.Duration) {
+	p.watchAsk(now)
 	p.returnUnfit(now)
 	state := p.state(now)
 	if step := p.gauge.Plan(&state, now); step != (depth.Step{}) {
@@ -193,7 +201,7 @@ func (p *pipeline) advance(now time.Duration) {
 		p.hasRoom = false
 		p.loop.crew.room.Release(1)
 	}
-	if due := min(p.watchStock(now), p.gauge.Deadline(&state, now)); due < p.due {
+	if due := min(p.watchStock(now), p.watchAsk(now), p.gauge.Deadline(&state, now)); due < p.due {
 		p.due = due
 		p.timer.Reset(due - now)
 	}
@@ -208,7 +216,7 @@ func (p *pipeline) state(now time.Duration) depth.State {
 }
 
 func (p *pipeline) mayAsk(now time.Duration) bool {
-	return p.terms != nil && !p.failing && p.backlog < backlogBytes && !p.halted(now) && p.loop.blocked.Load() == 0 &&
+	return p.terms != nil && !p.isAstray && !p.failing && p.backlog < backlogBytes && !p.halted(now) && p.loop.blocked.Load() == 0 &&
 		!slices.ContainsFunc(p.unsettled, func(s *settlement) bool { return s.returns })
 }
 
@@ -216,7 +224,7 @@ func (p *pipeline) mayAsk(now time.Duration) bool {
 func (p *pipeline) take(step depth.Step) {
 	switch gathered := p.open; {
 	case step.Ask == 0 || !p.takeRoom():
-	case !step.Apart && gathered.space == p.terms.space && gathered.shard == p.shard:
+	case !step.Apart && p.overdue == 0 && gathered.space == p.terms.space && gathered.shard == p.shard:
 		gathered.asked = step.Ask
 	default:
 		p.begin(p.terms.space, p.shard).asked = step.Ask

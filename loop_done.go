@@ -32,7 +32,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		unbegun, past := l.stageNotBegun(ctx)
 		begun := unbegun == nil
 		expired := time.Now().After(deadline)
-		if err := l.client.waitForStages(ctx, l.stages); l.spaceWasEmptied(err) {
+		if err := l.insist(ctx, func() error { return l.client.waitForStages(ctx, l.stages) }); l.spaceWasEmptied(err) {
 			continue
 		} else if err != nil {
 			return err
@@ -40,7 +40,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		if unbegun == l.jobs && l.unclaimed.Err() != nil {
 			continue
 		}
-		switch err := l.client.CheckNoneLeft(ctx, l.pattern); {
+		switch err := l.insist(ctx, func() error { return l.client.CheckNoneLeft(ctx, l.pattern) }); {
 		case err != nil || begun:
 			return err
 		case expired && past == wire.PastUnknown:

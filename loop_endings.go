@@ -11,7 +11,7 @@ import (
 
 // These are the ways in which a slot ends a job's claim by a request of its own, and reports that.
 
-// finish stores a job's effects, and keeps them while the cluster has no room. It may claim the slot's next job.
+// finish stores a job's effects, and keeps them while the cluster cannot. It may claim the slot's next job.
 func (l *loop) finish(claim *Claim, effects encodedEffects, claimNext bool) (next *Claim, err error) {
 	if claim.terms.lease.Shared != processIsShared() { // another loop has started or ended
 		terms := *claim.terms
@@ -25,7 +25,7 @@ func (l *loop) finish(claim *Claim, effects encodedEffects, claimNext bool) (nex
 		} else {
 			_, err = claim.finish(l.ending, &wire.Request{Op: wire.OpFinish}, effects, nil)
 		}
-		if !passing(err) || l.working.Err() != nil {
+		if !l.passing(err) || l.working.Err() != nil {
 			return l.receive(next, sentAt), err
 		}
 		if heldUp := err; tries == 0 {
@@ -49,7 +49,7 @@ func (l *loop) conclude(claim *Claim, run jobRun, err error) (health.Verdict, er
 
 // blame ends a claim after a request for its job returned err. That is a failure only if the request was bad.
 func (l *loop) blame(claim *Claim, run jobRun, err error, what string) (health.Verdict, error) {
-	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrTooLarge) || errors.Is(err, ErrOverflow) {
+	if reactionTo(err) == failsJob {
 		return l.charge(claim, run, fmt.Errorf("%s: %w", what, err))
 	}
 	return health.Verdict{}, l.giveUp(claim, err)
@@ -62,19 +62,23 @@ func (l *loop) giveUp(claim *Claim, cause error) error {
 		return l.ended(claim, JobLost, nil, cause)
 	}
 	// A live connection would hold the job forever. If a finish did take effect, this is refused.
-	releaseErr := claim.Release(l.ending)
+	releaseErr := l.insistOnRelease(claim)
 	l.letGo(claim, releaseErr)
 	if releaseErr == nil {
 		l.report(claim, JobReleased, nil)
 	}
-	if errors.Is(cause, errNoTurn) || releaseErr == nil && passing(cause) || releaseErr == nil && l.working.Err() != nil {
+	if errors.Is(cause, errNoTurn) || releaseErr == nil && l.passing(cause) || releaseErr == nil && l.working.Err() != nil {
 		return nil
 	}
 	return cause
 }
 
 func (l *loop) release(claim *Claim, cause error) error {
-	return l.ended(claim, JobReleased, cause, claim.Release(l.ending))
+	return l.ended(claim, JobReleased, cause, l.insistOnRelease(claim))
+}
+
+func (l *loop) insistOnRelease(claim *Claim) error {
+	return l.insist(l.ending, func() error { return claim.Release(l.ending) })
 }
 
 // interrupt releases a job that met the loop's deadline. It may do so every time, so its shard counts how often.
@@ -87,7 +91,11 @@ func (l *loop) interrupt(claim *Claim, cause error) error {
 }
 
 func (l *loop) fail(claim *Claim, cause error, opts ...Option) error {
-	parked, err := claim.Fail(l.ending, describeFailure(cause), opts...)
+	var parked bool
+	err := l.insist(l.ending, func() (err error) {
+		parked, err = claim.Fail(l.ending, describeFailure(cause), opts...)
+		return err
+	})
 	if parked {
 		return l.ended(claim, JobParked, cause, err)
 	}

@@ -33,6 +33,8 @@ type settlement struct {
 	opened, sentAt time.Duration
 	// urgent is set if it must be sent at once, and returns if it hands jobs back.
 	urgent, returns bool
+	// isOverdue is set once the loop no longer expects its jobs.
+	isOverdue bool
 	// backlog is its share of the pipeline's.
 	backlog int
 	// stored is made for whoever waits, and closed once the endings have taken effect or never will.
@@ -118,7 +120,7 @@ func (p *pipeline) send() {
 		lease := *terms.lease
 		lease.Ahead = true
 		request = terms.request(wire.OpSettle)
-		request.Max, request.Lease = uint32(s.asked), &lease
+		request.Max, request.Lease, p.asking = uint32(s.asked), &lease, s
 	}
 	request.Space, request.Shard, request.Groups, request.Tuples, request.Updates = s.space, s.shard, s.groups, s.tuples, s.updates
 	p.open = nil
@@ -131,6 +133,9 @@ func (p *pipeline) send() {
 // settle takes in a settlement's reply. It runs on the connection's reader, so it leaves
 // whatever may block to another goroutine.
 func (p *pipeline) settle(s *settlement, reply *wire.Reply, err error) {
+	if done := p.hearAsk(s, reply); done {
+		return
+	}
 	l := p.loop
 	var claims []Claim
 	if len(reply.Claims) > 0 {
@@ -220,11 +225,11 @@ func (p *pipeline) endRefused(s *settlement, refusals []wire.Refusal, whole erro
 	}
 	for i, e := range s.endings {
 		switch err := errs[i]; {
-		case err == nil || claimIsGone(err) || errors.Is(err, ErrOutcomeUnknown):
+		case err == nil || claimIsGone(err) || errors.Is(err, ErrOutcomeUnknown) && (!p.loop.passing(err) || p.loop.working.Err() != nil):
 		case e.kind == wire.EndFinish:
 			_, errs[i] = p.loop.finish(e.claim, e.effects, false)
 		default:
-			errs[i] = e.claim.Release(p.loop.ending)
+			errs[i] = p.loop.insistOnRelease(e.claim)
 		}
 	}
 	return errs

@@ -134,6 +134,9 @@ func (l *loop) admit(ctx context.Context, claim *Claim, seat *seat) error {
 	room := int64(1)
 	if claim.losses >= suspectLosses {
 		room = wholeCrew
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, turnWait) // a finish may wait for a shard that is down
+		defer cancel()
 		l.drain(ctx)
 	}
 	if !seat.take(ctx, room) {
@@ -141,8 +144,10 @@ func (l *loop) admit(ctx context.Context, claim *Claim, seat *seat) error {
 	}
 	// A job that waited long for its turn or its reply may have been lost meanwhile.
 	if room == wholeCrew || clock()-claim.arrived > l.startLimit {
-		_, err := claim.call(ctx, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
-		return err
+		return l.insist(ctx, func() error {
+			_, err := claim.call(ctx, &wire.Request{Op: wire.OpRenew, Alone: room == wholeCrew}, nil)
+			return err
+		})
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import queue
 import socket
 import threading
 from contextlib import suppress
+from functools import partial
 
 import msgpack
 
@@ -21,6 +22,9 @@ class Proxy:
         self.requests = queue.Queue()
         # Called with each reply. It may block, and returns whether to deliver it.
         self.on_reply = lambda reply: True
+        # Called with each request. It returns None to pass that on, or else the keys of a reply
+        # to give in the node's place, which are none if the request is to be lost.
+        self.answer = lambda request: None
         # Keys to leave out of a welcome. With "addrs", the client would go round the proxy.
         self.hidden = {"addrs"}
         self.may_connect = lambda: True
@@ -66,12 +70,16 @@ class Proxy:
                     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self._sockets += client, node
                 node.sendall(client.recv(len(_wire.PREAMBLE), socket.MSG_WAITALL))
-                for way in (client, node, self._pass_request), (node, client, self._pass_reply):
+                pass_request = partial(self._pass_request, client)
+                for way in (client, node, pass_request), (node, client, self._pass_reply):
                     threading.Thread(target=self._pump, args=way, daemon=True).start()
 
-    def _pass_request(self, request):
+    def _pass_request(self, client, request):
         self.requests.put(request)
-        return True
+        reply = self.answer(request)
+        if reply:
+            client.sendall(_wire.frame({"slot": request["slot"], "seq": request["seq"], **reply}))
+        return reply is None
 
     def _pass_reply(self, reply):
         if "version" in reply:

@@ -43,7 +43,7 @@ func (s *Session) moveTo(addr string, conn *connection, hello wire.Hello) {
 	s.mu.Lock()
 	moving := s.conn == conn && s.err == nil && welcome.Cluster == s.cluster
 	if moving {
-		s.prefer([]string{addr, conn.addr})
+		s.prefer([]string{addr}) // the node that it leaves stays last, since both may be cut off
 	}
 	s.mu.Unlock()
 	if moving {

@@ -63,3 +63,29 @@ func TestASessionFailsOverToANodeThatItWasToldOfLater(t *testing.T) {
 		require.Equal(t, "new:1", (<-all.accepted).addr)
 	})
 }
+
+func TestASessionDoesNotGoBackToTheNodeThatSentItToAnotherCutOffOne(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, slow *node) {
+		waiting := begin(t.Context(), s, wire.Request{Op: wire.OpIn})
+		slow.expect(wire.OpIn)
+		slow.advise("cut off:1", true)
+		<-all.accepted // the trial
+		cutOff := <-all.accepted
+		cutOff.reply(cutOff.expect(wire.OpIn), wire.Reply{Move: true})
+		next := <-all.accepted
+		require.NotContains(t, []string{slow.addr, cutOff.addr}, next.addr)
+		next.reply(next.expect(wire.OpIn), wire.Reply{})
+		require.NoError(t, (<-waiting).err)
+	})
+}
+
+func TestAWriteThatItsNodeAsksForAgainIsTheSameRequest(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		writing := begin(t.Context(), s, wire.Request{Op: wire.OpOut, Tuples: []byte{0x91, 1}})
+		first := n.expect(wire.OpOut)
+		n.reply(first, wire.Reply{Again: true})
+		require.Equal(t, first, n.expect(wire.OpOut))
+		n.reply(first, wire.Reply{})
+		require.NoError(t, (<-writing).err)
+	})
+}

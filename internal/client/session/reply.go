@@ -75,6 +75,8 @@ func (s *Session) receive(reply *wire.Reply) {
 	case reply.Move:
 		s.noteTrouble(errMoved)
 		s.move(c)
+	case reply.Again:
+		s.send(c)
 	case !c.request.Cancel:
 		c.request.Attempt, c.request.Stamp = reply.Offer, s.stamps.next(now())
 		s.send(c)

@@ -201,6 +201,13 @@ func (s *Session) ConnectionAge() time.Duration {
 	return now() - s.conn.adoptedAt
 }
 
+// HasEnded reports whether the session accepts no more requests.
+func (s *Session) HasEnded() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err != nil
+}
+
 // Addr returns the address of the connected node, or "" while reconnecting.
 func (s *Session) Addr() string {
 	s.mu.Lock()

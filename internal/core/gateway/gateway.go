@@ -61,6 +61,10 @@ type Gateway struct {
 	resumingDrop   bool
 	acceptTime     acceptTime
 	cutOff         cutOffWatch
+	carriers       []*carrier
+	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
+	standbys       []*standby
+	standbyMovedAt time.Duration
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
@@ -97,7 +101,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 	}
-	g.reads, links.OnMemo = newReads(g, memory/64), g.receiveMemo
+	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
 	return g
 }
 
@@ -141,6 +145,8 @@ func (g *Gateway) Tick() {
 	g.resumeDrops()
 	g.keepAttempts()
 	g.moveStuckClients()
+	g.moveAStandby()
+	g.tickCarriers()
 	g.watchForCutOff()
 }
 

@@ -34,13 +34,13 @@ func (o *out) check(p *preparer) (err error) {
 }
 
 func (o *out) start() {
-	switch {
+	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.gateway.hasNoRoomFor(p.Shard) }); {
 	case o.scheduled && o.gateway.clusterVersion() < wire.Version2:
 		o.fail(errNoSchedules)
 	case len(o.parcels) == 0:
 		o.reply(&wire.Reply{})
-	case slices.ContainsFunc(o.parcels, func(p command.Parcel) bool { return o.gateway.hasNoRoomFor(p.Shard) }):
-		o.fail(errNoRoom)
+	case crowded >= 0:
+		o.standBy(o.parcels[crowded].Shard, &command.Standby{})
 	default:
 		o.pending = len(o.parcels)
 		for _, parcel := range o.parcels {
@@ -86,11 +86,3 @@ func (r *Request) callWrite(shard uint32, c command.Command, handler link.Handle
 }
 
 var errNoSchedules = errcode.New(errcode.Version, "priorities and delays need cluster version 2; upgrade all the nodes first")
-
-// errNoRoom ends a write that may be a retry, so its outcome is not known.
-var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")
-
-// hasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
-func (g *Gateway) hasNoRoomFor(shard uint32) bool {
-	return g.links.StuckBytes() >= g.maxStuckBytes && g.links.IsStuck(shard)
-}

@@ -61,9 +61,10 @@ type stockTable struct {
 
 	stays int
 	// sinceTour counts the requests since touredAt. tourOwed leaves the next claim to the reservation pool.
-	sinceTour, loopTours int
-	touredAt             time.Duration
-	tourOwed             bool
+	sinceTour int
+	touredAt  time.Duration
+	tourOwed  bool
+	loopTour  loopTour
 	// uses counts the requests since the last tick.
 	uses   int
 	usedAt time.Duration
@@ -102,7 +103,7 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 		s = &stockTable{gateway: g, key: r.queryKey(), shards: r.shards, stocks: map[uint32]*stock{}}
 		// Gateways begin their rounds at different shards.
 		s.surveyed = int(g.env.Random() % uint64(len(s.shards)))
-		s.loopTours = s.surveyed
+		s.loopTour.turn = s.surveyed
 		if r.keyField > 0 && !r.pattern.Selective() {
 			s.count = &command.Count{Query: s.key.query()}
 		}
@@ -130,6 +131,7 @@ func (s *stockTable) tick() {
 	}
 	delete(g.stockTables, s.key)
 	s.stopWatching()
+	s.endTour()
 	for _, shard := range s.shards {
 		if k := s.stocks[shard]; k != nil && k.asked != nil {
 			g.links.Withdraw(k.asked, nil)
@@ -322,12 +324,10 @@ func (s *stockTable) redirect(shard uint32) *wire.Attempt {
 }
 
 // hintForLoop returns a better shard for the next claims of a loop that settles on this one, or nil.
-// Such a loop makes no ordinary claim while it gets jobs, so now and then it is sent to each shard in turn.
 func (s *stockTable) hintForLoop(shard uint32) *wire.Attempt {
 	next := shard
-	if tours := s.startsTour(); tours {
-		s.loopTours++
-		next = s.shards[s.loopTours%len(s.shards)]
+	if toured, tours := s.tourShard(); tours {
+		next = toured
 	} else if k := s.after(shard); k != nil {
 		if s.isAstray(k) { // a loop moves at no cost, so it need not wait to rethink
 			k = cmp.Or(s.choose(), k)

@@ -23,7 +23,13 @@ func (o *update) check(p *preparer) (err error) {
 	return err
 }
 
-func (o *update) start() { o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]}) }
+func (o *update) start() {
+	if !o.Cancel && o.gateway.hasNoRoomFor(o.shards[0]) {
+		o.standBy(o.shards[0], &command.Standby{})
+		return
+	}
+	o.send(&command.Update{Request: o.identity(), Update: o.Updates[0]})
+}
 
 // checkedUpdate is a finish's update that has passed the check, without its operand.
 type checkedUpdate struct {

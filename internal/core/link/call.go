@@ -20,12 +20,18 @@ type Call struct {
 	id uint64
 	// written is set once the call has been sent in this epoch.
 	written bool
+	// isInWindow is set while its bytes count in its stream's writtenBytes.
+	isInWindow bool
+	// stall is what it waits for, or nil.
+	stall *Stall
 	// repeated is set once it has been sent in an earlier one.
 	repeated bool
 	// index is the place in the stream's calls.
-	index     int
-	bytes     int
-	withdrawn bool
+	index int
+	bytes int
+	// updateBytes is the size of an update. That may wait for a match, so it counts only while its stream is stuck.
+	updateBytes int
+	withdrawn   bool
 	// check is set if an attester is to confirm the answer.
 	check *attestedCheck
 }
@@ -44,7 +50,10 @@ func (c *Call) Waiting() bool { return c.id != 0 }
 func (l *Links) Call(shard uint32, c command.Command, handler Handler) *Call {
 	s := l.stream(shard)
 	call := &Call{command: c, handler: handler, stream: s, index: len(s.calls), bytes: command.WriteBytes(c)}
-	l.account(s, call.bytes)
+	if update, ok := c.(*command.Update); ok {
+		call.updateBytes = update.Update.Size()
+	}
+	l.account(s, call.bytes, call.updateBytes)
 	l.number(call)
 	if check, ok := c.(*command.BagVersions); ok {
 		l.seekAttester(s, call, check)
@@ -78,11 +87,9 @@ func (l *Links) Withdraw(call *Call, late Handler) {
 }
 
 func (l *Links) forget(call *Call) {
-	l.account(call.stream, -call.bytes)
+	l.uncount(call)
+	call.leaveWindow()
 	s := call.stream
-	if call.written {
-		s.writtenBytes -= call.bytes
-	}
 	last := len(s.calls) - 1
 	s.calls[last].index = call.index
 	s.calls[call.index] = s.calls[last]

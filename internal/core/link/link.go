@@ -39,6 +39,8 @@ type Links struct {
 	Clock *Clock
 	// OnMemo, if set, gets the memos of other gateways. See memos.go.
 	OnMemo func(from topology.NodeID, memo []byte)
+	// OnStall, if set, hears of each call that has stalled. See stalls.go.
+	OnStall func(Stall)
 
 	callers
 	servers  map[uint32]*Server
@@ -50,7 +52,10 @@ type Links struct {
 
 // New returns the links of a node's shard leaders.
 func New(e env.Env, router Router) *Links {
-	return &Links{env: e, router: router, Clock: newClock(e), servers: map[uint32]*Server{}, early: map[uint32][]greeting{}}
+	return &Links{
+		env: e, router: router, Clock: newClock(e), servers: map[uint32]*Server{}, early: map[uint32][]greeting{},
+		callers: callers{stalls: map[Stall]int{}},
+	}
 }
 
 // NewForGateway returns the links of a node's gateway, which only makes calls. What

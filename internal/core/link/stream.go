@@ -36,6 +36,8 @@ type callers struct {
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int
+	// stalls counts the calls that wait for each.
+	stalls map[Stall]int
 	// restartedAt is when an answered stream last began a new epoch, or 0.
 	restartedAt time.Duration
 }
@@ -44,7 +46,8 @@ type stream struct {
 	shard  uint32
 	leader route
 	calls  []*Call // in no order
-	bytes  int
+	// bytes and updateBytes are those of the calls that have not stalled.
+	bytes, updateBytes int
 	// queued are calls that wait for writtenBytes to fall below the window.
 	queued       []*Call
 	writtenBytes int
@@ -136,8 +139,9 @@ func (l *Links) restart(s *stream) {
 			l.forget(call)
 		}
 		call.repeated, call.written = call.repeated || call.written, false
+		call.leaveWindow()
 	}
-	s.queued, s.writtenBytes = nil, 0
+	s.queued = nil
 	if len(s.calls) > 0 {
 		l.greet(s)
 	}
@@ -296,6 +300,8 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		call, isNotice := l.find(id), l.answer.Outcome.Status == command.Dry
 		switch {
 		case call == nil:
+		case l.answer.Stalled:
+			l.noteStall(call, l.answer.Outcome.Shard)
 		case isNotice && call.check != nil:
 			l.hearVersions(call, l.answer.Versions)
 		default:

@@ -6,26 +6,26 @@ import "github.com/shardline/shardline/internal/core/threshold"
 // from any goroutine.
 func (l *Links) Backlog() int64 { return l.backlog.Load() }
 
-// StuckBytes is the bytes of tuples held for shards that do not answer.
+// StuckBytes is the bytes of tuples held for shards that do not answer, and in stalled calls.
 func (l *Links) StuckBytes() int { return l.stuckBytes }
 
-// IsStuck reports whether a shard is one of those.
+// IsStuck reports whether a shard does not answer.
 func (l *Links) IsStuck(shard uint32) bool { return l.stream(shard).isStuck }
 
-func (l *Links) account(s *stream, bytes int) {
-	s.bytes += bytes
+func (l *Links) account(s *stream, bytes, updateBytes int) {
+	s.bytes, s.updateBytes = s.bytes+bytes, s.updateBytes+updateBytes
 	if s.isStuck {
-		l.stuckBytes += bytes
+		l.stuckBytes += bytes + updateBytes
 	} else if bytes != 0 {
 		l.backlog.Add(int64(bytes))
 	}
 }
 
 func (l *Links) setStuck(s *stream, stuck bool) {
-	if bytes := s.bytes; stuck != s.isStuck {
-		l.account(s, -bytes)
+	if bytes, updateBytes := s.bytes, s.updateBytes; stuck != s.isStuck {
+		l.account(s, -bytes, -updateBytes)
 		s.isStuck = stuck
-		l.account(s, bytes)
+		l.account(s, bytes, updateBytes)
 	}
 }
 
@@ -44,8 +44,14 @@ func (l *Links) offer(s *stream, call *Call) {
 }
 
 func (l *Links) admit(s *stream, call *Call) {
-	call.written, s.writtenBytes = true, s.writtenBytes+call.bytes
+	call.written, call.isInWindow, s.writtenBytes = true, true, s.writtenBytes+call.bytes
 	l.write(s, call)
+}
+
+func (c *Call) leaveWindow() {
+	if c.isInWindow {
+		c.isInWindow, c.stream.writtenBytes = false, c.stream.writtenBytes-c.bytes
+	}
 }
 
 func (l *Links) openWindow(s *stream) {

@@ -84,7 +84,7 @@ func Decode(body []byte, msg msgp.Unmarshaler) error {
 }
 
 // Final reports whether r ends its request.
-func (r *Reply) Final() bool { return r.Offer == nil && !r.Move }
+func (r *Reply) Final() bool { return r.Offer == nil && !r.Move && !r.Again }
 
 // Err returns the reply's error, or nil.
 func (r *Reply) Err() error {

@@ -29,6 +29,8 @@ type Hello struct {
 	Process uint32 `msg:"process,omitempty"`
 	// Operator gets in even while the cluster is being restored. Until that ends, all but admin.IsNodeCommand is refused.
 	Operator bool `msg:"operator,omitempty"`
+	// Resends says that the client follows Reply.Again.
+	Resends bool `msg:"resends,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -307,6 +309,8 @@ type Reply struct {
 	// Move says that this node cannot reach what the request needs. A client that
 	// knows another node reconnects there; the request stays alive here otherwise.
 	Move bool `msg:"move,omitempty"`
+	// Again asks for the same request once more. The node had no room to keep it while its shard could not take it.
+	Again bool `msg:"again,omitempty"`
 	// ClusterVersion is set in a connection's first reply after the version has risen.
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
 	// Hint may be the first Attempt of an unnamed take with the same space and

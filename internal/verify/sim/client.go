@@ -35,6 +35,8 @@ type client struct {
 	offlineUntil time.Duration
 	// only, if set, is the one node that it knows.
 	only *server
+	// cannotResend makes it like the session of a node's HTTP requests.
+	cannotResend bool
 
 	stamp, lastStamp uint64
 	stampAt          time.Duration
@@ -212,6 +214,9 @@ func (c *client) receive(reply *wire.Reply) {
 		if c.only == nil && c.s.Now()-c.conn.since > watchGap {
 			c.reconnect()
 		}
+	case reply.Again:
+		c.s.counts["requests asked for again"]++
+		c.send(call)
 	case !call.request.Cancel:
 		c.s.counts["offers accepted"]++
 		call.request.Attempt, call.request.Stamp = reply.Offer, c.nextStamp()
@@ -258,7 +263,7 @@ func (c *client) reconnect() {
 			conn.toClient(c.reconnect)
 		}
 	})
-	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims)}
+	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend}
 	conn.toServer(func() {
 		var welcome wire.Welcome
 		conn.gateway, welcome = n.Gateway().Connect(conn, hello)

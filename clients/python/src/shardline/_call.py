@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import math
 from collections.abc import Callable, Generator
 from typing import Any, Generic, TypeVar
@@ -36,6 +37,9 @@ class Call(Generic[T]):
     # For a take: its tuples are not wanted, so they are never written back.
     discards = False
 
+    # For the end of a claim that its caller has let go of: a time-out ends only the caller's wait.
+    must_be_sent = False
+
     # For a request with keys that an earlier cluster version would ignore: the one that it needs.
     needs_version = 1
 
@@ -64,6 +68,12 @@ class Call(Generic[T]):
     def __init__(self, request: Message, parse: Callable[[Message], T]) -> None:
         self.request = request
         self.parse = parse
+
+    def anew(self) -> Call[T]:
+        """Return a call that makes the same request, for one that has not been submitted."""
+        twin = copy.copy(self)
+        twin.request = dict(self.request)
+        return twin
 
     def win_prize(self) -> bool:
         """Return whether the tuples are this thread's to deal with. At most one is told so."""

@@ -19,6 +19,7 @@ from ._health import Verdict
 from ._log import warn
 from ._neighbours import neighbours
 from ._operations import Fields, new_call
+from ._patience import LONGEST_PAUSE, insist, insist_on
 from ._reads import Answer, Reads
 from ._results import Results
 from ._wire import ClaimID, Message
@@ -345,6 +346,26 @@ class BaseJob(Results):
             self._loop.claim_next_with(self._claimed, call)
         return call
 
+    def _finish_patiently(self, name: str | None, timeout: float | None = None) -> Steps[None]:
+        """A loop's job keeps its results for as long as the cluster cannot take them."""
+        may_have_run = False
+
+        def attempt() -> Steps[None]:
+            nonlocal may_have_run
+            call = self._finish(name)
+            call.timeout = None if timeout is None else seconds("timeout", timeout)
+            try:
+                yield call
+            except OutcomeUnknown:
+                may_have_run = True
+                raise
+            except ClaimLost:
+                if not may_have_run:
+                    raise
+                self._note_end({})  # its results are stored, or it will run again
+
+        return attempt() if self._loop is None or timeout is not None else insist(attempt)
+
     def _release(self, name: str | None, delay: float = 0) -> Call[bool]:
         return self._give_back(self._request(_wire.RELEASE), name, delay)
 
@@ -386,7 +407,12 @@ class BaseJob(Results):
             if aside := loop.aside_millis(self):
                 call.request["delay_ms"] = max(aside, call.request.get("delay_ms", 0))
         call.timeout = None if timeout is None else seconds("timeout", timeout)
-        parked: bool = yield call
+        call.must_be_sent = way is not _Way.TOLD
+        parked: bool
+        if loop is None or timeout is not None:
+            parked = yield call
+        else:
+            parked = yield from insist_on(call.anew)
         if loop is not None:
             yield from loop.after_failure()
         return parked
@@ -399,7 +425,7 @@ class BaseJob(Results):
         call = self._release(None)
         if cause is not None and _blame.is_cancellation(cause):
             call.request |= {"interrupted": True, "error": _blame.describe(cause)}
-        call.timeout = _HAND_BACK_SECONDS
+        call.timeout, call.must_be_sent = _HAND_BACK_SECONDS, True
         with suppress(ShardlineError):
             yield call
         self._leave_loop()
@@ -426,7 +452,8 @@ class BaseJob(Results):
     def _exit_block(self, error: BaseException | None) -> Steps[bool]:
         """End the job as its block ended, and return whether the loop goes on despite error."""
         keeps_going = error is not None and self._loop is not None and self._loop.keep_going
-        goes_on = keeps_going and _blame.is_jobs_error(error)
+        is_trouble = isinstance(error, _blame.TROUBLES)
+        goes_on = keeps_going and (is_trouble or _blame.is_jobs_error(error))
         # A forked child that leaves its parent's block must not end the job.
         ends_here = not self._ended and self._block_pid == _client.pid
         try:
@@ -437,7 +464,10 @@ class BaseJob(Results):
         finally:
             if not self._ended:
                 self._leave_loop()
-        if goes_on:
+        if goes_on and is_trouble:
+            warn(f"job {self.tuple!r:.200} goes back at no cost: {error}")
+            yield LONGEST_PAUSE
+        elif goes_on:
             warn(f"job {self.tuple!r:.200} failed", error)
         return goes_on
 
@@ -454,10 +484,11 @@ class BaseJob(Results):
 
     def _finish_block(self) -> Steps[None]:
         try:
-            yield self._finish(None)
+            yield from self._finish_patiently(None)
         except ShardlineError as failure:
-            if self._loop is not None and isinstance(failure, ClaimLost) and failure.taken_back:
-                warn(f"job {self.tuple!r:.200} was taken back, so its results were dropped")
+            if self._loop is not None and isinstance(failure, ClaimLost):
+                fate = "was taken back" if failure.taken_back else "has lost its claim"
+                warn(f"job {self.tuple!r:.200} {fate}, so its results were dropped")
                 return
             goes_on = yield from self._exit_block(failure)
             if not goes_on:

@@ -197,6 +197,8 @@ class Engine:
                 if "cancel" not in call.request:
                     call.request["attempt"], call.request["stamp"] = reply["offer"], self._stamp()
                     self._send(call)
+            elif reply.get("again"):
+                self._send(call)
             elif reply.get("move"):
                 stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
                 self.clock.after(stay, partial(self._move, self.stream, call))
@@ -475,7 +477,7 @@ class Engine:
         if call.ended:
             return
         call.deadline = math.inf
-        if not call.given_up:
+        if not call.given_up and not call.must_be_sent:
             self._cancel(call)
             return
         message = "timed out, and the request may or may not have taken effect"

@@ -16,6 +16,7 @@ from ._comebacks import Comebacks
 from ._health import Verdict
 from ._judge import Judge
 from ._neighbours import neighbours
+from ._patience import insist_on
 from ._wire import Message
 from .errors import ClaimLost, Timeout, WorkerFailing
 
@@ -147,7 +148,7 @@ class JobLoop:
                 raise Timeout("the job's turn did not come")
             yield _TURN_POLL_SECONDS
         if job._claimed.is_suspect:
-            yield _claims.renew_alone(job._claimed)
+            yield from insist_on(lambda: _claims.renew_alone(job._claimed))
         if self.options.reads.encoded:
             job.reads, _ = yield from self.options.reads.await_matches(
                 self.options.space, job.tuple, job._claimed.reads, claimed_at, self.options.patience

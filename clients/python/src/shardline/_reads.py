@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal
 
 import msgpack
@@ -14,6 +15,7 @@ from . import _operations, _wire
 from ._call import Call, Steps, T
 from ._fields import Tuple, as_fields, decode_all, encode_pattern
 from ._operations import Fields
+from ._patience import insist
 from .errors import Invalid, TooLarge
 
 # Older reads are made again, so that a job starts before they are 2 s old.
@@ -73,13 +75,17 @@ class Reads:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         if not is_fresh(read_at):
             answers, read_at = (), time.monotonic()
-        found = yield from self._read_missing(space, job, answers, deadline)
+        found = yield from insist(
+            partial(self._read_missing, space, job, answers, deadline), deadline
+        )
         if is_fresh(read_at):
             return found, read_at
         # The others aged while one waited. They are read again only once, or a slow link would
         # never let the job start.
         if len(found) > 1:
-            found = yield from self._read_missing(space, job, (), deadline)
+            found = yield from insist(
+                partial(self._read_missing, space, job, (), deadline), deadline
+            )
         return found, time.monotonic()
 
     def _read_missing(

@@ -83,6 +83,8 @@ type Answer struct {
 	// Noticed says that a Settle's last Dry notice was sent after these claims had taken effect. It may have been
 	// sent before they committed, so the Settle's own shard must be read anew.
 	Noticed bool `msg:"n,omitempty"`
+	// Stalled marks a Dry notice which says that the call waits for messages to reach Outcome.Shard.
+	Stalled bool `msg:"stalled,omitempty"`
 	// Others are the outcomes of a Settle's requests after the first.
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.

@@ -280,8 +280,8 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -335,17 +335,21 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Others == nil {
+	if z.Stalled == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Shown == nil {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -434,6 +438,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Noticed)
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "stalled"
+			o = append(o, 0xa7, 0x73, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Stalled)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -445,7 +454,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -456,7 +465,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Versions[za0005].Live)
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -614,6 +623,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Noticed")
 				return
 			}
+		case "stalled":
+			z.Stalled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stalled")
+				return
+			}
 		case "others":
 			var zb0005 uint32
 			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -702,7 +717,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0004 := range z.Others {
 		s += z.Others[za0004].Msgsize()
 	}
@@ -1006,6 +1021,48 @@ func (z *BagVersions) Msgsize() (s int) {
 		s += msgp.BytesPrefixSize + len(z.Patterns[za0001])
 	}
 	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Carry) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.To)
+	o = msgp.AppendUint64(o, z.Arrived)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Carry) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.To, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	z.Arrived, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Arrived")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Carry) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }
 
@@ -4444,6 +4501,90 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Spill) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Standby) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Request.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0001 := range z.Claims {
+		o = msgp.AppendUint64(o, z.Claims[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shards)))
+	for za0002 := range z.Shards {
+		o = msgp.AppendUint32(o, z.Shards[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Standby) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	bts, err = z.Request.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Request")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Claims")
+		return
+	}
+	if cap(z.Claims) >= int(zb0002) {
+		z.Claims = (z.Claims)[:zb0002]
+	} else {
+		z.Claims = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Claims {
+		z.Claims[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shards")
+		return
+	}
+	if cap(z.Shards) >= int(zb0003) {
+		z.Shards = (z.Shards)[:zb0003]
+	} else {
+		z.Shards = make([]uint32, zb0003)
+	}
+	for za0002 := range z.Shards {
+		z.Shards[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Standby) Msgsize() (s int) {
+	s = 1 + z.Request.Msgsize() + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Shards) * (msgp.Uint32Size))
 	return
 }
 

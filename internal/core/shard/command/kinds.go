@@ -45,6 +45,8 @@ const (
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
 	KindRequeue     Kind = 93
+	KindStandby     Kind = 100
+	KindCarry       Kind = 101
 )
 
 // makers make an empty command of each kind.
@@ -87,6 +89,8 @@ var makers = [128]func() Command{
 	KindArrivals:    func() Command { return new(Arrivals) },
 	KindTurn:        func() Command { return new(Turn) },
 	KindRequeue:     func() Command { return new(Requeue) },
+	KindStandby:     func() Command { return new(Standby) },
+	KindCarry:       func() Command { return new(Carry) },
 	KindTop:         func() Command { return new(Top) },
 }
 

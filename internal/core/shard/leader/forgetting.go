@@ -19,7 +19,15 @@ type forgetting struct {
 	lastRound uint64
 	// spill is the next part of this round's idle records to move, if Part is below Parts.
 	spill command.Spill
+	// sawLongStall is set if finishes have waited long for another shard in this round.
+	sawLongStall bool
 }
+
+// longStall is longer than an election or a restart takes.
+const longStall = time.Minute
+
+// noteLongStall keeps this round from forgetting, since a finish needs its record for as long as it waits.
+func (l *leader) noteLongStall() { l.upkeep.forgetting.sawLongStall = true }
 
 func (l *leader) tickForgetting() {
 	f := &l.upkeep.forgetting
@@ -39,27 +47,22 @@ func (l *leader) scheduleForgetting() {
 func (l *leader) forgetRecords() {
 	now, lastRound := l.host.links.Clock.Now(), l.upkeep.forgetting.lastRound
 	ago := func(age time.Duration) uint64 { return min(lastRound, now-min(now, uint64(age.Milliseconds()))) }
+	mustWait := l.upkeep.forgetting.sawLongStall
 	l.scheduleForgetting()
 	before, idleBefore := ago(limits.RecordAge), ago(limits.CrowdedRecordAge)
 	if before < l.host.startStamp { // the whole cluster may have been down, so that nobody could ask
 		before = ago(limits.RecordAgeAfterStart)
 	}
-	switch canSpill := l.logVersion() >= wire.Version2; {
+	// A taker gets its record long before it needs one, since it may be away in that round.
+	l.keepBlockedTakers(idleBefore)
+	switch {
 	case !l.machine.Crowded():
-		if l.machine.Forgets(before) {
-			l.keepBlockedTakers(before)
-		}
-	case !canSpill && l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
-		before = idleBefore
-		l.keepBlockedTakers(idleBefore)
-	default:
-		// A record in memory also spares a blocked taker's retry a search of the store.
-		l.keepBlockedTakers(idleBefore)
-		if canSpill {
-			l.upkeep.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
-		}
+	case l.logVersion() >= wire.Version2:
+		l.upkeep.forgetting.spill = command.Spill{Before: idleBefore, Parts: l.spillParts()}
+	case l.host.RecordBytes() > l.host.memoryBytes()/recordsShare:
+		before, mustWait = idleBefore, false
 	}
-	if l.machine.Forgets(before) {
+	if !mustWait && l.machine.Forgets(before) {
 		l.proposeOwn(&command.Forget{Before: before})
 	}
 }

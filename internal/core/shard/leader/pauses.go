@@ -31,6 +31,7 @@ func (l *leader) pauseLeasesOfFinishes() {
 		l.pauseLeases(c.settle().Claims...)
 	}
 	for _, sender := range l.senders.active {
+		l.pauseStandbys(sender)
 		for _, finish := range sender.finishes {
 			if finish.call.Kind == command.KindSettle {
 				l.holdNextJobs(finish)

@@ -7,11 +7,10 @@ from collections.abc import Iterator, Sequence
 from .. import _wire
 from .._call import Call, Steps
 from .._claims import Claimed
+from .._patience import insist_on
 from .._wire import Message
-from ..errors import DiskFull, Overloaded
 from .held import Held, Place
 
-_FIRST_RETRY_SECONDS, _LONGEST_RETRY_SECONDS = 0.05, 2.0
 # A generous guess at the bytes that a finish takes beside its results.
 _FINISH_BYTES = 256
 
@@ -66,16 +65,8 @@ def end_one(op: int, claimed: Claimed) -> Message:
 
 
 def send(request: Message) -> Steps[Message]:
-    """Make a request, and repeat it for as long as the cluster has no room for it."""
-    pause = _FIRST_RETRY_SECONDS
-    while True:
-        try:
-            reply: Message = yield Call(dict(request), dict)
-        except (DiskFull, Overloaded):
-            yield pause
-            pause = min(2 * pause, _LONGEST_RETRY_SECONDS)
-        else:
-            return reply
+    """Make a request, and repeat it for as long as its errors will pass."""
+    return insist_on(lambda: Call(dict(request), dict))
 
 
 def _settle(place: Place, groups: Sequence[Message]) -> Message:

@@ -11,9 +11,11 @@ from .. import _claims, _wire
 from .._campaign import Options
 from .._claims import Claimed
 from .._link import Link
+from .._patience import DROPS_JOB, FAILS_JOB
 from .._wire import Message
-from ..errors import ClaimLost, Invalid, NoSpace, ShardlineError, TooLarge
+from ..errors import ShardlineError
 from . import endings
+from .asks import Ask, Asks
 from .depth import Depth
 from .held import Held, Place
 from .tasks import Tasks
@@ -21,7 +23,7 @@ from .tasks import Tasks
 _GATHER_SECONDS = 0.01
 # From this depth a claim is worth its own request, which does not wait for results to be stored.
 _OWN_REQUEST_DEPTH = 64
-LOST = (ClaimLost, NoSpace)
+LOST = DROPS_JOB
 
 
 class Listener(Protocol):
@@ -38,14 +40,19 @@ class Finisher:
         self._link, self._options, self._depth = link, options, depth
         self._tasks, self._listener = tasks, listener
         self.held: set[Held] = set()  # claims in every state
-        self.asked = 0  # jobs that unanswered finishes may bring
+        self.asks = Asks()
         self.returning = 0  # requests that hand back unstarted jobs
         self.unstored_bytes = 0
         # Where to claim ahead.
         self._source: Place = 0, 0
         self._gathered: dict[Place, list[Held]] = {}
         self._timer: asyncio.TimerHandle | None = None
-        self._is_urgent = self._is_claiming_ahead = False
+        self._is_urgent = False
+
+    @property
+    def asked(self) -> int:
+        """How many jobs the unanswered requests are expected to bring."""
+        return self.asks.jobs
 
     @property
     def has_settle(self) -> bool:
@@ -53,7 +60,7 @@ class Finisher:
 
     def may_claim_ahead(self, processes: int) -> bool:
         """Requests overtake each other, and the jobs of a single process must stay in order."""
-        is_claiming = self._is_claiming_ahead if processes > 1 else self.asked
+        is_claiming = self.asks.ahead if processes > 1 else self.asked
         return self.has_settle and not is_claiming and not self.returning
 
     def hold(self, claims: list[Claimed]) -> list[Held]:
@@ -91,11 +98,13 @@ class Finisher:
 
     def finish(self, jobs: list[Held], claiming_next: int) -> None:
         """The first few are sent at once, and each claims a next job. The rest are gathered."""
-        self.asked += claiming_next
+        if self.asks.overdue:
+            claiming_next = 0
         for index, job in enumerate(jobs):
             self.unstored_bytes += job.size
             if index < claiming_next or not self.has_settle:
-                self._tasks.spawn(self._finish_alone(job, claims_next=index < claiming_next))
+                ask = self.asks.add(int(index < claiming_next))
+                self._tasks.spawn(self._finish_alone(job, ask))
             else:
                 self._gathered.setdefault(job.place, []).append(job)
 
@@ -105,8 +114,8 @@ class Finisher:
 
     def send_if_due(self, depth: int, wanted: int) -> None:
         """Send the gathered finishes, and claim the wanted jobs ahead, if either is worth it."""
-        if depth >= _OWN_REQUEST_DEPTH:
-            if 4 * wanted >= depth:
+        if depth >= _OWN_REQUEST_DEPTH or self.asks.overdue:
+            if 4 * wanted >= max(depth, 1):
                 self._send_batch(self._source, [], wanted)
             wanted = 0
         gathered = sum(map(len, self._gathered.values()))
@@ -129,47 +138,44 @@ class Finisher:
                 self._send_batch(place, batch, most)
 
     def _send_batch(self, place: Place, jobs: list[Held], most: int) -> None:
-        self.asked += most
-        self._is_claiming_ahead |= most > 0
-        self._tasks.spawn(self._finish_batch(place, jobs, most))
+        self._tasks.spawn(self._finish_batch(place, jobs, self.asks.add(most, is_ahead=True)))
 
-    async def _finish_batch(self, place: Place, jobs: list[Held], most: int) -> None:
-        request = endings.finish_each(place, jobs) | self._claim_keys(most, ahead=True)
+    async def _finish_batch(self, place: Place, jobs: list[Held], ask: Ask) -> None:
+        request = endings.finish_each(place, jobs) | self._claim_keys(ask.jobs, ahead=True)
         sent_at = time.monotonic()
         try:
             reply = await self._send(request)
             refused = {each.get("index", 0): each["code"] for each in reply.get("refusals", ())}
-        except (Invalid, TooLarge, *LOST) as error:
+        except (*FAILS_JOB, *LOST) as error:
             reply, refused = {}, dict.fromkeys(range(len(jobs)), error.code)
         finally:
-            self.asked -= most
-            self._is_claiming_ahead &= most == 0
+            self.asks.end(ask)
         claims, now = _claims.granted(reply), time.monotonic()
         if jobs:
             self._depth.note_finish_latency(now - sent_at, now)
         self._depth.note_grant(now - sent_at, len(claims))
-        if most and not claims:
+        if ask.jobs and not claims:
             self._depth.note_nothing_granted(now)
         if any(lost.code in refused.values() for lost in LOST):
             self._listener.on_claim_lost()
         for index in refused:  # alone, each gets an error of its own
-            self._tasks.spawn(self._finish_alone(jobs[index], claims_next=False))
+            self._tasks.spawn(self._finish_alone(jobs[index], self.asks.add(0)))
         self._note_stored([job for index, job in enumerate(jobs) if index not in refused])
         self._listener.on_granted(claims, sent_at, is_ahead=True)
         if "hint" in reply:
             self._source = place[0], reply["hint"][1]
 
-    async def _finish_alone(self, job: Held, claims_next: bool) -> None:
-        request = endings.finish_one(job) | self._claim_keys(int(claims_next))
+    async def _finish_alone(self, job: Held, ask: Ask) -> None:
+        request = endings.finish_one(job) | self._claim_keys(ask.jobs)
         sent_at = time.monotonic()
         try:
             reply = await self._send(request)
-        except (Invalid, TooLarge, *LOST) as error:
+        except (*FAILS_JOB, *LOST) as error:
             self._settle([job])
             self._listener.on_not_stored(job, error)
             return
         finally:
-            self.asked -= claims_next
+            self.asks.end(ask)
         now = time.monotonic()
         self._depth.note_finish_latency(now - sent_at, now)
         self._note_stored([job])

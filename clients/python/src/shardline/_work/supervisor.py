@@ -26,11 +26,9 @@ from .._loop import TURN_SECONDS
 from .._schedule import tuples_of
 from ..aio import Space
 from ..errors import (
-    DiskFull,
     Invalid,
     NoSpace,
     OutcomeUnknown,
-    Overloaded,
     ShardlineError,
     Timeout,
     Unfinished,
@@ -174,6 +172,8 @@ class Supervisor:
             self._pool.reap()
             self._pool.check_for_hangs()
             self._note_stop_event()
+            if self._settings.most_ahead and self._finisher.asks.give_up_overdue():
+                self._has_surplus = False
             for child, serial, began in self._running():
                 if time.monotonic() - began > limit and child.overran is None:
                     reported_at = child.reported_at
@@ -297,8 +297,6 @@ class Supervisor:
                 await tasks.sleep(_POLL_SECONDS)
         except Timeout:
             pass
-        except (DiskFull, Overloaded):
-            await tasks.sleep(_STAND_ASIDE_SECONDS)
         finally:
             self._awaited = 0
 
@@ -338,7 +336,7 @@ class Supervisor:
             found, read_at = await self._tasks.unless_stopping(steps, timeout)
         except ShardlineError as error:
             self._finisher.hand_back([job])
-            if not isinstance(error, (Timeout, NoSpace, Overloaded)):
+            if not isinstance(error, (Timeout, NoSpace)):
                 raise
         else:
             job.claimed = claimed._replace(reads=found)

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Writes that wait for a shard may fill only a share of a gateway's memory. A library has its own copy of
+// each, so past that share the gateway keeps just the request's slot, and asks for the rest again when the
+// wait is over. It is still the same request, so it runs once.
+
+// errNoRoom ends the write of a client that cannot send it again. It may be a retry, so its outcome is not known.
+var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")
+
+func (g *Gateway) stuckShareIsFull() bool { return g.links.StuckBytes() >= g.maxStuckBytes }
+
+// hasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
+func (g *Gateway) hasNoRoomFor(shard uint32) bool {
+	return g.stuckShareIsFull() && g.links.IsStuck(shard)
+}
+
+// standby is a write that its client must send again once a shard has answered.
+type standby struct {
+	Request
+	shard    uint32
+	await    *command.Standby
+	standing *link.Call
+}
+
+// standBy gives the slot of a write that there is no room for to its standby.
+func (r *Request) standBy(shard uint32, await *command.Standby) {
+	if r.ended || !r.client.resends || r.gateway.clusterVersion() < wire.Version3 {
+		r.fail(errNoRoom)
+		return
+	}
+	r.end()
+	r.client.run(bind(&standby{shard: shard, await: await}, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Space: r.Space}))
+}
+
+// start makes a call that is not the request's own, so its client is not sent from node to node with all
+// its writes. The clients whose writes fill the share are, and the standbys then move one at a time.
+func (o *standby) start() {
+	g := o.gateway
+	g.standbys = append(g.standbys, o)
+	o.standing = g.call(o.shard, o.await, func(*command.Answer) { o.askAgain() })
+}
+
+// cancel asks for the request, since only its shard can say whether an earlier copy has run.
+func (o *standby) cancel() { o.askAgain() }
+
+func (o *standby) leave() { o.gateway.links.Withdraw(o.standing, nil) }
+
+func (o *standby) askAgain() { o.reply(&wire.Reply{Again: true}) }
+
+// moveAStandby sends one client elsewhere, in case it is only this node that cannot reach its shard.
+func (g *Gateway) moveAStandby() {
+	if len(g.standbys) == 0 || g.env.Now()-g.standbyMovedAt < moveEvery {
+		return
+	}
+	g.standbyMovedAt = g.env.Now()
+	g.standbys = slices.DeleteFunc(g.standbys, func(o *standby) bool { return o.ended })
+	if i := slices.IndexFunc(g.standbys, func(o *standby) bool { return g.links.IsStuck(o.shard) }); i >= 0 {
+		o := g.standbys[i]
+		g.standbys = append(slices.Delete(g.standbys, i, i+1), o)
+		o.suggestMove()
+	}
+}
+
+// standByIfNoRoom reports whether the settle's effects would have to wait, here, and cannot.
+func (o *settle) standByIfNoRoom() bool {
+	g := o.gateway
+	if len(o.Tuples)+len(o.Updates) == 0 || !g.stuckShareIsFull() {
+		return false
+	}
+	await := &command.Standby{Request: o.identity()}
+	for i := range o.groups {
+		await.Claims = append(await.Claims, o.groups[i].Claims...)
+		for _, effect := range o.groups[i].effects {
+			if g.links.IsStalled(link.Stall{From: o.shard, To: effect.Shard}) && !slices.Contains(await.Shards, effect.Shard) {
+				await.Shards = append(await.Shards, effect.Shard)
+			}
+		}
+	}
+	if len(await.Shards) == 0 && !g.links.IsStuck(o.shard) {
+		return false
+	}
+	o.standBy(o.shard, await)
+	return true
+}

@@ -1,0 +1,40 @@
+package link
+
+import "github.com/shardline/shardline/internal/core/shard/command"
+
+// A call is stalled once its leader has said that it waits for another shard. Its own shard is not behind,
+// so it leaves the window and the backlog, and counts among the stuck bytes until it is answered.
+
+// Stall is a shard whose leader cannot deliver its messages to another.
+type Stall struct{ From, To uint32 }
+
+// AnswerStalled sends the notice that the call waits for this shard. It needs cluster version 3.
+func (t Ticket) AnswerStalled(shard uint32) {
+	t.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: shard}, Stalled: true})
+}
+
+// IsStalled reports whether one of this node's calls waits for a stall to end.
+func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
+
+func (l *Links) noteStall(call *Call, to uint32) {
+	call.leaveWindow()
+	l.uncount(call)
+	call.stall = &Stall{call.stream.shard, to}
+	l.stalls[*call.stall]++
+	l.stuckBytes += call.bytes
+	if l.OnStall != nil {
+		l.OnStall(*call.stall)
+	}
+}
+
+// uncount takes a call out of the backlog or the stuck bytes.
+func (l *Links) uncount(call *Call) {
+	if call.stall == nil {
+		l.account(call.stream, -call.bytes, -call.updateBytes)
+		return
+	}
+	l.stuckBytes -= call.bytes
+	if l.stalls[*call.stall]--; l.stalls[*call.stall] == 0 {
+		delete(l.stalls, *call.stall)
+	}
+}

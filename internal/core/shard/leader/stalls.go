@@ -1,0 +1,163 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A sender is stalled while its shard is down, full or out of this node's reach. The finishes that wait
+// for it must hold up nothing else, so their gateways are told. Those then stop counting them as on their
+// way here (link/stalls.go), and try to deliver the messages themselves (gateway/carriers.go).
+//
+// Nothing else then limits the outbox, which every replica keeps in memory. So past a share of that, a
+// Settle for a stalled sender is not logged. It stands by without its effects, and is sent again later.
+
+const (
+	// stalledAfter is how long a sender's deliveries must have got nowhere.
+	stalledAfter = time.Second
+	// stalledShare is the divisor of Host.MemoryBytes for the stalled outboxes that a node leads. It follows twice as many.
+	stalledShare = 16
+)
+
+// stall is a sender's time without progress.
+type stall struct {
+	// since is when the sender became active, or one of its own deliveries last arrived.
+	since time.Duration
+	on    bool
+	// bytes is the size of the messages up to number `counted` that had not arrived when it was last reset.
+	bytes   int
+	counted uint64
+}
+
+// watchForStall is called at each tick of an active sender.
+func (l *leader) watchForStall(c *sender) {
+	switch lasted := l.now() - c.stall.since; {
+	case lasted >= longStall:
+		l.noteLongStall()
+		fallthrough
+	case lasted >= stalledAfter*l.host.links.View().TimeoutScale():
+		if !c.stall.on {
+			c.stall.on = true
+			for _, finish := range c.finishes {
+				l.tellOfStall(finish, c)
+			}
+		}
+	}
+}
+
+func (l *leader) tellOfStall(finish *pendingFinish, c *sender) {
+	if c.stall.on && l.logVersion() >= wire.Version3 {
+		finish.call.ticket.AnswerStalled(c.shard)
+	}
+}
+
+// stalledBytes is the size of the messages that wait for a stalled sender, and 0 for any other.
+func (l *leader) stalledBytes(c *sender) int {
+	s := &c.stall
+	if !s.on || !c.isActive {
+		return 0
+	}
+	s.counted = max(s.counted, c.arrived)
+	for _, posted := l.machine.Outbox(c.shard); s.counted < posted; {
+		for _, message := range l.machine.Messages(c.shard, s.counted, deliveryBytes) {
+			s.bytes, s.counted = s.bytes+len(message.Parcel), s.counted+1
+		}
+	}
+	return s.bytes
+}
+
+func (h *Host) stalledOutboxesAreFull() bool {
+	bytes := 0
+	for _, l := range h.leaders {
+		for _, c := range l.senders.active {
+			bytes += l.stalledBytes(c)
+		}
+	}
+	return bytes >= threshold.Of(h.memoryBytes()/stalledShare, 1<<10)
+}
+
+// serveSettle logs a Settle, unless its messages would have to wait and there is no room for them.
+func (l *leader) serveSettle(c *call, settle *command.Settle) {
+	c.ticket.Await(c)
+	var stalled []uint32
+	for i := range settle.Messages {
+		if s := l.sender(settle.Messages[i].Shard); l.stalledBytes(s) > 0 {
+			stalled = append(stalled, s.shard)
+		}
+	}
+	if len(stalled) == 0 || l.logVersion() < wire.Version3 || !l.host.stalledOutboxesAreFull() {
+		l.proposeEffects(c)
+		return
+	}
+	standby := &command.Standby{Claims: slices.Clone(settle.Claims), Shards: stalled}
+	for r := range c.requests {
+		standby.Claims = l.appendNextJobs(standby.Claims, r)
+	}
+	l.standBy(c.ticket, standby)
+}
+
+func (l *leader) serveStandby(c *call, standby *command.Standby) {
+	if len(standby.Claims) > 0 {
+		standby.Claims = l.appendNextJobs(standby.Claims, &standby.Request)
+	}
+	l.standBy(c.ticket, standby)
+}
+
+// appendNextJobs appends the claims that an earlier copy of a Settle's request has made.
+func (l *leader) appendNextJobs(claims []uint64, r *command.Request) []uint64 {
+	if earlier := l.machine.Decided(r); earlier.Secret != 0 {
+		for n := range earlier.Count {
+			claims = append(claims, earlier.Secret+n)
+		}
+	}
+	return claims
+}
+
+// standBy answers with Undecided once the messages that the standby's shards have yet to get have arrived.
+func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
+	standby.Request = command.Request{} // it may lie in a large batch
+	c := l.newCall(standby)
+	c.ticket = ticket
+	ticket.Await(c)
+	var receipts []command.Receipt
+	for _, shard := range standby.Shards {
+		_, posted := l.machine.Outbox(shard)
+		receipts = append(receipts, command.Receipt{Shard: shard, Position: posted})
+	}
+	l.awaitDelivery(c, &command.Outcome{Receipts: receipts}, nil, 0)
+}
+
+// pauseStandbys keeps the claims of a sender's standbys, and drops those whose callers have given up.
+func (l *leader) pauseStandbys(s *sender) {
+	s.finishes = slices.DeleteFunc(s.finishes, func(finish *pendingFinish) bool {
+		c := finish.call
+		standby, ok := c.Command.(*command.Standby)
+		switch {
+		case ok && c.withdrawn:
+			c.answer(command.Outcome{Status: command.Cancelled})
+			return true
+		case ok:
+			for _, secret := range standby.Claims {
+				l.noteConnected(secret, c.ticket.Caller())
+			}
+			l.pauseLeases(standby.Claims...)
+		}
+		return false
+	})
+}
+
+func (l *leader) serveCarry(c *call, carry *command.Carry) {
+	s := l.sender(carry.To)
+	l.noteArrival(s, carry.Arrived)
+	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
+	if _, posted := l.machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
+		delivery := &command.Deliver{From: l.shard, First: s.arrived + 1, Messages: l.machine.Messages(s.shard, s.arrived, deliveryBytes)}
+		answer.Body = command.Append(nil, delivery, wire.Version3)
+	}
+	c.ticket.Answer(&answer)
+}
