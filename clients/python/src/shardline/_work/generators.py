@@ -44,6 +44,8 @@ class Offer(NamedTuple):
 _offered: dict[int, tuple[weakref.ref[Any], bytes, int]] = {}
 # In a child, by the ID of the generator.
 _guards: dict[int, _Guard] = {}
+# The threads that are reading a state, for which later releases of NumPy take the lock too.
+_looking: list[int] = []
 _lock = threading.RLock()
 os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]
 
@@ -245,7 +247,8 @@ class _BitsGuard(_Guard):
         return generator.lock
 
     def acquire(self, *values: Any, **named: Any) -> object:
-        self.before_use()
+        if threading.get_ident() not in _looking:
+            self.before_use()
         return self._lock.acquire(*values, **named)
 
     def release(self, *_: object) -> None:
@@ -257,6 +260,7 @@ class _BitsGuard(_Guard):
         self._lock = self._generator.lock
         self._lock._at_fork_reinit()  # another thread of the program may have been drawing
         _hook_bits_kind(self._generator.__class__)
+        _hook_random_state()
         for holder in self._generator, *self._wrappers:
             hooks.replace_field(holder, self._lock, self)
 
@@ -311,7 +315,23 @@ def _hook_bits_kind(kind: type) -> None:
     for name in "advance", "capsule", "cffi", "ctypes":
         hooks.watch(kind, name, on_get=before_use)
     hooks.watch(kind, "_legacy_seeding", on_get=stand_down)
-    hooks.watch(kind, "state", on_set=stand_down)
+    hooks.watch(kind, "state", on_set=stand_down, wrap=_only_looking())
+    hooks.watch(kind, "jumped", wrap=_only_looking())
+
+
+@functools.cache
+def _hook_random_state() -> None:
+    for name in "get_state", "__getstate__", "__reduce__":
+        hooks.watch(sys.modules["numpy.random"].RandomState, name, wrap=_only_looking())
+
+
+@contextmanager
+def _only_looking() -> Iterator[None]:
+    _looking.append(thread := threading.get_ident())
+    try:
+        yield
+    finally:
+        _looking.remove(thread)
 
 
 @functools.cache

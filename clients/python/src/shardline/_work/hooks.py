@@ -6,14 +6,22 @@ import ctypes
 import gc
 import inspect
 from collections.abc import Callable
+from typing import Any
 
 _Hook = Callable[[object], object]
 
 
-def watch(kind: type, name: str, on_get: _Hook | None = None, on_set: _Hook | None = None) -> None:
+def watch(
+    kind: type,
+    name: str,
+    on_get: _Hook | None = None,
+    on_set: _Hook | None = None,
+    wrap: Callable[[Any], Any] | None = None,
+) -> None:
     """Call a hook with each instance just before this method or property is got, or set.
 
-    If on_get returns another instance, that one's attribute is got.
+    If on_get returns another instance, that one's attribute is got. wrap decorates the method,
+    or the property's getter.
     """
     original = inspect.getattr_static(kind, name, None)
     if original is None:
@@ -21,7 +29,11 @@ def watch(kind: type, name: str, on_get: _Hook | None = None, on_set: _Hook | No
 
     def get(instance: object) -> object:
         other = on_get and on_get(instance)
-        return original.__get__(instance if other is None else other, kind)
+        owner = instance if other is None else other
+        if wrap is None:
+            return original.__get__(owner, kind)
+        value = wrap(original.__get__)(owner, kind)
+        return wrap(value) if callable(value) else value
 
     def put(instance: object, value: object) -> None:
         if on_set is not None:
