@@ -436,3 +436,7 @@ def test_a_child_is_killed_before_its_programs(monkeypatch):
     monkeypatch.setattr(procfs, "os", system := Mock())
     procfs.kill_with_programs({2})
     assert system.kill.call_args_list[0].args[0] == 2
+
+
+def test_no_child_holds_descriptors_for_its_siblings(space):
+    assert len(set(once_in_each_child(space, lambda _: len(os.listdir("/proc/self/fd"))))) == 1

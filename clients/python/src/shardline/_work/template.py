@@ -233,6 +233,9 @@ class _Server:
         self._orders.close()
         for end in self._woken, self._waker:
             os.close(end)
+        for sibling in self._forked.values():  # their pipes would push a job's files past `select`
+            for end in sibling._popen.finalizer._args:  # type: ignore[attr-defined]
+                os.close(end)
         self._inheritance.enter_child(role)
         context = self._inheritance.per_thread.enter_child()
         flush, is_cut_off = self._inheritance.flush, self._inheritance.channels.has_lost_any
