@@ -58,7 +58,10 @@ func (l *loop) charge(claim *Claim, run jobRun, cause error) (health.Verdict, er
 
 // passOver hands a failed job back at no cost.
 func (l *loop) passOver(claim *Claim, cause error, verdict health.Verdict) error {
-	_, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Streak: verdict.Streak}, []Option{l.delay(verdict.Delay)})
+	err := l.insist(l.ending, func() error {
+		_, err := claim.call(l.ending, &wire.Request{Op: wire.OpRelease, Streak: verdict.Streak}, []Option{l.delay(verdict.Delay)})
+		return err
+	})
 	return l.ended(claim, JobReleased, cause, err)
 }
 
@@ -169,7 +172,12 @@ func (l *loop) checkRecord() error {
 			return l.brokenError()
 		}
 	}
-	switch inDoubt, err := l.endsInDoubt(l.health.Doubts()); {
+	var inDoubt bool
+	err := l.insist(l.working, func() (err error) {
+		inDoubt, err = l.endsInDoubt(l.health.Doubts())
+		return err
+	})
+	switch {
 	case err != nil:
 		return fmt.Errorf("could not tell whether the jobs that failed here last are parked: %w", errcode.OfLaterStep(err))
 	case inDoubt:

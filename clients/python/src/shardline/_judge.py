@@ -15,6 +15,7 @@ from ._evidence import Failure
 from ._fields import Tuple
 from ._health import Doubt, Health, Verdict
 from ._operations import Counts
+from ._patience import insist
 from .errors import WorkerFailing
 
 _FIRST_BACK_OFF_MILLIS, _LONGEST_BACK_OFF_MILLIS = 200, 2000
@@ -113,7 +114,7 @@ class Judge:
         counts = yield from self._campaign.check_end()
         if counts is not None and self._health.is_disproved(counts):
             raise self.failing()
-        if (yield from self._ends_in_doubt()):
+        if (yield from insist(self._ends_in_doubt)):
             raise WorkerFailing(
                 "the last jobs failed one after another and are parked, so either they are bad or "
                 f"this machine or program is broken; the last failure was {self._last_reason}"
