@@ -3,12 +3,17 @@ package gateway
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
 // A reservation pool asks a few dozen shards all at once. If it did so with a thousand, a gateway's first
 // claim would dial every node, and reserve a job on each shard only to give it back. So it asks a few, near ones
 // first, and more of them the longer they have nothing. It asks no new shard while it has no taker.
+//
+// Of shards that are asked together, the nearest answers first. A taker that always meets a new pool would so never
+// reach the others. From a pattern's second pool on, each shard in turn therefore has a head start: it is asked alone.
 
 // firstWidth is how many shards such a pool asks at once while they have matches.
 var firstWidth = threshold.Of(4, 1)
@@ -18,14 +23,48 @@ type unexplored struct {
 	shards []uint32
 	// misses counts the asks since the last match that found none, or took too long.
 	misses int
+	// headStart is set until the first ask is answered or has taken too long. If asksAll is set, all the others follow at once.
+	headStart, asksAll bool
+}
+
+// headStarts has a turn for each bucket of patterns that has had a pool, and 0 for the others.
+type headStarts [4096]uint32
+
+// Now and then a turn is skipped, lest the patterns of one bucket share out the shards among them.
+const skipTurnOneIn = 64
+
+// nextHeadStart returns the index of the shard that a new pool asks alone, if there is one.
+func (g *Gateway) nextHeadStart(key queryKey, shards []uint32) (index int, ok bool) {
+	turn := &g.headStarts[(xxhash.Sum64String(key.pattern)+key.space)%uint64(len(g.headStarts))]
+	random := g.env.Random()
+	if *turn == 0 {
+		*turn = uint32(random) | 1
+		return 0, false
+	}
+	*turn++
+	if random%skipTurnOneIn == 0 {
+		*turn++
+	}
+	index = int(*turn % uint32(len(shards)))
+	return index, !g.links.IsStuck(shards[index])
 }
 
 // width is how many asks should be on their way while some shards are left.
 func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, fanWidth) }
 
 func (p *reservationPool) startExploring(shards []uint32) {
-	if len(shards) <= fanWidth {
+	u := &p.unexplored
+	u.asksAll = len(shards) <= fanWidth
+	if i, ok := p.gateway.nextHeadStart(p.key, shards); ok {
+		p.askFirst(shards[i : i+1])
+		u.headStart, shards = true, slices.Concat(shards[:i], shards[i+1:])
+	}
+	switch {
+	case u.asksAll && !u.headStart:
 		p.askFirst(shards)
+		return
+	case u.asksAll:
+		u.shards = shards
 		return
 	}
 	// Gateways begin at different shards, so that their takers do not meet.
@@ -38,14 +77,16 @@ func (p *reservationPool) startExploring(shards []uint32) {
 			far = append(far, shard)
 		}
 	}
-	p.unexplored.shards = append(near, far...)
+	u.shards = append(near, far...)
 }
 
 // explore asks up to count new shards, if there is a taker.
 func (p *reservationPool) explore(count int) {
 	u := &p.unexplored
-	count = min(count, len(u.shards))
-	if count > 0 && p.takers.Len() > 0 {
+	if count > len(u.shards) || u.asksAll {
+		count = len(u.shards)
+	}
+	if count > 0 && !u.headStart && p.takers.Len() > 0 {
 		p.askFirst(u.shards[:count])
 		u.shards = u.shards[count:]
 	}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -137,4 +140,43 @@ func TestALargeClustersGatewayReportsScatteredClaimsLessOftenButADeathAtOnce(t *
 	r.pass(holdEvery + 3*env.TickInterval)
 	require.Len(t, r.holds, shards)
 	require.Equal(t, []uint64{1}, r.holds[0].Orphans)
+}
+
+func TestATakerThatAlwaysMeetsANewPoolReachesEveryShard(t *testing.T) {
+	r := newRig(t, wire.Version2)
+	w, reached := r.connect(1), map[uint32]bool{}
+	for range 4 * r.placement.Shards {
+		w.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Any, 1)})
+		asks := r.takeCalls()
+		nearest := slices.MinFunc(asks, func(a, b *leaderCall) int { return cmp.Compare(a.shard, b.shard) })
+		nearest.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Token: 1})
+		offer := w.expectReply().Offer
+		w.repeat(func(request *wire.Request) { request.Attempt = offer })
+		_, take := expectCall[*command.Take](r)
+		take.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Count: 1, Tuples: encode("job", 1)}})
+		w.expectReply()
+		reached[take.shard] = true
+		r.pass(10 * time.Second)
+		r.takeCalls()
+	}
+	require.Len(t, reached, int(r.placement.Shards))
+}
+
+func TestAHeadStartKeepsATakeFromNoOtherShard(t *testing.T) {
+	for name, end := range map[string]func(*rig, *leaderCall){
+		"dry":    func(_ *rig, first *leaderCall) { first.answer(status(command.Dry)) },
+		"silent": func(r *rig, _ *leaderCall) { r.pass(2 * askTimeout) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.Version2)
+			for i := range r.gateway.headStarts {
+				r.gateway.headStarts[i] = 1
+			}
+			r.connect(1).send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.Any, 1)})
+			_, first := expectCall[*command.Reserve](r)
+			r.expectNoCall()
+			end(r, first)
+			require.Len(t, r.takeCalls(), int(r.placement.Shards)-1)
+		})
+	}
 }

@@ -48,6 +48,7 @@ type Gateway struct {
 	pools       map[queryKey]*reservationPool
 	probes      map[queryKey]*probeQueue
 	stockTables map[queryKey]*stockTable
+	headStarts  headStarts
 	// watchingTables counts the stock tables that watch for urgent jobs.
 	watchingTables int
 	reads          reads

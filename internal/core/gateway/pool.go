@@ -183,6 +183,7 @@ func (p *reservationPool) age(a *ask) {
 	if a.fresh {
 		a.fresh = false
 		p.fresh--
+		p.unexplored.headStart = false
 	}
 }
 
