@@ -44,7 +44,7 @@ func (l *loop) awaitDone(ctx context.Context) error {
 		case err != nil || begun:
 			return err
 		case expired && past == wire.PastUnknown:
-			return fmt.Errorf("%w, or the cluster has had too many bags to tell: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
+			return fmt.Errorf("%w, or the cluster no longer knows of one: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		case expired && past == wire.PastNone:
 			return fmt.Errorf("%w: none matched %s in %v", ErrNoJobs, notation.Text(unbegun.Encoded), firstJobWait)
 		}

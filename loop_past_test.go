@@ -19,3 +19,21 @@ func TestALoopLearnsFromItsShardsWhetherItsPatternHadAJob(t *testing.T) {
 		require.Equal(t, wire.PastNone, s.PastOf(s.ctx, sl.Pattern{"jobs", sl.Any}))
 	})
 }
+
+func TestOtherJobsOfItsBagAreNoPastOfAPattern(t *testing.T) {
+	routes(t, func(t *testing.T, s *space, _ sl.Pattern) {
+		finish := func(p sl.Pattern) { require.NoError(t, s.claim(p).Finish(s.ctx, sl.Effects{})) }
+		s.out("job", "egfr", 1)
+		s.out("job", "kras", 2)
+		s.out("job", "braf", 3)
+		finish(sl.Pattern{"job", "braf", 3})
+		finish(sl.Pattern{"job", sl.String, sl.Int})
+		finish(sl.Pattern{"job", sl.String, sl.Int})
+		for _, p := range []sl.Pattern{{"job", "kras", sl.Int}, {sl.Any, "egfr", sl.Any}, {"job", "braf", 3}} {
+			require.Equal(t, wire.PastSome, s.PastOf(s.ctx, p), "%v", p)
+		}
+		for _, p := range []sl.Pattern{{"job", "KRAS", sl.Int}, {sl.Any, "EGFR", sl.Any}, {"job", "kras", 1}} {
+			require.NotEqual(t, wire.PastSome, s.PastOf(s.ctx, p), "%v", p)
+		}
+	})
+}

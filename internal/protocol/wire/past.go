@@ -1,12 +1,13 @@
 package wire
 
-// A count that finds no match says in [Reply.Past] whether the pattern's bags have had a job that was
+// A count that finds no match says in [Reply.Past] whether the pattern has had a job that was
 // finished or removed. The answer of several shards is the greatest of theirs.
 const (
 	// PastUntold is the answer before cluster version 3, and that of a count which finds a match.
 	PastUntold uint8 = iota
 	PastNone
-	// PastUnknown means that a shard has had jobs in more bags than it keeps track of.
+	// PastUnknown means that a shard has had jobs in more bags than it keeps track of, or that the
+	// pattern's bags have had jobs, of which none is known to have had its later values.
 	PastUnknown
 	PastSome
 )

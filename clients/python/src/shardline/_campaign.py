@@ -189,13 +189,11 @@ class Campaign:
         yield from self._refuse_twins()
         if expired:
             is_sure = next(answer for answer in found if not answer) is not None
-            past = (
-                "none ever has" if is_sure else "it has had too many bags to tell if one ever has"
-            )
+            past = "none ever has" if is_sure else "the cluster knows of none that ever has"
             raise NoJobs(
                 f"no job matched {_survey.describe(self._unbegun[0])} in the space "
                 f"{self.options.space!r} within {FIRST_JOB_SECONDS:g} s, and {past}; "
-                "compare its types with the bags that `shardline status` lists"
+                "check its values, and compare its types with the bags of `shardline status`"
             )
         yield _LOOK_AGAIN_SECONDS
 

@@ -166,6 +166,7 @@ func (m *Machine) tallyFinished(claims []*Claim) {
 		}
 		if finished, key := m.ledger.finished, bag.key.Plain(); len(finished) < talliedBags && len(key) <= talliedKeyBytes || finished[key] > 0 {
 			finished[key] += uint64(alike)
+			m.noteFinishedValues(key, claims[:alike])
 		}
 		m.timeJobs(bag, claims[:alike])
 		claims = claims[alike:]

@@ -294,6 +294,7 @@ func (m *Machine) drop(space uint64) {
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)
+	m.ledger.past.dropSpace(space)
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)

@@ -8,22 +8,33 @@ import (
 
 // Past returns this shard's part of [wire.Reply.Past], and how many tallies it may have searched.
 func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, searched int) {
-	finished, removed := m.ledger.finished, m.ledger.removed
-	only := store.OnlyBag(space, wire.Waiting, pattern)
-	if only == "" {
-		searched = len(finished) + len(removed)
-		for _, tallies := range [...]map[store.BagKey]uint64{finished, removed} {
-			for bag := range tallies {
-				if bag.Space() == space && pattern.Admits(bag.Signature()) {
-					return wire.PastSome, searched
-				}
-			}
-		}
-	} else if finished[only]+removed[only]+removed[only.In(wire.Parked)] > 0 {
+	finished, removed, values := m.ledger.finished, m.ledger.removed, &m.ledger.past
+	if values.hasClaimed(space, pattern) {
 		return wire.PastSome, 0
 	}
+	past = wire.PastNone
+	only := store.OnlyBag(space, wire.Waiting, pattern)
 	if len(finished) >= talliedBags || len(only) > talliedKeyBytes {
-		return wire.PastUnknown, searched
+		past = wire.PastUnknown
 	}
-	return wire.PastNone, searched
+	hadJobs := func(bag store.BagKey) {
+		past = max(past, wire.PastUnknown)
+		if values.hasFinished(bag, pattern) {
+			past = wire.PastSome
+		}
+	}
+	if only != "" {
+		if finished[only]+removed[only]+removed[only.In(wire.Parked)] > 0 {
+			hadJobs(only)
+		}
+		return past, 0
+	}
+	for _, tallies := range [...]map[store.BagKey]uint64{finished, removed} {
+		for bag := range tallies {
+			if past != wire.PastSome && bag.Space() == space && pattern.Admits(bag.Signature()) {
+				hadJobs(bag)
+			}
+		}
+	}
+	return past, len(finished) + len(removed)
 }

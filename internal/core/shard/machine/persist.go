@@ -34,6 +34,7 @@ type ledger struct {
 	received map[uint32]uint64
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
+	past              pastValues
 	// noted counts the tuples that have a note, so that most removals need not look for one.
 	noted map[bagBucket]uint64
 	// spilled are the generations of slot records in the store, oldest first.
@@ -60,6 +61,7 @@ func (m *Machine) Save() {
 	}
 	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
 	record.Noted, record.Priorities = listBuckets(m.ledger.noted), listBuckets(m.ledger.priorities)
+	m.ledger.past.save(&record)
 	record.Replacements = listBuckets(m.ledger.replacements)
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
@@ -125,6 +127,7 @@ func (m *Machine) loadLedger() {
 		timers:     map[uint64]uint64{},
 	}
 	m.ledger.replacements = mapBuckets(record.Replacements)
+	m.ledger.past.load(&record)
 	m.loadMarks(record.Marks)
 	m.returned.load(record.Returned)
 	for _, delays := range record.Delays {

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter bucketValue delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter bagValues bucketValue delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -105,6 +105,9 @@ type ledgerRecord struct {
 	Time       *command.ShardTime `msg:"c,omitempty"`
 	// Replacements is empty before version 3.
 	Replacements []bucketValue `msg:"u,omitempty"`
+	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.
+	ClaimingPatterns []uint64    `msg:"cp,omitempty"`
+	FinishedValues   []bagValues `msg:"fv,omitempty"`
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.
@@ -134,6 +137,11 @@ type counter struct {
 type bagCounter struct {
 	Bag   string
 	Value uint64
+}
+
+type bagValues struct {
+	Bag    string
+	Fields [][]uint32
 }
 
 type delayCounter struct{ Space, Tuples, Timers uint64 }

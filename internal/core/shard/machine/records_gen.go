@@ -50,6 +50,83 @@ func (z bagCounter) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *bagValues) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fields)))
+	for za0001 := range z.Fields {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Fields[za0001])))
+		for za0002 := range z.Fields[za0001] {
+			o = msgp.AppendUint32(o, z.Fields[za0001][za0002])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bagValues) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fields")
+		return
+	}
+	if cap(z.Fields) >= int(zb0002) {
+		z.Fields = (z.Fields)[:zb0002]
+	} else {
+		z.Fields = make([][]uint32, zb0002)
+	}
+	for za0001 := range z.Fields {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fields", za0001)
+			return
+		}
+		if cap(z.Fields[za0001]) >= int(zb0003) {
+			z.Fields[za0001] = (z.Fields[za0001])[:zb0003]
+		} else {
+			z.Fields[za0001] = make([]uint32, zb0003)
+		}
+		for za0002 := range z.Fields[za0001] {
+			z.Fields[za0001][za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fields", za0001, za0002)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bagValues) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.ArrayHeaderSize
+	for za0001 := range z.Fields {
+		s += msgp.ArrayHeaderSize + (len(z.Fields[za0001]) * (msgp.Uint32Size))
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z bucketValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -523,8 +600,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(17)
+	var zb0001Mask uint32 /* 17 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -562,8 +639,16 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.ClaimingPatterns == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	if z.FinishedValues == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -718,6 +803,31 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Replacements[za0013].Space)
 				o = msgp.AppendUint16(o, z.Replacements[za0013].Hash)
 				o = msgp.AppendUint64(o, z.Replacements[za0013].Value)
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "cp"
+			o = append(o, 0xa2, 0x63, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
+			for za0014 := range z.ClaimingPatterns {
+				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "fv"
+			o = append(o, 0xa2, 0x66, 0x76)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
+			for za0015 := range z.FinishedValues {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendString(o, z.FinishedValues[za0015].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields)))
+				for za0016 := range z.FinishedValues[za0015].Fields {
+					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields[za0016])))
+					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
+						o = msgp.AppendUint32(o, z.FinishedValues[za0015].Fields[za0016][za0017])
+					}
+				}
 			}
 		}
 	}
@@ -1187,6 +1297,85 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "cp":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ClaimingPatterns")
+				return
+			}
+			if cap(z.ClaimingPatterns) >= int(zb0025) {
+				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0025]
+			} else {
+				z.ClaimingPatterns = make([]uint64, zb0025)
+			}
+			for za0014 := range z.ClaimingPatterns {
+				z.ClaimingPatterns[za0014], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ClaimingPatterns", za0014)
+					return
+				}
+			}
+		case "fv":
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FinishedValues")
+				return
+			}
+			if cap(z.FinishedValues) >= int(zb0026) {
+				z.FinishedValues = (z.FinishedValues)[:zb0026]
+			} else {
+				z.FinishedValues = make([]bagValues, zb0026)
+			}
+			for za0015 := range z.FinishedValues {
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishedValues", za0015)
+					return
+				}
+				if zb0027 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
+					return
+				}
+				z.FinishedValues[za0015].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishedValues", za0015, "Bag")
+					return
+				}
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FinishedValues", za0015, "Fields")
+					return
+				}
+				if cap(z.FinishedValues[za0015].Fields) >= int(zb0028) {
+					z.FinishedValues[za0015].Fields = (z.FinishedValues[za0015].Fields)[:zb0028]
+				} else {
+					z.FinishedValues[za0015].Fields = make([][]uint32, zb0028)
+				}
+				for za0016 := range z.FinishedValues[za0015].Fields {
+					var zb0029 uint32
+					zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016)
+						return
+					}
+					if cap(z.FinishedValues[za0015].Fields[za0016]) >= int(zb0029) {
+						z.FinishedValues[za0015].Fields[za0016] = (z.FinishedValues[za0015].Fields[za0016])[:zb0029]
+					} else {
+						z.FinishedValues[za0015].Fields[za0016] = make([]uint32, zb0029)
+					}
+					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
+						z.FinishedValues[za0015].Fields[za0016][za0017], bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016, za0017)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1201,7 +1390,7 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ledgerRecord) Msgsize() (s int) {
-	s = 1 + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Received) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Delivered) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
+	s = 3 + 2 + msgp.Uint64Size + 2 + msgp.ArrayHeaderSize + (len(z.Dropped) * (msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Received) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize + (len(z.Delivered) * (13 + msgp.Uint32Size + msgp.Uint64Size)) + 2 + msgp.ArrayHeaderSize
 	for za0004 := range z.Finished {
 		s += 1 + msgp.StringPrefixSize + len(z.Finished[za0004].Bag) + msgp.Uint64Size
 	}
@@ -1227,7 +1416,13 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Replacements) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size))
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Replacements) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0015 := range z.FinishedValues {
+		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0015].Bag) + msgp.ArrayHeaderSize
+		for za0016 := range z.FinishedValues[za0015].Fields {
+			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0015].Fields[za0016]) * (msgp.Uint32Size))
+		}
+	}
 	return
 }
 

@@ -73,6 +73,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 	case c.Lease != nil:
 		haul.Secret = pick.Secret
 		m.addClaims(bag, c.Client, c.Lease, &haul)
+		m.noteClaimingPattern(c.Space, c.Pattern)
 	default:
 		m.tallyRemoval(bag, haul.Count)
 	}

@@ -1,0 +1,28 @@
+package leader_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func TestAShardRemembersTheValuesOfFinishedJobsAcrossARestart(t *testing.T) {
+	r := newRig(t, 1)
+	r.startCampaign(2, 0)
+	r.do(r.request(command.SettleOne(command.Request{}, wire.EndPassOver, r.claim(1).Outcome.Secret, command.EncodePassOver(1, 1)))) // raises the log to version 3
+	claim := r.claim(1).Outcome
+	r.do(r.request(settleOne(wire.EndFinish, claim.Secret)))
+	r.checkpoint()
+	r.restart()
+	pastOf := func(number int64) uint8 {
+		pattern, err := tuple.Append(nil, "job", number, tuple.Int)
+		require.NoError(t, err)
+		return r.do(&command.Count{Query: queryOf(pattern)}).Past
+	}
+	require.Equal(t, wire.PastSome, pastOf(1))
+	require.Equal(t, wire.PastUnknown, pastOf(7))
+}

@@ -1,0 +1,134 @@
+package machine
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// A bag's tallies know only its types and first field. From version 3 on, a shard also keeps two proofs that a
+// pattern with later values or ranges has had a job: that very pattern has claimed one, or it has a single later
+// value, which a finished job had. What is left out for want of room makes the past unknown, and never wrong.
+
+const (
+	// claimingPatterns is how many patterns are kept. The oldest makes room.
+	claimingPatterns = 1024
+	// valuesPerField is how many values of one field are kept, and pastValuesKept how many in all.
+	valuesPerField, pastValuesKept = 64, 1 << 16
+)
+
+// pastValues is part of the ledger.
+type pastValues struct {
+	// patterns has hashes of patterns with their spaces, oldest first.
+	patterns []uint64
+	// fields has sorted hashes of the values of each later field of a tallied bag's finished jobs. count adds them up.
+	fields map[store.BagKey][][]uint32
+	count  int
+}
+
+func hashPattern(space uint64, pattern *tuple.Pattern) uint64 {
+	var scratch [128]byte
+	return xxhash.Sum64(tuple.AppendFields(binary.BigEndian.AppendUint64(scratch[:0], space), pattern.Fields))
+}
+
+func hashValue(value *tuple.Field) uint32 {
+	var scratch [64]byte
+	return uint32(xxhash.Sum64(value.AppendKey(scratch[:0])))
+}
+
+// noteClaimingPattern is for a pattern that has just claimed a job.
+func (m *Machine) noteClaimingPattern(space uint64, encoded []byte) {
+	p, pattern := &m.ledger.past, m.target(space, encoded).pattern
+	if !pattern.Selective() || m.Version() < wire.Version3 {
+		return
+	}
+	if hash := hashPattern(space, pattern); !slices.Contains(p.patterns, hash) {
+		p.patterns = append(p.patterns[max(len(p.patterns)+1-claimingPatterns, 0):], hash)
+	}
+}
+
+// noteFinishedValues is for claims of a tallied bag. It reads no job once all the bag's fields have many values.
+func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
+	p := &m.ledger.past
+	if m.Version() < wire.Version3 || len(bag.Signature().Shape()) <= 2 { // there is no later field
+		return
+	}
+	var scratch [8]tuple.Field
+	known := p.fields[bag]
+	for _, claim := range claims {
+		if p.count >= pastValuesKept || known != nil && !slices.ContainsFunc(known, hasRoom) {
+			return
+		}
+		fields, _, _ := tuple.Read(claim.Tuple, scratch[:0]) // it was checked when it was stored
+		if known == nil {
+			known = make([][]uint32, len(fields)-1)
+			p.fields[bag] = known
+		}
+		for i, values := range known {
+			if !hasRoom(values) {
+				continue
+			}
+			hash := hashValue(&fields[1+i])
+			if at, found := slices.BinarySearch(values, hash); !found {
+				known[i] = slices.Insert(values, at, hash)
+				p.count++
+			}
+		}
+	}
+}
+
+func hasRoom(values []uint32) bool { return len(values) < valuesPerField }
+
+// hasClaimed reports whether this very pattern has claimed a job.
+func (p *pastValues) hasClaimed(space uint64, pattern *tuple.Pattern) bool {
+	return pattern.Selective() && slices.Contains(p.patterns, hashPattern(space, pattern))
+}
+
+// hasFinished reports whether a bag that has had jobs is known to have had a match.
+func (p *pastValues) hasFinished(bag store.BagKey, pattern *tuple.Pattern) bool {
+	later := pattern.Bound &^ 1
+	if !pattern.Selective() {
+		return true
+	}
+	if len(pattern.LaterRanges()) > 0 || bits.OnesCount64(later) > 1 || p.fields[bag] == nil {
+		return false
+	}
+	field := bits.TrailingZeros64(later)
+	return slices.Contains(p.fields[bag][field-1], hashValue(&pattern.Fields[field]))
+}
+
+func (p *pastValues) dropSpace(space uint64) {
+	maps.DeleteFunc(p.fields, func(bag store.BagKey, _ [][]uint32) bool { return bag.Space() == space })
+	p.recount()
+}
+
+func (p *pastValues) recount() {
+	p.count = 0
+	for _, known := range p.fields {
+		for _, values := range known {
+			p.count += len(values)
+		}
+	}
+}
+
+func (p *pastValues) save(record *ledgerRecord) {
+	record.ClaimingPatterns = p.patterns
+	for _, bag := range slices.Sorted(maps.Keys(p.fields)) {
+		record.FinishedValues = append(record.FinishedValues, bagValues{string(bag), p.fields[bag]})
+	}
+}
+
+func (p *pastValues) load(record *ledgerRecord) {
+	p.patterns, p.fields = record.ClaimingPatterns, map[store.BagKey][][]uint32{}
+	for _, bag := range record.FinishedValues {
+		p.fields[store.BagKey(bag.Bag)] = bag.Fields
+	}
+	p.recount()
+}
