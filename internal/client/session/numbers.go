@@ -2,7 +2,10 @@ package session
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -82,11 +85,25 @@ func (s *Session) BringNumbers(ctx context.Context, move *wire.Request) error {
 	if err != nil || len(here) == 0 {
 		return err
 	}
-	there, err := s.ReadNumbers(ctx, move.ToSpace, name, LoadedTag, MovedInTag)
+	for {
+		if err := s.recordNumbers(ctx, move, p, name, here); !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) {
+			return err
+		}
+	}
+}
+
+// recordNumbers fails with IDMismatch if another move has recorded its own meanwhile, since each record's ID counts those before it.
+func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tuple.Pattern, name any, here []Numbers) error {
+	movedIn, err := s.ReadNumbers(ctx, move.ToSpace, name, MovedInTag)
 	if err != nil {
 		return err
 	}
-	var records []byte
+	there, err := s.ReadNumbers(ctx, move.ToSpace, name, LoadedTag)
+	if err != nil {
+		return err
+	}
+	there = append(there, movedIn...)
+	var moving []Numbers
 	for _, n := range here {
 		if slices.Contains(there, n) {
 			continue
@@ -102,15 +119,22 @@ func (s *Session) BringNumbers(ctx context.Context, move *wire.Request) error {
 					"export these jobs with --drain, and load them there with --number and --columns", first, end-1, n.Name)
 			}
 		}
-		text, _ := json.Marshal(n) // a plain struct
-		if records, err = tuple.Append(records, MovedInTag, n.Name, string(text)); err != nil {
+		moving = append(moving, n)
+	}
+	turns := map[string]int{}
+	for _, n := range movedIn {
+		turns[n.Name]++
+	}
+	for _, n := range moving {
+		text, _ := json.Marshal(n)                                       // a plain struct
+		record, _ := tuple.Append(nil, MovedInTag, n.Name, string(text)) // shorter than the plan
+		id := fmt.Sprintf("moved-in/%.8x/%d", sha256.Sum256([]byte(n.Name)), turns[n.Name])
+		if _, err := s.Call(ctx, &wire.Request{Op: wire.OpOut, Space: move.ToSpace, Area: wire.Loading, Tuples: record, Name: id}); err != nil {
 			return err
 		}
+		turns[n.Name]++
 	}
-	if records != nil {
-		_, err = s.Call(ctx, &wire.Request{Op: wire.OpOut, Space: move.ToSpace, Area: wire.Loading, Tuples: records})
-	}
-	return err
+	return nil
 }
 
 func mayBe(f tuple.Field, kind tuple.Kind) bool { return f.Kind == kind || f.Kind == tuple.Any }

@@ -5,13 +5,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline"
 )
 
 func TestNoMoveGivesTwoRowsOneNumber(t *testing.T) {
-	runAll(t, map[string]func(*shell){"own load": moveMeetsALoad, "two stagings": movesMeetEachOther})
+	runAll(t, map[string]func(*shell){"own load": moveMeetsALoad, "two stagings": movesMeetEachOther, "at once": movesAtOnce})
 }
 
 // loadNumbered makes a space if it is not the shell's, and loads two molecules there.
@@ -53,4 +56,22 @@ func movesMeetEachOther(s *shell) {
 	s.fails(2, "numbers 0 to 1", "move", jobs, "--space", second, "--to-space", s.space)
 	s.loadNumbered(s.space, "S")
 	s.sameLines("job,2,CCS\njob,3,CCCS", s.ok("export", jobs))
+}
+
+func movesAtOnce(s *shell) {
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
+	require.NoError(s, err)
+	defer client.Close()
+	atoms := []string{"O", "N", "S"}
+	for _, atom := range atoms {
+		s.loadNumbered(s.space+"-"+atom, atom)
+	}
+	var moves sync.WaitGroup
+	for _, atom := range atoms {
+		moves.Go(func() { // all but one are refused
+			_, _ = client.Space(s.space+"-"+atom).Move(s.Context(), shardline.Pattern{"job", shardline.Int, shardline.String}, shardline.ToSpace(s.space))
+		})
+	}
+	moves.Wait()
+	s.counts(jobs, 2, 0, 0)
 }

@@ -78,6 +78,8 @@ type load struct {
 	space  bulk.Space
 	marker *runMarker
 	ledger *ledger
+	// movedIn is the first number above those that moves have brought into the space.
+	movedIn uint64
 }
 
 // newLoad opens the files. The results fill in as the load goes, and release frees the copies of pipes.
@@ -213,6 +215,9 @@ const racePause = 20 * time.Millisecond
 // plan decides what each file has left to write, and records that. It starts over if a concurrent
 // load has recorded a plan in the meantime, so every plan knows all that precede it.
 func (l *load) plan(ctx context.Context) error {
+	if _, err := l.noteMovedIn(ctx); err != nil {
+		return err
+	}
 	run, turns := rand.Text(), -1
 	for deadline := (time.Time{}); ; {
 		if err := l.ledger.read(ctx, l.space); err != nil {
@@ -223,6 +228,13 @@ func (l *load) plan(ctx context.Context) error {
 		fresh, err := l.decide(ctx, run)
 		if err != nil {
 			return err
+		}
+		// Comparing the files can take minutes, in which a move may have arrived.
+		if rose, err := l.noteMovedIn(ctx); err != nil {
+			return err
+		} else if rose {
+			turns = -1
+			continue
 		}
 		if progress {
 			deadline = time.Now().Add(l.space.MaxWait)

@@ -19,15 +19,7 @@ func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
 	if !l.Number || l.space.Session.ClusterVersion() < wire.Version2 { // version 1 has no moves and no ranges
 		return free, nil
 	}
-	brief, cancel := context.WithTimeout(ctx, l.space.MaxWait)
-	defer cancel()
-	movedIn, err := l.space.Session.ReadNumbers(brief, l.space.ID, l.name, session.MovedInTag)
-	if err != nil {
-		return 0, err
-	}
-	for _, numbers := range movedIn {
-		free = max(free, uint64(numbers.End()))
-	}
+	free = max(free, l.movedIn)
 	// No number from free on is in use once the doubling steps have ended, and halving then finds the lowest such.
 	lowest := free
 	for step := uint64(1); ; step *= 2 {
@@ -55,6 +47,21 @@ func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
 		}
 	}
 	return free, nil
+}
+
+// noteMovedIn reads which numbers moves have brought into the space, and reports whether there are higher ones than it knew.
+func (l *load) noteMovedIn(ctx context.Context) (rose bool, err error) {
+	if !l.Number {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.space.MaxWait)
+	defer cancel()
+	known := l.movedIn
+	all, err := l.space.Session.ReadNumbers(ctx, l.space.ID, l.name, session.MovedInTag)
+	for _, numbers := range all {
+		l.movedIn = max(l.movedIn, uint64(numbers.End()))
+	}
+	return l.movedIn > known, err
 }
 
 // hasNumberFrom asks by a count, since only that covers claimed, delayed and parked jobs too.

@@ -7,7 +7,10 @@ from __future__ import annotations
 
 import json
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from hashlib import sha256
 from typing import Any, NamedTuple
 
 from . import _wire
@@ -15,7 +18,7 @@ from ._call import Steps
 from ._fields import ANY, decode_pattern, decode_tuples, encode_pattern, encode_tuple, where
 from ._ranges import Range
 from ._wire import Message
-from .errors import Invalid
+from .errors import IDMismatch, Invalid
 
 # It makes the call for a request to a space.
 Ask = Callable[[str, Message], Any]
@@ -47,10 +50,26 @@ def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
     if len(pattern) < 3 or not _may_be(pattern[0], str) or not _may_be(pattern[1], int):
         return
     name = pattern[0] if isinstance(pattern[0], str) else str
-    if not (here := (yield from _read(ask, space, name))):
+    if not (here := (yield from _read(ask, space, name, _LOADED, _MOVED_IN))):
         return
-    there = yield from _read(ask, to_space, name)
-    records = b""
+    while True:
+        with suppress(IDMismatch):  # another move has recorded its numbers meanwhile
+            moved_in = yield from _read(ask, to_space, name, _MOVED_IN)
+            there = moved_in | (yield from _read(ask, to_space, name, _LOADED))
+            turns = Counter(numbers.name for numbers in moved_in)
+            for numbers in (yield from _moving(ask, space, pattern, here, there)):
+                digest = sha256(numbers.name.encode()).hexdigest()[:16]
+                request = {"op": _wire.OUT, "area": _wire.LOADING, "tuples": numbers.record()}
+                yield ask(to_space, request | {"name": f"moved-in/{digest}/{turns[numbers.name]}"})
+                turns[numbers.name] += 1
+            return
+
+
+def _moving(
+    ask: Ask, space: str, pattern: list[object], here: set[_Numbers], there: set[_Numbers]
+) -> Steps[list[_Numbers]]:
+    """Return the numbers that the move brings along, unless the new space has had some of them."""
+    moving = []
     for numbers in here - there:
         if not (picked := _picked(numbers.given, pattern[1])):
             continue
@@ -67,9 +86,8 @@ def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
                     f"{numbers.name!r:.64} rows, so nothing was moved; take these jobs, and load "
                     "them there with number=True"
                 )
-        records += numbers.record()
-    if records:
-        yield ask(to_space, {"op": _wire.OUT, "area": _wire.LOADING, "tuples": records})
+        moving.append(numbers)
+    return moving
 
 
 def _may_be(field: object, kind: type) -> bool:
@@ -87,9 +105,9 @@ def _picked(given: range, field: object) -> Sequence[int]:
     return given
 
 
-def _read(ask: Ask, space: str, name: object) -> Steps[set[_Numbers]]:
+def _read(ask: Ask, space: str, name: object, *tags: str) -> Steps[set[_Numbers]]:
     found = set()
-    for tag in _LOADED, _MOVED_IN:
+    for tag in tags:
         pattern = encode_pattern((tag, name, str))
         request: Message = {"op": _wire.SCAN, "area": _wire.LOADING, "pattern": pattern}
         page = yield ask(space, dict(request))
