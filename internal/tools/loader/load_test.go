@@ -235,7 +235,7 @@ func TestLoads(t *testing.T) {
 		"open file": fileThatIsBeingWritten, "cut row": rowThatWasCutShort, "lone rows": loneRowsWithoutAnEnd,
 		"stopped": stoppedWhileChecking, "picked rows": pickedRows,
 		"types": typesExcuseOnlyThemselves, "respelled": respelledFileOfTheRelease, "redirected": redirectedFileThatIsBeingWritten,
-		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows,
+		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows, "late move": numbersFollowAMoveDuringTheLoad,
 	} {
 		t.Run(name, func(t *testing.T) { test(newLab(t, space)) })
 	}
@@ -259,6 +259,15 @@ func numbersFollowOtherJobs(l lab) {
 	require.NoError(l, err)
 	l.mustLoad(l.save("a.csv", "name\nmol0\n"), header())
 	require.Equal(l, map[string][]uint64{"moved": {1000}, "mol0": {1001}}, l.jobs())
+}
+
+func numbersFollowAMoveDuringTheLoad(l lab) {
+	o := after("comparing", func() {
+		require.NoError(l, putNote(l.Context(), l.space, session.MovedInTag, l.name, `{"rows":10,"shape":{"numbered":true}}`))
+	})
+	o.Header = new(true)
+	l.mustLoad(l.save("a.csv", "name\nmol0\n"), o)
+	require.Equal(l, map[string][]uint64{"mol0": {10}}, l.jobs())
 }
 
 func swappedHeaders(l lab) {
@@ -413,7 +422,8 @@ func TestWhichMarkersAPipeSupersedes(t *testing.T) {
 	child := exec.Command("sleep", "600")
 	require.NoError(t, child.Start())
 	defer func() { _, _ = child.Process.Kill(), child.Wait() }()
-	marker := of(fmt.Sprint(machine(), child.Process.Pid), rows)
+	marker := of(nameOf(child.Process.Pid), rows)
+	require.True(t, m.supersedes(of(nameOf(child.Process.Pid)+"0", rows)), "another process had that ID")
 	require.False(t, m.supersedes(marker))
 	if _, err := os.Stat("/proc/self/status"); err == nil {
 		require.NoError(t, child.Process.Kill())

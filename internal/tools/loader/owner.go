@@ -21,20 +21,22 @@ var machine = sync.OnceValue(func() string {
 })
 
 // thisProcess names the loader in its markers.
-func thisProcess() string { return machine() + strconv.Itoa(os.Getpid()) }
+func thisProcess() string { return nameOf(os.Getpid()) }
+
+// nameOf includes a process's start, since a later process may get its ID.
+func nameOf(pid int) string {
+	birth, _ := birthOf(pid)
+	return machine() + strconv.Itoa(pid) + "." + birth
+}
 
 // fateOf says whether a process has ended, if it is of this machine.
 func fateOf(process string) (ended, known bool) {
-	number, here := strings.CutPrefix(process, machine())
+	process, here := strings.CutPrefix(process, machine())
+	number, born, _ := strings.Cut(process, ".")
 	pid, err := strconv.Atoi(number)
 	if !here || err != nil || pid <= 0 || pid == os.Getpid() { // this process may have run an earlier load
 		return false, false
 	}
-	return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) || isZombie(pid), true
-}
-
-// isZombie reports whether Linux shows a process as ended, and not yet collected by its parent.
-func isZombie(pid int) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	return strings.Contains(string(status), "\nState:\tZ")
+	birth, isZombie := birthOf(pid)
+	return errors.Is(syscall.Kill(pid, 0), syscall.ESRCH) || isZombie || birth != "" && birth != born, true
 }
