@@ -50,9 +50,11 @@ type family struct {
 	field int               // the rule's
 	// floats has a bit for each field that is known to be a float in some bag. It names the widest bag.
 	floats atomic.Uint64
-	// hasStoredFloat is set once the widest bag has been seen with a float in the rule's field.
-	hasStoredFloat           atomic.Bool
-	intNotices, floatNotices *notices
+	// merged is what floats was when this worker last merged all the bags, with no int on its way.
+	merged atomic.Pointer[uint64]
+	// isWidestForGood is set once a bag that has only floats has been seen to hold a tuple.
+	isWidestForGood atomic.Bool
+	notices         []fieldNotices
 	// pinned has the float fields of each narrower bag in which a large int has been met.
 	pinned sync.Map
 }
@@ -67,11 +69,11 @@ func NewMerger(client *shardline.Client, rules Rules) *Merger {
 // Note makes the families of results known to [Merger.Settle].
 func (m *Merger) Note(results []shardline.Tuple) { m.note(results) }
 
-// note returns the family of each result, or nil, and the families that are new or have become wider.
-func (m *Merger) note(results []shardline.Tuple) (families []*family, changed map[*family]bool) {
+// note returns the family of each result, or nil.
+func (m *Merger) note(results []shardline.Tuple) []*family {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	families, changed = make([]*family, len(results)), map[*family]bool{}
+	families := make([]*family, len(results))
 	for i, result := range results {
 		field := m.rules.field(result)
 		if field == 0 {
@@ -80,27 +82,32 @@ func (m *Merger) note(results []shardline.Tuple) (families []*family, changed ma
 		shape := shapeOf(fieldsOf(result))
 		f, known := m.families[shape]
 		if !known {
-			f = &family{shape: shape, bag: bagOf(result), field: field, intNotices: newNotices(shape, false), floatNotices: newNotices(shape, true)}
+			f = &family{shape: shape, bag: bagOf(result), field: field}
+			f.makeNotices()
 			m.families[shape] = f
 		}
-		widened := f.widen(floatsOf(result))
-		families[i], changed[f] = f, changed[f] || !known || widened
+		f.widen(floatsOf(result))
+		families[i] = f
 	}
-	return families, changed
+	return families
 }
 
 // Widen changes ints to floats in results that are about to be written, where others have floats.
 // The caller must call done once the job's claim has ended.
 func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) (done func()) {
-	families, changed := m.note(results)
-	var drops []func()
+	families := m.note(results)
 	// With one order for all, no two workers wait for each other's notices.
-	for _, f := range slices.SortedFunc(maps.Keys(changed), func(a, b *family) int { return strings.Compare(a.shape, b.shape) }) {
-		drops = append(drops, m.agree(ctx, f, changed[f]))
+	inOrder := slices.DeleteFunc(slices.Clone(families), func(f *family) bool { return f == nil })
+	slices.SortFunc(inOrder, func(a, b *family) int { return strings.Compare(a.shape, b.shape) })
+	var drops []func()
+	agreed := map[*family]uint64{}
+	for _, f := range slices.Compact(inOrder) {
+		floats, drop := m.agree(ctx, f)
+		agreed[f], drops = floats, append(drops, drop)
 	}
 	for i, f := range families {
 		if f != nil {
-			m.convert(results[i], f.floats.Load())
+			m.convert(results[i], agreed[f])
 		}
 	}
 	return func() {
@@ -122,11 +129,17 @@ func (m *Merger) Settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
 	for _, f := range m.known() {
-		for _, n := range []*notices{f.intNotices, f.floatNotices} {
-			n.retire(ctx, nil)
-			n.sweep(ctx, m.client)
+		for _, field := range f.notices {
+			for _, n := range []*notices{field.ints, field.floats} {
+				n.retire(ctx, nil)
+				n.sweep(ctx, m.client)
+			}
 		}
-		if err := m.gather(ctx, f); err != nil {
+		err := m.mergeAll(ctx, f)
+		if err == nil {
+			err = m.settlePinned(ctx, f)
+		}
+		if err != nil {
 			return fmt.Errorf("the results are written, but %q tuples may be split between ints and floats: %w", f.bag[0], err)
 		}
 		if err := m.checkOverflow(ctx, f); err != nil {
@@ -159,8 +172,8 @@ func (m *Merger) checkOverflow(ctx context.Context, f *family) error {
 	return nil
 }
 
-// gather merges all the bags of a family, however many fields it has.
-func (m *Merger) gather(ctx context.Context, f *family) error {
+// mergeAll merges all the bags of a family, however many fields it has.
+func (m *Merger) mergeAll(ctx context.Context, f *family) error {
 	if err := m.merge(ctx, f, true); err != nil {
 		return err
 	}
@@ -183,7 +196,7 @@ func (m *Merger) gather(ctx context.Context, f *family) error {
 			}
 		}
 	}
-	return m.settlePinned(ctx, f)
+	return nil
 }
 
 // findBags returns the float fields of each of the family's bags that holds a tuple. It settles one field at a time
@@ -304,8 +317,8 @@ func (f *family) numberFields() (fields []int) {
 	return fields
 }
 
-// widen adds float fields, and reports whether any was new.
-func (f *family) widen(floats uint64) bool { return floats&^f.floats.Or(floats) != 0 }
+// widen adds float fields.
+func (f *family) widen(floats uint64) { f.floats.Or(floats) }
 
 // variants returns the float fields of the family's other bags. Unless thorough, that is
 // only the bag that differs in the rule's field.

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 )
 
 // Merging after a finish is too late for whoever waits for the campaign, so an int must not be on its
-// way to a rule's field when the first float is stored. A worker therefore holds a notice, which is a
-// claimed tuple, from before it looks for the other kind until its finish is stored. Of two that
+// way to a field of a rule's tuple when the first float is stored there. A worker therefore holds a notice
+// for the field, which is a claimed tuple, from before it looks for the other kind until its finish is stored. Of two that
 // collide, at least one sees the other's. An int then becomes a float, and a float waits for the ints'
 // notices to go and merges. That job is still claimed meanwhile, so the campaign is not over.
 //
@@ -27,7 +28,7 @@ const (
 	noticeMaxAge = 30 * time.Second
 )
 
-// notices are one worker's for one kind of number in one family.
+// notices are one worker's for one kind of number in one field of a family.
 type notices struct {
 	tuple shardline.Tuple
 
@@ -41,8 +42,21 @@ type notice struct {
 	users int // the jobs, and one while it is fresh
 }
 
-func newNotices(shape string, isFloat bool) *notices {
-	return &notices{tuple: shardline.Tuple{wire.MergeNotice, fmt.Sprintf("%x", shape), isFloat}}
+// fieldNotices are those of one field that holds numbers.
+type fieldNotices struct {
+	field        int
+	ints, floats *notices
+}
+
+func (n fieldNotices) isIn(floats uint64) bool { return floats>>n.field&1 == 1 }
+
+func (f *family) makeNotices() {
+	for _, field := range f.numberFields() {
+		subject := fmt.Sprintf("%x/%d", f.shape, field)
+		f.notices = append(f.notices, fieldNotices{
+			field, &notices{tuple: shardline.Tuple{wire.MergeNotice, subject, false}}, &notices{tuple: shardline.Tuple{wire.MergeNotice, subject, true}},
+		})
+	}
 }
 
 // hold returns once a notice is in force, or cannot be had.
@@ -114,33 +128,75 @@ func (n *notices) anyHeld(ctx context.Context, client *shardline.Client) bool {
 	return err == nil && counts.Claimed > 0
 }
 
-// agree settles the kind of number that a job will write in a rule's field. The job's claim must end before done is called.
-func (m *Merger) agree(ctx context.Context, f *family, thorough bool) (done func()) {
-	if !f.isFloat() {
-		drop := f.intNotices.hold(ctx, m.client)
-		if f.floatNotices.anyHeld(ctx, m.client) {
-			f.widen(1 << f.field)
+// agree settles the fields in which a job will write floats. The job's claim must end before done is called.
+func (m *Merger) agree(ctx context.Context, f *family) (floats uint64, done func()) {
+	for {
+		floats = f.floats.Load()
+		var drops []func()
+		done = func() {
+			for _, drop := range drops {
+				drop()
+			}
 		}
-		_ = m.merge(ctx, f, thorough) // Settle tries again, and reports
-		if !f.isFloat() {
-			return drop
+		for _, n := range f.notices {
+			if n.isIn(floats) {
+				n.ints.retire(ctx, nil)
+			} else {
+				drops = append(drops, n.ints.hold(ctx, m.client))
+			}
 		}
-		drop()
-	} else if thorough {
-		_ = m.merge(ctx, f, true)
+		if m.heedFloats(ctx, f, floats) && !m.isSettled(ctx, f, floats) {
+			for _, n := range f.notices {
+				if n.isIn(floats) {
+					drops = append(drops, n.floats.hold(ctx, m.client))
+				}
+			}
+			if m.awaitInts(ctx, f, floats) && m.mergeAll(ctx, f) == nil { // Settle tries again, and reports
+				f.merged.Store(new(floats))
+			}
+		}
+		if f.floats.Load() == floats {
+			return floats, done
+		}
+		done()
 	}
-	f.intNotices.retire(ctx, nil)
-	if f.hasStoredFloat.Load() {
-		return func() {}
+}
+
+// heedFloats widens the fields in which another worker is about to write a float. It reports whether the family still has these floats.
+func (m *Merger) heedFloats(ctx context.Context, f *family, floats uint64) bool {
+	for _, n := range f.notices {
+		if !n.isIn(floats) && n.floats.anyHeld(ctx, m.client) {
+			f.widen(1 << n.field)
+		}
 	}
-	if counts, _ := m.client.Count(ctx, f.pattern(f.floats.Load())); counts.Waiting > 0 {
-		f.hasStoredFloat.Store(true)
-		return func() {}
+	return f.floats.Load() == floats
+}
+
+// isSettled reports whether this worker has merged the family into a bag, and that holds a tuple. A worker that has
+// widened a field since would have emptied it. No field is left to widen if all are floats.
+func (m *Merger) isSettled(ctx context.Context, f *family, floats uint64) bool {
+	if merged := f.merged.Load(); merged == nil || *merged != floats {
+		return false
 	}
-	drop := f.floatNotices.hold(ctx, m.client)
-	for f.intNotices.anyHeld(ctx, m.client) {
-		pace.Sleep(ctx, moveWait/10)
+	if f.isWidestForGood.Load() {
+		return true
 	}
-	_ = m.merge(ctx, f, true)
-	return drop
+	counts, _ := m.client.Count(ctx, f.pattern(floats))
+	if counts.Waiting > 0 && bits.OnesCount64(floats) == len(f.notices) {
+		f.isWidestForGood.Store(true)
+	}
+	return counts.Waiting > 0
+}
+
+// awaitInts waits until no int is on its way to these fields. It gives up if another field is widened, since
+// the worker that does so waits for this one's notice in turn.
+func (m *Merger) awaitInts(ctx context.Context, f *family, floats uint64) bool {
+	for _, n := range f.notices {
+		for n.isIn(floats) && n.ints.anyHeld(ctx, m.client) {
+			if pace.Sleep(ctx, moveWait/10); !m.heedFloats(ctx, f, floats) {
+				return false
+			}
+		}
+	}
+	return true
 }
