@@ -1,6 +1,7 @@
 package shardline
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 
@@ -20,6 +21,9 @@ func hashJob(job Tuple) uint64 {
 
 // chargeInSlot is charge, except that a failure costs nothing if its slot seems to be at fault.
 func (l *loop) chargeInSlot(claim *Claim, slot int, run jobRun, cause error) (health.Verdict, error) {
+	if _, tooSoon := errors.AsType[health.TooSoon](cause); tooSoon {
+		return health.Verdict{}, l.release(claim, cause)
+	}
 	verdict, doubted := l.slotHealth.Failed(slot, run.took, claim.jobHash())
 	if !doubted {
 		return l.charge(claim, run, cause)

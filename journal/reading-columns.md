@@ -10,15 +10,26 @@ Tab-separated results have no types. For the job `("job", 3, "6")`, the line `re
 | Follow the stored results | It costs requests, and says nothing when a campaign starts. |
 | Follow the program's other lines | Chosen. |
 
-A worker notes, for each name, length and column, whether it has surely held a number of the program's own, or one of the job's strings. A column with one kind of evidence is read that way. One with both fails the try.
-Two different jobs whose same field appears in a column count as evidence, so a library of digits settles itself at the second job.
+A worker notes, for each name, length and column, whether it has held a number, a word of the program's own, or one of the job's strings. It learns from all of a job's lines before it reads any.
+A script that prints one property a line fills one column in several ways, so the same facts are kept for each role of a column: the program's own words in the line, but for names of files, and the line's place among the job's lines with those words.
 
-A script that prints one property a line fills one column in both ways. So the same facts are kept for each role of a column: the word in the cell before, and the line's place among a job's lines with that word. Digits become a number only by their role's evidence. Keeping roles alone would not do, since the word before may differ in every job.
+| The place has held | A cell that is spelled like the job's string |
+|---|---|
+| No number, and that field as text that can only be a string, or as different digits in two jobs | Is the field. |
+| Numbers in this role, and never that field | Is a number if it has up to three characters. |
+| No number | Is the field if it has four characters or more, or if it is empty for the second job in a line with all of the job's values. The line must have a value of its own. |
+| Anything else | Fails the try. |
 
-With no evidence, an empty cell fails unless the line repeats all of the job's values in order and has a number of its own. Digits fail too, but for lines that also have a value of the program's own, in which they are
+## What failed
 
-- the first value and the only one from the job, and no other text of the line contains them, since the result would otherwise not name its job;
-- four characters or more;
-- or printed as often as the job has them, as a number and as a string.
+Three rounds of fixes let a worker's first line speak for itself: as the first value, as the only one from the job, as digits that the job has twice, or as part of the whole job in order. Each was also the line of some script with a score in that place.
+They existed to spare a first job its try. The loop now hands that job back at no cost (`health.TooSoon`), at most eight times in a worker's life, so they are gone.
 
-Failing those would cost each worker of an ordinary campaign its first job's run, and would park a campaign of one job. What remains is a worker whose very first line has such a collision by chance. `--results` rules that out.
+Accepting the line when the same job comes back would keep campaigns of one job working, but it is the same guess one run later. Running the script on a made-up job would tell for sure, but scripts have side effects.
+
+The third row stays, because without it a field that is always blank, or a trial with one compound such as `2244`, could never work without a flag. It is no proof. So the worker remembers the first job that it read that way, and if the place later holds a number, it names that job and exits with 4.
+
+## The test of echoed fields
+
+In 0.2, `TestEchoedFieldsComeBackTheSame` required a new worker to read `result CCO 17 1` for the job `("job", "CCO", "17")` as an echo, and likewise an empty cell. Those are the lines of bugs 51 and 290, so that expectation was the bug.
+The test still requires the same result for every line. For just those two spellings between tabs, it requires first a hand-back that costs no try, and the result after one other job.

@@ -16,30 +16,49 @@ import (
 
 func TestNoSilentWrongAnswers(t *testing.T) {
 	runAll(t, map[string]func(*shell){
-		"first float": firstFloatWaitsForAnIntOnItsWay, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
+		"first float": func(s *shell) {
+			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", int64(-11), 0.0})
+		},
+		"first float in another field": func(s *shell) {
+			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)})
+		},
+		"two readings": twoReadingsCostNoTry, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
 	})
 }
 
-func firstFloatWaitsForAnIntOnItsWay(s *shell) {
+func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple) {
 	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
 	require.NoError(s, err)
 	defer client.Close()
 	client = client.Space(s.space)
-	rules, whole := worker.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{{"best", int64(-11)}}
+	rules, whole := worker.Rules{KeepMin: map[string]int{"best": 1}}, []shardline.Tuple{better}
 	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`)
 	claim, err := client.Claim(s.Context(), shardline.Pattern{"job", 1, "a"}, shardline.WithLease(maxWait))
 	require.NoError(s, err)
 	done := worker.NewMerger(client, rules).Widen(s.Context(), whole)
 
-	other := s.start("work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5)'`))
+	other := s.start("work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5, 0.5)'`))
 	defer other.kill()
-	s.untilPrints(`"claimed":1`, "count", `("`+wire.MergeNotice+`", ?string, true)`, "--json")
+	s.untilPrints(`"claimed":3`, "count", `("`+wire.MergeNotice+`", ?string, true)`, "--json") // one for each float of the two
 	require.NoError(s, claim.Finish(s.Context(), rules.Effects(whole)))
 	s.counts(jobs, 0, 1, 0)
 	done()
 	s.ok("wait", jobs)
-	s.prints(`("best", -11.0)`, "scan", `("best", ?)`)
+	s.prints(`("best", -11.0, 0.0)`, "scan", `("best", ?, ?)`)
 	require.NotContains(s, s.ok("status"), wire.MergeNotice)
+}
+
+func twoReadingsCostNoTry(s *shell) {
+	s.ok("out", `("job", 1, "")`, `("job", 2, "")`, `("job", 3, "")`)
+	s.ok("work", jobs, "--until-done", "--tries", "1", "--", s.script(`printf 'noted\t%s\t-7.5\t%s\n' "$2" "$3"`))
+	s.counts(`("noted", ?int, -7.5, "")`, 3, 0, 0)
+
+	// The first two jobs have no score, which the third shows.
+	s.ok("out", `("job", 1, "")`, `("job", 2, "")`, `("job", 3, "")`)
+	misled := s.start("work", jobs, "--until-done", "--tries", "1", "--",
+		s.script(`[ $2 = 3 ] && score=-7.5; printf 'scored\t%s\t%s\t0.5\n' "$2" "$score"`))
+	misled.exits(4)
+	require.Contains(s, misled.stderr.String(), `from ("job", 2, "") on`)
 }
 
 func lostNoticeIsNoTuple(s *shell) {

@@ -16,8 +16,6 @@ type cell struct {
 	text  []byte
 	// echoes are the job's fields that are spelled like it.
 	echoes []echo
-	// isRuled is set if a rule compares or adds it.
-	isRuled bool
 	// doubt is why it cannot be stored unless a pattern allows it.
 	doubt error
 	// hasTwoTypes is set if only a pattern that gives its type settles the doubt.
@@ -25,6 +23,16 @@ type cell struct {
 }
 
 func (c *cell) isBlank() bool { return len(bytes.TrimSpace(c.text)) == 0 }
+
+// isOwnWord reports whether the cell is text of the program's own.
+func (c *cell) isOwnWord() bool {
+	return len(c.echoes) == 0 && c.field.Kind == tuple.String && !c.isBlank()
+}
+
+// hasTwoReadings reports whether the cell is spelled like one of the job's strings, and is blank or reads as another type too.
+func (c *cell) hasTwoReadings() bool {
+	return len(c.stringSources()) > 0 && (c.isBlank() || guessField(c.text).Kind != tuple.String)
+}
 
 // repeatsValue reports whether the cell is spelled like a field of the job other than its name.
 func (c *cell) repeatsValue() bool {
@@ -80,6 +88,10 @@ func (r *outputReader) cutCells(output []byte) (cells []cell, rest []byte) {
 		cells, more = append(cells, c), len(output) > 0 && output[0] == '\t'
 		output = output[min(1, len(output)):]
 	}
+	// A rule's field is a number, even if a string of the job has the same digits.
+	if i := r.rules.field(shardline.Tuple{string(cells[0].text)}); i > 0 && i < len(cells) {
+		cells[i].field, cells[i].echoes = guessField(cells[i].text), nil
+	}
 	return cells, output
 }
 
@@ -94,15 +106,9 @@ func guessField(text []byte) tuple.Field {
 	return tuple.Field{Kind: tuple.String, Data: text}
 }
 
-// readCells reads the tab-separated line at the start of output.
-func (r *outputReader) readCells(output []byte) (result shardline.Tuple, rest []byte, err error) {
-	cells, rest := r.cutCells(output)
+// readCells reads a tab-separated line whose cells have been settled.
+func (r *outputReader) readCells(cells []cell) (shardline.Tuple, error) {
 	name := string(cells[0].text)
-	// A rule's field is a number, even if a string of the job has the same digits.
-	if i := r.rules.field(shardline.Tuple{name}); i > 0 && i < len(cells) {
-		cells[i].field, cells[i].echoes, cells[i].isRuled = guessField(cells[i].text), nil, true
-	}
-	r.columns.settle(cells, r.fields, r.lines)
 	var readings []reading
 	for _, pattern := range r.results {
 		if whole, ok := fitCells(nil, cells, pattern); ok {
@@ -116,15 +122,13 @@ func (r *outputReader) readCells(output []byte) (result shardline.Tuple, rest []
 		case !r.isNamedByFlag(name):
 			readings = append(readings, nameless)
 		case cells[0].repeatsValue() && !r.startsALine(pattern.Fields[0].Data):
-			return nil, nil, fmt.Errorf("%.40q may be the line's name, or the job's field in %.200s; print each result with its name", name, nameless)
+			return nil, fmt.Errorf("%.40q may be the line's name, or the job's field in %.200s; print each result with its name", name, nameless)
 		}
 	}
 	if len(readings) > 0 {
-		result, err = closestReading(readings)
-	} else {
-		result, err = r.readUntyped(cells)
+		return closestReading(readings)
 	}
-	return result, rest, err
+	return r.readUntyped(cells)
 }
 
 // isNamedByFlag reports whether a rule or a pattern has this name.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -32,9 +33,9 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 			} {
 				w, output := &worker{}, []byte(line+"\n"+line+"\r\n")
 				results, err := w.readOutput(fieldsOf(job), output)
-				// Beside another field of the job, a bare 17 may be a score, until another job shows what its column holds.
-				if strings.HasPrefix(line, "result\t") && (first == "17") != (second == "17") {
-					require.ErrorContains(t, err, "--results", "%q", line)
+				// These are also the lines of a script whose score is 17 or is missing, so they wait for any other job.
+				if isDoubtful := func(text string) bool { return text == "17" || text == "" }; strings.HasPrefix(line, "result\t") && (isDoubtful(first) || isDoubtful(second)) {
+					require.ErrorAs(t, err, new(health.TooSoon), "%q", line)
 					_, err = w.readOutput(fieldsOf(shardline.Tuple{"job", "CCO", "ethanol"}), []byte("result\tCCO\tethanol\t1\n"))
 					require.NoError(t, err)
 					results, err = w.readOutput(fieldsOf(job), output)
@@ -48,8 +49,10 @@ func TestEchoedFieldsComeBackTheSame(t *testing.T) {
 }
 
 func TestARulesFieldIsANumberEvenIfTheJobHasItAsText(t *testing.T) {
-	config := Config{Rules: Rules{KeepMax: map[string]int{"best": 1}}}
-	results, err := (&worker{Config: config}).readOutput(fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
+	w := &worker{Config: Config{Rules: Rules{KeepMax: map[string]int{"best": 1}}}}
+	_, err := w.readOutput(fieldsOf(shardline.Tuple{"job", "urea"}), []byte("best\t7\turea\n"))
+	require.NoError(t, err)
+	results, err := w.readOutput(fieldsOf(shardline.Tuple{"job", "12"}), []byte("best\t12\t12\n"))
 	require.NoError(t, err)
 	require.Equal(t, []shardline.Tuple{{"best", int64(12), "12"}}, results)
 }
@@ -60,7 +63,7 @@ func TestReadOutput(t *testing.T) {
 	for _, test := range []struct{ output, results, want, cause string }{
 		{output: `("log", "a\nb", "pose of C/C=C\n1.pdb")`, want: `("log", "a\nb", "pose of C/C=C\\n1.pdb")`},
 		{output: "(\"result\", \"C/C=C\n1\")\nresult\tC/C=C\n1\n", want: `("result", "C/C=C\\n1") ("result", "C/C=C\\n1")`},
-		{output: "result\t3\t3\t-.5\tnan\t007\ta b\tc\\n", want: `("result", 3, "3", -0.5, nan, "007", "a b", "c\\n")`},
+		{output: "result\t-.5\tnan\t007\ta b\tc\\n", want: `("result", -0.5, nan, "007", "a b", "c\\n")`},
 		{output: `("a",1,2)` + "\n\n" + `("b",)`, want: `("a", 1, 2) ("b")`},
 		{output: "result\t3\tC=C", cause: "printf"},
 		{output: `("result", 3, -7,5)`, cause: "-7,5 looks like"},

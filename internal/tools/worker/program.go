@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -29,12 +30,31 @@ const (
 
 // jobFailure is why a program failed, with the end of its error output.
 type jobFailure struct {
-	cause  string
+	cause  error
 	stderr []byte
 }
 
+// timeLimit is the cause of a program that was stopped for taking too long.
+type timeLimit time.Duration
+
+func (t timeLimit) Error() string {
+	return fmt.Sprintf("it ran past the time limit of %v", time.Duration(t))
+}
+
+// Is tells the loop that the program timed out, which says less about a machine than a crash does.
+func (f *jobFailure) Is(target error) bool {
+	_, timedOut := errors.AsType[timeLimit](f.cause)
+	return timedOut && target == context.DeadlineExceeded
+}
+
+// As passes on only whether the failure came too soon, since a cause's code would say something false about the loop.
+func (f *jobFailure) As(target any) bool {
+	tooSoon, asked := target.(*health.TooSoon)
+	return asked && errors.As(f.cause, tooSoon)
+}
+
 func (f *jobFailure) Error() string {
-	return strings.TrimSpace(strings.ToValidUTF8(f.cause+"\n"+string(f.stderr), ""))
+	return strings.TrimSpace(strings.ToValidUTF8(f.cause.Error()+"\n"+string(f.stderr), ""))
 }
 
 // run runs the program on one job, in a session that does not outlive it, and returns its results.
@@ -42,7 +62,7 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
 	if w.TimeLimit > 0 {
-		timer := time.AfterFunc(w.TimeLimit, func() { cancel(fmt.Errorf("it ran past the time limit of %v", w.TimeLimit)) })
+		timer := time.AfterFunc(w.TimeLimit, func() { cancel(timeLimit(w.TimeLimit)) })
 		defer timer.Stop()
 	}
 	claim, fields := shardline.ClaimOf(ctx), fieldsOf(job)
@@ -100,11 +120,11 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	case errors.Is(err, exec.ErrWaitDelay):
 		err = errors.New("it ended while a process that it started could still print results; wait for that, or send its output to /dev/null")
 	case err == nil:
-		results, err = w.readOutput(fields, stdout.text)
+		results, err = w.readOutput(fields[:len(job)], stdout.text, fields[len(job):]...)
 	}
 	tail := stderr.tail()
 	if err != nil {
-		return nil, &jobFailure{err.Error(), tail}
+		return nil, &jobFailure{err, tail}
 	}
 	return results, nil
 }

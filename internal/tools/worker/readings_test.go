@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -77,7 +78,14 @@ func TestAScoreThatIsSpelledLikeTheJobsName(t *testing.T) {
 }
 
 func TestNamesThatAreDigitsNeedNoFlag(t *testing.T) {
-	runTries(t, nil, try{job: `("job", "CCO", "6")`, output: "result\t6\t-7.5\n", want: `("result", "6", -7.5)`})
+	runTries(t, nil,
+		try{job: `("job", "CCO", "6")`, output: "result\t6\t-7.5\n", cause: "--results"},
+		try{job: `("job", "CCN", "7")`, output: "result\t7\t-6.5\n", want: `("result", "7", -6.5)`},
+		try{job: `("job", "CCO", "6")`, output: "result\t6\t-7.5\n", want: `("result", "6", -7.5)`})
+	runTries(t, nil,
+		try{job: `("job", 3, "3")`, output: "result\t3\t3\t-.5\n", cause: "--results"},
+		try{job: `("job", 4, "4")`, output: "result\t4\t4\t-.5\n", want: `("result", 4, "4", -0.5)`},
+		try{job: `("job", 3, "3")`, output: "result\t3\t3\t-.5\n", want: `("result", 3, "3", -0.5)`})
 	runTries(t, nil, try{job: `("job", 0, "2244")`, output: "result\t0\t2244\t-7.5\n", want: `("result", 0, "2244", -7.5)`})
 	runTries(t, nil,
 		try{job: `("job", 0, "1")`, output: "result\t0\t1\t-7.5\n", cause: "--results"},
@@ -88,6 +96,9 @@ func TestNamesThatAreDigitsNeedNoFlag(t *testing.T) {
 func TestALineThatRepeatsTheWholeJobKeepsItsBlankField(t *testing.T) {
 	const job = `("job", 8, "")`
 	runTries(t, nil,
+		try{job: job, output: "result\t8\t\t-7.5\n", cause: "is empty"},
+		try{job: job, output: "result\t8\t\t-7.5\n", cause: "is empty"},
+		try{job: `("job", 9, "")`, output: "result\t9\t\t-6.5\n", want: `("result", 9, "", -6.5)`},
 		try{job: job, output: "result\t8\t\t-7.5\n", want: `("result", 8, "", -7.5)`},
 		try{job: job, output: "result\t8\t\t\t0.5\n", cause: "is empty"},
 		try{job: job, output: "posed\t8\t\tposes/8.pdb\n", cause: "is empty"},
@@ -95,6 +106,18 @@ func TestALineThatRepeatsTheWholeJobKeepsItsBlankField(t *testing.T) {
 		try{job: `("job", 8, "CCO", "")`, output: "short\t8\t\t0.5\n", cause: "is empty"},
 		try{job: job, output: "result\t8\t-7.5\t0.5\n", want: `("result", 8, -7.5, 0.5)`},
 		try{job: job, output: "result\t8\t\t0.5\n", cause: "is empty"})
+}
+
+func TestMissingScoresStayFailuresHoweverManyComeFirst(t *testing.T) {
+	for job, output := range map[string]string{
+		`("job", %d, "")`: "result\t%d\t\n", `("job", %d, "CCO", "")`: "result\t%d\t\t0.5\n", `("job", %d, "", "")`: "result\t%d\t\t0.5\n",
+	} {
+		var tries []try
+		for id := range 3 {
+			tries = append(tries, try{job: fmt.Sprintf(job, id), output: fmt.Sprintf(output, id), cause: "is empty"})
+		}
+		runTries(t, nil, tries...)
+	}
 }
 
 func TestAColumnMayHoldAScoreInOneLineAndTheNameInAnother(t *testing.T) {

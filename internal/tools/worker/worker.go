@@ -4,6 +4,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/health"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/sys/pace"
@@ -63,6 +65,7 @@ type worker struct {
 	merger  *Merger
 	shapes  shapes
 	columns columns
+	misread sync.Once
 	stops   stopWatch
 	// widened has what to call when a job's claim has ended. Equal jobs differ by their first field's address.
 	widened sync.Map
@@ -102,7 +105,7 @@ func Run(ctx context.Context, client *shardline.Client, c Config) (Totals, error
 	err = client.Work(ctx, c.Pattern, handle, append(slices.Clip(c.Options), observer)...)
 	w.widened.Range(func(job, _ any) bool { w.endWidening(job); return true }) // those that an error left unreported
 	w.compareShapes(ending, client)
-	return w.totals, cmp.Or(err, w.merger.Settle(ending))
+	return w.totals, cmp.Or(err, w.merger.Settle(ending), w.columns.failure())
 }
 
 // compareShapes logs the results of other workers that have another shape. It is only a hint, so it keeps its own errors.
@@ -126,6 +129,9 @@ func (w *worker) compareShapes(ctx context.Context, client *shardline.Client) {
 // handle runs the program until working ends, and turns its output into effects.
 func (w *worker) handle(working, ending context.Context, job shardline.Tuple) (shardline.Effects, error) {
 	results, err := w.run(working, job)
+	if misread := w.columns.failure(); misread != nil {
+		w.misread.Do(func() { w.logf(job, "%v", misread) })
+	}
 	if err != nil {
 		return shardline.Effects{}, err
 	}
@@ -162,7 +168,9 @@ func (w *worker) record(r shardline.JobReport) {
 		w.logf(r.Job, "try %d failed, and the job is parked: %s", r.Failures+1, cause)
 	case shardline.JobReleased:
 		w.totals.Released++
-		if r.Err != nil {
+		if _, tooSoon := errors.AsType[health.TooSoon](r.Err); tooSoon {
+			w.logf(r.Job, "handed back without counting a try, since the next job may settle this: %s", cause)
+		} else if r.Err != nil {
 			w.logf(r.Job, "handed back without counting a try, since the fault may be this worker's: %s", cause)
 		}
 	case shardline.JobLost:
