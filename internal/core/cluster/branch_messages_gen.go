@@ -153,6 +153,80 @@ func (z *branch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *eras) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Version"
+	o = append(o, 0x83, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Eras"
+	o = append(o, 0xa4, 0x45, 0x72, 0x61, 0x73)
+	o, err = z.Eras.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Eras")
+		return
+	}
+	// string "Reply"
+	o = append(o, 0xa5, 0x52, 0x65, 0x70, 0x6c, 0x79)
+	o = msgp.AppendBool(o, z.Reply)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *eras) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Version":
+			z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		case "Eras":
+			bts, err = z.Eras.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Eras")
+				return
+			}
+		case "Reply":
+			z.Reply, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reply")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *eras) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 5 + z.Eras.Msgsize() + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z founder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2

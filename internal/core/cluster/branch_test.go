@@ -231,7 +231,7 @@ func TestFoldersOfAnOlderReleaseBecomeABranchOnceSuspected(t *testing.T) {
 func TestNodesAreNotSeparatedFromOthersThatHoldTheirReplicas(t *testing.T) {
 	r, nodes := placed(t, 3)
 	r.kill(nodes[0])
-	require.NoError(t, cluster.Separate(nodes[0].Disk.FS(), []string{r.base.Dir}, 7))
+	require.ErrorIs(t, cluster.Separate(nodes[0].Disk.FS(), []string{r.base.Dir}, 7), cluster.ErrInseparable)
 	nodes[0].Start()
 	r.whole(10 * time.Second)
 }

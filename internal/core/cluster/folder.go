@@ -53,6 +53,8 @@ type identity struct {
 	// Former is the ID that a repaired node had, until it has joined again. If that
 	// ID's data returns first, the node is that member once more.
 	Former NodeID `json:"former,omitempty"`
+	// Displaced is the ID whose data was set aside under this one's name; see returned_log.go.
+	Displaced NodeID `json:"displaced,omitempty"`
 	// Separated is set in a copy of a cluster that has become one of its own.
 	Separated bool `json:"separated,omitempty"`
 	// Branch is nil in the history that the cluster was founded with. Copy is set until a

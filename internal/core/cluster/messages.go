@@ -42,6 +42,7 @@ const (
 	kindSuccession                  // succession
 	kindInquiry                     // inquiry
 	kindTestimony                   // testimony
+	kindEras                        // eras
 )
 
 // envelope starts every message, so that none is taken for another cluster's or

@@ -132,6 +132,9 @@ func (c *Cluster) loadFolder(damage error) (*catalog.State, error) {
 	if err := c.folder.refuseUnfinishedRestore(); err != nil {
 		return nil, err
 	}
+	if err := c.reuniteWithLog(); err != nil {
+		return nil, err
+	}
 	state, stateErr := c.folder.readCatalog()
 	if stateErr != nil && !lost(stateErr) {
 		return nil, stateErr
@@ -214,7 +217,7 @@ func (c *Cluster) startAfresh(me identity, damage error) (identity, error) {
 		return me, err
 	}
 	if me.Joined {
-		me.Former = me.ID
+		me.Former, me.Displaced = me.ID, me.ID
 	}
 	c.log.Warn("setting this node's data aside; it will rejoin as a new node and copy its replicas from the others", "cause", damage)
 	me.ID, me.fresh, me.Joined, me.Repaired, me.Condemned = c.newID(), true, false, true, damage.Error()

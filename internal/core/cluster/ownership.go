@@ -47,7 +47,7 @@ func HoldsNode(disk vfs.FS, dir string) (bool, error) {
 			failure = err
 		}
 	}
-	return failure == nil && wal.IsIn(disk, f.path(dataName, logName)), failure
+	return failure == nil && wal.Owner(disk, f.path(dataName, logName)) != 0, failure
 }
 
 // refuseForeignFiles fails if the folder holds no node, and a new one would overwrite something.

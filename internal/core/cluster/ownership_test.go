@@ -156,6 +156,38 @@ func TestNodesThatStartedWithoutTheirDataAreThemselvesOnceItIsBack(t *testing.T)
 	assert.EqualValues(t, 2, r.count(0))
 }
 
+func TestNodesThatStartedBeforeTheirLogsNewDiskWasMountedAreThemselvesOnceItIs(t *testing.T) {
+	for name, test := range map[string]struct{ nodes, early int }{"all": {3, 3}, "one": {3, 1}, "two that join again": {5, 2}} {
+		t.Run(name, func(t *testing.T) {
+			const shards = 8
+			r := found(t, test.nodes, cluster.Config{Shards: shards, PlaceOf: func(string) string { return "the first disk" }})
+			for shard := range uint32(shards) {
+				r.count(shard)
+			}
+			// Those without a replica of the catalog come first.
+			nodes := slices.Clone(r.nodes)
+			keepsCatalog := func(n *testNode) int { return n.Stats().Consensus.Replicas - n.Stats().Replicas }
+			slices.SortStableFunc(nodes, func(a, b *testNode) int { return keepsCatalog(a) - keepsCatalog(b) })
+			move := func(from, to string) {
+				r.restartAfter(func() {
+					for _, n := range nodes[:test.early] {
+						require.NoError(t, n.Disk.FS().RemoveAll(to))
+						require.NoError(t, n.Disk.FS().Rename(from, to))
+						require.NoError(t, n.Disk.FS().MkdirAll(from, 0o700))
+					}
+				}, nodes[:test.early]...)
+			}
+			move(logDir, "/faster")
+			r.Run(10 * time.Second)
+			move("/faster", logDir)
+			r.whole(2 * time.Minute)
+			for shard := range uint32(shards) {
+				assert.EqualValues(t, 2, r.count(shard))
+			}
+		})
+	}
+}
+
 func TestAFlagThatIsGivenEmptyReplacesTheSavedOne(t *testing.T) {
 	r := newRig(t, cluster.Config{Shards: 1})
 	r.add(nil)

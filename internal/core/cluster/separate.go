@@ -15,8 +15,11 @@ import (
 // Copies of all nodes become a branch by themselves (branch.go). Whoever knows that they are copies, and not a
 // cluster that has moved, also gives them another cluster ID, which keeps the original's clients away.
 
-// Separate makes the stopped nodes in dirs a cluster with this ID and the same data, unless some node elsewhere
-// holds replicas of theirs. It blocks, and skips folders that have never been in a cluster. It is safe to repeat.
+// ErrInseparable is Separate's refusal, which changes nothing.
+var ErrInseparable = errors.New("nodes outside the folder hold some of its cluster's replicas")
+
+// Separate makes the stopped nodes in dirs a cluster with this ID and the same data.
+// It blocks, and skips folders that have never been in a cluster. It is safe to repeat.
 func Separate(disk vfs.FS, dirs []string, id uint64) error {
 	inside := map[uint64]bool{}
 	newest := &catalog.State{}
@@ -30,8 +33,10 @@ func Separate(disk vfs.FS, dirs []string, id uint64) error {
 	usesOutsider := func(g catalog.Group) bool {
 		return slices.ContainsFunc(g.Holders(), func(node uint64) bool { return !inside[node] })
 	}
-	if err != nil || slices.ContainsFunc(newest.Groups, usesOutsider) {
+	if err != nil {
 		return err
+	} else if slices.ContainsFunc(newest.Groups, usesOutsider) {
+		return ErrInseparable
 	}
 	return editNodes(disk, dirs, func(f *folder, me *identity) error {
 		state, err := f.readCatalog()

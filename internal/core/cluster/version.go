@@ -74,9 +74,15 @@ func (o *catalogLeadership) tickVersion() {
 		return
 	}
 	if queued := o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
-		o.raising = marked
+		o.raising, o.owesEra = marked, true
 		c.log.Info("raising the cluster version", "version", marked)
 	}
+}
+
+// changesSettings reports whether a change of a setting is on its way through the log.
+func (o *catalogLeadership) changesSettings() bool {
+	changesSetting := func(p pendingChange) bool { return p.change.Setting != nil }
+	return slices.ContainsFunc(o.queued, changesSetting) || slices.ContainsFunc(o.proposed, changesSetting)
 }
 
 // amendSettings queues what Config.AmendSetting changes. It reports false if it must be called
@@ -86,8 +92,7 @@ func (o *catalogLeadership) amendSettings() bool {
 	if amend == nil {
 		return true
 	}
-	changesSetting := func(p pendingChange) bool { return p.change.Setting != nil }
-	if slices.ContainsFunc(o.queued, changesSetting) || slices.ContainsFunc(o.proposed, changesSetting) {
+	if o.changesSettings() {
 		return false
 	}
 	for _, setting := range o.c.View().Settings() {

@@ -6,17 +6,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// IsIn reports whether a checksum proves that dir holds some of a log. It blocks, and changes nothing.
-func IsIn(disk vfs.FS, dir string) bool {
+// Owner returns that of the last sound segment in dir, or zero if there is none. It blocks, and changes nothing.
+func Owner(disk vfs.FS, dir string) uint64 {
 	names, _ := disk.List(dir) // What cannot be read proves nothing.
-	return slices.ContainsFunc(names, func(name string) bool {
-		b := make([]byte, sectorBytes)
+	slices.Sort(names)
+	b := make([]byte, sectorBytes)
+	for _, name := range slices.Backward(names) {
 		if _, ok := numberIn(name, segmentPattern); !ok || readAt(disk, disk.PathJoin(dir, name), b, 0) != nil {
-			return false
+			continue
 		}
-		_, err := parseSegmentHeader(b)
-		return err == nil
-	})
+		if header, err := parseSegmentHeader(b); err == nil {
+			return header.owner
+		}
+	}
+	return 0
 }
 
 // IsOnlyCopy reports whether the log in dir has a receipt. It blocks, and changes nothing.

@@ -18,7 +18,7 @@ func TestDataFolders(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"a user's files": usersFiles, "a link to a missing disk": missingDisk, "open to others": openToOthers,
 		"another user's": anotherUsersFolder, "a copied cluster": copiedCluster, "a copy of a running node": copiedNode,
-		"flags from release 0.1": flagsFromFirstRelease,
+		"flags from release 0.1": flagsFromFirstRelease, "a copy of part of a cluster": copiedPart,
 	})
 }
 
@@ -133,6 +133,17 @@ func copiedCluster(s *shell) {
 	require.Equal(s, trialID, againID)
 	require.Equal(s, "0", s.okAt(trial, "count", jobs))
 	require.Equal(s, "1", s.okAt(original, "count", jobs))
+}
+
+func copiedPart(s *shell) {
+	s.stoppedCluster(s.mkdir("first", 0o700), 3)
+	first, trial := filepath.Join(s.dir, "first"), filepath.Join(s.dir, "trial")
+	// The third node is elsewhere, as one that has joined with `serve` is.
+	require.NoError(s, os.Rename(filepath.Join(first, "node2"), filepath.Join(s.dir, "outside")))
+	require.NoError(s, os.CopyFS(trial, os.DirFS(first)))
+	require.NoError(s, os.Remove(filepath.Join(trial, "addrs")))
+	s.fails(2, "would take its place", "dev", "--data", trial, "--nodes", "2", "--port", "0")
+	require.Equal(s, s.read("first/node0/identity"), s.read("trial/node0/identity"))
 }
 
 func copiedNode(s *shell) {

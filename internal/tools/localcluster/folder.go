@@ -59,9 +59,8 @@ func placeOf(dir string) (here place, err error) {
 
 // isCopyOf is also true for a copy that happens to have the same inode on another file system.
 func (p place) isCopyOf(original place) bool {
-	here, err := os.Stat(p.Path)
-	there, thereErr := os.Stat(original.Path)
-	return p.Inode != original.Inode || err == nil && thereErr == nil && !os.SameFile(here, there)
+	_, err := os.Stat(original.Path)
+	return p.Inode != original.Inode || err == nil && !p.isAt(original.Path)
 }
 
 // separateCopy turns a copy of a cluster's folder into a cluster of its own. Its nodes know the
@@ -85,7 +84,7 @@ func (o *Options) separateCopy() error {
 	case last == here:
 		return nil
 	case here.isCopyOf(last):
-		if err := o.markNodes(cluster.Separate); err != nil {
+		if err := o.separate(here, last); err != nil {
 			return err
 		}
 	}
@@ -94,6 +93,25 @@ func (o *Options) separateCopy() error {
 		return err
 	}
 	return durable.SyncDir(vfs.Default, o.Dir)
+}
+
+// separate lets nodes that need others stay in their cluster only if their folder has moved.
+func (o *Options) separate(here, original place) error {
+	err := o.markNodes(cluster.Separate)
+	if !errors.Is(err, cluster.ErrInseparable) {
+		return err
+	}
+	if _, gone := os.Stat(filepath.Join(original.Path, placeName)); gone != nil || here.isAt(original.Path) {
+		return nil //nolint:nilerr // There is no original to harm.
+	}
+	return fmt.Errorf("%s is a copy of %s, and would take its place, since %w. For a trial, use `shardline backup` "+
+		"and `shardline restore`; for a move, remove or rename the original first", o.Dir, original.Path, err)
+}
+
+func (p place) isAt(path string) bool {
+	here, err := os.Stat(p.Path)
+	there, thereErr := os.Stat(path)
+	return err == nil && thereErr == nil && os.SameFile(here, there)
 }
 
 // markNodes calls mark with the nodes' folders and a random number other than zero.
