@@ -1,7 +1,7 @@
-"""A remainder that journal/branches.md admits. An upgrade is tried on copies of an earlier
-release's folders, at the same addresses, while the original is stopped. The original is then
-upgraded. Later one used copy starts while its own original is down. Right: the original keeps
-exactly its own tuples (P1, P5, P103). CONTROL=1 makes the original with this release."""
+"""What no node can tell from old disks; see journal/branches.md. An upgrade is tried on copies of
+an earlier release's folders, at the same addresses, while the original is stopped. At the
+original's first start after that, one used copy runs in place of its third node. Right: the
+original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 lets the original run once first."""
 
 import os
 import shutil
@@ -10,7 +10,7 @@ import time
 from harness.cluster import INT, STRING, Cluster, verdict
 from harness.release import released_program
 
-RIGHT = {"job": 100, "result": 100, "rehearsed": 0}
+RIGHT = {"job": 100, "rehearsed": 0}
 ORIGINAL, COPY = (0, 1, 2), (3, 4, 5)
 
 
@@ -36,10 +36,7 @@ def rehearse(h):
 
 
 def one_round():
-    with Cluster(
-        shards=8,
-        bins={} if os.environ.get("CONTROL") else dict.fromkeys(ORIGINAL, released_program()),
-    ) as c:
+    with Cluster(shards=8, bins=dict.fromkeys(ORIGINAL, released_program())) as c:
 
         def start(nodes):
             for i in nodes:
@@ -59,25 +56,16 @@ def one_round():
             start(COPY)
             rehearse(c.http())
             stop(COPY)
-        start(ORIGINAL)
-        write(c.http(), "result", 100)
-        assert census(c.http()) == RIGHT
-        c.kill(2)
-        time.sleep(1.5)
-        c.start(5)
-        time.sleep(3)
-        stop((0, 1))
-        start((0, 1))
+        if os.environ.get("CONTROL"):
+            start(ORIGINAL)
+            time.sleep(2)
+            stop(ORIGINAL)
+        start((0, 1, 5))
         time.sleep(2)
         stop((0, 1, 5))
         start(ORIGINAL)
         return census(c.http())
 
 
-rounds, end = 0, time.time() + 35
-while (found := one_round()) == RIGHT and time.time() < end:
-    rounds += 1
-verdict(
-    found == RIGHT,
-    f"in round {rounds + 1} the original, alone again, holds {found}; its own clients left {RIGHT}",
-)
+found = one_round()
+verdict(found == RIGHT, f"the original, alone again, holds {found}; its own clients left {RIGHT}")
