@@ -135,7 +135,7 @@ type Bag struct {
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`
-	// Failed counts failed tries since each leader began its term. Error is that of one in the last minute.
+	// Failed counts failed tries since each leader began its term. Error is that of the last one, until a job has finished and a minute has passed.
 	Failed uint64 `json:"failed,omitempty"`
 	Error  string `json:"error,omitempty"`
 	Work

@@ -126,6 +126,7 @@ func TestALostMajorityIsNamed(t *testing.T) {
 	const lost = "No majority for 4 of 4 shards: this node reaches 1 of 3 nodes."
 	p.showsText("#notices", lost)
 	require.Zero(t, p.count(".campaign .good"))
+	p.showsText(".campaign", "Done per second – Time left –")
 	require.NotContains(t, evaluate[string](p, "document.body.innerText"), "this node does not answer")
 
 	p.do(chromedp.Navigate("http://" + cluster.Addrs()[0]))

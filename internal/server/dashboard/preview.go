@@ -28,6 +28,7 @@ type preview struct {
 	Waiting    uint64 `json:"waiting"`
 	Claimed    uint64 `json:"claimed"`
 	Parked     uint64 `json:"parked"`
+	Delayed    uint64 `json:"delayed"`
 	Tuples     []row  `json:"tuples"`
 	ParkedJobs []row  `json:"parked_jobs"`
 	Advice     string `json:"advice,omitempty"`
@@ -127,6 +128,7 @@ func (q query) advice(ctx context.Context) (string, error) {
 			admin.Bag
 			Space   string          `json:"space"`
 			Pattern json.RawMessage `json:"pattern"`
+			Oldest  json.RawMessage `json:"oldest"`
 		}
 	}
 	err := q.call(ctx, http.MethodGet, "/v1/bags", nil, &reply)

@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/admin"
 )
@@ -11,7 +13,7 @@ import (
 const (
 	// failingBags bounds the bags whose failed tries are counted, each with one error.
 	failingBags = 32
-	// recentFailure is how long an error is reported.
+	// recentFailure is how long an error is reported once a later job has finished.
 	recentFailure = time.Minute
 )
 
@@ -20,20 +22,30 @@ type failures struct {
 	count  uint64
 	reason string
 	at     time.Duration
+	// done is how many of the bag's jobs had finished by then.
+	done uint64
 }
 
-// failed sees every try that the machine counts as failed.
+// failed sees every failed try, also one that costs its job nothing, whose reason is [machine.PassedOver].
 func (l *leader) failed(bag store.BagKey, reason string) {
 	before, known := l.failures[bag]
 	if !known && len(l.failures) >= failingBags {
 		clear(l.failures)
 	}
-	l.failures[bag] = failures{before.count + 1, strings.Clone(reason), l.now()}
+	done := l.machine.FinishedIn(bag)
+	if reason == machine.PassedOver {
+		reason = cmp.Or(before.currentReason(done, l.now()), reason)
+	}
+	l.failures[bag] = failures{before.count + 1, strings.Clone(reason), l.now(), done}
+}
+
+func (f failures) currentReason(done uint64, now time.Duration) string {
+	if done == f.done || now-f.at < recentFailure {
+		return f.reason
+	}
+	return ""
 }
 
 func (f failures) describe(row *admin.Bag, now time.Duration) {
-	row.Failed = f.count
-	if now-f.at < recentFailure {
-		row.Error = f.reason
-	}
+	row.Failed, row.Error = f.count, f.currentReason(row.Done, now)
 }

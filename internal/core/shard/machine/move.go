@@ -24,7 +24,7 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 		m.insertHaul(from.At(priority), haul)
 		return outcome
 	}
-	m.tallyRemoval(from, haul.Count)
+	m.tallyMove(from, haul.Count)
 	runs := place(to, from.Signature(), haul)
 	for _, shard := range slices.Sorted(maps.Keys(runs)) {
 		runs[shard].Schedule.Priority = priority

@@ -9,6 +9,9 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// PassedOver stands for the error of a failed try that cost its job nothing, since workers send none.
+const PassedOver = "a worker fails job after job and hands them back; its log has the errors"
+
 // A Settle's groups share their parcels, so the effects are stored only when every group has been
 // decided. A group is left out if one of its claims has ended, or if its request is not run: that may
 // have an outcome already, or be refused or deferred. Nearly always no group is left out, and the
@@ -125,6 +128,9 @@ func (m *Machine) endGroup(s *settling, group *command.Group, secrets []uint64) 
 		case group.Ending == wire.EndInterrupt:
 			parked = m.interrupt(claim, group.Error, group.DelayMillis) || parked
 		case group.Ending == wire.EndPassOver:
+			if m.OnFail != nil {
+				m.OnFail(claim.Bag().Plain(), PassedOver)
+			}
 			note := claim.Note()
 			note.Streak, note.PassedOver = group.PassOver()
 			m.handBack(claim, claim.Bag(), note, group.DelayMillis, 0)

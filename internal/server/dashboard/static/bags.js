@@ -2,8 +2,8 @@
 
 import { progressBar, rateChart, sparkline } from "./charts.js";
 import { badge, byId, errorText, heading, html, patternLink, quiet, show, table } from "./dom.js";
-import { NONE, count, counted, duration, percent, plainError, rate } from "./format.js";
-import { isFailing, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds } from "./history.js";
+import { NONE, count, counted, duration, errorSummary, percent, plainError, rate } from "./format.js";
+import { isAllOverdue, isFailing, isHung, isJobs, pace, recentRate, secondsLeft, series, stalledSeconds } from "./history.js";
 import { overdueJobs, urgentJobs, workFigures } from "./work.js";
 
 const CAMPAIGNS = 3;
@@ -27,9 +27,13 @@ export const takesWrongTypes = (row) => row.advice && !row.only_reads;
 export function showBags({ bags: allBags, blocked, loads, whole }) {
   const loading = new Set(loads.map((load) => nameOf(load.space, load.as)));
   const mistyped = new Set(blocked.filter(takesWrongTypes).map((row) => nameOf(row.space, row.pattern[0])));
-  const bags = allBags.filter((bag) => size(bag) > 0 || pace(bag) > 0).map((bag) => {
+  const awaited = new Set(blocked.filter((row) => !row.only_reads).map((row) => nameOf(row.space, row.pattern[0])));
+  const running = Map.groupBy(allBags.filter(isRunning), (bag) => bag.space);
+  const bags = allBags.filter((bag) => size(bag) + bag.removed > 0 || pace(bag) > 0).map((bag) => {
     const name = nameOf(bag.space, bag.pattern[0]);
-    return { ...bag, whole, loading: loading.has(name), mistyped: mistyped.has(name) };
+    // A later stage is often empty while an earlier one feeds it.
+    const mayBeFed = running.get(bag.space)?.some((other) => other.claimed > 0 || awaited.has(name));
+    return { ...bag, whole, loading: loading.has(name), mistyped: mistyped.has(name), mayBeFed };
   });
   bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
@@ -53,20 +57,32 @@ function state(bag) {
   if (bag.loading) return badge("warn", "load is unfinished");
   if (!isRunning(bag)) {
     if (bag.mistyped) return badge("warn", "jobs of other types are waiting");
+    if (bag.mayBeFed) return badge("", "empty while other jobs run");
     const notDone = states(bag).filter(([kind, amount]) => kind !== "done" && amount > 0).map(([kind]) => kind);
     return notDone.length ? badge("warn", `ended with ${notDone.join(" and ")} jobs`) : badge("good", "finished");
   }
-  if (isFailing(bag)) return badge("bad", "tries are failing");
+  if (isFailing(bag) && !isHung(bag)) return badge("bad", "tries are failing");
   if (stalledSeconds(bag)) return badge("warn", `nothing has finished for ${duration(stalledSeconds(bag))}`);
+  if (isAllOverdue(bag)) return badge("warn", "every claimed job is overdue");
   if (bag.waiting + bag.claimed === 0) return badge("", "the rest is delayed");
-  return bag.claimed > 0 || pace(bag) > 0 ? badge("good", "running") : badge("warn", "nothing is claimed");
+  if (pace(bag) > 0) return badge("good", "running");
+  return bag.claimed > 0 ? badge("", "running, with no finish seen yet") : badge("warn", "nothing is claimed");
+}
+
+// Old or partial counts say nothing about the present speed.
+const currentPace = (bag) => (bag.whole ? pace(bag) : null);
+
+function timeLeft(bag) {
+  const seconds = bag.whole ? secondsLeft(bag) : null;
+  return duration(seconds) + (seconds !== null && bag.delayed > 0 ? " or more" : "");
 }
 
 function share(bag) {
   const { earlier } = bag;
   const requeued = earlier && Math.max(0, earlier.parked + earlier.dropped - bag.parked - bag.dropped);
   const [done, total] = earlier ? [bag.done - earlier.done, size(bag) - size(earlier) + requeued] : [bag.done, size(bag)];
-  return bag.whole && !bag.loading && total > 0 ? percent(done, total) : NONE;
+  const isKnown = bag.whole && !bag.loading && (isRunning(bag) || !bag.mayBeFed);
+  return isKnown && total > 0 ? percent(done, total) : NONE;
 }
 
 const parkedLink = ({ space, text, parked }) =>
@@ -82,29 +98,34 @@ function campaign(bag) {
       html("h2", {}, patternLink(bag), state(bag)),
       html("dl", { class: "headline" },
         figure("share", bag.earlier ? "This batch" : "Complete", share(bag)),
-        figure("pace", "Done per second", rate(pace(bag))),
-        figure("left", "Time left", duration(secondsLeft(bag)))),
+        figure("pace", "Done per second", rate(currentPace(bag))),
+        figure("left", "Time left", timeLeft(bag))),
       progressBar(states(bag)),
       html("dl", { class: "counts" }, states(bag).map(([kind, amount]) => figure(kind, kind, kind === "parked" ? parkedLink(bag) : count(amount)))),
       workFigures(bag), failures(bag)),
-    rateChart(series(bag, 150)), overdueJobs(bag));
+    rateChart(series(bag, 150)), overdueJobs(bag) ?? (isHung(bag) && quiet("`shardline held` shows who holds the claimed jobs.")));
 }
 
 // What a campaign's card would show in full.
 function asides(bag) {
   const parts = [[urgentJobs(bag), "urgent"], [bag.delayed, "more delayed"], [bag.overdue, "claimed for long"]];
+  if (size(bag) === 0) parts.push([bag.removed, "taken or cancelled"]);
   return parts.filter(([amount]) => amount > 0).map(([amount, what]) => html("small", { class: "aside" }, `${count(amount)} ${what}`));
 }
+
+// A campaign that has no card still shows its state and its error.
+const standing = (bag) => isJobs(bag) &&
+  html("small", { class: "aside" }, state(bag), isFailing(bag) && ` ${errorSummary(bag.error)}`);
 
 function bagTable(title, bags, whole) {
   const example = "No tuples yet. Write one with `shardline out '(\"job\", 1)'`, or a file of jobs with `shardline load jobs.csv --as job`.";
   const none = whole ? example : "Not known, since not every shard answers.";
   if (!bags.length) return [heading(title), quiet(none)];
   const row = (bag) => [
-    patternLink(bag), [count(bag.waiting), asides(bag)],
+    [patternLink(bag), standing(bag)], [count(bag.waiting), asides(bag)],
     ...[count(bag.claimed), count(bag.done), parkedLink(bag), count(cancelled(bag) + bag.dropped)].map((cell) => (isJobs(bag) ? cell : NONE)),
-    pace(bag) === null ? NONE : `${rate(pace(bag))} ${isJobs(bag) ? "done" : "written"}/s`,
-    sparkline(series(bag, 40)), duration(secondsLeft(bag)),
+    currentPace(bag) === null ? NONE : `${rate(pace(bag))} ${isJobs(bag) ? "done" : "written"}/s`,
+    sparkline(series(bag, 40)), timeLeft(bag),
   ];
   return [
     heading(title, "Tuples of one name and the same types"),

@@ -29,7 +29,9 @@ const COLOUR_CODES = /\x1b\[[0-9;]*[A-Za-z]/g;
 export const plainError = (error = "") => error.replace(COLOUR_CODES, "").trim();
 
 // A library's error starts with its kind and its host, and ends with the end of its traceback or output.
+export const errorCause = (error) => plainError(error).split("\n").filter((line) => !line.startsWith("on host ")).join("\n");
+
 export function errorSummary(error) {
-  const lines = plainError(error).split("\n").filter((line) => line.trim() && !line.startsWith("on host "));
+  const lines = errorCause(error).split("\n").filter((line) => line.trim());
   return [...new Set([lines[0], lines.at(-1)])].join(" … ");
 }

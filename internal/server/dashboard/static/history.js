@@ -88,17 +88,35 @@ export function stalledSeconds(bag) {
   return seconds >= Math.max(STALL_SECONDS, STALL_GAPS * usualGap) ? seconds : 0;
 }
 
-// Whether a try has failed lately, and tries fail at least as often as they succeed.
-export function isFailing(bag) {
-  if (!bag.error) return false;
-  const [failed, done] = [recentRate(bag, "failed"), pace(bag)];
-  return failed === null || done === null ? bag.failed >= bag.done : failed >= done;
+// The tries that ended in the last steps, reaching back until there are some, or null if none was seen to end.
+function recentTries({ steps }) {
+  const tries = { failed: 0, done: 0, seconds: 0 };
+  for (const step of steps.toReversed()) {
+    if (tries.seconds >= RATE_SECONDS && tries.failed + tries.done > 0) break;
+    tries.failed += step.failed ?? 0;
+    tries.done += step.done;
+    tries.seconds += step.end - step.start;
+  }
+  return tries.failed + tries.done > 0 ? tries : null;
 }
 
-// Null if the bag is not on its way to being empty.
+// Whether the latest tries failed at least as often as they succeeded.
+export function isFailing(bag) {
+  const { failed, done } = recentTries(bag) ?? bag;
+  return Boolean(bag.error) && failed >= done;
+}
+
+// Whether every claimed job is overdue, and none has finished lately. Unlike a stall, it shows on a page that was just opened.
+export const isAllOverdue = (bag) => bag.claimed > 0 && bag.overdue >= bag.claimed && !(recentRate(bag, "done") > 0);
+
+// Whether claimed jobs neither finish nor fail.
+export const isHung = (bag) => (stalledSeconds(bag) > 0 || isAllOverdue(bag)) && !(recentRate(bag, "failed") > 0);
+
+// Null if the bag is not on its way to being empty. Delayed jobs are left out, since nothing says when they fall due.
 export function secondsLeft(bag) {
-  const perSecond = isJobs(bag) ? pace(bag) : recentRate(bag, "drained");
-  return perSecond > 0 && unfinished(bag) > 0 && !stalledSeconds(bag) ? unfinished(bag) / perSecond : null;
+  const [perSecond, due] = [isJobs(bag) ? pace(bag) : recentRate(bag, "drained"), bag.waiting + bag.claimed];
+  const isStuck = stalledSeconds(bag) || isAllOverdue(bag) || isFailing(bag);
+  return perSecond > 0 && due > 0 && !isStuck ? due / perSecond : null;
 }
 
 // The main counter's rate over time, as at most `most` points of [time, rate].

@@ -19,6 +19,7 @@ let history = new History();
 let tuples = NO_TUPLES;
 let problems = [];
 let nodes = []; // as last heard
+let absentSpace; // named in the address, but not among the spaces
 let timer; // set only between refreshes
 
 async function refresh() {
@@ -38,7 +39,9 @@ async function refresh() {
   }
   if (spaces.value) {
     const options = spaces.value.spaces.map(({ name }) => [name, name]);
-    showOptions(byId("space"), [["", "All"], ...options], new URLSearchParams(location.search).get("space"));
+    const named = new URLSearchParams(location.search).get("space");
+    absentSpace = options.some(([name]) => name === named) ? null : named;
+    showOptions(byId("space"), [["", "All"], ...options], named);
     showOptions(byId("try-space"), options, byId("try-space").value || byId("space").value);
     previewSpace(byId("try-space").value); // the tried space may have been dropped
   }
@@ -92,6 +95,7 @@ function showTuples() {
   const loads = tuples.loads.filter(chosen);
   showBags({ bags: tuples.bags.filter(chosen), blocked, loads, whole: tuples.whole });
   show(byId("notices"),
+    absentSpace && notice("warn", `There is no space ${JSON.stringify(absentSpace)}, so this page shows all spaces.`),
     problems.map(([level, text, more]) => notice(level, text, more?.())),
     loads.slice(0, NOTICES_OF_A_KIND).map((load) => notice("warn", `In ${load.space}: ${load.advice}`)),
     mismatches.map((row) => notice("warn", `Workers are waiting on the wrong types. ${row.advice}`)));
@@ -100,7 +104,7 @@ function showTuples() {
 // Polling rests until there is a token, and what the last one saw is forgotten.
 function askForToken(refusal) {
   forgetToken();
-  [history, tuples, problems, nodes] = [new History(), NO_TUPLES, [], []];
+  [history, tuples, problems, nodes, absentSpace] = [new History(), NO_TUPLES, [], [], null];
   showTuples();
   clearPreview();
   byId("try-form").reset();
@@ -127,6 +131,7 @@ byId("sign-out").addEventListener("click", () => {
 byId("space").addEventListener("change", () => {
   const space = byId("space").value;
   window.history.replaceState(null, "", space ? `?${new URLSearchParams({ space })}` : location.pathname);
+  absentSpace = null;
   previewSpace(space || byId("try-space").value);
   showTuples();
 });

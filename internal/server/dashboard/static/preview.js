@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { byId, errorText, html, notice, quiet, show } from "./dom.js";
-import { count, counted, errorSummary, plainError } from "./format.js";
+import { count, counted, errorCause, errorSummary, plainError } from "./format.js";
 
 // Longer than the node's own limit, whose error says more.
 const TIMEOUT_SECONDS = 15;
@@ -25,6 +25,7 @@ export function previewSpace(space) {
 async function tryPattern() {
   triedSpace = byId("try-space").value;
   const turn = ++latest;
+  if (!triedSpace) return show(byId("matches"), notice("bad", "No space is chosen: the list of spaces is empty, or has not arrived."));
   show(byId("matches"), quiet("Looking…"));
   const query = new URLSearchParams({ space: triedSpace, pattern: byId("pattern").value });
   const { value, error } = await get(`dashboard/preview?${query}`, TIMEOUT_SECONDS);
@@ -36,23 +37,29 @@ async function tryPattern() {
 const list = (rows) => html("ul", {}, rows.map((row) =>
   html("li", {}, html("code", {}, row.text), row.failures > 0 && html("small", {}, ` Failed ${counted(row.failures, "time")}`))));
 
-// The commonest error comes first. Each has the whole text of its first job's.
-function byError(rows) {
-  const groups = [...Map.groupBy(rows, (row) => errorSummary(row.error))].sort(([, a], [, b]) => b.length - a.length);
-  return groups.map(([summary, jobs]) => html("div", { class: "group" },
-    html("h4", {}, `${counted(jobs.length, "job")}: ${summary || "no error was given"}`),
+const commonestFirst = (rows, keyOf) => [...Map.groupBy(rows, (row) => keyOf(row.error))].sort(([, a], [, b]) => b.length - a.length);
+
+// Errors that start and end alike share a heading. Each job is listed under the whole text of its own.
+const byError = (rows) => commonestFirst(rows, errorSummary).map(([summary, alike]) => html("div", { class: "group" },
+  html("h4", {}, `${counted(alike.length, "job")}: ${summary || "no error was given"}`),
+  commonestFirst(alike, errorCause).map(([, jobs]) => [
+    jobs.length < alike.length && quiet(`${counted(jobs.length, "job")}:`),
     plainError(jobs[0].error) !== summary && errorText(plainError(jobs[0].error)),
-    list(jobs)));
-}
+    list(jobs),
+  ])));
 
 function matches(found) {
-  const column = (title, rows, total, layOut) => rows && html("div", {},
+  const column = (title, rows, total, layOut, command) => rows && html("div", {},
     html("h3", {}, rows.length < total ? `${title}: ${count(rows.length)} of ${count(total)}` : title),
-    layOut(rows));
+    layOut(rows),
+    rows.length < total && quiet(`\`shardline ${command}\` lists them all.`));
+  const delayed = found.delayed > 0 ? `, ${count(found.delayed)} delayed` : "";
   return [
-    html("p", {}, `${count(found.waiting)} waiting, ${count(found.claimed)} claimed, ${count(found.parked)} parked`),
+    html("p", {}, `${count(found.waiting)} waiting, ${count(found.claimed - found.delayed)} claimed, ${count(found.parked)} parked${delayed}`),
     found.advice && notice("warn", found.advice),
-    html("div", { class: "columns" }, column("Waiting", found.tuples, found.waiting, list), column("Parked", found.parked_jobs, found.parked, byError)),
+    html("div", { class: "columns" },
+      column("Waiting", found.tuples, found.waiting, list, "export"),
+      column("Parked", found.parked_jobs, found.parked, byError, "parked list")),
   ];
 }
 
