@@ -24,7 +24,7 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 		}
 	}
 	if only != "" {
-		if finished[only]+removed[only]+removed[only.In(wire.Parked)] > 0 {
+		if finished[only]+removed[only]+removed[only.In(wire.Parked)]+removed[movedTally(only)] > 0 {
 			hadJobs(only)
 		}
 		return past, 0
