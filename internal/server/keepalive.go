@@ -13,7 +13,9 @@ const (
 	// keepAliveGap is longer than the gap between a working client's pings, so such a client gets no keep-alives.
 	keepAliveGap   = 4500 * time.Millisecond
 	keepAliveSweep = 500 * time.Millisecond
-	// maxKeepAlives in a row fit the socket of a client that does not read. A full socket would end the connection.
+	// readerWatchGap is well under the shortest time in which the kernel gives up on a full socket.
+	readerWatchGap = 1500 * time.Millisecond
+	// maxKeepAlives in a row fit the socket of a client that does not read.
 	maxKeepAlives = 1000
 )
 
@@ -25,6 +27,7 @@ func (cs *clients) sendKeepAlives() {
 	}
 	cs.sweptAt = now
 	for c := range cs.all {
+		c.awaitReader(now)
 		if now-c.sentAt < keepAliveGap || c.ended {
 			continue
 		}
@@ -33,6 +36,14 @@ func (cs *clients) sendKeepAlives() {
 		} else {
 			c.allowForSilence(0)
 		}
+	}
+}
+
+// awaitReader keeps a client that holds a claim connected while it reads nothing, as in native code.
+func (c *client) awaitReader(now time.Duration) {
+	if now-c.watchedAt >= readerWatchGap {
+		c.watchedAt = now
+		c.conn.AwaitReader(!c.ended && c.gateway.HoldsClaims())
 	}
 }
 

@@ -1,13 +1,15 @@
-"""A node's advice to use another, against scripted nodes."""
+"""A node's advice to use another, and other reasons to, against scripted nodes."""
 
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
+import msgpack
 import pytest
 
 import shardline
-from shardline import _wire
+from shardline import _watchdog, _wire
 from shardline._dial import _read
 
 
@@ -18,11 +20,14 @@ class Node:
         self.listener.settimeout(30)
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
 
-    def greet(self, cluster=1):
+    def accept(self):
         self.connection = self.stack.enter_context(self.listener.accept()[0])
         self.connection.settimeout(30)
         _read(self.connection, len(_wire.PREAMBLE))
-        hello = self.receive()
+        return self.receive()
+
+    def greet(self, cluster=1):
+        hello = self.accept()
         self.send({"cluster": cluster})
         return hello
 
@@ -33,12 +38,30 @@ class Node:
     def send(self, message):
         self.connection.sendall(_wire.frame(message))
 
-    def serve_one_out(self):
+    def serve(self, last_op, **keys):
         while True:
             request = self.receive()
-            self.send({"slot": request["slot"], "seq": request["seq"], "space": 1})
-            if request["op"] == _wire.OUT:
+            is_last = request["op"] == last_op
+            reply = {"slot": request["slot"], "seq": request["seq"], "space": 1}
+            self.send(reply | keys if is_last else reply)
+            if is_last:
                 return
+
+    def grant(self, secret):
+        self.serve(_wire.CLAIM, claims=[(0, secret)], count=1, tuples=msgpack.packb(("job",)))
+
+    def advise(self, other):
+        self.send({"slot": 0, "seq": 0, "addrs": [other.address], "redirect": True})
+
+
+@pytest.fixture(autouse=True)
+def patience(monkeypatch):
+    """A scripted node answers only when its test gets there."""
+    monkeypatch.setattr(_watchdog, "_LEAST_TIMEOUT", 60)
+    monkeypatch.setattr("shardline._dial._LEAST_WAIT", 60)
+    monkeypatch.setattr("shardline._dial._TRIAL_WAIT", 60)
+    monkeypatch.setattr(_watchdog, "_FIRST_PING_AFTER", 60)
+    monkeypatch.setattr(_watchdog, "_BUSY_PING_EVERY", 60)
 
 
 @pytest.mark.parametrize("story", ["moves", "stays", "fails over"])
@@ -52,14 +75,71 @@ def test_advice_is_followed_if_it_can_be(story):
 
         client = pool.submit(run_client)
         assert old.greet()["machine"]
+        if story != "fails over":
+            old.serve(_wire.SPACE)
         old.send({"slot": 0, "seq": 0, "addrs": [new.address], "redirect": story != "fails over"})
         if story == "fails over":
             old.listener.close()
             old.connection.shutdown(socket.SHUT_WR)
         else:
-            assert "machine" not in new.greet(cluster=1 if story == "moves" else 2)
-            assert new.connection.recv(1) == b""
-        if story != "stays":
+            assert new.greet(cluster=1 if story == "moves" else 2)["machine"]
+        if story == "fails over":
             assert new.greet()["machine"]
-        (old if story == "stays" else new).serve_one_out()
+        elif story == "stays":
+            assert new.connection.recv(1) == b""
+        (old if story == "stays" else new).serve(_wire.OUT)
         client.result()
+
+
+def test_the_old_node_is_left_only_once_the_new_one_has_every_claim():
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        old, new = Node(stack), Node(stack)
+
+        def run_client():
+            with shardline.connect(old.address, timeout=30) as space:
+                jobs = [space.claim("job") for _ in range(2)]
+                space.out(*(job.id for job in jobs))
+
+        client = pool.submit(run_client)
+        old.greet()
+        old.grant(1)
+        second = old.receive()
+        old.advise(new)
+        assert list(map(tuple, new.accept()["claims"])) == [(0, 1)]
+        granted = {"claims": [(0, 2)], "count": 1, "tuples": msgpack.packb(("job",))}
+        old.send({"slot": second["slot"], "seq": second["seq"], **granted})
+        assert old.receive()["op"] == _wire.OUT
+        new.send({"cluster": 1})
+        assert list(map(tuple, new.accept()["claims"])) == [(0, 1), (0, 2)]
+        old.connection.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            old.connection.recv(1)
+        new.send({"cluster": 1})
+        new.serve(_wire.OUT)
+        client.result()
+
+
+def test_a_stray_node_that_serves_nothing_does_not_bind_the_client():
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        node = Node(stack)
+        client = pool.submit(lambda: shardline.connect(node.address, timeout=30).close())
+        node.greet(cluster=1)
+        node.receive()
+        node.connection.close()
+        node.greet(cluster=2)
+        node.serve(_wire.SPACE)
+        client.result()
+
+
+def test_a_client_reconnects_while_no_thread_can_start(behind_proxy, proxy, monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    def only_for_the_proxy(thread):
+        (refuse if thread.name.startswith("shardline") else start)(thread)
+
+    start = threading.Thread.start
+    monkeypatch.setattr(threading.Thread, "start", only_for_the_proxy)
+    proxy.cut()
+    behind_proxy.out("job", 1, timeout=30)
+    assert behind_proxy.count("job", int).waiting == 1

@@ -1,14 +1,17 @@
 """A client's copies in other processes, and the programs that it runs, keep to its cluster."""
 
+import json
 import multiprocessing
 import subprocess
+import sys
 from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
 import shardline
 from proxy import Proxy
-from shardline import _dial
+from shardline import _dial, _link, _program
+from shardline._addresses import AddressBook
 from support import eventually
 
 
@@ -48,15 +51,55 @@ def table(space):
 
 @pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
 def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call):
-    with (
-        shardline.testing.cluster() as first,
-        Proxy(first.nodes[0]) as proxy,
-        shardline.connect(proxy.address) as space,
-    ):
-        call(space)
-        proxy._upstream = _dial._split(shardline_cluster.nodes[0])
-        with pytest.raises(shardline.Invalid, match="began with"):
+    with shardline.testing.cluster() as first, Proxy(first.nodes[0]) as proxy:
+        proxy.on_reply = lambda reply: "addrs" not in reply  # advice would lead round the proxy
+        with shardline.connect(proxy.address) as space:
             call(space)
+            proxy._upstream = _dial._split(shardline_cluster.nodes[0])
+            with pytest.raises(shardline.Invalid, match="began with"):
+                call(space)
+
+
+@pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
+def test_copies_know_the_addresses_that_the_client_has_learned(shardline_cluster, space, call):
+    with Proxy(shardline_cluster.nodes[0]) as proxy:
+        proxy.hidden = set()
+        client = shardline.connect(proxy.address, space=space.name)
+    with client:
+        call(client)
+
+
+def test_a_fork_hears_of_addresses_that_were_learned_after_it_was_made():
+    def look():
+        learned.wait()
+        sys.exit(_dial.Dialer(target, 1, book).addresses != ["old:1", "new:1"])
+
+    context, target = multiprocessing.get_context("fork"), _dial.Target(("old:1",), "", "")
+    learned, book = context.Event(), AddressBook()
+    (child := context.Process(target=look)).start()
+    _dial.Dialer(target, 1, book).learn(["new:1"])
+    learned.set()
+    child.join()
+    assert child.exitcode == 0
+
+
+def test_the_program_follows_the_connection_file(shardline_cluster, space, tmp_path):
+    file = tmp_path / "worker.json"
+    with Proxy(shardline_cluster.nodes[0]) as proxy:
+        file.write_text(json.dumps({"addrs": [proxy.address]}))
+        client = shardline.connect(credentials=file, space=space.name)
+    with client, _program.Command(client._client, space.name, None)._environment() as settings:
+        file.write_text(json.dumps({"addrs": shardline_cluster.nodes}))
+        command = [_program.find_program(), "--timeout=60s", "out", '("found",)']
+        subprocess.run(command, env=settings, check=True)
+
+
+@pytest.mark.parametrize("stranger", [shardline.Invalid, shardline.Forbidden, _dial.Untrusted])
+def test_a_stranger_at_one_address_does_not_end_an_outage(stranger):
+    down, refusal = ConnectionRefusedError(), stranger("another cluster")
+    assert _link._refusal([down, refusal], cluster=1) is None
+    assert _link._refusal([refusal, refusal], cluster=1) is refusal
+    assert _link._refusal([down, shardline.Unauthorized("revoked")], cluster=1)
 
 
 def test_an_expired_certificate_is_an_outage_for_children_and_programs(program, tmp_path):

@@ -24,6 +24,9 @@ const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
 // clusterVariable has, in hexadecimal, the cluster of the client on whose behalf this program runs.
 const clusterVariable = "SHARDLINE_CLUSTER"
 
+// addrsFileVariable has the connection file in which that client looks for new addresses.
+const addrsFileVariable = "SHARDLINE_ADDR_FILE"
+
 // Config says how to reach a cluster.
 type Config struct {
 	Addrs []string
@@ -71,6 +74,7 @@ func (c Config) Resolve(credentials string) (Config, error) {
 		}
 	}
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
+	c.addrsFile = cmp.Or(c.addrsFile, c.getenv(addrsFileVariable))
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
 	if c.cluster, err = strconv.ParseUint(cmp.Or(c.getenv(clusterVariable), "0"), 16, 64); err != nil {
 		return c, errcode.New(errcode.Invalid, "%s is not a cluster's number: %v", clusterVariable, err)

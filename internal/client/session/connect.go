@@ -53,7 +53,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 	mayRedirect := !s.config.FixedAddrs
 	for hopeless := 0; ctx.Err() == nil; {
 		s.mu.Lock()
-		nodes, first := len(s.addrs), s.stop == nil
+		nodes, first := len(s.addrs), s.stop == nil && s.config.cluster == 0 // a given cluster has been reached before
 		s.mu.Unlock()
 		var refusal error
 		refusals, tokenRefused := 0, false
@@ -66,7 +66,7 @@ func (s *Session) connect(ctx context.Context) (*connection, error) {
 			switch {
 			case err == nil:
 				return conn, nil
-			case errors.Is(err, errExpired) && (!first || s.config.cluster != 0): // an outage, until the operator renews it
+			case errors.Is(err, errExpired) && !first: // an outage, until the operator renews it
 			case refused(err):
 				refusal = err
 				refusals++

@@ -43,6 +43,7 @@ type transport struct {
 
 	closed       atomic.Bool
 	backlogBytes atomic.Int64
+	awaitsReader atomic.Bool // see Conn.AwaitReader
 
 	mu       sync.Mutex
 	resumed  sync.Cond
@@ -61,6 +62,19 @@ func (t *transport) init(conn net.Conn) {
 	t.Conn, t.resumed.L = tcpio.Wrap(conn), &t.mu
 	if socket, ok := conn.(syscall.Conn); ok {
 		t.raw, _ = socket.SyscallConn() // without it, every write takes the slow path
+	}
+}
+
+// control calls f with the descriptor, whoever has it, unless the connection is closed or has none.
+func (t *transport) control(f func(fd uintptr)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.closed.Load():
+	case t.polled != nil:
+		t.polled.control(f)
+	case t.raw != nil:
+		_ = t.raw.Control(f) // It fails only on a closed connection.
 	}
 }
 
@@ -194,7 +208,7 @@ func (t *transport) writeChunk(out deadlineWriter, chunk []byte) bool {
 			return err == nil
 		}
 		chunk = chunk[n:]
-		if stalled >= stallTime || t.budget.Used() > t.budget.Limit/2 {
+		if stalled >= stallTime && !t.awaitsReader.Load() || t.budget.Used() > t.budget.Limit/2 {
 			break
 		}
 	}

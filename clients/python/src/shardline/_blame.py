@@ -26,7 +26,18 @@ def is_failed_exit(error: BaseException) -> bool:
 
 def is_cancellation(error: BaseException) -> bool:
     """Return whether error may be a shutdown, or a time limit that the job will meet every time."""
-    return not isinstance(error, (Exception, SystemExit, KeyboardInterrupt, GeneratorExit))
+    others = Exception, SystemExit, KeyboardInterrupt, GeneratorExit
+    return not isinstance(error, others) and not _follows_ctrl_c(error)
+
+
+def _follows_ctrl_c(error: BaseException | None) -> bool:
+    """`asyncio.run` cancels its main task on Ctrl-C, and the others as KeyboardInterrupt passes."""
+    runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
+    if getattr(runner, "_interrupt_count", 0):
+        return True
+    while error is not None and not isinstance(error, KeyboardInterrupt):
+        error = error.__context__
+    return error is not None
 
 
 def describe(error: BaseException, skipped_frames: int = 0) -> str:

@@ -9,6 +9,7 @@ import struct
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import _blame, _client, _operations, _reads, _schedule, _wire
@@ -305,7 +306,8 @@ class BaseJob(Results):
         neighbours.leave(id(self))
         is_handed_on = self._is_handed_on or self._forks_before != _client.forks
         if self._claimed.lease and not is_handed_on:
-            self._client.note_dropped(self._claimed.claim, self._claimed.lease, repr(self.tuple))
+            claimed, fate = self._claimed, partial(_client.fate_of_dropped_job, self._started_at)
+            self._client.note_dropped(claimed.claim, claimed.lease, repr(self.tuple), fate)
 
     def __repr__(self) -> str:
         return f"<{type(self).__name__} {self.tuple!r}>"

@@ -3,16 +3,20 @@
 from __future__ import annotations
 
 import atexit
+import functools
 import os
+import sys
 import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
+from ._addresses import AddressBook
 from ._dial import Target
+from ._holdings import Fate
 from ._link import Link, is_on_link_thread
 from ._sigterm import Sigterm
-from ._wire import ClaimID
+from ._wire import FAIL, RELEASE, ClaimID
 from .errors import Closed, Invalid
 
 _links: weakref.WeakSet[Link] = weakref.WeakSet()
@@ -20,6 +24,8 @@ _clients: weakref.WeakSet[Client] = weakref.WeakSet()
 _unpickled: dict[tuple[Target, int | None], Client] = {}
 _copies: weakref.WeakSet[_Copy] = weakref.WeakSet()
 _lock = threading.RLock()
+# Finalizers below 0 run once a process's children have ended, which may have its jobs.
+_AFTER_CHILDREN = -1000
 # How often this process and those that it came from have forked.
 forks = 0
 # This process's ID, without a system call.
@@ -31,8 +37,11 @@ before_closing: dict[Callable[[], object], Client] = {}
 class Client:
     """What the spaces of one `connect` share. Each process that uses it gets its own link."""
 
-    def __init__(self, target: Target, cluster: int | None = None) -> None:
+    def __init__(
+        self, target: Target, cluster: int | None = None, book: AddressBook | None = None
+    ) -> None:
         self.target = target
+        self.book = book or AddressBook()
         self.closed = False
         self._cluster = cluster
         self._link: Link | None = None
@@ -50,9 +59,9 @@ class Client:
             )
         return self._link or self._open()
 
-    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
+    def note_dropped(self, claim: ClaimID, lease: float, job: str, fate: Fate) -> None:
         if self._link is not None:
-            self._link.note_dropped(claim, lease, job)
+            self._link.note_dropped(claim, lease, job, fate)
 
     def hand_on(self, claim: ClaimID) -> None:
         if self._link is not None:
@@ -63,12 +72,13 @@ class Client:
             if self.closed:
                 raise Closed("the client is closed")
             if self._link is None:
-                self._link = Link(self.target, self._cluster)
+                self._link = Link(self.target, self._cluster, self.book)
                 _links.add(self._link)
                 _clients.add(self)
                 # Not at exit, where it would run before the program's own exit handlers.
                 weakref.finalize(self, self._link.begin_close).atexit = False
                 _sigterm.take_over()
+                _close_at_end_of_process(pid)
             return self._link
 
     def close(self) -> None:
@@ -82,14 +92,14 @@ class Client:
             self._link.join()
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _unpickle, (self.target, self.cluster)
+        return _unpickle, (self.target, self.cluster, self.book.read())
 
 
 class _Copy(Client):
     """An unpickled client. Copies share one connection, so a pool's tasks need not each connect."""
 
     def __init__(self, shared: Client) -> None:
-        super().__init__(shared.target, shared.cluster)
+        super().__init__(shared.target, shared.cluster, shared.book)
         self._shared = shared
         _copies.add(self)
 
@@ -98,8 +108,8 @@ class _Copy(Client):
             raise Closed("the client is closed")
         return self._shared.link()
 
-    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
-        self._shared.note_dropped(claim, lease, job)
+    def note_dropped(self, claim: ClaimID, lease: float, job: str, fate: Fate) -> None:
+        self._shared.note_dropped(claim, lease, job, fate)
 
     def hand_on(self, claim: ClaimID) -> None:
         self._shared.hand_on(claim)
@@ -113,11 +123,12 @@ class _Copy(Client):
             self._shared.close()
 
 
-def _unpickle(target: Target, cluster: int | None = None) -> Client:
+def _unpickle(target: Target, cluster: int | None = None, learned: Sequence[str] = ()) -> Client:
     with _lock:
         shared = _unpickled.get((target, cluster))
         if shared is None or shared.closed:
             shared = _unpickled[target, cluster] = Client(target, cluster)
+        shared.book.write(list(dict.fromkeys((*learned, *shared.book.read()))))
         return _Copy(shared)
 
 
@@ -132,7 +143,27 @@ def close_all() -> None:
         link.join()
 
 
+@functools.cache
+def _close_at_end_of_process(_pid: int) -> None:
+    """A process that `multiprocessing` has forked runs no `atexit` handler of its parent's."""
+
+    def close() -> None:
+        threading._shutdown()  # type: ignore[attr-defined]  # its threads may still use a client
+        close_all()
+
+    multiprocessing = sys.modules.get("multiprocessing")
+    if multiprocessing and multiprocessing.parent_process():
+        from multiprocessing.util import Finalize
+
+        Finalize(None, close, exitpriority=_AFTER_CHILDREN)
+
+
 _sigterm = Sigterm(close_all)
+
+
+def fate_of_dropped_job(started_at: float) -> int:
+    """Ctrl-C costs no try, also where no `with` block has heard of it."""
+    return RELEASE if _sigterm.interrupted_at >= started_at else FAIL
 
 
 def _before_fork() -> None:

@@ -10,6 +10,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import _owner, _wire, errors
+from ._addresses import AddressBook
 from ._fork import no_fork
 
 if TYPE_CHECKING:
@@ -27,6 +28,10 @@ _TRIAL_WAIT = 5.0
 
 Addresses = str | Sequence[str] | None
 Path = str | os.PathLike[str] | None
+
+
+class Untrusted(errors.Unauthorized):
+    """A node's certificate is not this cluster's."""
 
 
 class Target(NamedTuple):
@@ -89,8 +94,11 @@ def _tls_context(ca: str) -> ssl.SSLContext:
 class Dialer:
     """Opens connections, one at a time, to the nodes of one cluster."""
 
-    def __init__(self, target: Target, cluster: int | None = None) -> None:
-        self.addresses = list(target.addresses)
+    def __init__(
+        self, target: Target, cluster: int | None = None, book: AddressBook | None = None
+    ) -> None:
+        self._book = book or AddressBook()
+        self.addresses = list(dict.fromkeys((*target.addresses, *self._book.read())))
         # The socket being opened, so that a forked child can close its copy.
         self.socket: socket.socket | None = None
         self._target = target
@@ -102,7 +110,6 @@ class Dialer:
         # The number of the only cluster that may serve, once that is known.
         self.cluster = cluster
         self._last = ""
-        self._preferred: list[str] = []
         self._wait = _LEAST_WAIT
 
     def candidates(self) -> list[str]:
@@ -112,15 +119,16 @@ class Dialer:
         """
         first, *rest = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
         rest.sort(key=lambda each: each not in self._target.addresses)
-        preferred, self._preferred = self._preferred, []
-        return list(dict.fromkeys((*preferred, first, *rest)))
+        return [first, *rest]
 
     def learn(self, addresses: Sequence[str]) -> None:
         """Replace the addresses that nodes have named."""
         self.addresses = list(dict.fromkeys((*self._target.addresses, *addresses)))
+        self._book.write(list(dict.fromkeys((*addresses, *self._target.addresses))))
 
     def read_addresses_again(self) -> None:
-        """Follow a cluster that has come back on other hosts and rewritten its connection file."""
+        """Follow a cluster to other hosts, which a parent process or the connection file names."""
+        self.addresses = list(dict.fromkeys((*self.addresses, *self._book.read())))
         if not self._target.address_file:
             return
         with contextlib.suppress(errors.Invalid):  # it may be half written
@@ -129,10 +137,6 @@ class Dialer:
                 _split(address)
             self._target = self._target._replace(addresses=listed)
             self.learn(self.addresses)
-
-    def prefer(self, address: str) -> None:
-        """Begin the next candidates with address, and then the node in use."""
-        self._preferred = [address, self._last]
 
     def for_trial(self) -> Dialer:
         """Return a dialer that another thread may use to try a node of the same cluster."""
@@ -181,7 +185,7 @@ class Dialer:
             is_outage = self.cluster is not None and getattr(error, "verify_code", 0) == _EXPIRED
             if not is_outage and (reason := getattr(error, "verify_message", None)):
                 message = f"{address}: {reason}; is the connection file this cluster's?"
-                raise errors.Unauthorized(message) from None
+                raise Untrusted(message) from None
             raise
         self._last = address
         sock.setblocking(False)

@@ -27,6 +27,8 @@ from ._wire import Message
 
 # How long a close, or an interrupted caller, waits for things to be handed back.
 SETTLE_SECONDS = 5.0
+# The same once a wait has run out, and nothing has been answered since.
+_HASTY_SETTLE_SECONDS = 0.2
 # How long past its time-out a write waits to learn its outcome.
 _CONFIRM_SECONDS = 1.0
 _ASK_IF_DONE_AFTER = 0.05
@@ -57,6 +59,9 @@ class Engine:
         self.holdings = Holdings(clock, self._start_own, self._reconnect)
         self.closing = False
         self._is_stopped = False
+        # While it is set, no new request is sent.
+        self.is_paused = False
+        self.settle_seconds = SETTLE_SECONDS
         # What nodes know this client as, which depends on its token.
         self._known_as = client_id
         self.connections = 0
@@ -111,18 +116,31 @@ class Engine:
         else:
             call.settle()
 
+    def release(self, claim: _wire.ClaimID, on_settled: Callable[[], object]) -> None:
+        """Hand back a claim, unless it has ended or a request is about to end it."""
+        if claim in self.holdings.claims and claim not in self._being_ended():
+            self.holdings.release(claim, self.holdings.claims[claim], lambda _: on_settled())
+        else:
+            on_settled()
+
+    def note_vain_wait(self) -> None:
+        """Any thread may call this, so that the waits of one shutdown do not add up."""
+        self.settle_seconds = _HASTY_SETTLE_SECONDS
+
+    def _being_ended(self) -> set[_wire.ClaimID]:
+        endings = [call for call in self._calls if call.request["op"] in _wire.CLAIM_ENDINGS]
+        return {claim for call in endings for claim in _wire.named_claims(call.request)}
+
     def close(self) -> None:
         """Let writes end, cancel the rest, and hand back the claims that were not handed on."""
         if self.closing:
             return
         self.closing = True
-        self._close_by = self.clock.now + SETTLE_SECONDS
-        ending = set()
+        self._close_by = self.clock.now + self.settle_seconds
+        ending = self._being_ended()
         for call in list(self._calls):
             op = call.request["op"]
-            if op in _wire.CLAIM_ENDINGS:
-                ending.update(_wire.named_claims(call.request))
-            elif op not in (_wire.OUT, _wire.SPACE) and not call.ended:
+            if op not in (*_wire.CLAIM_ENDINGS, _wire.OUT, _wire.SPACE) and not call.ended:
                 call.if_cancelled = errors.Closed("the client was closed")
                 self._cancel(call)
                 if self._can_undo(call):
@@ -278,6 +296,8 @@ class Engine:
                 self._end(call, errors.from_code(lookup.error.code, str(lookup.error)))
 
     def _send_unsent(self) -> None:
+        if self.is_paused:
+            return
         self._won.move_unused(self._free_slots)
         while self._unsent and self.stream is not None and self._slots_in_use < _wire.MAX_SLOTS:
             call, _ = self._unsent.popitem(last=False)
@@ -343,6 +363,7 @@ class Engine:
             self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
             return
         self.holdings.note(call, reply)
+        self.settle_seconds = SETTLE_SECONDS
         if "hint" in reply and "pattern" in request:
             if len(self._hints) >= _MAX_HINTS:
                 self._hints.clear()

@@ -20,6 +20,8 @@ RETRY_SECONDS = 60.0
 _LOOK_FOR_CALLERS_EVERY = 1.0
 
 Then = Callable[[Call[None]], object]
+# How to end a dropped job's claim: by FAIL, by RELEASE, or not at all.
+Fate = Callable[[], int | None]
 
 
 class Holdings:
@@ -109,11 +111,14 @@ class Holdings:
         self._forget(claim)
         self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
 
-    def note_dropped(self, claim: ClaimID, lease: float, job: str) -> None:
-        """Nothing can end this claim any more, so it runs out as if its worker had died."""
+    def note_dropped(self, claim: ClaimID, lease: float, job: str, fate: Fate) -> None:
+        """Nothing may be left to end this claim, so its fate is asked one lease later."""
 
         def run_out() -> None:
-            if claim in self.claims:
+            ending = fate() if claim in self.claims else None
+            if ending == _wire.RELEASE:
+                self.release(claim, self.claims[claim])
+            elif ending == _wire.FAIL:
                 reason = "the job was dropped without being finished, failed or released"
                 warn(f"{job:.200}: {reason}")
                 request = {"op": _wire.FAIL, "space": self.claims[claim], "claim": claim}

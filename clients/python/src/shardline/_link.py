@@ -20,11 +20,13 @@ from functools import partial
 from typing import Any, ClassVar
 
 from . import _wire, errors
+from ._addresses import AddressBook
 from ._call import Call
 from ._clock import Clock
-from ._dial import Dialer, Target
-from ._engine import Engine
+from ._dial import Dialer, Target, Untrusted
+from ._engine import SETTLE_SECONDS, Engine
 from ._fork import no_fork
+from ._holdings import Fate
 from ._log import warn
 from ._stream import Stream
 from ._threads import start_thread
@@ -37,10 +39,14 @@ _LONGEST_BACKOFF = 2.0
 _REFUSALS_TOLERATED = 5
 
 _LOG_OUTAGE_AFTER = 5.0
+# A close ends by itself, unless its thread waits for a lock of the caller's, as in `logging`.
+_JOIN_SECONDS = 2 * SETTLE_SECONDS
 # Little more than this waits in the kernel, so a write that succeeds shows that the link works.
 _UNSENT_BYTES = 1 << 17
 # A Python that was built against old headers, as conda's is, has no name for this option.
 _TCP_NOTSENT_LOWAT = 25 if sys.platform == "linux" else 0x201
+
+_Opened = tuple[socket.socket, _wire.Message]
 
 # The threads that every call depends on. The garbage collector runs finalizers on them too.
 _link_threads: set[int] = set()
@@ -60,12 +66,6 @@ def _as_link_thread(target: Callable[[], object]) -> None:
         no_fork.note_thread_exit()
 
 
-def _start_dialing(dial: Callable[[], object]) -> None:
-    threading.Thread(
-        target=_as_link_thread, args=[dial], name="shardline dial", daemon=True
-    ).start()
-
-
 def _machine_name() -> str:
     """Return the name by which the cluster sends one machine's clients to one node."""
     return socket.gethostname().encode(errors="replace").decode() or "unnamed"
@@ -77,9 +77,14 @@ class Link:
     # Set in a child of `space.work`. It runs on the caller's thread, and may wait.
     before_submit: ClassVar[Callable[[Call[Any]], None] | None] = None
 
-    def __init__(self, target: Target, cluster: int | None) -> None:
+    def __init__(self, target: Target, cluster: int | None, book: AddressBook) -> None:
         self.pid = os.getpid()
-        self._dialer = self._trial_dialer = Dialer(target, cluster)
+        self._dialer = self._trial_dialer = Dialer(target, cluster, book)
+        # Until then the client may leave its cluster, since another's stray node serves nothing.
+        self._is_bound = cluster is not None
+        self._is_trying = False
+        self._next_dial: Callable[[], object] | None = None
+        self._dial_wanted = threading.Semaphore(0)
         client_id = int.from_bytes(os.urandom(8), "big") or 1
         self._engine = Engine(client_id, Clock(time.monotonic(), time.time()))
         self._inbox: deque[Callable[[], object]] = deque()
@@ -101,13 +106,24 @@ class Link:
         self._asleep = False
         self.ended = False
         self._joiners: list[threading.Lock] = []
-        start_thread(partial(_as_link_thread, self._run))
+        # Later, the system or an exiting interpreter might refuse a thread.
+        start_thread(partial(_as_link_thread, self._dial_when_wanted))
+        try:
+            start_thread(partial(_as_link_thread, self._run))
+        except RuntimeError:
+            self._dial_wanted.release()
+            raise
 
     # For any thread, and for signal handlers.
 
     @property
     def cluster(self) -> int | None:
-        return self._dialer.cluster
+        stream = self._engine.stream
+        return self._dialer.cluster if (stream and stream.binds) or self._is_bound else None
+
+    @property
+    def settle_seconds(self) -> float:
+        return self._engine.settle_seconds
 
     @property
     def cluster_version(self) -> int:
@@ -126,8 +142,16 @@ class Link:
     def abandon(self, call: Call[Any], on_settled: Callable[[], object]) -> None:
         self._post(partial(self._engine.abandon, call, on_settled))
 
-    def note_dropped(self, claim: _wire.ClaimID, lease: float, job: str) -> None:
-        self._post(partial(self._engine.holdings.note_dropped, claim, lease, job))
+    def note_dropped(
+        self, claim: _wire.ClaimID, lease: float, job: str, fate: Fate = lambda: _wire.FAIL
+    ) -> None:
+        self._post(partial(self._engine.holdings.note_dropped, claim, lease, job, fate))
+
+    def release(self, claim: _wire.ClaimID, on_settled: Callable[[], object]) -> None:
+        self._post(partial(self._engine.release, claim, on_settled))
+
+    def note_vain_wait(self) -> None:
+        self._engine.note_vain_wait()
 
     def hand_on(self, claim: _wire.ClaimID) -> None:
         self._post(partial(self._engine.holdings.hand_on, claim))
@@ -142,7 +166,7 @@ class Link:
         woken.acquire()
         self._joiners.append(woken)
         if not self.ended and not is_on_link_thread():
-            woken.acquire()
+            woken.acquire(timeout=_JOIN_SECONDS)
 
     def disown(self) -> None:
         """In a forked child: close its copies of the sockets, and say nothing on them."""
@@ -184,6 +208,7 @@ class Link:
             ending = errors.Closed(f"the client failed: {error!r}")
         engine.stop(ending)
         self.ended = True
+        self._dial_wanted.release()
         self._drain()
         self.disown()
         for joiner in self._joiners:
@@ -248,45 +273,76 @@ class Link:
         if stream is None:
             return
         if advice.get("redirect"):
-            self._trial_dialer = self._dialer.for_trial()
-            _start_dialing(partial(self._try, advice["addrs"][0], self._hello(), stream))
+            if not self._is_trying:
+                self._start_trial(advice["addrs"][0], stream)
         else:
             self._dialer.learn(advice["addrs"])
             self._engine.allow_moves()
 
-    def _move(self, address: str, stream: Stream) -> None:
-        if self._engine.stream is stream and not self._engine.closing:
-            self._dialer.prefer(address)
-            self._backoff = 0.0
-            stream.broken = "the node advised another"
+    def _start_trial(self, address: str, stream: Stream) -> None:
+        self._trial_dialer, self._is_trying = self._dialer.for_trial(), True
+        try:
+            start_thread(
+                partial(_as_link_thread, partial(self._try, address, self._hello(), stream))
+            )
+        except RuntimeError:  # the old node goes on serving
+            self._is_trying = self._engine.is_paused = False
+
+    def _move(
+        self, address: str, hello: _wire.Message, stream: Stream, opened: _Opened | None
+    ) -> None:
+        """Leave the old node only for a connection that already holds every claim.
+
+        Native code can make each step of connecting last longer than a lease.
+        """
+        engine = self._engine
+        self._is_trying = engine.is_paused = False
+        if opened is None:
+            return
+        if engine.stream is not stream or engine.closing:
+            opened[0].close()
+        elif engine.holdings.claims.keys() - hello.get("claims", ()):
+            opened[0].close()
+            engine.is_paused = True  # so that the claims stop changing
+            self._start_trial(address, stream)
+        else:
+            self._disconnect("the node advised another")
+            self._dialer = self._trial_dialer
+            self._connected(*opened)
 
     def _drop(self, trouble: str) -> None:
-        assert self._socket is not None
         assert self._engine.stream is not None
         if self._engine.clock.now - self._engine.stream.opened_at > _LONGEST_BACKOFF:
             self._backoff = min(self._backoff, _FIRST_BACKOFF)
+        self._disconnect(trouble)
+        if not self._is_bound:
+            self._dialer.cluster, self._engine.cluster_version = None, 1
+        self._redial()
+
+    def _disconnect(self, trouble: str) -> None:
+        assert self._socket is not None
+        assert self._engine.stream is not None
+        self._is_bound |= self._engine.stream.binds
         self._poll.unregister(self._socket)
         self._socket.close()
         self._socket, self._stalled_write = None, 0
-        self._lost_at = self._engine.clock.now
+        self._lost_at, self._engine.is_paused = self._engine.clock.now, False
         self._engine.disconnected(trouble)
-        self._redial()
 
     def _hello(self) -> _wire.Message:
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
-        hello.update(host=_machine_name(), process=os.getpid())
+        hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
+        if self._engine.holdings.claims:
+            hello["claims"] = list(self._engine.holdings.claims)
         if self.cluster_version > 1:
             hello["cluster_version"] = self.cluster_version
         return hello
 
     def _redial(self) -> None:
         jitter = os.urandom(1)[0] / 255
-        hello = {**self._hello(), "machine": _machine_name()}
-        if self._engine.holdings.claims:
-            hello["claims"] = list(self._engine.holdings.claims)
-        dial = partial(self._dial, self._backoff * jitter, hello)
+        self._next_dial = partial(self._dial, self._backoff * jitter, self._hello())
         self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
-        _start_dialing(dial)
+        self._dial_wanted.release()
 
     def _connected(self, sock: socket.socket, welcome: _wire.Message) -> None:
         if self.ended:
@@ -316,13 +372,19 @@ class Link:
             self._is_outage_logged = True
             warn(f"no node has answered for {lasted:.0f} s, still trying: {self._engine.trouble}")
 
-    # A thread of its own, since name lookups and handshakes block.
+    # Other threads, since name lookups and handshakes block.
+
+    def _dial_when_wanted(self) -> None:
+        while self._dial_wanted.acquire() and not self.ended and self._next_dial is not None:
+            self._next_dial()
 
     def _try(self, address: str, hello: _wire.Message, stream: Stream) -> None:
-        """Follow advice only if the node would serve this client, so that no claim is at risk."""
-        with suppress(OSError, errors.ShardlineError):
-            self._trial_dialer.open(address, hello)[0].close()
-            self._post(partial(self._move, address, stream))
+        opened = None
+        try:
+            with suppress(OSError, errors.ShardlineError):
+                opened = self._trial_dialer.open(address, hello)
+        finally:
+            self._post(partial(self._move, address, hello, stream, opened))
 
     def _dial(self, delay: float, hello: _wire.Message) -> None:
         time.sleep(delay)
@@ -339,13 +401,14 @@ class Link:
                 self._post(partial(self._connected, *connection))
                 return
         self._dialer.read_addresses_again()
-        self._post(partial(self._not_connected, _refusal(failures)))
+        self._post(partial(self._not_connected, _refusal(failures, self._dialer.cluster)))
 
 
-def _refusal(failures: list[Exception]) -> errors.Refused | None:
+def _refusal(failures: list[Exception], cluster: int | None) -> errors.Refused | None:
     """Return the failure that trying again will not mend, if there is one."""
     refusals = [failure for failure in failures if isinstance(failure, errors.Refused)]
     if len(refusals) < len(failures):
         # One address may have passed to another cluster while ours is only down.
-        refusals = [refusal for refusal in refusals if not isinstance(refusal, errors.Invalid)]
+        strangers = (Untrusted, errors.Forbidden, errors.VersionMismatch) if cluster else ()
+        refusals = [each for each in refusals if not isinstance(each, (errors.Invalid, *strangers))]
     return refusals[0] if refusals else None

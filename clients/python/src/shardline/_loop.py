@@ -17,7 +17,7 @@ from ._health import Verdict
 from ._judge import Judge
 from ._neighbours import neighbours
 from ._patience import insist_on
-from ._wire import Message
+from ._wire import CLAIM, ClaimID, Message
 from .errors import ClaimLost, Timeout, WorkerFailing
 
 Job = TypeVar("Job", bound=BaseJob)
@@ -56,6 +56,8 @@ class JobLoop:
         self._prompt = False
         self._spare: list[Message] = []
         self._spare_asked_at = -math.inf
+        # The latest claim, or the reply that has brought a job in its place.
+        self._last_grant: Call[Any] | Message = {}
         self._pause = 0.0
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -88,6 +90,15 @@ class JobLoop:
             return job
         return None
 
+    def note_call(self, call: Call[Any]) -> None:
+        if call.request["op"] == CLAIM:
+            self._last_grant = call
+
+    def last_granted(self) -> list[ClaimID]:
+        grant = self._last_grant
+        reply = grant.reply if isinstance(grant, Call) else grant
+        return list((reply or {}).get("claims", ()))
+
     def stop(self) -> Steps[None]:
         """End the claims that the loop still holds in the background."""
         neighbours.loops.discard(id(self))
@@ -118,6 +129,7 @@ class JobLoop:
         if self._pid != _client.pid:
             self._pid, self._spare = _client.pid, []
         try:
+            self._last_grant = self._spare[-1]  # first, since Ctrl-C may follow the pop
             reply = self._spare.pop()
         except IndexError:
             return []

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import math
 import os
 import signal
 import threading
 import time
 from collections.abc import Callable
 
+from . import _log
 from ._threads import start_thread
 
 # Ignored by default and all but unused, so it can interrupt a wait without harm.
@@ -25,6 +27,8 @@ class Sigterm:
 
     def __init__(self, last_act: Callable[[], object]) -> None:
         self._last_act = last_act
+        # When Ctrl-C was last heard of, if the wake-up pipe is this object's.
+        self.interrupted_at = -math.inf
         self._forking = threading.local()
         self._pipe: tuple[int, int] | None = None
 
@@ -61,7 +65,8 @@ class Sigterm:
     def _handle(self, _number: int, _frame: object) -> None:
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         try:
-            self._last_act()
+            with _log.held_back():
+                self._last_act()
         finally:
             signal.raise_signal(signal.SIGTERM)
             os._exit(128 + signal.SIGTERM)  # process 1 of a container ignores the default action
@@ -71,6 +76,8 @@ class Sigterm:
         main = threading.main_thread().ident
         assert main is not None
         while numbers := os.read(reader, 256):
+            if signal.SIGINT in numbers:
+                self.interrupted_at = time.monotonic()
             for delay in _NUDGE_AFTER if signal.SIGTERM in numbers else ():
                 time.sleep(delay)
                 ours = signal.getsignal(signal.SIGTERM) == self._handle

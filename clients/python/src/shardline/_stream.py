@@ -8,6 +8,11 @@ from ._watchdog import Due, PongTimeout, Watchdog
 
 # Requests count from 1, so a pong is never taken for a reply.
 _PING = _wire.frame({"op": _wire.PING, "slot": 0, "seq": 0})
+_HARMLESS = _wire.READS | {_wire.PING}
+
+
+def _is_final(reply: _wire.Message) -> bool:
+    return bool(reply.get("seq")) and "offer" not in reply and not reply.get("move")
 
 
 class Stream:
@@ -18,11 +23,14 @@ class Stream:
         self.opened_at = clock.now
         # Why the owner should now close the socket and connect again.
         self.broken: str | None = None
+        # Whether the cluster has answered a request, or may have been changed by one.
+        self.binds = False
         self._incoming = bytearray()
         self._watchdog = Watchdog(clock, max_wait)
 
     def send(self, request: _wire.Message) -> None:
         frame = _wire.frame(request)
+        self.binds = self.binds or request["op"] not in _HARMLESS
         self.outgoing += frame
         self._watchdog.sent(len(frame))
 
@@ -41,6 +49,7 @@ class Stream:
             if len(buffer) < end:
                 break
             messages.append(_wire.parse(buffer[_wire.HEADER_BYTES : end]))
+            self.binds = self.binds or _is_final(messages[-1])
             del buffer[:end]
         return messages
 

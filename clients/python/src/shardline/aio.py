@@ -15,8 +15,8 @@ from ._campaign import Stages, check_options
 from ._claims import BaseJob, Claimed
 from ._client import Client
 from ._dial import Addresses, Path, find_space, find_target
-from ._engine import SETTLE_SECONDS
 from ._fields import Tuple
+from ._hand_over import HandOver
 from ._held import HeldJob
 from ._loop import JobLoop
 from ._operations import Counts, Fields, Loaded, ParkedJob, Updated, check_name, lease_terms
@@ -211,11 +211,15 @@ class Space:
         options = check_options(
             self.name, pattern, terms, reads, limit, idle_timeout, until_done, after
         )
-        loop = JobLoop(options, keep_going)
+        loop, hand_over = JobLoop(options, keep_going), HandOver()
         try:
-            while job := await self._drive(loop.next_job(partial(Job, self))):
-                yield job
+            # The box lets this frame give the job away, so that a skipped one is dropped.
+            while (box := [await self._drive(loop.next_job(partial(Job, self)))])[0]:
+                hand_over.give(box[0])
+                yield box.pop()  # type: ignore[misc]
+                hand_over.note_return()
         finally:
+            hand_over.end()
             await self._drive(loop.stop())
 
     async def work(
@@ -396,7 +400,7 @@ class Space:
         except BaseException:
             settled, on_settled = _signal()
             link.abandon(call, on_settled)
-            await asyncio.wait([settled], timeout=SETTLE_SECONDS)
+            await asyncio.wait([settled], timeout=link.settle_seconds)
             raise
         raise call.failure()
 

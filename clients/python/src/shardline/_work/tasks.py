@@ -24,7 +24,7 @@ class Tasks:
             lambda _, context: self.stop(context.get("exception") or RuntimeError(context))
         )
         self.drive = space._drive
-        self._advance = advance
+        self._client, self._advance = space._client, advance
         self._is_awake = False
         self._running: set[asyncio.Task[None]] = set()
         self._stopping: asyncio.Future[None] = self.events.create_future()
@@ -69,6 +69,8 @@ class Tasks:
         deadline = time.monotonic() + seconds
         while self._running and time.monotonic() < deadline:
             await asyncio.wait(self._running, timeout=deadline - time.monotonic())
+        if self._running:
+            self._client.link().note_vain_wait()
 
     def _on_wake(self) -> None:
         self._is_awake = False

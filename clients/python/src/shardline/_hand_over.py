@@ -1,0 +1,64 @@
+"""Keeps a `jobs` loop from holding a claim that nobody will end."""
+
+from __future__ import annotations
+
+import sys
+import weakref
+from collections.abc import Callable
+from types import CodeType, FrameType
+
+from . import _callers, _client, _wire
+from ._claims import BaseJob
+
+
+def _caller() -> FrameType | None:
+    """Return the frame that runs the generator whose call of a method below has called this."""
+    return sys._getframe(2).f_back
+
+
+class HandOver:
+    """Follows the job that a loop gave last, without keeping it alive."""
+
+    def __init__(self) -> None:
+        self.job: Callable[[], BaseJob | None] = lambda: None
+        # The caller's frames, while the loop looks for its next job.
+        self._frames: list[FrameType] = []
+
+    def give(self, job: BaseJob) -> None:
+        self._frames.clear()
+        self.job = weakref.ref(job)
+
+    def note_return(self) -> None:
+        """The loop is asked for another job. If its last was skipped, that will fail.
+
+        It would once it was dropped, but a `for` variable keeps it until another job comes.
+        """
+        job = self._unended()
+        if job is None or job._client is None:
+            return
+        watched = weakref.ref(job)
+        frames = self._frames = _callers.consumers(_caller())
+
+        def fate() -> int | None:
+            is_skipped = _callers.is_only_in_loop_variables(watched, frames.copy())
+            return _wire.FAIL if is_skipped else None
+
+        claimed = job._claimed
+        job._client.note_dropped(claimed.claim, claimed.lease, repr(job.tuple), fate)
+
+    def end(self) -> None:
+        self._frames.clear()
+
+    def cut_short(self, methods: list[CodeType]) -> list[_wire.ClaimID]:
+        """Return the last job's claim if Ctrl-C came just as one of these methods began."""
+        if (job := self._unended()) is None or (caller := _caller()) is None:
+            return []
+        watched, claim = weakref.ref(job), job._claimed.claim
+        del job
+        return [claim] if _callers.was_interrupted_in(watched, methods, caller) else []
+
+    def _unended(self) -> BaseJob | None:
+        job = self.job()
+        if job is None or job._ended or job._is_handed_on or job._forks_before != _client.forks:
+            return None
+        return job
