@@ -21,7 +21,8 @@ def warn(message: str, error: BaseException | None = None) -> None:
 def held_back() -> Iterator[None]:
     """Log at the end, on this thread. A signal handler may have interrupted it inside `logging`."""
     global _held_back
-    _held_back = later = []
+    later: list[tuple[str, BaseException | None]] = []
+    _held_back = later
     try:
         yield
     finally:
