@@ -25,7 +25,7 @@ These are all the ways in which a folder gets elsewhere, and what a node can see
 | The same, with the former address and memory folder, and no mirror that says it is older | That the original cannot run beside it | A copy in place |
 | A block clone or a shared disk, on another machine at another address | A new boot and address | A possible copy |
 | A folder of 0.1 or 0.2 at another address, copied or not | No record | A possible copy, and a known one once its original answers |
-| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk, which starts and vouching handle |
+| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk. Only its [eras](#eras) can show more |
 | `shardline restore` | | Another cluster |
 
 What a copy then does depends only on who answers. A node of 0.2 answers by any message.
@@ -38,12 +38,35 @@ What a copy then does depends only on who answers. A node of 0.2 answers by any 
 | Nobody | Waits. On an operator's word, most voters of each group found a branch | Waits. On an operator's word, possible copies stay |
 | Only another branch | Waits, or joins without its log as above | Waits, or follows if it has no replicas |
 
+## Eras
+
+Clones at the same addresses, and copies of folders of 0.2 there, found no branch. They are told apart afterwards, by what the two histories have committed. A catalog leader logs a random era if it is the first that its
+process has seen, and after a raise of the version. Two nodes compare eras before either believes in a later start, which is the only way for two histories to meet. If the last era that both have differs, they are strangers.
+A node that hears its catalog's leader also keeps out one with more eras, and that leader logs another, so an original that never stopped is safe too.
+
+- Eras were first a field of the catalog, from version 3 on. An original that met its clone before its own raise then had none. They are now a setting, which every release passes on.
+- A clone's stamp made an original of version 1 demand stamps of its own nodes, and their next restart left them deaf. A stamp now counts only after the comparison.
+- Catalogs of different generations are not compared, since a rebuild may lose an era. Nor are clusters of under three replicas, where one old disk can take the catalog back.
+- A rehearsal that never reached version 3, or never had a catalog leader, is not found out.
+
+This costs one catalog entry for each start of a whole cluster, and one round trip between two nodes after a reboot.
+
+### What no node can decide
+
+Let disks A, B and C be cloned while the cluster is stopped. Take two stories.
+
+1. The cluster runs on, on one set of the three. Later the other set's A and B are put back, as old snapshots. They must catch up with C, which alone has the confirmed writes.
+2. A rehearsal runs on the three clones. Later the untouched originals A and B start beside the clone of C. They must not catch up with it.
+
+Let both stories have the same requests, addresses and random numbers. Every byte on the three disks that meet, and so every message, is then the same. Which set was the real one is known only to the operator.
+So any program fails in one story, and the promise on old disks decides which. That is what is open of bug 93.
+
 ## What else was considered
 
 | Idea | Why not |
 |---|---|
 | A new cluster ID whenever all addresses change | Under Slurm they change with every job, and workers follow by the ID. |
-| A random mark in each term, to see that two logs differ | It cannot say which is the original. One that was stopped while the copies ran is a mere prefix, and would catch up with the rehearsal. |
+| A random mark in each term, in place of branches | It cannot say which is the original. One that was stopped while the copies ran is a mere prefix, and would catch up with the rehearsal. |
 | Each pair of nodes compares the folders that they have worked with | An old disk after a move of one node at a time looks like a fork, and a node that joined a copy carries its claims to the original. |
 | A copied majority branches, and takes the third node along | The copies then steal a node of the original, and in a larger cluster, shards. |
 
@@ -76,9 +99,9 @@ Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` a
 
 ## What is still not told apart
 
-- Block-level clones that keep their addresses, in a network of their own. They look like a reboot.
+- Block-level clones that keep their addresses, from an original that has not run since. See [above](#what-no-node-can-decide).
 - Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
 - An original's gateway, or its lone moved folder, while the original is silent and a branch answers at the original's addresses. That is also a whole move. It joins the branch, and keeps any data in `other-branch-*`.
 - Stale copies of most folders, put in place after a reboot. That is also a move to new disks. They count as old disks, and take what the other nodes have.
 - Copies of an earlier release's folders, started one by one while each one's own original is down and another node of that release answers. That is also an upgrade with a move.
-- Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
+- Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place, and are like those clones. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
