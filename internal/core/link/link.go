@@ -83,7 +83,8 @@ func (l *Links) Receive(from topology.NodeID, batch []byte) {
 	l.Clock.Observe(h.Stamp)
 	sender := route{party: party{from, h.Flags&isGateways != 0}}
 	if h.Far != 0 {
-		sender.node, sender.via = h.Far, from
+		// A relay may not know that the sender has been superseded, and the header has no room for its start.
+		sender.node, sender.via, h.Attestation = h.Far, from, consensus.TermAttestation{}
 	}
 	switch {
 	case h.Flags&isForRelay != 0:
@@ -156,9 +157,9 @@ type header struct {
 
 const headerBytes = 61
 
-// AddAttestation has a batch of calls carry the word of the sending node's replica of their shard.
+// AddAttestation has a batch of calls carry the word of the sending node's replica of their shard, unless it is to be relayed.
 func AddAttestation(batch []byte, attestation func(shard uint32) consensus.TermAttestation) {
-	if h := readHeader(batch); h.Flags&isAnswer == 0 {
+	if h := readHeader(batch); h.Flags&(isAnswer|isForRelay) == 0 {
 		h.Attestation = attestation(h.Shard)
 		h.put(batch)
 	}

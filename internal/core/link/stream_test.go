@@ -367,3 +367,27 @@ func TestTheClockFollowsANodeThatIsFarAheadAndNeverGoesBack(t *testing.T) {
 	require.Equal(t, start+60_000, n.a.Clock.Now())
 	require.Equal(t, start+60_000, n.b.Clock.Now())
 }
+
+func TestARelayedBatchAttestsNothing(t *testing.T) {
+	n := newNetwork(t)
+	n.connect()
+	n.cut = between(n.a, n.b)
+	n.a.call("reroute")
+	n.pass(firstPing + rerouteAfter + 2*env.TickInterval)
+	n.a.call("relayed")
+	calls := n.takeOne()
+	require.Equal(t, n.c, calls.to)
+	word := consensus.TermAttestation{Replica: 1, Term: 7}
+	AddAttestation(calls.batch, func(uint32) consensus.TermAttestation { return word })
+	require.Zero(t, readHeader(calls.batch).Attestation, "a leader of an earlier release would count it")
+	calls.deliver()
+
+	// The sender and the relay may be of an earlier release too.
+	calls = n.takeOne()
+	h := readHeader(calls.batch)
+	h.Attestation = word
+	h.put(calls.batch)
+	calls.deliver()
+	require.Contains(t, n.b.served, "relayed")
+	require.Zero(t, n.b.attestations["relayed"])
+}
