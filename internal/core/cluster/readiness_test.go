@@ -136,3 +136,18 @@ func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
 	own, _ := n.Replica(0)
 	assert.GreaterOrEqual(t, own.Commit, leader.Commit)
 }
+
+func TestReadinessFollowsTheLeadersWhileAnEarlierReleaseLeadsTheCatalog(t *testing.T) {
+	r := found(t, 9, cluster.Config{Shards: 2, Supports: wire.Version2})
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly, c.Supports = true, wire.Version3 })
+	r.Run(5 * time.Second)
+	require.False(t, r.RunUntil(10*time.Second, func() bool { return !gateway.Ready() }))
+	for _, n := range r.running() {
+		if _, holds := n.Replica(0); holds {
+			n.PowerOff()
+		}
+	}
+	r.Run(10 * time.Second)
+	require.Error(t, gateway.Unready())
+	require.NoError(t, gateway.Unable())
+}
