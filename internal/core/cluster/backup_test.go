@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/cluster"
@@ -207,4 +209,27 @@ func TestABackupGoesRoundACutLink(t *testing.T) {
 	require.Contains(t, backup.Pin.Holders, uint64(holder.Self()))
 	_, counts := r.readBackup(asker, backup)
 	require.Equal(t, []uint64{1, 0, 0, 0, 0, 0}, counts)
+}
+
+func TestANodeThatCannotWriteACheckpointDoesNotHoldUpBackups(t *testing.T) {
+	const shards = 6
+	r := found(t, 3, cluster.Config{Shards: shards})
+	asker, failing := r.nodes[0], r.nodes[1]
+	r.Run(3 * time.Second)
+	require.Positive(t, failing.Stats().Leaders)
+	failing.Disk.FailCalls(func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") })
+	for shard := range uint32(shards) {
+		r.count(shard)
+	}
+	var backup admin.Backup
+	for try := 0; r.admin(asker, admin.BeginBackup, latestReader, &backup) != nil; try++ {
+		require.Less(t, try, 10)
+		r.Run(500 * time.Millisecond)
+	}
+	_, counts := r.readBackup(asker, backup)
+	require.Equal(t, slices.Repeat([]uint64{1}, shards), counts)
+	require.False(t, r.RunUntil(10*time.Second, func() bool { return failing.Stats().Leaders > 0 }))
+
+	failing.Disk.FailCalls(nil)
+	r.within(30*time.Second, "it leads again", func() bool { return failing.Stats().Leaders > 0 })
 }

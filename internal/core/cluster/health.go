@@ -204,14 +204,15 @@ func (c *Cluster) tickHealth() {
 	case c.awake-h.blamedSince >= c.blameTime():
 		c.fallSick(verdict)
 	}
-	switch {
-	case h.cause == "":
-	case c.awake-h.blamedAt < h.probation:
-		c.resign()
-	default:
-		// A node that is stopping resigns again at its next tick.
-		h.cause, c.replicas.resigning = "", false
+	if h.cause != "" && c.awake-h.blamedAt >= h.probation {
+		h.cause = ""
 		c.log.Info("this node is no longer slow, and takes leaderships and clients again")
+	}
+	// Backups and snapshots come from a leader's checkpoint, so a node that can write none gives way too.
+	if h.cause != "" || c.host.CannotSave() {
+		c.resign()
+	} else if !c.replicas.stopping {
+		c.replicas.resigning = false
 	}
 }
 

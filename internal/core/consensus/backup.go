@@ -212,3 +212,6 @@ func (c *Cut) proven() bool {
 	}
 	return all
 }
+
+// CannotSave reports that the last checkpoint failed. Until one works, this node's share of a cut fails too.
+func (h *Host) CannotSave() bool { return h.checkpoints.failing }
