@@ -8,9 +8,10 @@ import "github.com/shardline/shardline/internal/core/wal"
 //   - Its entries were all known to be committed before the gap.
 //   - After the gap, it is still in the term of its last entry, whose leader replaces none.
 //   - The next entry has that term too.
+//   - A later record says that the next entry follows one of that term (seams.go).
 //
 // A replica logs its State once more just before it leaves a term. That gives the second proof for a gap
-// before an election, and usually the first for a gap during one.
+// before an election, even if no entry follows.
 
 // Gap implements wal.Visitor.
 func (f foundLogs) Gap() {
@@ -28,6 +29,10 @@ func (f foundLogs) GapIn(group uint32) {
 
 // StateOf implements wal.GroupVisitor.
 func (f foundLogs) StateOf(group uint32, s wal.State) {
+	if group == seamRecord {
+		of, logged := parseSeam(s)
+		f[of].bridge(logged)
+	}
 	l := f[group]
 	if l == nil {
 		return
