@@ -81,6 +81,7 @@ func TestASessionDoesNotGoBackToTheNodeThatSentItToAnotherCutOffOne(t *testing.T
 
 func TestAWriteThatItsNodeAsksForAgainIsTheSameRequest(t *testing.T) {
 	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		require.True(t, n.hello.Resends)
 		writing := begin(t.Context(), s, wire.Request{Op: wire.OpOut, Tuples: []byte{0x91, 1}})
 		first := n.expect(wire.OpOut)
 		n.reply(first, wire.Reply{Again: true})

@@ -154,8 +154,8 @@ func (s *Session) hello() wire.Hello {
 	if s.bound {
 		hello.ClusterVersion = s.version
 	}
-	if !s.config.InProcess { // such a session serves other hosts' requests
-		hello.Host, hello.Process = machineName(), uint32(os.Getpid())
+	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
+		hello.Host, hello.Process, hello.Resends = machineName(), uint32(os.Getpid()), true
 	}
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token

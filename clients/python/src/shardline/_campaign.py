@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
@@ -13,6 +14,7 @@ from ._claims import Claimed
 from ._fields import as_fields, encode_pattern
 from ._log import warn
 from ._operations import Counts, Fields, new_call
+from ._patience import LONGEST_PAUSE, WAITS, insist, insist_on
 from ._reads import Reads
 from ._wire import Message
 from .errors import Invalid, JobsLeft, NoJobs, NoSpace, ShardlineError, Timeout, Unfinished
@@ -114,13 +116,21 @@ class Campaign:
         idle_at = max(time.monotonic(), self._not_idle_before)
         idle_at += math.inf if idle_timeout is None else idle_timeout
         self._has_seen_end = False
+        troubled_at = None
         while True:
             try:
                 granted = yield from self._claim_while_busy(most, terms, idle_at)
             except Timeout:
                 return []
+            except WAITS:
+                # Only the cluster can say that there is no job. Each claim that it leaves
+                # unanswered keeps a slot, so they last longer and longer.
+                troubled_at = troubled_at or time.monotonic()
+                yield LONGEST_PAUSE
+                idle_at = max(idle_at, 2 * time.monotonic() - troubled_at)
+                continue
             except NoSpace:  # an emptied space has a new ID, and a dropped one fails the lookup
-                yield _operations.lookup(options.space)
+                yield from insist_on(partial(_operations.lookup, options.space))
                 continue
             if granted:
                 self._unbegun = [stage for stage in self._unbegun if stage != options.pattern]
@@ -177,7 +187,7 @@ class Campaign:
 
     def _await_first_jobs(self) -> Steps[None]:
         """Note which stages have begun. If one has not, pause."""
-        found = yield from _survey.has_had_job(self.options.space, self._unbegun)
+        found = yield from insist(partial(_survey.has_had_job, self.options.space, self._unbegun))
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
         self._unbegun = [
             stage
@@ -198,7 +208,8 @@ class Campaign:
         yield _LOOK_AGAIN_SECONDS
 
     def _refuse_twins(self) -> Steps[None]:
-        twin = yield from _survey.find_twin(self.options.space, self.options.pattern)
+        options = self.options
+        twin = yield from insist(partial(_survey.find_twin, options.space, options.pattern))
         if twin is not None:
             raise JobsLeft(
                 f"jobs such as {twin!r:.200} are still waiting, and differ from "

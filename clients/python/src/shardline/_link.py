@@ -331,7 +331,9 @@ class Link:
 
     def _hello(self) -> _wire.Message:
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
-        hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
+        hello.update(
+            host=_machine_name(), machine=_machine_name(), process=os.getpid(), resends=True
+        )
         if self._engine.holdings.claims:
             hello["claims"] = list(self._engine.holdings.claims)
         if self.cluster_version > 1:

@@ -413,7 +413,7 @@ class Job(BaseJob):
         self._run, self._drive = space._run, space._drive
 
     async def finish(self, *, id: str | None = None, timeout: float | None = None) -> None:
-        await self._run(self._finish(id), timeout)
+        await self._drive(self._finish_patiently(id, timeout))
 
     async def release(
         self, *, delay: float = 0, id: str | None = None, timeout: float | None = None

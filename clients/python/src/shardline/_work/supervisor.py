@@ -23,7 +23,6 @@ from .._health import Slots
 from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
-from .._patience import WAITS
 from .._schedule import tuples_of
 from ..aio import Space
 from ..errors import (
@@ -298,8 +297,6 @@ class Supervisor:
                 await tasks.sleep(_POLL_SECONDS)
         except Timeout:
             pass
-        except WAITS:
-            await tasks.sleep(_STAND_ASIDE_SECONDS)
         finally:
             self._awaited = 0
 

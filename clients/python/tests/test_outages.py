@@ -1,0 +1,165 @@
+"""No trouble of the cluster's ends a loop, throws a finished job away or costs a try."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import shardline
+from shardline import _patience, _wire, errors
+from support import ROOT, eventually
+
+JOB = ("job", int)
+
+
+def note(job):
+    job.out("result", job.tuple[1])
+
+
+def by_jobs(space, **options):
+    for job in space.jobs(*JOB, **options):
+        with job:
+            note(job)
+
+
+def by_finish(space, **options):
+    for job in space.jobs(*JOB, **options):
+        note(job)
+        job.finish()
+
+
+def by_work(space, **options):
+    space.work(note, *JOB, processes=1, **options)
+
+
+def assert_done_once(space, jobs):
+    assert sorted(number for _, number in space.scan("result", int)) == list(range(jobs))
+    assert space.count(*JOB) == (0, 0, 0)
+
+
+def test_errors_are_sorted_as_the_shared_table_says():
+    reactions = {
+        "waits": _patience.WAITS,
+        "drops the job": _patience.DROPS_JOB,
+        "fails the job": _patience.FAILS_JOB,
+    }
+    table = json.loads((ROOT / "testdata/vectors/loop_errors.json").read_text())
+    for row in table:
+        error = errors.from_code(row["code"], "")
+        found = [name for name, kinds in reactions.items() if isinstance(error, kinds)]
+        assert (found or ["ends"]) == [row["loop"]], row
+    codes = {kind.code for kind in errors.Refused.__subclasses__()} - {"closed"}
+    assert codes <= {row["code"] for row in table}
+
+
+@pytest.mark.parametrize("code", ["overloaded", "outcome_unknown"])
+@pytest.mark.parametrize("loop", [by_jobs, by_finish, by_work])
+def test_a_loop_repeats_every_request_whose_error_will_pass(space, proxy, behind_proxy, loop, code):
+    space.out_many([("job", 0), ("param", 1)])
+    refused = {None, _wire.PING}
+
+    def refuse_each_kind_once(request):
+        if request.get("op") not in refused:
+            refused.add(request["op"])
+            return {"code": code}
+        return None
+
+    proxy.answer = refuse_each_kind_once
+    loop(behind_proxy, until_done=True, tries=1, reads=[(str, 1)])
+    assert {_wire.CLAIM, _wire.FINISH, _wire.RD, _wire.SCAN} <= refused
+    assert_done_once(space, 1)
+
+
+@pytest.mark.parametrize("loop", [by_jobs, by_work])
+def test_an_outage_is_not_idleness(space, proxy, behind_proxy, loop):
+    space.out("job", 0)
+    first = []
+
+    def ignore_the_first_claim(request):
+        if request.get("op") == _wire.CLAIM:
+            first.append(request["seq"])
+            return {} if request["seq"] == first[0] else None
+        return None
+
+    proxy.answer = ignore_the_first_claim
+    loop(behind_proxy, idle_timeout=1, limit=1)
+    assert_done_once(space, 1)
+    proxy.answer = lambda request: None
+    proxy.cut()  # so that the first claim is settled
+
+
+def test_a_job_that_is_handed_back_during_an_outage_goes_back_after_it(space, proxy, behind_proxy):
+    space.out("job", 0)
+    job = behind_proxy.claim(*JOB, lease=600, tries=1)
+    proxy.may_connect = lambda: False
+    proxy.cut()
+    eventually(lambda: behind_proxy._client.link()._engine.stream is None)
+    with pytest.raises(shardline.Unavailable), job:
+        behind_proxy.try_read("param", int, timeout=0.1)
+    proxy.may_connect = lambda: True
+    assert space.take(*JOB, timeout=30) == ("job", 0)
+
+
+def test_a_loop_that_keeps_going_does_so_after_the_clusters_trouble(space):
+    space.out("job", 0)
+    runs = []
+    for job in space.jobs(*JOB, until_done=True, keep_going=True, tries=1):
+        with job:
+            runs.append(job.failures)
+            if len(runs) == 1:
+                raise shardline.DiskFull("a disk is full")
+            note(job)
+    assert runs == [0, 0]
+    assert_done_once(space, 1)
+
+
+def test_a_loop_goes_on_after_a_claim_has_run_out(space):
+    space.out("job", 0)
+    for job in space.jobs(*JOB, limit=1, max_age=1):
+        with job:
+            note(job)
+            assert space.read(*JOB, timeout=30) == ("job", 0)
+    assert space.count("result", int).waiting == 0
+
+
+@pytest.mark.parametrize("op", [_wire.FINISH, _wire.SETTLE])
+def test_work_goes_on_while_a_request_for_jobs_is_unanswered(space, proxy, behind_proxy, op):
+    """The request stands for one that has gone to a shard which is down."""
+    jobs, held = 300, []
+    space.out_many(("job", n) for n in range(jobs))
+    is_holding = threading.Event()
+
+    def hold_one(request):
+        if request.get("op") == op and "pattern" in request and not held:
+            held.append(request["seq"])
+            is_holding.set()
+        return {} if held and request.get("seq") == held[0] else None
+
+    proxy.answer = hold_one
+    with ThreadPoolExecutor() as threads:
+        loop = threads.submit(by_work, behind_proxy, until_done=True, ahead=8)
+        try:
+            assert is_holding.wait(30)
+            eventually(lambda: space.count(*JOB).waiting == 0)
+        finally:
+            proxy.answer = lambda request: None
+            proxy.cut()
+        loop.result()
+    assert_done_once(space, jobs)
+
+
+def test_a_write_that_its_node_asks_for_again_is_the_same_request(space, proxy, behind_proxy):
+    copies = []
+
+    def ask_again_once(request):
+        if request.get("op") != _wire.OUT:
+            return None
+        copies.append(request)
+        return {"again": True} if len(copies) == 1 else None
+
+    proxy.answer = ask_again_once
+    behind_proxy.out("job", 0)
+    assert copies[0] == copies[1]
+    assert space.count(*JOB).waiting == 1
+    assert proxy.requests.get()["resends"]
