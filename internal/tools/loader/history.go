@@ -31,6 +31,8 @@ type history struct {
 	continues func(*unendedRow) bool
 	// respellable is set if the same values may have been saved as other text.
 	respellable bool
+	// respelled is a plan without values that began with the file's first row, in some spelling.
+	respelled *plan
 
 	compared []*plan           // as the ledger sorts them
 	ahead    []*plan           // by Rows; those that the file has not passed
@@ -195,6 +197,10 @@ func (h *history) checkUncertainPast(p *plan) error {
 		if h.found[cut.Unended.Values] { // so the row was whole, and others were put in before it
 			return errLoadedTwice("an earlier version of it", cut.Rows)
 		}
+	}
+	if old := h.respelled; old != nil && len(h.starts) == 0 {
+		return fmt.Errorf("a release before 0.3 loaded %d rows from %s, which began with the same row, and its record cannot tell whether this file has the others "+
+			"in another spelling; load that one again first, which writes nothing, or give --again if all the rows are new", old.Rows, old.File)
 	}
 	if !h.respellable || len(h.starts) > 0 {
 		return nil

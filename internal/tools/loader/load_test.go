@@ -236,6 +236,7 @@ func TestLoads(t *testing.T) {
 		"stopped": stoppedWhileChecking, "picked rows": pickedRows,
 		"types": typesExcuseOnlyThemselves, "respelled": respelledFileOfTheRelease, "redirected": redirectedFileThatIsBeingWritten,
 		"other reading": laterRowsChangeTheReading, "no rows": rerunWithoutRows, "late move": numbersFollowAMoveDuringTheLoad,
+		"renamed": renamedFileOfTheRelease,
 	} {
 		t.Run(name, func(t *testing.T) { test(newLab(t, space)) })
 	}
@@ -370,6 +371,22 @@ func respelledFileOfTheRelease(l lab) {
 	l.mustLoad(l.save("library.csv", spell([]int{5, 6}, 1)), Options{Again: true})
 	l.mustLoad(l.save("library.csv", spell([]int{7, 8}, 1)), Options{})
 	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 4)
+}
+
+func renamedFileOfTheRelease(l lab) {
+	var old plan
+	require.NoError(l, json.Unmarshal([]byte(releasedPlan), &old))
+	old.Pattern = old.Shape.pattern(l.name)
+	require.NoError(l, newLedger(l.name, nil).record(l.Context(), l.space, &old))
+	for _, style := range []int{1, 2} {
+		_, err := l.load(l.Context(), l.save("library (1).csv", spell([]int{0, 1, 2}, style)), Options{})
+		require.ErrorContains(l, err, "began with the same row")
+	}
+	l.mustLoad(l.save("next.csv", spell([]int{5, 6}, 1)), Options{})
+	l.mustLoad(l.save("library.csv", spell([]int{0, 1}, 0)), Options{})
+	require.EqualValues(l, 2, l.mustLoad(l.save("library (1).csv", spell([]int{0, 1, 2}, 1)), Options{}).Earlier)
+	l.mustLoad(l.save("picked.csv", spell([]int{0, 9}, 1)), Options{})
+	require.Len(l, l.jobs(tuple.Float, tuple.Bool), 5)
 }
 
 func redirectedFileThatIsBeingWritten(l lab) {
