@@ -60,6 +60,16 @@ def test_another_cluster_at_the_same_address_is_refused(shardline_cluster, call)
                 call(space)
 
 
+def test_a_script_keeps_to_the_cluster_of_its_worker(shardline_cluster, space, monkeypatch):
+    own, address = space._client.cluster, shardline_cluster.nodes[0]
+    for inherited in f"{own:x}@{address}", f"{own ^ 2:x}@elsewhere:1":
+        monkeypatch.setenv("SHARDLINE_CLUSTER", inherited)
+        shardline.connect(address).close()
+    monkeypatch.setenv("SHARDLINE_CLUSTER", f"{own ^ 2:x}@elsewhere:1,{address}")
+    with pytest.raises(shardline.Invalid, match="began with"):
+        shardline.connect(address)
+
+
 @pytest.mark.parametrize("call", [in_a_fork, in_a_pool, load, table])
 def test_copies_know_the_addresses_that_the_client_has_learned(shardline_cluster, space, call):
     with Proxy(shardline_cluster.nodes[0]) as proxy:

@@ -6,11 +6,9 @@ import (
 	"crypto/tls"
 	"net"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/connfile"
-	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
 // DefaultAddr is where a development cluster's first node listens.
@@ -20,9 +18,6 @@ const DefaultAddr = "127.0.0.1:7400"
 // That spares a shared cluster its credentials, a gain that was not measured. It is off because another user
 // could pose as the cluster. Set it where you trust every account. See journal/bugs/59-another-users-node.md.
 const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
-
-// clusterVariable has, in hexadecimal, the cluster of the client on whose behalf this program runs.
-const clusterVariable = "SHARDLINE_CLUSTER"
 
 // addrsFileVariable has the connection file in which that client looks for new addresses.
 const addrsFileVariable = "SHARDLINE_ADDR_FILE"
@@ -76,8 +71,8 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
 	c.addrsFile = cmp.Or(c.addrsFile, c.getenv(addrsFileVariable))
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
-	if c.cluster, err = strconv.ParseUint(cmp.Or(c.getenv(clusterVariable), "0"), 16, 64); err != nil {
-		return c, errcode.New(errcode.Invalid, "%s is not a cluster's number: %v", clusterVariable, err)
+	if c.cluster, err = inheritedCluster(c.getenv(clusterVariable), c.Addrs); err != nil {
+		return c, err
 	}
 	if c.TLS == nil {
 		c.TLS, err = file.TLS()

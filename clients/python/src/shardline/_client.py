@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from ._addresses import AddressBook
-from ._dial import Target
+from ._dial import Target, find_cluster
 from ._holdings import Fate
 from ._link import Link, is_on_link_thread
 from ._sigterm import Sigterm
@@ -43,7 +43,7 @@ class Client:
         self.target = target
         self.book = book or AddressBook()
         self.closed = False
-        self._cluster = cluster
+        self._cluster = cluster or find_cluster(target)
         self._link: Link | None = None
 
     @property

@@ -57,6 +57,17 @@ def find_target(addresses: Addresses, token: str | None, credentials: Path) -> T
     return Target(cleaned, token, saved.ca, address_file)
 
 
+def find_cluster(target: Target) -> int | None:
+    """Return the cluster of the worker that runs this program, if target shares its addresses."""
+    number, has_addresses, addresses = os.environ.get("SHARDLINE_CLUSTER", "").partition("@")
+    try:
+        cluster = int(number or "0", 16) or None
+    except ValueError:
+        raise errors.Invalid(f"SHARDLINE_CLUSTER is not a cluster's number: {number!r}") from None
+    is_elsewhere = has_addresses and set(addresses.split(",")).isdisjoint(target.addresses)
+    return None if is_elsewhere else cluster
+
+
 def find_space(name: str | None) -> str:
     return (os.environ.get("SHARDLINE_SPACE") or "default") if name is None else name
 
