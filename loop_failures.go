@@ -117,18 +117,20 @@ func (l *loop) census() *health.Census {
 	return c
 }
 
-// tally counts the campaign if no job is waiting, or returns nil. A count of a full bag may be a long search.
-func (l *loop) tally() *health.Tally {
+// tally counts the campaign, or returns nil. A count of a full bag may be a long search.
+func (l *loop) tally(unlessWaiting bool) *health.Tally {
 	ctx, cancel := context.WithTimeout(l.working, censusWait)
 	defer cancel()
-	if found, err := l.client.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || found.Count > 0 {
-		return nil
+	if unlessWaiting {
+		if found, err := l.client.callAtOnce(ctx, &wire.Request{Op: wire.OpRdp, Pattern: l.jobs.Encoded}); err != nil || found.Count > 0 {
+			return nil
+		}
 	}
 	counts, err := l.client.callAtOnce(ctx, &wire.Request{Op: wire.OpCount, Pattern: l.jobs.Encoded})
 	if err != nil {
 		return nil
 	}
-	return &health.Tally{Claimed: int64(counts.Count + counts.Claimed), Parked: int64(counts.Parked)}
+	return &health.Tally{Left: int64(counts.Count + counts.Claimed), Parked: int64(counts.Parked)}
 }
 
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.

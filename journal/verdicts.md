@@ -14,7 +14,7 @@ Whoever has finished a job that it started after that stamp has the evidence. Wh
 | Option | Why not |
 |---|---|
 | Run a finished job again as a control | It alone tells bad last jobs from a machine that broke. But a program's own writes would be doubled with no crash, and Python's `for job in jobs` would yield a job that is none. |
-| Allow no parked job without evidence | It was built first, and closes 293 whole. But it fails a healthy campaign whose last job is bad or fails slowly: see the rates below. The project's own example failed so, and so did five of 0.2's tests. |
+| Allow no parked job without evidence | It was built first, and closes 293 whole. But it fails a healthy campaign whose last job is bad or fails slowly: see the rates below. The project's own example failed so, and so did several existing tests. |
 | Count the campaign at every failure | A count of a large bag with a value in its pattern is a long search. |
 | Fail whenever a job is parked | Every real library has bad molecules. |
 | Charge a try for passing over | A broken worker would cost a thousand jobs a try. |
@@ -27,7 +27,17 @@ Whoever has finished a job that it started after that stamp has the evidence. Wh
 Up to 7 last jobs may still be parked by a broken worker that succeeds (293), unless they outnumber its successes. Only a control run could tell those from bad jobs.
 The model's "last jobs that hang" expected success in 0.2. That was bug 30 itself: ten workers whose licence server stops answering see exactly those runs. The row still demands that nobody is stopped before all are parked.
 
-The model found one more road. A short outage among a lone worker's last 100 jobs parked 77 of them, and the success of the survivors then cleared it. A job that was parked on a guess is now cleared only by a job that had never failed.
+Eight real workers ran 200 jobs of 0.1 s, of which 1% were bad, in 50 campaigns. In 50 more, the last 1 to 40 jobs failed as well, as after a lost licence.
+
+| Rule | Healthy campaigns with an error | Broken campaigns in which all succeeded |
+|---|--:|---|
+| No parked job without evidence | 3 | 1, which lost 3 jobs |
+| A count only when no job waits | 0 | 30, which lost up to 40: retries were always waiting |
+| **As built** | 0 | 6, which lost 1, 3, 3, 4, 5 and 16 |
+
+The strict rule's false errors grow with the fleet: one that has 60 bad jobs in its last round would have some every time. Bad molecules are in every campaign, a fault seldom begins in the last round, and parked jobs are reported and can be requeued. So the false error was judged the worse.
+
+The model found one more road. A short outage among a lone worker's last 100 jobs parked 77 of them, and the success of the survivors then cleared it. Jobs that were parked on a guess are now cleared only by a job that had never failed.
 
 ## Limits
 

@@ -99,7 +99,8 @@ class Campaign:
         if doubt := health.note_failure(failure):
             counts = self.count(now)
             verdict = health.judge(doubt, counts, 1 + len(self.delayed), False, now)
-        if health.needs_tally(failure) and not self.count(now).waiting:
+        spares = health.spares_a_full_bag
+        if health.needs_tally(failure) and not (spares and self.count(now).waiting):
             health.note_tally(job, self.count(now))
         job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:

@@ -5,8 +5,7 @@ type Doubts struct {
 	// Jobs are those that the worker answers for. No more than Tolerated of them may be parked.
 	Jobs      map[uint64]bool
 	Tolerated int
-	// MostParked, unless it is negative, is the most jobs that may be parked. With more, nobody has finished a job
-	// since one of Jobs failed, though many were left. That shows a fault which cost each worker only a few jobs.
+	// MostParked, unless it is negative, is the most jobs that may be parked in all. See [Record.Witness].
 	MostParked int64
 }
 
@@ -19,8 +18,8 @@ func (r *Record) Doubts() Doubts {
 		if s.answeredFor {
 			d.Jobs[job] = true
 		}
-		if s.unfinished > 0 && (d.MostParked < 0 || s.unfinished <= d.MostParked) {
-			d.MostParked = s.unfinished - 1
+		if s.mostParked > 0 && (d.MostParked < 0 || s.mostParked < d.MostParked) {
+			d.MostParked = s.mostParked
 		}
 	}
 	for job, streak := range r.guesses {
@@ -31,29 +30,33 @@ func (r *Record) Doubts() Doubts {
 	return d
 }
 
-// Tally counts a campaign in which no job is waiting.
-type Tally struct{ Claimed, Parked int64 }
+// Tally counts a campaign. Left is the jobs that are waiting or claimed.
+type Tally struct{ Left, Parked int64 }
 
-// Witness notes how a campaign stood at a failure that has been judged, and whose job is still held. It calls
-// tally only if the worker answers for the job, and tally returns nil if jobs are waiting or the cluster did not answer.
-func (r *Record) Witness(f Failure, tally func() *Tally) {
-	if !r.needsTally(f) {
+// Witness notes how a campaign stood at a failure that has been judged, and whose job is still held. That finds
+// a fault which costs each worker only a few jobs. It is one if many jobs were left and all end parked, or if this
+// worker doubts itself and many are parked from now on.
+//
+// Witness calls tally only if the worker answers for the job. Tally returns nil if the cluster did not answer,
+// or if it is told to spare a full bag the count and a job is waiting.
+func (r *Record) Witness(f Failure, tally func(unlessWaiting bool) *Tally) {
+	r.mu.Lock()
+	s := &r.streak
+	doubtsItself, jobs := s.newJobs >= trustedFailures, len(s.jobs)
+	// Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
+	needed := f.New && (doubtsItself || !f.TimedOut) && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs <= unprovenAllowance
+	r.mu.Unlock()
+	if !needed {
 		return
 	}
-	t := tally()
+	t := tally(jobs < trustedFailures)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s, ok := r.strangers[f.Job]; ok && t != nil && t.Claimed > unprovenAllowance {
-		s.unfinished = t.Claimed + t.Parked
-		r.strangers[f.Job] = s
+	if job, ok := r.strangers[f.Job]; ok && t != nil && t.Left > unprovenAllowance {
+		job.mostParked = t.Parked + t.Left - 1
+		if doubtsItself {
+			job.mostParked = t.Parked + unprovenAllowance
+		}
+		r.strangers[f.Job] = job
 	}
-}
-
-func (r *Record) needsTally(f Failure) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := &r.streak
-	// Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
-	telling := !f.TimedOut || s.newJobs >= trustedFailures
-	return f.New && telling && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs <= unprovenAllowance
 }

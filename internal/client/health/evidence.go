@@ -50,8 +50,8 @@ type stranger struct {
 	started     time.Duration
 	streak      uint64
 	answeredFor bool
-	// unfinished is the total of a [Tally] that found more than a few jobs left when this one failed, or 0.
-	unfinished int64
+	// mostParked is 0, or what [Record.Witness] found that the campaign may end with.
+	mostParked int64
 	// guessed is set if the worker parked the job when it was new here, or for want of another job to try.
 	parked, guessed bool
 }

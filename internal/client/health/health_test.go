@@ -148,9 +148,9 @@ func (c *campaign) end(w *worker) {
 		Started: w.startedAt, Took: now - w.startedAt,
 	}
 	verdict := w.Failed(failure, func() *Census { return c.census(now) })
-	w.Witness(failure, func() *Tally {
-		if census := c.census(now); census.Waiting == 0 {
-			return &Tally{census.Claimed, census.Parked}
+	w.Witness(failure, func(unlessWaiting bool) *Tally {
+		if census := c.census(now); census.Waiting == 0 || !unlessWaiting {
+			return &Tally{census.Waiting + census.Claimed, census.Parked}
 		}
 		return nil
 	})

@@ -51,8 +51,8 @@ class _Stranger:
     started_at: float
     streak: int = 0
     is_answered_for: bool = False
-    # The campaign's total when the job failed, if more than a few were left and none was waiting.
-    unfinished: float = math.inf
+    # How many parked jobs the campaign may end with, by a count at this job's failure.
+    most_parked: float = math.inf
     is_parked: bool = False
     # The worker parked it when it was new here, or for want of another job to try.
     is_guessed: bool = False

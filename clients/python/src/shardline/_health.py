@@ -163,7 +163,7 @@ class Health:
         return self._delays.get(job) or (known.delay_seconds if known else 0.0)
 
     def needs_tally(self, failure: Failure) -> bool:
-        """Whether `note_tally` should follow a failure, if no job is waiting."""
+        """Whether `note_tally` should follow a failure, unless `spares_a_full_bag` forbids it."""
         stranger = self.evidence.strangers.get(failure.job)
         # Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
         is_telling = not failure.timed_out or self._new_jobs >= _TRUSTED_FAILURES
@@ -171,10 +171,21 @@ class Health:
         is_answered_for = stranger is not None and stranger.is_answered_for
         return is_first and is_telling and is_answered_for and self._new_jobs <= _FIRST_ALLOWANCE
 
+    @property
+    def spares_a_full_bag(self) -> bool:
+        return len(self.streak) < _TRUSTED_FAILURES
+
     def note_tally(self, job: Hashable, counts: Counts) -> None:
+        """Prepare to find a fault that costs each worker only a few jobs.
+
+        It is one if many jobs are left and all end parked, or if this worker doubts itself and
+        many are parked from now on.
+        """
         stranger = self.evidence.strangers.get(job)
         if stranger is not None and counts.waiting + counts.claimed > _FIRST_ALLOWANCE:
-            stranger.unfinished = sum(counts)
+            doubts_itself = self._new_jobs >= _TRUSTED_FAILURES
+            most = counts.parked + _FIRST_ALLOWANCE if doubts_itself else sum(counts) - 1
+            stranger.most_parked = most
 
     @property
     def tolerated(self) -> int:
@@ -184,9 +195,9 @@ class Health:
 
     @property
     def most_parked(self) -> float:
-        """With more, nobody has finished a job since one failed here, though many were left."""
-        totals = (stranger.unfinished for stranger in self.evidence.strangers.values())
-        return min(totals, default=math.inf) - 1
+        """How many jobs may be parked in all at the campaign's end."""
+        strangers = self.evidence.strangers.values()
+        return min((stranger.most_parked for stranger in strangers), default=math.inf)
 
     def is_disproved(self, counts: Counts, uncounted: int = 0) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""

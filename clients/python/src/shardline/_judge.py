@@ -65,7 +65,8 @@ class Judge:
     def witness(self, failure: Failure) -> Steps[None]:
         """Note how the campaign stands, after `note_failure` and while the job is still held."""
         if self._health.needs_tally(failure):
-            counts = yield from self._campaign.count_unless_waiting()
+            campaign, spares = self._campaign, self._health.spares_a_full_bag
+            counts = yield from (campaign.count_unless_waiting() if spares else campaign.count())
             if counts is not None:
                 self._health.note_tally(failure.job, counts)
 
