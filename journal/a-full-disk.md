@@ -36,7 +36,6 @@ Three nodes whose disks another program had filled to 0 bytes started again with
 
 ## What remains
 
-- A named take that nobody acknowledges keeps its tuples for good. In the last 32 MiB, 4 MiB of those shut out all named takes until there is room, and that includes plain `in` and drains.
+- A named take that nobody acknowledges keeps its tuples for good. [Records and ballast](records-and-ballast.md) has what followed from that.
 - Each failed try still adds a note of up to about 200 bytes to a full disk, and a refused `finish` is logged with its results.
 - Removing less than an eighth of each block frees nothing.
-- A disk that another program fills at one stroke has no ballast yet.

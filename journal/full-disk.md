@@ -22,3 +22,4 @@ So a leader refuses them in its last 32 MiB, which is better than a shard that c
 
 **Still weak.** That refusal follows the leader's own disk, so a follower with a smaller disk can still fill, and stop applying until it is given room.
 The call that reads a quota has not met a real one: the test machine's kernel has no quota format. Under a quota that it cannot see, a node has no reserve.
+[Records and ballast](records-and-ballast.md) mends the follower and that quota.

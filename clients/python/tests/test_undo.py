@@ -154,3 +154,20 @@ def test_cancelling_a_task_and_closing_loses_no_tuple(space, proxy):
     proxy.on_reply = note_the_tuple
     asyncio.run(main())
     assert space.count("job", int).waiting == 1
+
+
+def test_a_close_acknowledges_large_takes_that_cannot_be_undone(script):
+    large = msgpack.packb(["job", bytes(20_000)])
+    calls = [script.take() for _ in range(3)]
+    requests = script.sent()
+    for request, tuples in zip(requests, (large, JOB, large), strict=True):
+        script.reply(request, tuples=tuples, count=1)
+    assert all(call.collect() for call in calls)
+    del calls[:2]
+    script.engine.close()
+    receipt, take = script.sent_one(), requests[0]
+    assert receipt["op"] == _wire.ACKNOWLEDGE
+    assert (receipt["slot"], receipt["space"]) == (take["slot"], take["space"])
+    assert not script.engine.closed
+    script.reply(receipt)
+    assert script.engine.closed

@@ -97,7 +97,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	} else if reply.Hint != nil {
 		s.hint.keep(request, reply.Hint, now())
 	}
-	if len(reply.Tuples) >= wire.LargeHaulBytes && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp) {
+	if len(reply.Tuples) >= wire.LargeHaulBytes && request.Name == "" && (request.Op == wire.OpIn || request.Op == wire.OpInp || request.Op == wire.OpUpdate) {
 		c.haulSpace = request.Space
 	}
 	detached := request.Lease != nil && request.Lease.Detached

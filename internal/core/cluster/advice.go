@@ -86,6 +86,9 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			"If this lasts, start the missing nodes; a shard that has no sound copy left needs a backup.")
 	each(func(m surveyed) bool { return m.condition != nil && m.DiskFull },
 		"Disk nearly full: %s. New tuples are refused on its shards until tuples are taken, a space is dropped or the disk grows.")
+	each(func(m surveyed) bool { return m.condition != nil && m.Unstored > 0 },
+		"Its disk has no room for the copy of a shard, which so has one replica less and survives fewer failures: %s. "+
+			"Free or add room there or take tuples out, or else add another node and run `shardline node drain ADDR`.")
 	each(func(m surveyed) bool { return m.condition != nil && m.Stuck }, "Disk stalling or failing: %s. Check it, or drain the node.")
 	for _, m := range members {
 		if m.condition != nil && m.Sickness != "" {

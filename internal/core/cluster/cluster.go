@@ -166,6 +166,8 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		c.host.Receive(from, body)
 	case kindHeartbeat:
 		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
+	case kindOutOfRoom:
+		c.onOutOfRoom(c.peers.byID[from])
 	case kindTiming:
 		decode(c, body, func(m *timing) {
 			p := c.peers.byID[from]
@@ -327,7 +329,7 @@ func (c *Cluster) Stats() Stats {
 	stats := Stats{
 		Peers: len(c.peers.watched), Replicas: host.Replicas, Leaders: len(c.replicas.led),
 		Elections: host.Elections, LeaderMoves: host.Transfers, LogBytes: host.SyncedBytes, Syncs: host.Syncs,
-		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full,
+		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full || c.host.Unstored() > 0,
 		DiskFreeBytes: c.disk.freeBytes, Consensus: host,
 	}
 	for _, p := range c.peers.watched {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 )
@@ -60,11 +61,12 @@ func (c *Cluster) setAsideIsSpare() bool {
 }
 
 func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
-	if c.host.RefusedRoom() { // as by a quota that the file system does not report
-		usage.AvailBytes = 0
-	}
-	c.disk.freeBytes = usage.AvailBytes
 	c.engine.NoteDiskUsage(usage)
+	if c.host.RefusedRoom() { // as by a quota that the file system does not report
+		c.engine.NoteRefusedRoom()
+	}
+	usage.AvailBytes = c.engine.FreeBytes()
+	c.disk.freeBytes = usage.AvailBytes
 	reserve := store.DiskReserve(usage.TotalBytes)
 	switch {
 	case !c.disk.full && usage.AvailBytes < reserve:
@@ -87,8 +89,28 @@ func (c *Cluster) countFullDisks() {
 
 // DiskFull reports whether some live replica of a shard led here is near a full disk.
 func (c *Cluster) DiskFull(shard uint32) bool {
-	return c.disk.full || c.peers.full > 0 && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
+	return c.disk.full || c.hasFullVoter(shard, func(*peer) bool { return true })
+}
+
+// OutOfRoom reports whether some live replica of a shard led here is in the last bytes of its disk. A follower
+// that went on past them could write no checkpoint, and so would never apply the entries that free its disk.
+func (c *Cluster) OutOfRoom(shard uint32) bool {
+	return c.engine.OutOfRoom() || c.hasFullVoter(shard, func(p *peer) bool { return c.awake < p.outOfRoomUntil })
+}
+
+func (c *Cluster) hasFullVoter(shard uint32, test func(*peer) bool) bool {
+	return c.peers.full > 0 && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
 		p := c.peers.byID[NodeID(id)]
-		return p != nil && p.watched && p.diskFull && !p.down
+		return p != nil && p.watched && p.diskFull && !p.down && test(p)
 	})
 }
+
+// tellIfOutOfRoom follows each heartbeat. Older nodes ignore the notice.
+func (c *Cluster) tellIfOutOfRoom(p *peer) {
+	if c.engine.OutOfRoom() {
+		c.transmit(p.id, env.Fast, c.seal(kindOutOfRoom, p.id, 0))
+	}
+}
+
+// onOutOfRoom lets the notice outlast a few lost ones.
+func (c *Cluster) onOutOfRoom(p *peer) { p.outOfRoomUntil = c.awake + max(3*p.gap, time.Second) }

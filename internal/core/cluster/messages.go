@@ -43,6 +43,7 @@ const (
 	kindInquiry                     // inquiry
 	kindTestimony                   // testimony
 	kindEras                        // eras
+	kindOutOfRoom                   // nothing: the sender is in the last bytes of its disk
 )
 
 // envelope starts every message, so that none is taken for another cluster's or
@@ -235,6 +236,8 @@ type condition struct {
 	// Damaged counts the replicas that wait for a copy in place of their damaged data.
 	Damaged   int
 	LedGroups []ledGroup
+	// Unstored counts the replicas whose copies do not fit on the disk.
+	Unstored int
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
 	// Unsettled says why a node that may be a copy is waiting, if it is.

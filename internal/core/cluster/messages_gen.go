@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 15
 	// string "ID"
-	o = append(o, 0x8e, 0xa2, 0x49, 0x44)
+	o = append(o, 0x8f, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -251,6 +251,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Unstored"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+	o = msgp.AppendInt(o, z.Unstored)
 	// string "Stranger"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Stranger)
@@ -351,6 +354,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unstored":
+			z.Unstored, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unstored")
+				return
+			}
 		case "Stranger":
 			z.Stranger, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -405,7 +414,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.StringPrefixSize + len(z.Stranger) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize
+	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize
 	return
 }
 

@@ -74,7 +74,9 @@ type peer struct {
 	// gap is its interval. slowest is the longest of either side since the last echo.
 	echoed, gap, slowest time.Duration
 	resigning, diskFull  bool
-	health               peerHealth
+	// outOfRoomUntil is when its last notice that it is in the last bytes of its disk lapses.
+	outOfRoomUntil time.Duration
+	health         peerHealth
 	// silentFrom is when it was last heard, while it is down for its silence but has not yet missed its heartbeats.
 	// outageAt is when it was last seen to have missed them, on the Env's clock.
 	silentFrom, outageAt time.Duration
@@ -239,6 +241,7 @@ func (c *Cluster) sendHeartbeat(p *peer, reply bool) {
 		Boot: c.boot, Serial: c.peers.serial, Echo: p.serial, Millis: uint32(c.heartbeatGap().Milliseconds()),
 		Version: c.state.Version, Urgent: p.down, Reply: reply, Resigning: c.replicas.resigning, DiskFull: c.disk.full,
 	})
+	c.tellIfOutOfRoom(p)
 }
 
 func (c *Cluster) onHeartbeat(p *peer, m *heartbeat) {

@@ -122,6 +122,13 @@ func TestASlowNodeKeepsNoNewcomerUnready(t *testing.T) {
 }
 
 func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
+	// At some of these times, a heartbeat that was meant for its last run is on its way.
+	for absence := time.Duration(0); absence < 400*time.Millisecond; absence += 40 * time.Millisecond {
+		t.Run(absence.String(), func(t *testing.T) { checkReadinessAfter(t, absence) })
+	}
+}
+
+func checkReadinessAfter(t *testing.T, absence time.Duration) {
 	r := found(t, 3, cluster.Config{Shards: 1})
 	n := r.nodes[2]
 	n.Kill()
@@ -131,6 +138,7 @@ func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
 	leader, _ := r.leader(0).Replica(0)
 	r.leader(0).Disk.Latency = 50 * time.Millisecond
 	r.delay(r.leader(0), 100*time.Millisecond)
+	r.Run(absence)
 	n.Start()
 	r.awaitReadiness(n)
 	own, _ := n.Replica(0)

@@ -93,7 +93,7 @@ func (c *Cluster) onSurvey(from NodeID, m *survey) {
 func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
-		Damaged: len(c.host.Damaged()), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
+		Damaged: len(c.host.Damaged()), Unstored: c.host.Unstored(), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
 		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
 	}
 	if c.settler != nil {
@@ -252,7 +252,7 @@ type surveyed struct {
 func (m surveyed) describe(copying bool) admin.NodeStatus {
 	node := admin.NodeStatus{ID: catalog.MemberName(m.Member.ID), Addr: m.Addr, Zone: m.Zone, Up: m.condition != nil, State: "active"}
 	if node.Up {
-		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull, wire.OrVersion1(m.Supports)
+		node.PID, node.DiskFull, node.Supports = m.PID, m.DiskFull || m.Unstored > 0, wire.OrVersion1(m.Supports)
 		node.Slow = m.Sickness
 	}
 	switch {
@@ -260,7 +260,7 @@ func (m surveyed) describe(copying bool) admin.NodeStatus {
 		node.State = "unvouched"
 	case m.State != catalog.Active:
 		node.State = "draining"
-	case node.Up && (copying || m.Damaged > 0):
+	case node.Up && (copying || m.Damaged > 0 || m.Unstored > 0):
 		node.State = "copying"
 	case m.GatewayOnly:
 		node.State = "gateway"

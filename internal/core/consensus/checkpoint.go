@@ -2,11 +2,10 @@ package consensus
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 const (
@@ -59,8 +58,8 @@ func (c *checkpoints) noteApplied(tick int) {
 	}
 }
 
-// RefusedRoom reports that checkpoints fail because the disk or a quota is full.
-func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom }
+// RefusedRoom reports that checkpoints or the log fail because the disk or a quota is full.
+func (h *Host) RefusedRoom() bool { return h.checkpoints.noRoom || h.log.RefusedRoom() }
 
 // logPerUnsavedByte makes large checkpoints rarer. A deep queue that turns over quickly is written
 // whole by each of them, however soon it follows the last.
@@ -141,7 +140,7 @@ func (h *Host) checkpointIfDue() {
 			h.config.Log.Error("cannot write a checkpoint; trying again until it works", "error", err.Error())
 		}
 		c.running, c.failing, c.ended = false, err != nil, h.ticks
-		c.noRoom = errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		c.noRoom = durable.IsNoRoom(err)
 		if err == nil {
 			h.stats.Checkpoints++
 			for i, r := range replicas {

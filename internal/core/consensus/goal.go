@@ -2,13 +2,13 @@ package consensus
 
 // A voter that has missed entries holds up every commit that needs it, until it has them all. A
 // heartbeat does not tell it so, since it has no commit index past the follower's log. So the
-// leader's first heartbeat to a follower that may be behind comes after a goal. Only readiness depends on it.
+// leader's heartbeats to a follower that may be behind come after a goal, until it answers one: any of them
+// may be the first to reach it after a restart. Only readiness depends on it.
 
 func (l *leadership) tellGoal(f *follower) {
 	if r := l.r; !f.hasGoal && f.match < r.state.Commit {
 		r.send(message{kind: msgGoal, to: f.ID, term: l.term, commit: r.state.Commit})
 	}
-	f.hasGoal = true
 }
 
 // noteGoal takes the first commit index that a leader tells of, or a later one that it sends as a goal.

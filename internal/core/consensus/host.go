@@ -68,6 +68,7 @@ type Host struct {
 	receiving     []*snapshotReceive
 	// refuseUntil is the tick until which snapshots are refused, after one could not be stored.
 	refuseUntil int
+	unstored    unstored
 
 	ticks      int
 	stuckUntil int

@@ -200,7 +200,7 @@ func (l *leadership) heard(m *message) {
 		return
 	}
 	f.doubtful, f.stateless = m.token == inDoubt || m.token == lacksState, m.token == lacksState
-	f.applied, f.owed, f.stuckUntil = m.index, false, 0
+	f.applied, f.owed, f.stuckUntil, f.hasGoal = m.index, false, 0, true
 	if m.flag {
 		f.stuckUntil = r.host.ticks + recoveryTicks
 	}

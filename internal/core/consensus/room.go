@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/shardline/shardline/internal/sys/durable"
+
 // A snapshot is stored beside the state that it replaces. If the disk cannot hold both, the replica gives up
 // its old state, and is stateless until the snapshot is installed; see repair.go. That state is of no use by
 // then: no log goes on from it, and the snapshot's sender has all that it holds. The log and the vote stay.
@@ -47,4 +49,41 @@ func (r *replica) dropState() {
 	r.saved = header{headerVersion, r.applied.index, r.applied.term, r.members}
 	r.host.headerCopies.outdated = true
 	r.begin()
+}
+
+// unstored holds the groups whose last snapshot did not fit on the disk, with the tick of that or of a later offer.
+// A failed snapshot is deleted, so the free space does not show it.
+type unstored map[uint32]int
+
+// unstoredTicks is how long after the last offer a group is taken to need no snapshot any more.
+const unstoredTicks = 3000
+
+func (h *Host) noteUnstored(group uint32, err error) {
+	if durable.IsNoRoom(err) {
+		if h.unstored == nil {
+			h.unstored = unstored{}
+		}
+		h.unstored[group] = h.ticks
+	}
+}
+
+func (h *Host) renewUnstored(group uint32) {
+	if h.isUnstored(group) {
+		h.unstored[group] = h.ticks
+	}
+}
+
+func (h *Host) isUnstored(group uint32) bool {
+	at, failed := h.unstored[group]
+	return failed && (h.ticks-at < unstoredTicks || h.receiveOf(group) != nil)
+}
+
+// Unstored counts the replicas that cannot catch up, because the disk has no room for their copies.
+func (h *Host) Unstored() (count int) {
+	for group := range h.unstored {
+		if h.isUnstored(group) {
+			count++
+		}
+	}
+	return count
 }

@@ -58,3 +58,21 @@ func TestAnOutdatedStateMakesRoomForItsSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplicaWhoseCopyDoesNotFitIsReportedUntilItDoes(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes = 128 << 10 })
+	lagging := w.follower(0)
+	lagging.kill()
+	w.write(0, 20, 60000)
+	w.run(time.Second)
+	lagging.storeFull.Store(true)
+	lagging.start()
+	w.until("a failed snapshot", 10*time.Second, func() bool { return lagging.host.Unstored() == 1 })
+	for range 90 {
+		w.run(time.Second)
+		require.Equal(t, 1, lagging.host.Unstored())
+	}
+	lagging.storeFull.Store(false)
+	w.until("the snapshot", 60*time.Second, func() bool { return w.snapshots() > 0 })
+	require.Zero(t, lagging.host.Unstored())
+}

@@ -41,6 +41,7 @@ func (h *Host) refuse(to NodeID, m *message) {
 func (h *Host) cannotStore(group uint32, err error) {
 	h.config.Log.Error("cannot store a snapshot; trying again soon", "group", group, "error", err)
 	h.refuseUntil = h.ticks + refuseTicks
+	h.noteUnstored(group, err)
 }
 
 func (h *Host) acknowledge(s *snapshotReceive) {
@@ -50,6 +51,7 @@ func (h *Host) acknowledge(s *snapshotReceive) {
 }
 
 func (h *Host) receiveOffer(from NodeID, m *message) {
+	h.renewUnstored(m.group)
 	if s := h.receiveOf(m.group); s != nil && s.offer.token == m.token && !s.aborted {
 		h.acknowledge(s)
 		return
@@ -210,6 +212,7 @@ func (h *Host) installed(s *snapshotReceive, shard *store.Shard, old *replica) {
 		r.floor, r.goal, r.removed = old.floor, old.goal, old.removed
 	}
 	h.stats.SnapshotsReceived++
+	delete(h.unstored, s.group)
 	h.adopt(r)
 	if old != nil && old.stateless() && r.continueWith(old.log) {
 		r.stable = max(r.stable, old.stable)

@@ -41,7 +41,7 @@ func isReceipt(r *wire.Request) bool {
 
 func (o *receipt) start() { o.reply(&wire.Reply{}) }
 
-// haul is a take whose shard keeps a large answer.
+// haul is a take or an update whose shard keeps a large answer.
 type haul struct {
 	shard uint32
 	take  command.Request
@@ -60,9 +60,21 @@ func (r *Request) noteHaul(shard uint32, outcome *command.Outcome) {
 func (c *Client) acknowledgeHaul(next *Request) {
 	if last, ok := c.hauls[next.Slot]; ok && last.take.Seq < next.Seq {
 		delete(c.hauls, next.Slot)
-		// An undo needs that answer, and another take on the same shard replaces it.
-		if again, ok := next.operation.(*directedTake); next.Op != wire.OpUndo && (!ok || again.shards[0] != last.shard) {
+		// An undo needs that answer, and another take or update on the same shard replaces it.
+		if next.Op != wire.OpUndo && !next.recordsOn(last.shard) {
 			c.gateway.call(last.shard, &command.Acknowledge{Request: last.take}, nil)
 		}
+	}
+}
+
+// recordsOn reports whether r will replace its slot's record on that shard.
+func (r *Request) recordsOn(shard uint32) bool {
+	switch o := r.operation.(type) {
+	case *directedTake:
+		return r.Name == "" && o.shards[0] == shard
+	case *update:
+		return r.Name == "" && o.shards[0] == shard
+	default:
+		return false
 	}
 }

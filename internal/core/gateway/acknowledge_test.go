@@ -49,3 +49,19 @@ func TestAReceiptFreesTheRecordOfALargeTake(t *testing.T) {
 	acknowledge, _ := expectCall[*command.Acknowledge](r)
 	require.Equal(t, last.Request, acknowledge.Request)
 }
+
+func TestAReceiptFreesTheRecordOfALargeUpdate(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w, state := r.connect(1), encode("state", make([]byte, largeHaulBytes))
+	var last *command.Update
+	for range 2 { // the second replaces the first
+		w.send(wire.Request{Op: wire.OpUpdate, Updates: []wire.Update{{Kind: wire.Set, Pattern: encode("state", tuple.Bytes), Operand: state}}})
+		update, call := expectCall[*command.Update](r)
+		call.answer(found(state, 0))
+		w.expectReply()
+		last = update
+	}
+	w.send(wire.Request{Op: wire.OpAcknowledge})
+	acknowledge, _ := expectCall[*command.Acknowledge](r)
+	require.Equal(t, last.Request, acknowledge.Request)
+}

@@ -60,6 +60,15 @@ func (o *spaceDrop) endSpace(target admin.Space) {
 	note, _ := json.Marshal(change) // plain data
 	o.ask(admin.PutSetting, note, func(_ []byte, err error) {
 		switch {
+		case err != nil && errcode.From(err).Code == errcode.Overloaded:
+			// A note that gave way to another drop's gets this answer if it is logged again after that drop has ended.
+			o.afterSync(func() {
+				if _, exists := g.cluster.View().SpaceByID(target.ID); exists {
+					o.fail(o.inDoubt(err))
+				} else {
+					forget()
+				}
+			})
 		case err != nil && errcode.From(err).Code != errcode.Exists && errcode.From(err).Code != errcode.TooLarge: // a full catalog needs the drop
 			o.fail(o.inDoubt(err))
 		default:

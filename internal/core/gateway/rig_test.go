@@ -35,6 +35,8 @@ type rig struct {
 	holds []*command.Hold
 	// lastHold is the call of the latest report, for the tests that do answer.
 	lastHold *leaderCall
+	// catalog, if it is set, answers administrative commands.
+	catalog func(command string) error
 }
 
 func newRig(t testing.TB, clusterVersion uint32) *rig {
@@ -57,10 +59,14 @@ func (r *rig) replaceLeader(shard uint32) {
 	r.servers[shard] = r.links.OpenServer(shard, rigLeader{r, shard})
 }
 
-func (r *rig) Now() time.Duration                        { return r.now }
-func (r *rig) View() *topology.View                      { return r.view }
-func (r *rig) Sync(done func(error))                     { done(nil) }
-func (r *rig) Admin(string, []byte, func([]byte, error)) { r.t.Fatal("a script asked the catalog") }
+func (r *rig) Now() time.Duration    { return r.now }
+func (r *rig) View() *topology.View  { return r.view }
+func (r *rig) Sync(done func(error)) { done(nil) }
+
+func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
+	require.NotNil(r.t, r.catalog, "a script asked the catalog")
+	done(nil, r.catalog(command))
+}
 
 type rigRouter struct {
 	loneRouter

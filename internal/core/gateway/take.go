@@ -29,7 +29,7 @@ func (o *blocking) cancel() {
 }
 
 func (o *blocking) answered(a *command.Answer) {
-	if o.Op == wire.OpIn || o.Op == wire.OpInp {
+	if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
 		o.noteHaul(o.shards[0], &a.Outcome)
 	}
 	o.conclude(o.shards[0], &a.Outcome)

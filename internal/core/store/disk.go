@@ -108,7 +108,7 @@ func (d *disk) openPebble(dir string) (err error) {
 		}
 	}()
 	if !d.options.ReadOnly {
-		_ = d.fs.Remove(d.ballastPath()) // Usually there is none.
+		d.removeBallast()
 	}
 	d.db, err = pebble.Open(dir, d.options)
 	return err

@@ -41,6 +41,7 @@ type Engine struct {
 	sweeps     sweeps
 	purges     purges
 	room       room
+	reported   room // by the disk, which may know nothing of a quota
 	owed       owed
 	dips       dips
 	ballast    ballast
@@ -181,7 +182,6 @@ func (e *Engine) Tick() {
 		e.expireIndexes()
 		e.expireExtents()
 		e.retryDeletions()
-		e.layBallast()
 		e.freeRoom()
 		if len(e.writes) == 0 {
 			e.refreshView()
@@ -190,6 +190,7 @@ func (e *Engine) Tick() {
 	if e.ticks%scrubTicks == 0 {
 		e.scrub()
 	}
+	e.tendBallast()
 	e.watchDips()
 	e.limitWaitForRoom()
 	e.buildIndexes()

@@ -96,7 +96,7 @@ func TestAStoreThatIsShortOfRoomAgreesWithItsModel(t *testing.T) {
 			defer func() { require.NoError(t, w.engine.Close()) }()
 			for step := range 6000 {
 				if step%100 == 0 {
-					w.engine.tuning.purgedBytes, w.engine.ballast.laid = 0, true
+					w.engine.tuning.purgedBytes = 0
 					w.engine.NoteDiskUsage(usageWith(pick[uint64](w, 10, 100, 300, 2000)))
 				}
 				w.step()
@@ -173,19 +173,4 @@ func TestChangesWaitForTheSweepThatFreesTheirRoomButNotForEver(t *testing.T) {
 	require.True(t, r.engine.Backlogged(), "while a sweep is stuck")
 	r.pass(mostWaitTicks)
 	require.False(t, r.engine.Backlogged())
-}
-
-func TestAShortDiskKeepsRoomForTheNextStart(t *testing.T) {
-	r, fs := fillingRig(t)
-	hasBallast := func() bool {
-		info, err := fs.Stat("store/" + ballastName)
-		return err == nil && info.Size() == ballastBytes
-	}
-	r.pass(upkeepTicks)
-	require.False(t, hasBallast())
-	r.engine.NoteDiskUsage(usageWith(300))
-	r.pass(upkeepTicks)
-	require.True(t, hasBallast())
-	r.reopen()
-	require.False(t, hasBallast())
 }

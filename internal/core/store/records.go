@@ -65,6 +65,13 @@ func (s *Shard) Shrink(space uint64, key string, value []byte) {
 	sp.setRecord(key, value)
 }
 
+// Free is Delete for a large record, whose disk it has freed soon after the next checkpoint.
+func (s *Shard) Free(space uint64, key string) {
+	if s.spaces[space] != nil {
+		s.Shrink(space, key, nil)
+	}
+}
+
 // Delete removes a record, if it exists.
 func (s *Shard) Delete(space uint64, key string) {
 	if sp := s.spaces[space]; sp != nil {

@@ -66,7 +66,7 @@ func TestACheckpointComesWhileItStillFitsOnTheDisk(t *testing.T) {
 	require.False(t, r.engine.Backlogged())
 	r.engine.NoteDiskUsage(usageWith(100))
 	require.True(t, r.engine.Backlogged())
-	require.False(t, r.shard.OutOfRoom())
+	require.False(t, r.engine.OutOfRoom())
 }
 
 // fillingFS reports the free space that the test sets.
@@ -109,7 +109,7 @@ func TestADipInFreeSpaceIsWaitedOut(t *testing.T) {
 		r.engine.NoteDiskUsage(usageWith(20))
 		r.pass(dipTicks - 1)
 		require.True(t, r.engine.Backlogged())
-		require.False(t, r.shard.OutOfRoom())
+		require.False(t, r.engine.OutOfRoom())
 		r.engine.NoteDiskUsage(usageWith(200))
 		r.tick()
 		require.False(t, r.engine.Backlogged())
@@ -117,5 +117,5 @@ func TestADipInFreeSpaceIsWaitedOut(t *testing.T) {
 	r.engine.NoteDiskUsage(usageWith(20))
 	r.pass(dipTicks)
 	require.False(t, r.engine.Backlogged())
-	require.True(t, r.shard.OutOfRoom())
+	require.True(t, r.engine.OutOfRoom())
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // Options say where a log is and whose.
@@ -83,6 +84,8 @@ type Log struct {
 	durableSegment   uint32
 	// failed is set while writing awaits another try, waited counts its ticks.
 	failed bool
+	// noRoom says that the last try failed because the disk or a quota was full.
+	noRoom bool
 	waited int
 	stats  Stats
 }
@@ -167,6 +170,9 @@ func (l *Log) PendingBytes() int64 {
 // WaitedTicks is how long the write in flight has taken, failed tries included.
 func (l *Log) WaitedTicks() int { return l.waited }
 
+// RefusedRoom reports that writes fail because the disk or a quota is full.
+func (l *Log) RefusedRoom() bool { return l.noRoom }
+
 // Stats returns the counters.
 func (l *Log) Stats() Stats { return l.stats }
 
@@ -192,7 +198,7 @@ func (l *Log) write() {
 	b := l.writing
 	var err error
 	l.env.Go(func() { err = l.writer.write(b) }, func() {
-		if err == nil {
+		if l.noRoom = durable.IsNoRoom(err); err == nil {
 			l.written()
 			return
 		}

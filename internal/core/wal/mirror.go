@@ -9,6 +9,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/sys/durable"
 )
 
 // Trust is how far a log is known not to have gone back in time.
@@ -68,7 +70,7 @@ type mirror struct {
 // no earlier mark is left behind to vouch for an older log.
 func (m *mirror) open(memory vfs.FS, dir string, owner uint64, log *slog.Logger) error {
 	err := m.openFile(memory, dir, owner, log)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if durable.IsNoRoom(err) {
 		log.Warn("there is no room for this node's mirror, so after a restart it will need its peers to vouch for it", "error", err)
 		return nil
 	}

@@ -261,7 +261,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 	for nones := 0; len(takes) > 0; {
 		reply, err := takes[0]()
 		if refusal, _ := errors.AsType[*errcode.Error](err); refusal != nil && refusal.Code == errcode.DiskFull {
-			// The last of a disk has room for only a few takes that are not acknowledged.
+			// The last of a disk may have room only for a drain's first take that is not acknowledged.
 			if err = save(); err == nil {
 				err = acknowledged()
 			}
@@ -307,8 +307,7 @@ func (d *drain) round(ctx context.Context, write func(batch []byte) error) error
 }
 
 func (d *drain) request(op wire.Op, take uint64) wire.Request {
-	// With numbers of one width, the records of successive takes lie together on the cluster's disks.
-	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Name: fmt.Sprintf("drain/%s/%010d", d.state.ID, take)}
+	return wire.Request{Op: op, Pattern: d.state.Bag, Max: limits.BatchTuples, Name: wire.DrainName(d.state.ID, take)}
 }
 
 // startAcknowledging acknowledges the takes before the present one, which must all be saved.

@@ -81,6 +81,8 @@ class Engine:
         self._slots: dict[int, Call[Any]] = {}
         self._free_slots: list[int] = []
         self._won = _undo.WonTakes()
+        # The space of each slot's last answer, if that is large and its shard still keeps it.
+        self._large_answers: dict[int, int] = {}
         self._seq = 0
         self._space_ids: dict[str, int] = {}
         self._resolving: set[str] = set()
@@ -150,6 +152,18 @@ class Engine:
                 self._put_back(take, take.reply)
         for claim in self.holdings.releasable() - ending:
             self.holdings.release(claim, self.holdings.claims[claim])
+        self._acknowledge_large_answers()
+
+    def _acknowledge_large_answers(self) -> None:
+        """Give their slots one more request. Otherwise the shards keep the tuples for a day."""
+        if self.stream is None or self.cluster_version < _wire.UNDO_VERSION:
+            return
+        self._won.move_unused(self._free_slots)
+        for slot in self._large_answers.keys() & set(self._free_slots):
+            self._free_slots.remove(slot)
+            self._free_slots.append(slot)  # The next request takes the last.
+            receipt = {"op": _wire.ACKNOWLEDGE, "space": self._large_answers[slot]}
+            self._start_own(receipt, ignore)
 
     @property
     def has_calls(self) -> bool:
@@ -311,6 +325,7 @@ class Engine:
                 continue
             slot = self._free_slots.pop() if self._free_slots else self._slots_in_use
             self._slots[slot] = call
+            self._large_answers.pop(slot, None)
             self._seq += 1
             request["slot"], request["seq"], request["stamp"] = slot, self._seq, self._stamp()
             if self._hints and request["op"] in _wire.TAKES and "name" not in request:
@@ -363,6 +378,8 @@ class Engine:
             self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
             return
         self.holdings.note(call, reply)
+        if _undo.leaves_large_answer(request, reply):
+            self._large_answers[request["slot"]] = request["space"]
         self.settle_seconds = SETTLE_SECONDS
         if "hint" in reply and "pattern" in request:
             if len(self._hints) >= _MAX_HINTS:

@@ -17,11 +17,19 @@ from . import _wire
 from ._call import Call
 from ._wire import Message
 
+_LARGE_ANSWER_BYTES = 16 << 10
+
 
 def returns_tuples(call: Call[Any]) -> bool:
     """Whether call is a take whose tuples must go back if its caller does not get them."""
     request = call.request
     return request["op"] in (_wire.IN, _wire.INP) and "name" not in request and not call.discards
+
+
+def leaves_large_answer(request: Message, reply: Message) -> bool:
+    """Whether the shard keeps many bytes of this reply until the slot's next request."""
+    is_recorded = request["op"] in (_wire.IN, _wire.INP, _wire.UPDATE) and "name" not in request
+    return is_recorded and len(reply.get("tuples", b"")) >= _LARGE_ANSWER_BYTES
 
 
 def undo_of(take: Message) -> Message:

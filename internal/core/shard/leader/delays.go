@@ -57,7 +57,7 @@ func (l *leader) shardTime() command.ShardTime {
 // dueSpaces returns the spaces that need a Promote now. A Promote copies tuples, so it waits while the disk has no room for that.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	if d.promoting > 0 || l.now() < d.lookAt || l.store.OutOfRoom() {
+	if d.promoting > 0 || l.now() < d.lookAt || l.host.outOfRoom(l.shard) {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())

@@ -183,6 +183,7 @@ func (l *leader) apply(data []byte) {
 		if l.machine.Failed() {
 			return
 		}
+		l.host.lent.noteOutcome(c, &outcome)
 		l.applied(c, &outcome, others)
 		l.releaseReads(notice)
 	}

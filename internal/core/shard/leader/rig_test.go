@@ -105,7 +105,7 @@ func (r *rig) open() {
 	require.NoError(r.t, err)
 	r.links = link.New(r, selfRouter{})
 	r.links.OpenServer(farShard, &r.far)
-	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull })
+	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull }, func(uint32) bool { return r.engine.OutOfRoom() })
 	r.replica = r.host.Open(0, r.shard, r)
 	for _, entry := range r.log {
 		r.replica.Apply(0, entry)

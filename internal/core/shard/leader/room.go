@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A full disk refuses growth, and nothing else. Replicas have different disks and must agree, so only
@@ -19,9 +19,16 @@ func (l *leader) withholdGrowth(c *call) {
 	case *command.Out:
 		c.refuseForRoom()
 	case *command.Update:
-		if l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision) {
+		if grows, answerBytes := l.machine.UpdateGrows(c.Space, &asked.Update, &c.Decision); grows || !l.admitsUpdate(c, answerBytes) {
 			c.refuseForRoom()
 		}
+	case *command.Close:
+		if asked.Ending == command.None && c.isNamed() && !l.admitsEmptyRecord(c) {
+			c.refuseForRoom()
+		}
+	case *command.Advance:
+		// Only the first makes a record.
+		c.DiskFull = asked.Attempt == 0 && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
 	case *command.Take:
 		// A move leaves its tuples' old copies behind, among others that stay.
 		c.DiskFull = c.DiskFull || asked.Move != nil
@@ -39,47 +46,4 @@ func (l *leader) withholdGrowth(c *call) {
 func (c *call) refuseForRoom() {
 	c.become(&command.Out{Request: *c.request()})
 	c.DiskFull = true
-}
-
-// mostLentBytes has room for the takes that a drain keeps in flight, which it cannot acknowledge before an earlier one.
-const mostLentBytes = 4 * limits.BatchBytes
-
-// lentRoom is the named takes that a node's leaders have let into the last of its disk, and that are
-// not acknowledged yet. Their records keep their tuples until then.
-type lentRoom struct {
-	takes map[requestID]int
-	bytes int
-}
-
-// keepsTuples reports whether a Take's record holds what it takes.
-func (c *call) keepsTuples() bool {
-	take := c.Command.(*command.Take)
-	return take.Move == nil && !take.Requeue
-}
-
-// lendRoom reports whether a named take of this size may go ahead.
-func (l *leader) lendRoom(c *call, bytes int) bool {
-	lent := &l.host.lent
-	if !l.store.OutOfRoom() {
-		*lent = lentRoom{}
-		return true
-	}
-	if lent.bytes >= mostLentBytes {
-		return false
-	}
-	if lent.takes == nil {
-		lent.takes = map[requestID]int{}
-	}
-	id := c.requestID()
-	id.name = strings.Clone(id.name)
-	lent.takes[id] += bytes
-	lent.bytes += bytes
-	return true
-}
-
-// repay is for an Acknowledge.
-func (r *lentRoom) repay(c *call) {
-	id := c.requestID()
-	r.bytes -= r.takes[id]
-	delete(r.takes, id)
 }

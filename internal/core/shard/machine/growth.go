@@ -8,18 +8,26 @@ import (
 // numberBytes is by how much a tuple's size may differ for the value of one number.
 const numberBytes = 8
 
-// UpdateGrows reports whether an update would now store a new tuple or a larger one. It changes
-// nothing, and searches no more than applying the update with that decision would.
-func (m *Machine) UpdateGrows(space uint64, u *wire.Update, d *command.Decision) bool {
+// UpdateGrows reports whether an update would now store a new tuple or a larger one, and if not, how large the answer
+// is that its record would keep. It changes nothing, and searches no more than applying the update with that decision would.
+func (m *Machine) UpdateGrows(space uint64, u *wire.Update, d *command.Decision) (grows bool, answerBytes int) {
 	m.searchHints = indexHints(d.SearchHints)
 	bag, seq, found, sure := m.matchOf(m.target(space, u.Pattern), d.Pick)
 	if !found {
-		return sure && len(u.Initial) > 0
+		return sure && len(u.Initial) > 0, len(u.Operand)
 	}
 	current, count := m.store.Read(bag, seq, seq+1, nil)
 	if count == 0 { // The store has failed.
-		return false
+		return false, 0
 	}
 	next, _, _ := m.evaluate(u, current)
-	return len(next) > len(current)+numberBytes
+	return len(next) > len(current)+numberBytes, len(next)
+}
+
+// AnswerBytes is the size of the answer in memory that an unnamed request's own would replace.
+func (m *Machine) AnswerBytes(c *command.Request) int {
+	if record := m.slots.get(slotOf(c)); record != nil {
+		return record.answerBytes()
+	}
+	return 0
 }

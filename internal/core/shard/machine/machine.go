@@ -172,7 +172,7 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 	case *command.Undo:
 		outcome = m.undo(c)
 	case *command.Advance:
-		outcome = m.advance(c)
+		outcome = m.advance(c, &logged.Decision)
 	default:
 		outcome = m.runOnce(logged)
 	}
@@ -291,6 +291,7 @@ func (m *Machine) drop(space uint64) {
 	}
 	m.ledger.dropped[space] = true
 	m.dropClaims(space)
+	m.dropAnswers(space)
 	inSpace := func(bag store.BagKey, _ uint64) bool { return bag.Space() == space }
 	maps.DeleteFunc(m.ledger.finished, inSpace)
 	maps.DeleteFunc(m.ledger.removed, inSpace)

@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Requests run once because each outcome is recorded in the entry that causes it.
@@ -171,10 +172,13 @@ func (m *Machine) Home(c *command.Request) command.Outcome {
 	return home
 }
 
-func (m *Machine) advance(c *command.Advance) command.Outcome {
+func (m *Machine) advance(c *command.Advance, d *command.Decision) command.Outcome {
 	home := m.Home(&c.Request)
 	if home.Status != command.Done || home.Attempt != c.Attempt {
 		return home
+	}
+	if d.DiskFull {
+		return m.diskFull()
 	}
 	if c.Ending != command.Undecided {
 		home.Status = c.Ending
@@ -206,10 +210,22 @@ func (m *Machine) acknowledge(c *command.Request) command.Outcome {
 
 // acknowledgeSlot is for a client that has gone on to its slot's next request.
 func (m *Machine) acknowledgeSlot(c *command.Request) {
-	if record := m.slots.get(slotOf(c)); record != nil && record.Seq == c.Seq && record.answerBytes() > 0 {
-		take := command.Request{Space: record.Space, Client: c.Client, Slot: c.Slot, Seq: c.Seq, Attempt: record.Attempt}
-		m.recordSlot(&take, record, new(acknowledged()))
+	record := m.slots.get(slotOf(c))
+	if record == nil && m.Version() >= wire.Version3 {
+		record = m.spilledRecord(c)
 	}
+	if record != nil && record.Seq == c.Seq && record.answerBytes() > 0 {
+		if record.spilled {
+			m.freeShelved(record.id())
+		}
+		m.replaceAnswer(record, acknowledged())
+	}
+}
+
+// replaceAnswer gives a slot's request another outcome, so that its tuples can go.
+func (m *Machine) replaceAnswer(record *slotRecord, outcome command.Outcome) {
+	same := command.Request{Space: record.Space, Client: record.Client, Slot: record.Slot, Seq: record.Seq, Attempt: record.Attempt, Stamp: record.Stamp}
+	m.recordSlot(&same, record, &outcome)
 }
 
 func acknowledged() command.Outcome {

@@ -46,10 +46,10 @@ func (m *Machine) spill(c *command.Spill) {
 		m.joinHaul(record)
 		g.Stamp, g.Seen = max(g.Stamp, record.Stamp), max(g.Seen, record.Seen)
 		g.Records, g.Bytes = g.Records+1, g.Bytes+record.Outcome.Msgsize()
-		m.store.Put(g.space(), record.id().key(), m.encode(record))
 		if m.Version() >= wire.Version3 && len(record.Outcome.Tuples) >= largeAnswerBytes {
-			m.dropEarlierCopies(record.id())
+			m.dropEarlierCopies(record)
 		}
+		m.store.Put(g.space(), record.id().key(), m.encode(m.shelve(g, record)))
 		m.removeSlotRecord(record)
 	}
 }
@@ -58,9 +58,20 @@ func (m *Machine) spill(c *command.Spill) {
 var largeAnswerBytes = threshold.Of(16<<10, 16)
 
 // dropEarlierCopies keeps a collector that runs all day from leaving a batch in every generation.
-func (m *Machine) dropEarlierCopies(id slotID) {
+func (m *Machine) dropEarlierCopies(latest *slotRecord) {
 	for _, g := range m.ledger.spilled[:len(m.ledger.spilled)-1] {
-		m.store.Delete(g.space(), id.key())
+		m.store.Delete(g.space(), latest.id().key())
+		m.store.Delete(g.shelf(latest.Space), latest.id().key())
+	}
+}
+
+// freeShelved is for a slot whose latest record is in memory again.
+func (m *Machine) freeShelved(id slotID) {
+	for _, g := range m.ledger.spilled {
+		if record := m.recordIn(&g, id); record != nil {
+			m.store.Delete(g.space(), id.key())
+			m.store.Free(g.shelf(record.Space), id.key())
+		}
 	}
 }
 
@@ -79,13 +90,24 @@ func (m *Machine) spilledRecord(c *command.Request) *slotRecord {
 		if c.Stamp > g.Stamp {
 			continue
 		}
-		if value, ok := m.store.Get(g.space(), slotOf(c).key()); ok {
-			record := &slotRecord{spilled: true}
-			decode(value, record)
-			return record
+		if record := m.recordIn(&g, slotOf(c)); record != nil {
+			return m.unshelve(&g, record)
 		}
 	}
 	return nil
+}
+
+// recordIn returns a slot's record in one generation, without the tuples that are on a shelf, or nil.
+func (m *Machine) recordIn(g *generation, id slotID) *slotRecord { return m.readSpilled(g.space(), id) }
+
+func (m *Machine) readSpilled(space uint64, id slotID) *slotRecord {
+	value, ok := m.store.Get(space, id.key())
+	if !ok {
+		return nil
+	}
+	record := &slotRecord{spilled: true}
+	decode(value, record)
+	return record
 }
 
 // forgetSpilled reports whether no generation is left.
@@ -93,6 +115,7 @@ func (m *Machine) forgetSpilled(before uint64) (all bool) {
 	spilled := &m.ledger.spilled
 	for len(*spilled) > 0 && (*spilled)[0].Seen < before {
 		m.ledger.floor = max(m.ledger.floor, (*spilled)[0].Stamp, 1)
+		m.dropShelves(&(*spilled)[0])
 		m.store.DropSpace((*spilled)[0].space())
 		*spilled = (*spilled)[1:]
 	}

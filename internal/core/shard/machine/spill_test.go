@@ -15,7 +15,13 @@ import (
 
 // Whatever is spilled, forgotten or restarted, a retry gets its answer or a refusal, and never runs.
 func TestSpilledRecordsAnswerRetriesUntilTheyAreForgotten(t *testing.T) {
-	r, random := newSavingRig(t, wire.Version2), rand.New(rand.NewPCG(1, 2))
+	for _, version := range []uint32{wire.Version2, wire.Version3} {
+		checkSpilledRecords(t, version)
+	}
+}
+
+func checkSpilledRecords(t *testing.T, version uint32) {
+	r, random := newSavingRig(t, version), rand.New(rand.NewPCG(1, 2))
 	type answered struct {
 		request command.Request
 		tuples  []byte
@@ -41,7 +47,7 @@ func TestSpilledRecordsAnswerRetriesUntilTheyAreForgotten(t *testing.T) {
 			request := command.Request{Space: 1, Client: 2*random.Uint64N(12) + 1, Seq: now, Stamp: now}
 			outcome, record := r.decided(&request)
 			require.Equal(t, command.Undecided, outcome.Status)
-			job := r.newJob(20)
+			job := r.newJob([]int{20, shelvedBytes, largeAnswerBytes}[random.IntN(3)])
 			r.record(&request, record, &command.Outcome{Status: command.Done, Count: 1, Tuples: job})
 			history, latest[request.Client] = append(history, answered{request, job}), request.Seq
 		}

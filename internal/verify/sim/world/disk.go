@@ -25,6 +25,8 @@ type Disk struct {
 	// While these are above zero, no work off the loop runs; the disk reports that it
 	// has little room; writes fail for lack of room.
 	Stuck, NearlyFull, Full int
+	// LastBytes has the disk report only 20 MiB.
+	LastBytes bool
 
 	world *World
 	fs    *vfs.MemFS

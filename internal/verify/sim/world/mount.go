@@ -120,6 +120,9 @@ func (m *mount) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if !isPebbles(path) && (m.disk.NearlyFull > 0 || m.disk.Full > 0) {
 		free = 64 << 20
 	}
+	if !isPebbles(path) && m.disk.LastBytes {
+		free = 20 << 20
+	}
 	return vfs.DiskUsage{AvailBytes: free, TotalBytes: diskBytes, UsedBytes: diskBytes - free}, nil
 }
 

@@ -1,0 +1,23 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+)
+
+const drainPrefix = "drain/"
+
+// DrainName is the request ID of a drain's take. A drain acknowledges its takes in the order of their
+// numbers. Those have one width, so that the names sort in that order too, and their records lie together on disk.
+func DrainName(drain string, take uint64) string {
+	return fmt.Sprintf("%s%s/%010d", drainPrefix, drain, take)
+}
+
+// DrainOf returns the drain that a request ID belongs to, or "".
+func DrainOf(name string) string {
+	rest, hasPrefix := strings.CutPrefix(name, drainPrefix)
+	if drain, _, hasNumber := strings.Cut(rest, "/"); hasPrefix && hasNumber {
+		return drain
+	}
+	return ""
+}
