@@ -218,19 +218,24 @@ func TestAWorkerThatParksItsLastJobsIsNoSuccess(t *testing.T) {
 func TestAFleetThatParksOneLastJobEachIsNoSuccess(t *testing.T) {
 	const workers = 9
 	s := newSpace(t, nil)
-	require.NoError(t, s.OutMany(s.ctx, manyJobs(workers)))
-	var started sync.WaitGroup
-	started.Add(workers)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(2*workers)))
+	var rounds [2]sync.WaitGroup
+	rounds[0].Add(workers)
+	rounds[1].Add(workers)
 	var fleet errgroup.Group
 	for range workers {
 		fleet.Go(func() error {
-			return s.Work(s.ctx, intJobs, func(ctx context.Context, _ sl.Tuple) (sl.Effects, error) {
-				if sl.ClaimOf(ctx).Failures == 0 {
-					started.Done()
-					started.Wait()
+			runs := 0
+			return s.Work(s.ctx, intJobs, func(context.Context, sl.Tuple) (sl.Effects, error) {
+				if runs++; runs <= len(rounds) {
+					rounds[runs-1].Done()
+					rounds[runs-1].Wait()
+				}
+				if runs == 1 {
+					return sl.Effects{}, nil
 				}
 				return sl.Effects{}, errPoison
-			}, sl.UntilDone(), sl.WithTries(2))
+			}, sl.UntilDone(), sl.WithTries(2), sl.WithAhead(0))
 		})
 	}
 	require.ErrorIs(t, fleet.Wait(), sl.ErrWorkerBroken)

@@ -84,15 +84,18 @@ def test_a_loop_takes_over_from_one_that_passed_over_bad_jobs(space, run):
 
 def test_a_fleet_that_parks_one_last_job_each_is_no_success(space):
     workers = 9
-    space.out_many([("job", n) for n in range(workers)])
+    space.out_many([("job", n) for n in range(2 * workers)])
     all_started = threading.Barrier(workers)
 
     def work(_):
         try:
-            for job in space.jobs("job", int, until_done=True, tries=2):
-                if not job.failures:
+            for run, job in enumerate(space.jobs("job", int, until_done=True, tries=2)):
+                if run < 2:
                     all_started.wait()
-                job.fail("no licence")
+                if run:
+                    job.fail("no licence")
+                else:
+                    job.finish()
         except shardline.WorkerFailing:
             return False
         return True
