@@ -73,11 +73,9 @@ def test_many_other_bags_do_not_hide_whether_a_pattern_had_a_job(space, monkeypa
 @either_loop
 def test_a_loop_takes_over_from_one_that_passed_over_bad_jobs(space, run):
     space.out_many([("job", n) for n in range(-12, 10)])
-    for job in space.jobs("job", int, keep_going=True, tries=1):
+    for job in space.jobs("job", int, keep_going=True, tries=1, limit=18):
         with job:
             fail_negatives(job)
-        if job.tuple[1] == 5:
-            break
     run(space, tries=1)
     assert space.count("job", int) == (0, 0, 12)
 
