@@ -126,10 +126,12 @@ def test_failures_park_a_job_and_releases_do_not(space):
     assert space.count("job", int) == (1, 0, 0)
 
 
-@pytest.mark.parametrize("error", [KeyboardInterrupt, shardline.DiskFull])
-def test_what_is_not_the_jobs_fault_counts_no_try_and_stops_the_loop(space, error):
+@pytest.mark.parametrize(
+    ("error", "keep_going"), [(KeyboardInterrupt, True), (shardline.DiskFull, False)]
+)
+def test_what_is_not_the_jobs_fault_counts_no_try_and_stops_the_loop(space, error, keep_going):
     space.out("job", 1)
-    with pytest.raises(error), next(space.jobs("job", int, keep_going=True, tries=1)):
+    with pytest.raises(error), next(space.jobs("job", int, keep_going=keep_going, tries=1)):
         raise error
     assert space.count("job", int) == (1, 0, 0)
 
