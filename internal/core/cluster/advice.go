@@ -96,7 +96,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 		}
 	}
 	each(func(m surveyed) bool {
-		return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 && !needsOldFolder(m)
+		return m.State == catalog.Draining && state.Holding(m.Member.ID) == 0 && !state.MayHoldMore(&m.Member) && !needsOldFolder(m)
 	},
 		"Drained: %s. Run `shardline node remove ADDR` to finish.")
 	each(needsOldFolder, "An empty folder has taken the place of an older one, which some shards still count on: %s. "+

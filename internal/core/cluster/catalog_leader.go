@@ -184,7 +184,8 @@ func (o *catalogLeadership) hear(from NodeID, m *report) {
 	}
 	for _, settle := range m.Settles {
 		// A deposed leader's members may match the catalog's only because it has missed their changes.
-		if group := &c.state.Groups[settle.Group]; group.Moving() && group.Epoch == settle.Epoch && o.groups[settle.Group].leader == from {
+		settles := c.state.AwaitsSettle(settle.Group) && c.state.Groups[settle.Group].Epoch == settle.Epoch && o.groups[settle.Group].leader == from
+		if settle.Kind == catalog.Settle && settles || settle.Kind == catalog.Vacate && c.state.MayVacate(uint64(from)) {
 			o.enqueue(pendingChange{change: settle})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/tools/operator"
 )
 
 var acceptLoss = admin.Consent{AcceptLoss: true}
@@ -173,13 +174,14 @@ func TestStatusSaysToRestoreAgainIfTheFirstNodeIsLost(t *testing.T) {
 	assert.NotContains(t, advice, "rebuild-catalog")
 }
 
-func TestARebuildFromAnOldCopyKeepsTheShardsOfLaterNodes(t *testing.T) {
-	r := found(t, 4, cluster.Config{Shards: 1, RebuildAfter: 10 * time.Second})
+// rebuildFromAnOldCopy has the catalog rebuilt on a node that has missed the move of the only shard to later nodes, which are down.
+func rebuildFromAnOldCopy(t *testing.T) (r *rig, behind *testNode, later []*testNode) {
+	r = found(t, 4, cluster.Config{Shards: 1, RebuildAfter: 10 * time.Second})
 	r.count(0)
 	first, behind := slices.Clone(r.nodes[:3]), r.nodes[3]
 	r.Run(3 * time.Second)
 	r.kill(behind)
-	later := []*testNode{r.add(nil), r.add(nil), r.add(nil)}
+	later = []*testNode{r.add(nil), r.add(nil), r.add(nil)}
 	r.whole(time.Minute)
 	for _, n := range first {
 		require.NoError(t, r.admin(n, admin.DrainNode, admin.NodeRef{Addr: n.Addr()}, nil))
@@ -193,6 +195,37 @@ func TestARebuildFromAnOldCopyKeepsTheShardsOfLaterNodes(t *testing.T) {
 	behind.Start()
 	r.Run(3 * time.Second)
 	require.NoError(t, r.admin(behind, admin.RebuildCatalog, acceptLoss, nil))
+	return r, behind, later
+}
+
+func TestADrainAfterARebuildFromAnOldCopyWaitsForReplicasThatTheCopyLacks(t *testing.T) {
+	r, behind, later := rebuildFromAnOldCopy(t)
+	r.start(later...)
+	r.Run(5 * time.Second)
+	r.add(func(c *cluster.Config) { c.Join = []string{behind.config.Addr} })
+	r.Run(time.Second)
+	for _, n := range later[:2] {
+		require.NoError(t, r.operator(behind, time.Minute).Drain(n.config.Addr))
+		require.NoError(t, r.operator(behind, time.Minute).Remove(n.config.Addr))
+		n.PowerOff()
+	}
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestAfterARebuildAShardThatIsDownHoldsBackOnlyNodesThatMayHaveIt(t *testing.T) {
+	r, behind, later := rebuildFromAnOldCopy(t)
+	r.start(later[0])
+	join := func(c *cluster.Config) { c.Join = []string{behind.config.Addr} }
+	r.add(join)
+	r.Run(30 * time.Second)
+	empty := r.add(join)
+	require.True(t, r.RunUntil(5*time.Second, func() bool { return empty.View() != nil }))
+	require.NoError(t, r.operator(behind, 5*time.Second).Drain(empty.config.Addr))
+	require.ErrorAs(t, r.operator(behind, 5*time.Second).Drain(later[0].config.Addr), &operator.UnfinishedError{})
+}
+
+func TestARebuildFromAnOldCopyKeepsTheShardsOfLaterNodes(t *testing.T) {
+	r, _, later := rebuildFromAnOldCopy(t)
 	r.start(later...)
 	r.Run(20 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))

@@ -300,5 +300,8 @@ func (c *Cluster) settles() (changes []catalog.Change) {
 			changes = append(changes, *r.settle)
 		}
 	}
+	if self := uint64(c.me.ID); c.state.MayVacate(self) && len(c.host.Groups())+len(c.host.Damaged()) == 0 {
+		changes = append(changes, catalog.Change{Kind: catalog.Vacate, Member: &catalog.Member{ID: self}})
+	}
 	return changes
 }

@@ -227,6 +227,11 @@ func (c *Cluster) listMembers() []admin.Member {
 			holding[id]++
 		}
 	}
+	for _, m := range c.state.Members {
+		if c.state.MayHoldMore(&m) {
+			holding[m.ID] = max(holding[m.ID], len(c.state.Unconfirmed))
+		}
+	}
 	var members []admin.Member
 	for _, m := range slices.Concat(c.state.Members, c.state.Former) {
 		members = append(members, admin.Member{ID: catalog.MemberName(m.ID), Addr: m.Addr, State: memberStates[m.State], Replicas: holding[m.ID]})

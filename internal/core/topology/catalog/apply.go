@@ -56,7 +56,10 @@ func (s *State) apply(c *Change) (result Result) {
 	case Settle:
 		if group := &s.Groups[c.Group]; group.Epoch == c.Epoch {
 			group.Leaving, group.Settled = nil, *c.Settled
+			s.confirm(c.Group)
 		}
+	case Vacate:
+		s.vacate(c.Member.ID)
 	case CreateSpace:
 		result.Space, result.Err = s.createSpace(*c.Space)
 	case DropSpace, EmptySpace:
@@ -184,7 +187,7 @@ func (s *State) Holding(node uint64) (count int) {
 
 func (s *State) forgetDeparted() {
 	s.Members = slices.DeleteFunc(s.Members, func(member Member) bool {
-		if member.State < Removed || s.Holding(member.ID) > 0 {
+		if member.State < Removed || s.Holding(member.ID) > 0 || s.MayHoldMore(&member) {
 			return false
 		}
 		s.Former = slices.Concat(s.Former[max(0, len(s.Former)+1-formerMembers):], []Member{member})

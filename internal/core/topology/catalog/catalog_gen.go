@@ -1221,8 +1221,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(12)
-	var zb0001Mask uint16 /* 12 bits */
+	zb0001Len := uint32(14)
+	var zb0001Mask uint16 /* 14 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1231,6 +1231,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Requests == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800
+	}
+	if z.Unconfirmed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000
+	}
+	if z.Vacant == nil {
+		zb0001Len--
+		zb0001Mask |= 0x2000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1315,6 +1323,22 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Requests)))
 			for za0006 := range z.Requests {
 				o = msgp.AppendUint64(o, z.Requests[za0006])
+			}
+		}
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+			// string "Unconfirmed"
+			o = append(o, 0xab, 0x55, 0x6e, 0x63, 0x6f, 0x6e, 0x66, 0x69, 0x72, 0x6d, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unconfirmed)))
+			for za0007 := range z.Unconfirmed {
+				o = msgp.AppendUint32(o, z.Unconfirmed[za0007])
+			}
+		}
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "Vacant"
+			o = append(o, 0xa6, 0x56, 0x61, 0x63, 0x61, 0x6e, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Vacant)))
+			for za0008 := range z.Vacant {
+				o = msgp.AppendUint64(o, z.Vacant[za0008])
 			}
 		}
 	}
@@ -1518,6 +1542,44 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unconfirmed":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unconfirmed")
+				return
+			}
+			if cap(z.Unconfirmed) >= int(zb0009) {
+				z.Unconfirmed = (z.Unconfirmed)[:zb0009]
+			} else {
+				z.Unconfirmed = make([]uint32, zb0009)
+			}
+			for za0007 := range z.Unconfirmed {
+				z.Unconfirmed[za0007], bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unconfirmed", za0007)
+					return
+				}
+			}
+		case "Vacant":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vacant")
+				return
+			}
+			if cap(z.Vacant) >= int(zb0010) {
+				z.Vacant = (z.Vacant)[:zb0010]
+			} else {
+				z.Vacant = make([]uint64, zb0010)
+			}
+			for za0008 := range z.Vacant {
+				z.Vacant[za0008], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Vacant", za0008)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1552,6 +1614,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size))
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size))
 	return
 }

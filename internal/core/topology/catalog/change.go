@@ -27,6 +27,8 @@ const (
 	Reinstate
 	// Raise sets the cluster version to ClusterVersion, if that is higher.
 	Raise
+	// Vacate records that Member.ID, which is leaving, has no replica of any shard. It needs version 3.
+	Vacate
 )
 
 // Change is one command to the catalog.

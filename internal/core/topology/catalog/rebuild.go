@@ -30,5 +30,44 @@ func (s *State) Rebuilt(founders []uint64, chance uint16, clusterVersion uint32)
 	for i := range next.Groups {
 		next.Groups[i].Epoch += skippedEpochs
 	}
+	next.Unconfirmed, next.Vacant = make([]uint32, s.Shards), nil
+	for shard := range s.Shards {
+		next.Unconfirmed[shard] = shard
+	}
 	return &next
+}
+
+// The copy may have missed any move. So until a shard's leader has settled it again, any member may hold
+// one of its replicas. Only a member's own word rules that out, which lets it leave while some shard is down.
+
+// AwaitsSettle reports whether a group's leader must say when it has reached its Voters.
+func (s *State) AwaitsSettle(group uint32) bool {
+	_, unconfirmed := slices.BinarySearch(s.Unconfirmed, group)
+	return unconfirmed || s.Groups[group].Moving()
+}
+
+// MayHoldMore reports whether a member may have replicas that Holding does not count.
+func (s *State) MayHoldMore(member *Member) bool {
+	return len(s.Unconfirmed) > 0 && !member.GatewayOnly && !slices.Contains(s.Vacant, member.ID)
+}
+
+// MayVacate reports whether a Vacate for this member would change anything. It must be one that gets no new replica.
+func (s *State) MayVacate(id uint64) bool {
+	member := s.Member(id)
+	return member != nil && (member.State == Draining || member.State == Removed) && s.MayHoldMore(member) && s.Holding(id) == 0
+}
+
+func (s *State) confirm(group uint32) {
+	if at, found := slices.BinarySearch(s.Unconfirmed, group); found {
+		s.Unconfirmed = slices.Concat(s.Unconfirmed[:at], s.Unconfirmed[at+1:])
+	}
+	if len(s.Unconfirmed) == 0 {
+		s.Vacant = nil
+	}
+}
+
+func (s *State) vacate(id uint64) {
+	if s.MayVacate(id) {
+		s.Vacant = append(slices.Clip(s.Vacant), id)
+	}
 }

@@ -122,6 +122,10 @@ type State struct {
 	ClusterVersion uint32 `msg:",omitempty"`
 	// Requests are the records of the latest changes that had a Request, oldest first. They need version 2.
 	Requests []uint64 `msg:",omitempty"`
+	// Unconfirmed are the shards that have not settled since a rebuild, and Vacant the leaving members
+	// that have since said that they hold no replica. See rebuild.go.
+	Unconfirmed []uint32 `msg:",omitempty"`
+	Vacant      []uint64 `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard
