@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -34,24 +35,50 @@ func (t *openTake) reserveAlone() {
 }
 
 // stopReserving gives back at once a match whose offer crosses the withdrawal.
-func (t *openTake) stopReserving() {
-	g, shard := t.gateway, t.shards[0]
-	g.links.Withdraw(t.reserving, func(a *command.Answer) {
-		if a.Outcome.Status == command.Done {
-			g.decline(wire.Attempt{Shard: shard, Reservation: a.Token})
-		}
-	})
-	t.reserving = nil
+func (r *Request) stopReserving(reserving *link.Call) {
+	r.gateway.links.Withdraw(reserving, r.declineIfOffered)
+}
+
+func (r *Request) declineIfOffered(a *command.Answer) {
+	if a.Outcome.Status == command.Done {
+		r.gateway.decline(wire.Attempt{Shard: r.shards[0], Reservation: a.Token})
+	}
 }
 
 // startPatience times the wait of a take that has asked for that. A cancel from its client could overtake
 // the first offer, so that a take with a short time-out would miss a match that was there all along.
 func (t *openTake) startPatience() {
-	if t.PatienceMillis > 0 && waitsByOffer(t.Request.Request) {
-		t.after(time.Duration(t.PatienceMillis)*time.Millisecond, func() {
-			t.isOverdue = true
-			t.timeOutIfOverdue()
+	t.afterPatience(func() {
+		t.isOverdue = true
+		t.timeOutIfOverdue()
+	})
+}
+
+func (r *Request) afterPatience(f func()) {
+	if r.PatienceMillis > 0 && r.Offers && (r.Op == wire.OpIn || r.Op == wire.OpClaim) {
+		r.after(time.Duration(r.PatienceMillis)*time.Millisecond, f)
+	}
+}
+
+// startPatience is for a named take, which waits at its leader. A cancel could overtake the search for its
+// match. A Reserve cannot, as it joins the same queue, so the cancel waits for the first word of one.
+func (o *directedTake) startPatience() {
+	o.afterPatience(func() {
+		if o.Cancel {
+			return
+		}
+		o.reserving = o.gateway.call(o.shards[0], &command.Reserve{Query: o.query()}, func(a *command.Answer) {
+			o.declineIfOffered(a)
+			o.leave()
+			o.cancel()
 		})
+	})
+}
+
+func (o *directedTake) leave() {
+	if o.reserving != nil {
+		o.stopReserving(o.reserving)
+		o.reserving = nil
 	}
 }
 

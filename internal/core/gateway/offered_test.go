@@ -36,3 +36,23 @@ func TestATakeOnADryShardWaitsUntilItIsOutOfPatience(t *testing.T) {
 	r.pass(200 * time.Millisecond)
 	require.Equal(t, "timeout", w.expectReply().Code)
 }
+
+func TestANamedTakeOutOfPatienceIsCancelledOnlyOnceItsShardHasSearched(t *testing.T) {
+	for _, word := range []command.Status{command.Done, command.Dry} {
+		r := newRig(t, wire.Version3)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpIn, Name: "poll", Pattern: anyJob, Offers: true, PatienceMillis: 1})
+		expectCall[*command.Take](r)
+		r.pass(200 * time.Millisecond)
+		_, call := expectCall[*command.Reserve](r)
+		r.expectNoCall()
+		call.answer(status(word))
+		if word == command.Done {
+			expectCall[*command.Decline](r)
+		}
+		_, closing := expectCall[*command.Close](r)
+		require.Equal(t, word == command.Dry, call.withdrawn)
+		closing.answer(status(command.Cancelled))
+		require.Equal(t, "timeout", w.expectReply().Code)
+	}
+}

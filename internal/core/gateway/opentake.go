@@ -144,7 +144,8 @@ func (t *openTake) stopListening() {
 		t.pool.leave(t)
 	}
 	if t.reserving != nil {
-		t.stopReserving()
+		t.stopReserving(t.reserving)
+		t.reserving = nil
 	}
 	t.seat.leave()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -36,9 +37,16 @@ func (o *blocking) answered(a *command.Answer) {
 }
 
 // directedTake is an in, inp, claim, requeue or move on one shard.
-type directedTake struct{ blocking }
+type directedTake struct {
+	blocking
+	// reserving is set once its patience is over; see offered.go.
+	reserving *link.Call
+}
 
-func (o *directedTake) start() { o.send(o.takeCommand()) }
+func (o *directedTake) start() {
+	o.startPatience()
+	o.send(o.takeCommand())
+}
 
 func (r *Request) takeCommand() *command.Take {
 	take := &command.Take{Request: r.identity(), Area: r.takenArea(), Pattern: r.Pattern, Max: r.batch(r.Max), Move: r.move}

@@ -84,7 +84,7 @@ func (o operation) serve(x *exchange) error {
 	}
 	// The session dies with this node, so it could not fetch what a waiting take has won after a crash.
 	request.Offers = o.op == wire.OpIn || o.op == wire.OpClaim
-	if request.Offers && request.Name == "" && timeout > 0 && timeout < firstLookWait {
+	if request.Offers && timeout > 0 && timeout < firstLookWait {
 		request.PatienceMillis, timeout = uint32(timeout.Milliseconds()), firstLookWait
 	}
 	ctx := x.r.Context()
