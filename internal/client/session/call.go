@@ -23,6 +23,8 @@ type call struct {
 	done chan struct{}
 	// onEnd, if set, runs after that, without the lock.
 	onEnd func()
+	// onCutOff, if set, is from OnCutOff.
+	onCutOff func()
 	// busy is set until the call ends, and sent once a node may have seen it.
 	busy, sent bool
 	// sentOn is the first connection that carried it.
@@ -106,7 +108,9 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 		s.mu.Unlock()
 		return nil, err
 	}
-	return s.start(request, false), nil
+	c := s.start(request, false)
+	c.onCutOff = s.cutOffNotifier(ctx)
+	return c, nil
 }
 
 func (s *Session) await(ctx context.Context, c *call) (wire.Reply, error) {
@@ -223,7 +227,7 @@ func (s *Session) end(c *call, err error) {
 	default:
 		go c.onEnd()
 	}
-	c.onEnd = nil
+	c.onEnd, c.onCutOff = nil, nil
 	s.outstanding--
 	s.signalIfSettled()
 }

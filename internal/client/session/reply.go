@@ -72,6 +72,8 @@ func (s *Session) receive(reply *wire.Reply) {
 		s.bound = true
 		s.noteServed()
 		s.conclude(c, reply)
+	case reply.Move && reply.Code != "" && c.onCutOff != nil:
+		c.onCutOff()
 	case reply.Move:
 		s.noteTrouble(errMoved)
 		s.move(c)

@@ -1,34 +1,75 @@
 package gateway
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
 
 // A library leaves a node that cannot reach its shards. An HTTP request has nowhere else to go, so it
 // must be ended, but only if another node could do better. That is likely if this one cannot reach the
-// catalog either, since a shard that is merely down leaves the catalog within reach.
+// catalog either, since a shard that is merely down leaves the catalog within reach. The catalog may be
+// down too, so a request that the shards within reach can serve goes on.
 
 // cutOffAfter is the silence of a shard after which the catalog is tried.
 const cutOffAfter = 2 * unreachableAfter
 
 type cutOffWatch struct {
-	notify func()
-	asking bool
-	nextAt time.Duration
+	// clients are those that are told, and may have closed.
+	clients []*Client
+	asking  bool
+	nextAt  time.Duration
 }
 
-// OnCutOff has notify called on the loop, every few seconds, while requests wait on a node that is cut off from its cluster.
-func (g *Gateway) OnCutOff(notify func()) { g.cutOff.notify = notify }
+// TellOfCutOff is for a client that cannot move. Every few seconds, each of its requests that is
+// stranded on this node gets a reply with both Move and a Code, which does not end it.
+func (c *Client) TellOfCutOff() {
+	w := &c.gateway.cutOff
+	w.clients = append(slices.DeleteFunc(w.clients, func(c *Client) bool { return !c.isOpen() }), c)
+}
 
 func (g *Gateway) watchForCutOff() {
 	w := &g.cutOff
-	stuck := func() bool { return g.links.LongestSilence() >= cutOffAfter*g.cluster.View().TimeoutScale() }
-	if w.notify == nil || w.asking || g.env.Now() < w.nextAt || !stuck() {
+	if len(w.clients) == 0 || w.asking || g.env.Now() < w.nextAt || g.links.LongestSilence() < g.cutOffAfter() {
 		return
 	}
 	w.asking = true
 	g.cluster.Sync(func(err error) {
 		w.asking, w.nextAt = false, g.env.Now()+unreachableAfter
-		if err != nil && stuck() {
-			w.notify()
+		if err == nil {
+			return
+		}
+		for _, c := range w.clients {
+			for _, r := range c.running {
+				if r != nil && r.isStranded() {
+					c.send(r.Request, &wire.Reply{Move: true, Code: string(errcode.Unavailable)})
+				}
+			}
 		}
 	})
+}
+
+func (g *Gateway) cutOffAfter() time.Duration { return cutOffAfter * g.cluster.View().TimeoutScale() }
+
+// isStranded reports whether the request needs a silent shard. One that any of several shards
+// can serve stays while this node reaches most of those that it has asked, as no other node could reach more.
+func (r *Request) isStranded() bool {
+	links, after := r.gateway.links, r.gateway.cutOffAfter()
+	isSilent := func(shard uint32) bool { return links.Silence(shard) >= after }
+	switch r.operation.(type) {
+	case *openTake, *openRead:
+	default:
+		return r.waitsFor(isSilent)
+	}
+	lead := 0
+	for _, shard := range r.shards {
+		if isSilent(shard) {
+			lead--
+		} else if links.HasCalls(shard) {
+			lead++
+		}
+	}
+	return r.calledAny(isSilent) || lead <= 0 && r.operation.needs(isSilent)
 }

@@ -109,8 +109,12 @@ func (r *Request) needs(func(uint32) bool) bool { return false }
 
 // waitsFor reports whether the request cannot go on without one of these shards.
 func (r *Request) waitsFor(shards func(uint32) bool) bool {
-	return r.operation.needs(shards) ||
-		slices.ContainsFunc(r.calls, func(call *link.Call) bool { return call.Waiting() && shards(call.Shard()) })
+	return r.operation.needs(shards) || r.calledAny(shards)
+}
+
+// calledAny reports whether one of the request's own calls waits at one of these shards.
+func (r *Request) calledAny(shards func(uint32) bool) bool {
+	return slices.ContainsFunc(r.calls, func(call *link.Call) bool { return call.Waiting() && shards(call.Shard()) })
 }
 
 // repeat takes in a copy of the request that cancels it or accepts an offer.

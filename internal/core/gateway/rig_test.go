@@ -35,6 +35,8 @@ type rig struct {
 	holds []*command.Hold
 	// lastHold is the call of the latest report, for the tests that do answer.
 	lastHold *leaderCall
+	// syncErr is how a read of the catalog ends.
+	syncErr error
 	// catalog, if it is set, answers administrative commands.
 	catalog func(command string) error
 }
@@ -61,7 +63,7 @@ func (r *rig) replaceLeader(shard uint32) {
 
 func (r *rig) Now() time.Duration    { return r.now }
 func (r *rig) View() *topology.View  { return r.view }
-func (r *rig) Sync(done func(error)) { done(nil) }
+func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")

@@ -85,6 +85,9 @@ func (l *Links) Silence(shard uint32) time.Duration {
 	return 0
 }
 
+// HasCalls reports whether this node has lately waited for a shard, so that its Silence means something.
+func (l *Links) HasCalls(shard uint32) bool { return l.stream(shard).isBusy }
+
 // LongestSilence is the highest Silence of any shard.
 func (l *Links) LongestSilence() (longest time.Duration) {
 	for _, s := range l.busy {

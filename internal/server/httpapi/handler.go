@@ -50,7 +50,7 @@ type endpoint func(*exchange) error
 // connection that speaks the client protocol from the preamble on. Large bodies take
 // turns, so that they have at most uploadBytes together, or one is alone.
 func New(dial func(ctx context.Context) (net.Conn, error), uploadBytes int64) *Handler {
-	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), uploads: uploads{semaphore.NewWeighted(uploadBytes), uploadBytes}}
+	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), uploads: uploads{semaphore.NewWeighted(uploadBytes), uploadBytes}}
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(serve))
