@@ -39,3 +39,17 @@ A node was paused six times while 300 callers hung up. These are the jobs lost i
 | New | New | 0 |
 
 So the node's own check could not help there, as HAProxy had not seen the hang-up itself.
+
+## What HAProxy still hides
+
+HAProxy stops reading once its buffer is full of pipelined requests, and it needs 5 s to find a machine dead. An unnamed take loses a tuple that comes meanwhile. These were weighed with HAProxy 2.6, and none is used.
+
+| Option | Result |
+|---|---|
+| `tune.bufsize 65536` | A hang-up was seen behind 40 KiB, and not behind 120 KiB. |
+| `mode tcp` | Seen behind 40 KiB, and not behind 600 KiB. It does nothing for a dead machine, and a caller's connection would stay with a node that is not ready. |
+| Send the reply's head, and its body only if the connection outlasts HAProxy's patience (`tcp-ut`) | Not built. Every take that has waited would last 5 s longer. With less patience, a caller that pauses while it reads loses its reply. |
+| Have a Lua filter tell the node when the head is acknowledged | Not built. It could see only `fc_unacked`, which is also 0 before the head is sent. |
+| Undo a reply that was never acknowledged | It may have been read, so the tuple could be taken twice. |
+
+The node needs a sign that the caller's machine has received something after the commit, and a proxy that acknowledges for its callers passes on none. A take with an `id` needs no such sign.
