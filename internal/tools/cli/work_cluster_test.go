@@ -19,3 +19,11 @@ shardline rd --space default --addr "$2" '("param", ?string)' > named`)
 	require.Equal(t, `("param", "ours")`+"\n", s.read("mixed"))
 	require.Equal(t, `("param", "theirs")`+"\n", s.read("named"))
 }
+
+func TestAProgramInheritsItsWorkersDescriptors(t *testing.T) {
+	s := newShell(t, startCluster(t))
+	s.ok("out", `("job", 1)`)
+	program := s.script(`echo a >&3; echo b >&5`)
+	s.command("sh", "-c", `shardline work '("job", ?int)' --until-done -- "$0" 3>log 5>&3`, program).start().exits(0)
+	require.Equal(t, "a\nb\n", s.read("log"))
+}

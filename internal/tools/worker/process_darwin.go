@@ -24,3 +24,6 @@ func processIDs() (pids []int) {
 	}
 	return pids
 }
+
+// launcherPath is empty here, since a process cannot give its child to its parent.
+func launcherPath() string { return "" }

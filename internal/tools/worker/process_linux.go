@@ -31,3 +31,12 @@ func processIDs() (pids []int) {
 	}
 	return pids
 }
+
+// launcherPath names this very executable, even once an upgrade has replaced its file. It is empty without /proc.
+func launcherPath() string {
+	const self = "/proc/self/exe"
+	if _, err := os.Lstat(self); err != nil {
+		return ""
+	}
+	return self
+}

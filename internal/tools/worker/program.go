@@ -91,8 +91,12 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	})
 	cmd.Cancel = func() error { terminate(); return nil }
 	awaitLateStop := w.stops.begin()
-	err = w.guard.start(cmd)
+	witness, err := startWitnessed(cmd, w.guard.start)
+	defer witness.stop()
 	_ = stderr.pipe.Close() // the program has its own copy
+	if err != nil && cmd.Process != nil {
+		w.guard.tell(-cmd.Process.Pid, "")
+	}
 	switch {
 	case errors.Is(err, syscall.E2BIG):
 		return nil, errors.New("its fields are too long to be a program's arguments")
@@ -105,7 +109,7 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	// A program that traps the signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
-		awaitLateStop(working, stoppedBySignal(cmd))
+		awaitLateStop(working, func() bool { return stoppedBySignal(cmd) || witness.hasDied() })
 		stop = context.Cause(working)
 	}
 	if err != nil || stop != nil { // the next try must not meet this one's processes

@@ -2,8 +2,6 @@ package worker
 
 import (
 	"context"
-	"io"
-	"os/exec"
 	"sync"
 	"time"
 
@@ -14,7 +12,8 @@ import (
 // can by then have exited with 0 and half its results. So a job's end waits for the worker's own signal.
 //
 // The whole wait would cripple quick jobs, so theirs is no longer than they take. They wait in full once a witness
-// has died: an idle process that such a scheduler signals with the rest.
+// has died: an idle process that such a scheduler signals with the rest. The worker keeps one, and on Linux each
+// program has another in its own process group.
 
 const (
 	// signalSkew is how much later than its programs a worker may get a signal that a scheduler sends to all of them.
@@ -32,14 +31,14 @@ type stopWatch struct {
 }
 
 // begin comes before a program starts, and its result after the program has ended. That returns early if working ends.
-func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bool)) {
+func (s *stopWatch) begin() (await func(working context.Context, wasSignalled func() bool)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.witness == nil || s.witness.isDead {
 		s.witness = startWitness()
 	}
 	witness, usual, started := s.witness, s.usual, time.Now()
-	return func(working context.Context, wasSignalled bool) {
+	return func(working context.Context, wasSignalled func() bool) {
 		length := time.Since(started)
 		s.mu.Lock()
 		s.usual = max(length, s.usual-s.usual/4)
@@ -48,7 +47,7 @@ func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bo
 		if wait >= leastWait {
 			pace.Sleep(working, wait)
 		}
-		if wasSignalled || usual == 0 || s.hasDied(witness) {
+		if usual == 0 || wasSignalled() || s.hasDied(witness) {
 			pace.Sleep(working, signalSkew-wait)
 		}
 	}
@@ -57,51 +56,11 @@ func (s *stopWatch) begin() (await func(working context.Context, wasSignalled bo
 func (s *stopWatch) hasDied(w *witness) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w.process != nil && !w.isDead && !w.answers() {
-		w.isDead = true
-		w.stop()
-	}
-	return w.isDead
+	return w.hasDied()
 }
 
 func (s *stopWatch) close() {
-	if w := s.witness; w != nil && w.process != nil && !w.isDead {
-		w.stop()
+	if s.witness != nil {
+		s.witness.stop()
 	}
-}
-
-// witness is a cat(1). It handles no signal, so it never answers again from the instant that one is sent.
-type witness struct {
-	// process is nil on a machine that has no cat.
-	process *exec.Cmd
-	in      io.Writer
-	out     io.Reader
-	isDead  bool
-}
-
-func startWitness() *witness {
-	process := exec.Command("cat", "-u")
-	process.SysProcAttr = processAttributes()
-	in, inErr := process.StdinPipe()
-	out, outErr := process.StdoutPipe()
-	if inErr != nil || outErr != nil || process.Start() != nil {
-		return &witness{}
-	}
-	return &witness{process: process, in: in, out: out}
-}
-
-func (w *witness) answers() bool {
-	// One that was suspended by itself must not hold up the worker.
-	defer time.AfterFunc(killGrace, func() { _ = w.process.Process.Kill() }).Stop()
-	question := []byte("\n")
-	_, err := w.in.Write(question)
-	if err == nil {
-		_, err = w.out.Read(question)
-	}
-	return err == nil
-}
-
-func (w *witness) stop() {
-	_ = w.process.Process.Kill() // it may be dead
-	_ = w.process.Wait()
 }

@@ -15,13 +15,13 @@ func TestAJobsEndWaitsForALateSignal(t *testing.T) {
 		await := watch.begin()
 		meanwhile()
 		started := time.Now()
-		await(t.Context(), false)
+		await(t.Context(), func() bool { return false })
 		return time.Since(started)
 	}
 	require.GreaterOrEqual(t, timed(func() {}), signalSkew-leastWait, "the first job's length is unknown")
 	require.False(t, watch.hasDied(watch.witness))
 
-	signalWitness := func() { require.NoError(t, watch.witness.process.Process.Signal(syscall.SIGTERM)) }
+	signalWitness := func() { require.NoError(t, watch.witness.process.Signal(syscall.SIGTERM)) }
 	for range 2 {
 		require.GreaterOrEqual(t, timed(signalWitness), signalSkew-leastWait, "however quick the job is")
 	}

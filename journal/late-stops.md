@@ -1,0 +1,21 @@
+# Telling that a job's program was stopped
+
+A scheduler may signal a job's processes up to 0.25 s before their worker. A program that traps the signal exits with 0 and half its results.
+Always waiting that long would hold a slot to four jobs a second, so the worker looks for evidence of the signal.
+
+| Evidence | Outcome |
+|---|---|
+| The exit code, or the zombie's entry in `/proc` | A signal that was handled leaves no mark there. Linux does not keep `ru_nsignals`. |
+| Tracing the program | Exact, but not tried: a traced program cannot be debugged, and does not gain its set-user-ID, which container tools rely on. |
+| One idle `cat` for the worker | Kept. It misses a stop that goes job by job. |
+| A `cat` in each program's process group | Used by `shardline work` on Linux. It dies of a signal to the group, the session or the cgroup. |
+| The process that runs the function | In Python it is in the programs' group already, and dies of the signal. |
+
+Only a descendant of a session's leader can join its groups, so something must run before the program. `sh` would not do, since some shells drop variables such as the exported
+function `module`. So the worker runs its own executable. A start as far as `main` took 16 ms on a busy machine, so the launcher is the `init` of a package that comes early, and takes 9 ms with both of its
+program starts. It makes the witness the worker's child, since a program may wait for all of its own.
+
+A signal to the program's ID alone reaches no witness. Such a job is covered by the wait, which is as long as recent jobs take, up to 0.25 s.
+
+Python does not choose how a function starts programs, but its finishes are in the background. So it holds the finish of every job that had a program for the whole 0.25 s, and runs the next job meanwhile.
+A failure is judged at once, since the order of failures and successes tells a broken worker from bad jobs. Only its charge waits.
