@@ -12,7 +12,8 @@ PROGRAM = """
 import os, subprocess, sys, shardline
 
 def leave_an_orphan(job):
-    orphan = subprocess.check_output("sleep 0.1 > /dev/null & echo $!", shell=True, text=True)
+    script = f"{sys.argv[2]} sleep 0.1 > /dev/null & echo $!"
+    orphan = subprocess.check_output(script, shell=True, text=True)
     # A zombie can still be signalled.
     subprocess.run(f"while kill -0 {int(orphan)}; do sleep 0.01; done", shell=True, timeout=10)
 
@@ -23,12 +24,15 @@ print(os.getpid(), [each.wait() for each in own])
 """
 
 
-def test_orphans_are_collected_and_the_programs_own_processes_are_not(shardline_cluster, space):
+@pytest.mark.parametrize("start", ["", "setsid"])
+def test_orphans_are_collected_and_the_programs_own_processes_are_not(
+    shardline_cluster, space, start
+):
     if not shutil.which("unshare") or subprocess.run([*CONTAINER, "true"]).returncode:
         pytest.skip("this user cannot make a namespace")
     space.out("job", 1)
     ran = subprocess.run(
-        [*CONTAINER, sys.executable, "-c", PROGRAM, space.name],
+        [*CONTAINER, sys.executable, "-c", PROGRAM, space.name, start],
         env={**os.environ, "SHARDLINE_ADDR": shardline_cluster.addresses},
         capture_output=True,
         text=True,

@@ -11,6 +11,7 @@ from .._judge import Judge
 from ..errors import WorkerFailing
 from .finisher import Finisher
 from .held import Held
+from .late_stops import SIGNAL_SKEW
 from .tasks import Tasks
 
 _TROUBLE_PAUSE_SECONDS = 1.0
@@ -100,6 +101,9 @@ class Failures:
         await self._charge(job, reason)
 
     async def _charge(self, job: Held, reason: str) -> None:
+        if job.had_program and not await self._tasks.sleep(SIGNAL_SKEW):
+            self._finisher.hand_back([job])
+            return
         delay = self._judge.back_off_millis(job.claimed)
         await self._finisher.end(job, _wire.FAIL, error=_blame.clip(reason), delay_ms=delay)
 

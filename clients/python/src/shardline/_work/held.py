@@ -29,6 +29,7 @@ class Held:
     seconds = 0.0
     seat = 0
     timed_out = False
+    had_program = False
     tuples = b""
     updates: Sequence[Message] = ()
     child: Child | None = None

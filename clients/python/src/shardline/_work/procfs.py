@@ -3,7 +3,10 @@
 from __future__ import annotations
 
 import os
+import re
+import resource
 import signal
+import sys
 from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
@@ -17,6 +20,9 @@ _PRIVATE_WAITS, _REALTIME_FLAG = (0x80, 0x89), 0x100
 _BYSTANDERS = SYSTEM_NAME, "jemalloc", "ZMQbg"
 # A program may fork as it is killed.
 _KILL_ROUNDS = 3
+# Linux has not enforced the limit on file locks since 2.4, but every descendant inherits it, and
+# even a zombie shows it. A child sets it to this plus its own ID.
+_RLIMIT_LOCKS, _MARK, _MOST_PIDS = 10, 1 << 30, 1 << 22
 
 
 def numbers_in(folder: str) -> list[int]:
@@ -63,17 +69,33 @@ def _families(leaders: Collection[int]) -> set[int]:
     return set(found)
 
 
+def mark_descendants() -> None:
+    """Let `collect_orphans` know the processes that this child's jobs start."""
+    if sys.platform == "linux":
+        with suppress(ValueError, OSError):  # the hard limit is lower
+            hard = resource.getrlimit(_RLIMIT_LOCKS)[1]
+            resource.setrlimit(_RLIMIT_LOCKS, (_MARK + os.getpid(), hard))
+
+
+def _comes_from_a_job(pid: int) -> bool:
+    limit = re.search(r"^Max file locks +(\d+)", read(f"/proc/{pid}/limits"), re.MULTILINE)
+    child = int(limit[1]) - _MARK if limit else 0
+    return 0 < child <= _MOST_PIDS and child != pid
+
+
 def collect_orphans() -> None:
     """As process 1 of a container, collect the processes that jobs' programs have left behind.
 
     What this process starts stays in its session or leads another, so its exit code is left alone.
+    A job's daemon leads a session too, but it has its child's mark.
     """
     if os.getpid() != 1:
         return
     own_session = os.getsid(0)
     for pid in numbers_in("/proc"):
         with suppress(OSError):  # it has gone, or has another parent
-            if os.getsid(pid) not in (own_session, pid):
+            session = os.getsid(pid)
+            if session != own_session and (session != pid or _comes_from_a_job(pid)):
                 os.waitpid(pid, os.WNOHANG)
 
 

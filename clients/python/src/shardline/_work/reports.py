@@ -24,7 +24,8 @@ import msgpack
     NOT_RUN,  # The function returned a generator.
     LEAVING,  # The child takes no more jobs.
     CUT_OFF,  # Its jobs keep failing on a connection that a crash has closed.
-) = range(10)
+    HAD_PROGRAM,  # The job of the next report did.
+) = range(11)
 
 
 class Reporter:

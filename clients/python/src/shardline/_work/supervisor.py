@@ -40,6 +40,7 @@ from .depth import Depth
 from .failures import Failures
 from .finisher import LOST, Finisher
 from .held import Held
+from .late_stops import Waits
 from .nursery import Nursery
 from .pool import Child, Pool
 from .queue import JobQueue
@@ -112,6 +113,11 @@ class Supervisor:
 
         # The jobs that are queued or running, by serial.
         self._active: dict[int, Held] = {}
+        # The jobs that have ended, and wait for a signal that may be on its way.
+        self._held_up: set[Held] = set()
+        self._waits = Waits()
+        # The seats whose children have waited for their finishes to be stored.
+        self._waiting_seats: set[int] = set()
         self._next_serial = 1
         self._suspect: Held | None = None
         self._ready = 0  # children that take jobs
@@ -214,7 +220,7 @@ class Supervisor:
             self._take_back()
         if self._started >= self._options.limit and not finisher.held:
             self._tasks.stop()
-        elif not self._active and not finisher.unstored_bytes:
+        elif self._is_at_rest:
             if self._failures.must_stop:
                 self._tasks.stop(self._failures.failing())
             elif self._is_draining and not self._tasks.is_stopping:
@@ -229,6 +235,11 @@ class Supervisor:
         finisher.send_if_due(depth, self._allowed(depth - max(0, self._stock)) if may_claim else 0)
         if len(self._active) - self._ready >= _DEEP:
             time.sleep(_NAP_SECONDS)
+
+    @property
+    def _is_at_rest(self) -> bool:
+        """Whether every job has ended, and its results are stored."""
+        return not (self._active or self._held_up or self._finisher.unstored_bytes)
 
     @property
     def _unstarted_or_running(self) -> int:
@@ -349,7 +360,7 @@ class Supervisor:
     async def _run_alone(self, job: Held) -> None:
         """Start a suspect once the other jobs have ended and their results are stored."""
         deadline = time.monotonic() + min(TURN_SECONDS, self._options.patience or math.inf)
-        while self._active or self._finisher.unstored_bytes or not self._ready:
+        while not self._is_at_rest or not self._ready:
             if time.monotonic() > deadline or not await self._tasks.sleep(_POLL_SECONDS):
                 await self._finisher.end(job, _wire.RELEASE)
                 return
@@ -425,6 +436,9 @@ class Supervisor:
             if kind == reports.LEAVING:
                 self._pool.see_off(child)
                 continue
+            if kind == reports.HAD_PROGRAM:
+                self._active[serial].had_program = True
+                continue
             child.reported_at = self._last_start = now
             if kind == reports.READY:
                 child.is_ready = True
@@ -435,7 +449,10 @@ class Supervisor:
             self._started += kind != reports.EXPIRED
             if kind == reports.FINISHED:
                 self._note_finish(job, child, value, updates)
-                finished.append(job)
+                if job.had_program:
+                    self._hold_up(job)
+                else:
+                    finished.append(job)
             elif kind == reports.FAILED:
                 self._failures.fail(job, value)
             elif kind == reports.TROUBLED:
@@ -446,6 +463,21 @@ class Supervisor:
                 self._finisher.hand_back([job])
         self._finisher.finish(finished, self._allowed(min(-self._stock, len(finished))))
         self._tasks.wake()
+
+    def _hold_up(self, job: Held) -> None:
+        """Finish a job after a wait, or hand it back if the loop is stopped meanwhile."""
+
+        async def end(seconds: float) -> None:
+            goes_on = await self._tasks.sleep(seconds)
+            self._held_up.remove(job)
+            if goes_on:
+                self._finisher.finish([job], self._allowed(min(-self._stock, 1)))
+            else:
+                self._finisher.hand_back([job])
+
+        idles_child = not self._settings.most_ahead or job.seat in self._waiting_seats
+        self._held_up.add(job)
+        self._tasks.spawn(end(self._waits.after(job.seconds, idles_child)))
 
     def _note_finish(self, job: Held, child: Child, tuples: bytes, updates: Any) -> None:
         size = endings.results_size(tuples, updates)
@@ -493,6 +525,7 @@ class Supervisor:
             report.is_settled = True
             child.publish_settled()
 
+        self._waiting_seats.add(child.seat)
         report = SimpleNamespace(is_settled=False)
         child.awaited.append(report)
         if could_match_jobs:
