@@ -104,25 +104,31 @@ func (l *leader) offersAhead(held *reservation) []*reservation {
 	if held.count == 0 || len(l.reservations.offers) == 0 {
 		return nil
 	}
-	ahead := l.offersBefore(held.group, held.last())
+	ahead := l.offersBefore(held.group, held.last(), held.count == 1)
 	if len(ahead) == 0 {
 		return nil
 	}
-	slices.SortFunc(ahead, func(a, b *reservation) int {
-		return cmp.Or(l.order(a.last(), b.last()), cmp.Compare(a.bag, b.bag))
-	})
+	slices.SortFunc(ahead, l.compareOffers)
 	bag := ahead[0].bag
 	ahead = slices.DeleteFunc(ahead, func(offered *reservation) bool { return offered.bag != bag })
 	return ahead[:min(len(ahead), held.count)]
 }
 
+func (l *leader) compareOffers(a, b *reservation) int {
+	return cmp.Or(l.order(a.last(), b.last()), cmp.Compare(a.bag, b.bag))
+}
+
 // offersBefore returns, in no order, the offers that hold a match of g which is ahead of a place.
-func (l *leader) offersBefore(g *group, p place) (ahead []*reservation) {
-	if len(l.reservations.offers) > yieldingOffers { // takes are surely under way
-		return nil
-	}
+// Asking only for the foremost saves reading most of the others' tuples.
+func (l *leader) offersBefore(g *group, p place, onlyForemost bool) (ahead []*reservation) {
 	for _, offered := range l.reservations.offers {
-		if offered.count == 1 && l.order(offered.last(), p) < 0 && l.holdsMatch(offered, g) {
+		switch {
+		case offered.count != 1:
+		case onlyForemost && len(ahead) > 0:
+			if l.compareOffers(offered, ahead[0]) < 0 && l.holdsMatch(offered, g) {
+				ahead[0] = offered
+			}
+		case l.order(offered.last(), p) < 0 && l.holdsMatch(offered, g):
 			ahead = append(ahead, offered)
 		}
 	}

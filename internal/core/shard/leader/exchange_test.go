@@ -152,3 +152,17 @@ func TestAFinishClaimsTheUrgentJobAlthoughItIsOffered(t *testing.T) {
 	r.do(&command.Reserve{Query: queryOf(anyItem)})
 	require.Equal(t, urgent, r.do(r.request(finishAndClaim(claim.Outcome.Secret, anyItem))).Outcome.Tuples)
 }
+
+func TestATakeGetsTheOldestUrgentMatchHoweverManyAreOffered(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	r.do(r.request(outOf(item{"a", -1, 1})))
+	for key := range 300 {
+		run := command.Run{Count: 1, Tuples: encode("a", key, 1), Schedule: wire.Schedule{Priority: 5}}
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+		require.NotZero(t, r.do(&command.Reserve{Query: queryOf(encode("a", key, tuple.Int))}).Token)
+	}
+	for key := range 3 {
+		require.Equal(t, encode("a", key, 1), r.do(r.request(&command.Take{Pattern: anyItem})).Outcome.Tuples)
+	}
+}
