@@ -1,9 +1,6 @@
 package gateway
 
 import (
-	"time"
-
-	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -12,16 +9,9 @@ import (
 
 // From cluster version 3 on, a move's take stands between further steps:
 //
-//  1. It waits for its turn among rival moves. See leader/moves.go.
+//  1. It waits for its turn among rival moves. See moveturns.go.
 //  2. If it goes to another space, the shards there must show a majority and room, since nobody can take a tuple that is on its way.
 //  3. After the take, "none" waits for the batches that earlier requests have left on their way to that space.
-
-const (
-	// A move that must wait asks for its turn every turnPoll. It asks the next shard if a leader is silent for turnTimeout.
-	turnPoll, turnTimeout = 50 * time.Millisecond, time.Second
-	// After this many silent leaders it goes on without a turn.
-	mostSilentLeaders = 3
-)
 
 // moveSteps stands in for its request's operation until the take starts, and from when that has found none.
 type moveSteps struct {
@@ -68,46 +58,6 @@ func (s *moveSteps) cancel() {
 func (s *moveSteps) needs(func(uint32) bool) bool { return false }
 
 func (s *moveSteps) isWaiting() bool { return !s.isTaking && !s.request().ended }
-
-// askTurn reports whether there may be an answer. The call outlives its request, so that a shard which is down comes to count as stuck.
-func (s *moveSteps) askTurn(ends bool, handler link.Handler) bool {
-	r := s.request()
-	if r.gateway.links.IsStuck(s.turnShard) {
-		return false
-	}
-	r.gateway.call(s.turnShard, &command.Turn{From: r.Space, To: r.move.Space, Pattern: r.Pattern, Priority: r.move.Priority, Ends: ends}, handler)
-	return true
-}
-
-func (s *moveSteps) awaitTurn() { s.awaitTurnFrom(command.TurnShard, 0) }
-
-// awaitTurnFrom asks the first shard from this one on that is not stuck. silent counts the earlier ones that gave no answer.
-func (s *moveSteps) awaitTurnFrom(shard uint32, silent int) {
-	if !s.isWaiting() {
-		return
-	}
-	r, isDecided := s.request(), false
-	decide := func(next func()) {
-		if !isDecided && s.isWaiting() {
-			isDecided = true
-			next()
-		}
-	}
-	answered := func(a *command.Answer) {
-		if a.Outcome.Status == command.Missed {
-			decide(func() { r.after(turnPoll, s.awaitTurn) })
-		} else {
-			decide(s.checkTargets)
-		}
-	}
-	for ; shard < s.shardCount && silent < mostSilentLeaders; shard++ {
-		if s.turnShard = shard; s.askTurn(false, answered) {
-			r.after(turnTimeout, func() { decide(func() { s.awaitTurnFrom(shard+1, silent+1) }) })
-			return
-		}
-	}
-	s.checkTargets()
-}
 
 func (s *moveSteps) checkTargets() {
 	r := s.request()
@@ -161,7 +111,8 @@ func (s *moveSteps) holdsBack(reply *wire.Reply) bool {
 	if s.foundNone || reply.Count > 0 {
 		return false
 	}
-	s.askTurn(true, nil)
+	s.askTurn(s.turnShard, true, nil)
+	s.endOwnTurns()
 	switch {
 	case reply.Code != "" || len(s.targets) == 0:
 		return false

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,10 +37,11 @@ func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		r, w := startMove(t)
 		answerNext[*command.Turn](r, doneOutcome)
+		answerOwnTurns(r, doneOutcome, doneOutcome)
 		answerNext[*command.Room](r, doneOutcome)
 		answerNext[*command.Take](r, command.Outcome{Status: command.None})
 		r.endTurn()
-		require.Len(t, r.calls, 2)
+		require.Len(t, r.calls, 4)
 		w.expectNoReply()
 		for _, call := range r.calls {
 			if turn, ok := call.command.(*command.Turn); ok {
@@ -59,6 +61,7 @@ func TestAMoveToAFullShardIsRefusedUnlessAnEarlierCopyHasWon(t *testing.T) {
 	for code, closed := range map[errcode.Code]command.Outcome{errcode.DiskFull: {Status: command.Cancelled}, "": {Status: command.Done, Count: 5}} {
 		r, w := startMove(t)
 		answerNext[*command.Turn](r, doneOutcome)
+		answerOwnTurns(r, doneOutcome, doneOutcome)
 		answerNext[*command.Room](r, command.Refuse(errcode.New(errcode.DiskFull, "full")))
 		require.Equal(t, command.TargetFull, answerNext[*command.Close](r, closed).Ending)
 		reply := w.expectReply()
@@ -77,6 +80,7 @@ func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
 		r.expectNoCall()
 		r.pass(turnTimeout)
 	}
+	answerOwnTurns(r, doneOutcome, doneOutcome)
 	expectCall[*command.Room](r)
 }
 
@@ -87,6 +91,37 @@ func TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent(t *testing.T) {
 	answerNext[*command.Turn](r, command.Outcome{Status: command.Missed})
 	r.pass(2 * turnPoll)
 	answerNext[*command.Turn](r, doneOutcome)
+	answerOwnTurns(r, doneOutcome, doneOutcome)
+	expectCall[*command.Room](r)
+}
+
+// answerOwnTurns answers the calls to a move's source and target, and returns them.
+func answerOwnTurns(r *rig, outcomes ...command.Outcome) (shards []uint32, ends bool) {
+	r.t.Helper()
+	for _, outcome := range outcomes {
+		turn, call := expectCall[*command.Turn](r)
+		shards, ends = append(shards, call.shard), turn.Ends
+		call.answer(command.Answer{Outcome: outcome})
+	}
+	return shards, ends
+}
+
+func TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows(t *testing.T) {
+	r, _ := startMove(t)
+	answerNext[*command.Turn](r, doneOutcome)
+	shards, _ := answerOwnTurns(r, doneOutcome, command.Outcome{Status: command.Missed})
+	source, _ := (&tuple.Placement{Space: 1, Shards: 64}).Candidates(tuple.MustParsePattern(encode("job", tuple.Int)))
+	require.Contains(t, shards, source[0])
+	_, ends := answerOwnTurns(r, doneOutcome, doneOutcome)
+	require.True(t, ends, "two moves that each have one turn would wait for ever")
+	r.expectNoCall()
+
+	r.pass(6 * turnPoll)
+	answerNext[*command.Turn](r, doneOutcome)
+	answerOwnTurns(r, doneOutcome)
+	expectCall[*command.Turn](r)
+	r.expectNoCall()
+	r.pass(turnTimeout + turnPoll)
 	expectCall[*command.Room](r)
 }
 
@@ -132,8 +167,12 @@ func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 	r := newRig(t, wire.Version3)
 	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
-	answerNext[*command.Turn](r, doneOutcome)
+	grantTurns := func() {
+		answerNext[*command.Turn](r, doneOutcome)
+		answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, int(r.placement.Shards)-1)...)
+	}
+	grantTurns()
 	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
-	answerNext[*command.Turn](r, doneOutcome)
+	grantTurns()
 	require.NotEqual(t, first.Digest, answerNext[*command.Home](r, doneOutcome).Digest)
 }
