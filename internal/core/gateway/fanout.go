@@ -36,6 +36,15 @@ func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
 	return f
 }
 
+// fanOutBy is fanOut for large answers that are all needed. It never has more than width under way.
+func (g *Gateway) fanOutBy(width, count int, ask func(index int)) *fanOut {
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: int(g.env.Random() % uint64(count))}
+	for range width {
+		f.askNext()
+	}
+	return f
+}
+
 // fanOutFrom is fanOut for a search that will probably end at the index first. It asks
 // that shard alone, and widens with each answer.
 func (g *Gateway) fanOutFrom(first, count int, ask func(index int)) *fanOut {

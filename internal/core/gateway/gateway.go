@@ -56,13 +56,15 @@ type Gateway struct {
 	prechecks      precheckRate
 	holds          holds
 	shares         [costlyKinds]share
-	directory      directory
-	surveys        map[uint64]*survey
-	undos          adoptedUndos
-	resumingDrop   bool
-	acceptTime     acceptTime
-	cutOff         cutOffWatch
-	carriers       []*carrier
+	// topMerges are the answers to large tops that are yet to be merged.
+	topMerges    []topMerge
+	directory    directory
+	surveys      map[uint64]*survey
+	undos        adoptedUndos
+	resumingDrop bool
+	acceptTime   acceptTime
+	cutOff       cutOffWatch
+	carriers     []*carrier
 	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
 	standbys       []*standby
 	standbyMovedAt time.Duration

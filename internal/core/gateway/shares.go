@@ -19,12 +19,13 @@ const (
 	// A largePage may be answered with a megabyte, and a search may examine many tuples for a small answer.
 	largePage costlyKind = iota
 	search
+	largeTop
 	// A cancellation is logged.
 	cancellation
 	costlyKinds
 )
 
-var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, cancellation: threshold.Of(256, 16)}
+var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, cancellation: threshold.Of(256, 16)}
 
 // slowRequest is the age at which a request gives up its place, since a search may take any time.
 const slowRequest = 250 * time.Millisecond
@@ -57,9 +58,13 @@ func (r *Request) inTurn(kind costlyKind, start func()) {
 
 // flushShares starts the requests that there is room for.
 func (g *Gateway) flushShares() {
+	g.mergeTops()
 	for kind := range costlyKinds {
-		s := &g.shares[kind]
-		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slowRequest })
+		s, slow := &g.shares[kind], slowRequest
+		if kind == largeTop {
+			slow = slowLargeTop
+		}
+		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slow })
 		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] {
 			client := s.turns[0]
 			s.turns[0], s.turns = nil, s.turns[1:]

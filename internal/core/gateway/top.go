@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
@@ -9,7 +10,13 @@ import (
 )
 
 // top asks every candidate shard for its best matches, and keeps the best of those.
-type top struct{ readOnly }
+type top struct {
+	readOnly
+	best   *tuple.Best
+	asking *fanOut
+	// pending counts the shards whose answers are not merged yet.
+	pending int
+}
 
 func (o *top) check(*preparer) error {
 	switch fields := o.pattern.Fields; {
@@ -21,38 +28,55 @@ func (o *top) check(*preparer) error {
 	return nil
 }
 
-func (o *top) start() { o.inTurn(search, o.askShards) }
+func (o *top) most() int { return int(cmp.Or(o.Max, 1)) }
+
+func (o *top) isLarge() bool { return o.most()*len(o.shards) > largeTopTuples }
+
+func (o *top) start() {
+	if o.isLarge() {
+		o.inTurn(largeTop, o.askShards)
+	} else {
+		o.inTurn(search, o.askShards)
+	}
+}
 
 func (o *top) askShards() {
 	asked := &command.Top{Query: o.query(), Field: o.Field, Max: cmp.Or(o.Max, 1), Lowest: o.Lowest}
-	best := tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind)
-	pending := len(o.shards)
-	var shards *fanOut
-	answered := func(a *command.Answer) {
-		if a.Outcome.Status != command.Done && a.Outcome.Count == 0 || len(o.shards) == 1 {
-			o.conclude(0, &a.Outcome)
-			return
-		}
-		offerInOrder(best, a.Outcome.Tuples)
-		pending--
-		if pending == 0 {
-			o.conclude(0, new(command.BestOutcome(best)))
-		} else {
-			shards.advance()
+	o.best, o.pending = tuple.NewBest(asked.Ranking(), o.pattern.Fields[o.Field].Kind), len(o.shards)
+	ask := func(i int) {
+		if !o.ended {
+			narrowed := *asked
+			narrowed.Pattern = o.best.Narrow(o.pattern)
+			o.call(o.shards[i], &narrowed, o.answered)
 		}
 	}
-	shards = o.gateway.fanOut(len(o.shards), func(i int) {
-		if !o.ended {
-			o.call(o.shards[i], asked, answered)
-		}
-	})
+	if o.isLarge() {
+		o.asking = o.gateway.fanOutBy(min(max(askedAtOnce/o.most(), 1), fanWidth), len(o.shards), ask)
+	} else {
+		o.asking = o.gateway.fanOut(len(o.shards), ask)
+	}
 }
 
-// offerInOrder takes a batch that has its best first.
-func offerInOrder(best *tuple.Best, batch []byte) {
-	for kept := true; kept && len(batch) > 0; {
-		var first []byte
-		first, batch = tuple.Cut(batch)
-		kept = best.Offer(first)
+func (o *top) answered(a *command.Answer) {
+	switch {
+	case a.Outcome.Status != command.Done && a.Outcome.Count == 0 || len(o.shards) == 1:
+		o.conclude(0, &a.Outcome)
+	case o.isLarge():
+		o.gateway.topMerges = append(o.gateway.topMerges, topMerge{o, a.Outcome.Tuples})
+	default:
+		offerInOrder(o.best, a.Outcome.Tuples, new(math.MaxInt))
+		o.merged()
 	}
+}
+
+// merged follows the last offer of one shard's answer. It returns how many tuples it has had to sort.
+func (o *top) merged() (sorted int) {
+	o.pending--
+	if o.pending == 0 {
+		outcome := command.BestOutcome(o.best)
+		o.conclude(0, &outcome)
+		return int(outcome.Count)
+	}
+	o.asking.advance()
+	return 0
 }

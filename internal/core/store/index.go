@@ -95,7 +95,7 @@ func (b *bag) noteWaste(x *index, bound uint64, f *search, start uint64) {
 	if !small {
 		// A coarse index saves only whole blocks, and none near the tail.
 		wasted = f.barren * b.scanCost()
-		if start+t.shortScan > b.tail {
+		if (b.tail-min(start, b.tail))*b.scanCost() < t.shortScan {
 			return
 		}
 	}

@@ -33,6 +33,27 @@ func NewBest(r Ranking, kind Kind) *Best { return &Best{Ranking: r, wanted: Ever
 // Wanted returns the values that could still be among the best. It only narrows, and never has NaN.
 func (b *Best) Wanted() Interval { return b.wanted }
 
+// Narrow returns an encoded pattern for those matches of p that could still be among the best, or else p's own.
+func (b *Best) Narrow(p *Pattern) []byte {
+	field := p.Fields[b.Field]
+	wanted := b.wanted
+	if field.IsRange() {
+		wanted = wanted.Intersect(field.Interval())
+	}
+	if !field.Wild || wanted.IsEmpty() || b.wanted == EveryNumber(field.Kind) {
+		return p.Encoded
+	}
+	within, err := NewRange(field.Kind, &Bounds{
+		Ge: {Kind: field.Kind, Bits: wanted.Low.bits(field.Kind)}, Le: {Kind: field.Kind, Bits: wanted.High.bits(field.Kind)},
+	})
+	fields := slices.Clone(p.Fields)
+	fields[b.Field] = within
+	if encoded := AppendFields(nil, fields); err == nil && checkSize(len(encoded)) == nil {
+		return encoded
+	}
+	return p.Encoded
+}
+
 // Bytes is the size of the tuples that are kept.
 func (b *Best) Bytes() int { return b.bytes }
 

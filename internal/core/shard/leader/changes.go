@@ -91,6 +91,8 @@ type walk interface {
 	// step does a bounded part of the work, and reports whether that was the last.
 	step() (ended bool)
 	answer() *command.Answer
+	// stop follows the last step of a walk that has had several, whether or not it has ended.
+	stop()
 }
 
 // runWalk answers c with the walk that begin makes in its turn in the queue. Only one that outlasts its first step has to observe.
@@ -133,6 +135,7 @@ func (l *leader) continueWalk(c *call, w walk, p *pager) {
 			l.continueWalk(c, w, p)
 			return
 		}
+		w.stop()
 		l.observers.walks--
 		l.observers.remove(w, p.query)
 		l.startWaitingWalk()

@@ -4,13 +4,14 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A count keeps its sums true of all that it has passed, by adding what is stored there and subtracting what is
-// removed. When it has passed everything it adds the claims, so its answer is that of the shard at that instant.
+// removed. When it has passed everything the sums stand still, and it adds the claims of that instant, so its answer is that of the shard then.
 
 // tallyCost is the budget that counting one run of bags uses up.
 var tallyCost = threshold.Of(8192, 8)
@@ -25,6 +26,10 @@ type counting struct {
 	// A search of the bag `searched` stops at tail. Later tuples count as passed, so writers cannot keep it from ending.
 	searched store.BagKey
 	tail     uint64
+	// claimWalk is nil unless there were too many claims to count at once. It does not begin in the first step.
+	claimWalk  *machine.ClaimWalk
+	claimed    int
+	hasStepped bool
 }
 
 var areasOfJobs = []wire.Area{wire.Delayed, wire.Waiting, wire.Parked}
@@ -59,6 +64,24 @@ func (n *counting) stageOf(area wire.Area) (stage int) {
 func (n *counting) enter(area wire.Area) { n.start(n.leader.newQuery(n.space, area, n.asked.Encoded)) }
 
 func (n *counting) step() (ended bool) {
+	isFirst := !n.hasStepped
+	n.hasStepped = true
+	if n.claimWalk != nil {
+		return n.claimWalk.Step(&n.budget)
+	}
+	if ended = n.countStored(); !ended || len(n.areas) == 1 {
+		return ended
+	}
+	n.claimed, ended = n.machine.CountClaimed(n.space, n.asked, &n.budget)
+	if !ended && !isFirst {
+		n.claimWalk = n.machine.WalkMatches(n.space, n.asked, func(*machine.Claim) { n.claimed++ })
+	}
+	return ended
+}
+
+func (n *counting) stop() { n.claimWalk.Stop() }
+
+func (n *counting) countStored() (ended bool) {
 	for {
 		for n.more() {
 			n.sums[n.area] += n.countSome()
@@ -105,6 +128,9 @@ func (n *counting) search() (count uint64) {
 
 // passedIn counts the matches of a span that the count has passed.
 func (n *counting) passedIn(bag store.BagKey, span command.Span) (count uint64) {
+	if n.claimWalk != nil {
+		return 0
+	}
 	stage := n.stageOf(bag.Area())
 	isLeft := stage < n.stage || stage == n.stage && n.hasLeft(bag)
 	if isLeft || bag == n.at.bag {
@@ -135,7 +161,7 @@ func (n *counting) answer() *command.Answer {
 		Delayed: n.sums[wire.Delayed], Parked: n.sums[wire.Parked],
 	}
 	if len(n.areas) > 1 {
-		answer.Claimed = uint64(n.machine.ClaimedMatches(n.space, n.asked))
+		answer.Claimed = uint64(n.claimed)
 		n.leader.addPast(answer, n.space, n.asked)
 	}
 	return answer

@@ -70,7 +70,7 @@ func (l *leader) logSignsOfLife(secrets []uint64) {
 func (l *leader) logUsages(entry *command.Elapse) {
 	for from := 0; from < len(entry.Claims); from += expiriesAtOnce {
 		to := min(from+expiriesAtOnce, len(entry.Claims))
-		l.proposeOwn(&command.Elapse{Claims: entry.Claims[from:to], Usages: entry.Usages[from:to]})
+		l.proposeForLeases(&command.Elapse{Claims: entry.Claims[from:to], Usages: entry.Usages[from:to]})
 	}
 }
 

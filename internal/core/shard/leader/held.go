@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"iter"
 	"slices"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-// Claims are kept in no order, since that would cost every job. So a listing's first page has them sorted off the
+// Claims are not kept in the order of a listing, since that would cost every job. So a listing's first page has them sorted off the
 // loop, and its other pages read that list. The order is the same on every replica, so a leader that does not have the
 // list sorts again and goes on from the cursor. A claim that lasts for the whole listing is therefore listed once.
 
@@ -75,11 +74,27 @@ func (l *leader) listHeld(c *call, asked *command.Held) {
 }
 
 func (l *leader) startListing(c *call, asked *command.Held) {
-	s, list := &l.listings, &listing{id: l.host.env.Random() | 1, space: c.Space, pattern: string(c.Pattern)}
-	claims := l.machine.CaptureClaims(c.Space, tuple.MustParsePattern(c.Pattern))
-	l.spend(l.machine.ClaimCount() / heldCost)
-	s.isSorting = true
-	l.host.env.Go(func() { list.claims = sortClaims(claims) }, func() {
+	l.listings.isSorting = true
+	var claims []listedClaim
+	walk := l.machine.WalkMatches(c.Space, tuple.MustParsePattern(c.Pattern), func(claim *machine.Claim) {
+		claims = append(claims, listedClaim{stamp: claim.Stamp(), secret: claim.Secret()})
+	})
+	var step func()
+	step = func() {
+		budget := stepBudget
+		if walk.Step(&budget) {
+			l.sortListing(c, asked, claims)
+		} else {
+			l.queueSearch(step)
+		}
+		l.spend(stepBudget - budget)
+	}
+	step()
+}
+
+func (l *leader) sortListing(c *call, asked *command.Held, claims []listedClaim) {
+	s, list := &l.listings, &listing{id: l.host.env.Random() | 1, space: c.Space, pattern: string(c.Pattern), claims: claims}
+	l.host.env.Go(func() { sortClaims(claims) }, func() {
 		if l.deposed {
 			return
 		}
@@ -93,15 +108,14 @@ func (l *leader) startListing(c *call, asked *command.Held) {
 }
 
 // sortClaims runs off the loop.
-func sortClaims(claims iter.Seq[*machine.Claim]) (sorted []listedClaim) {
+func sortClaims(claims []listedClaim) {
 	var secret [8]byte
-	for claim := range claims {
-		binary.BigEndian.PutUint64(secret[:], claim.Secret())
+	for i := range claims {
+		binary.BigEndian.PutUint64(secret[:], claims[i].secret)
 		hash := sha256.Sum256(secret[:])
-		sorted = append(sorted, listedClaim{claim.Stamp(), binary.BigEndian.Uint64(hash[:]), claim.Secret()})
+		claims[i].tag = binary.BigEndian.Uint64(hash[:])
 	}
-	slices.SortFunc(sorted, listedClaim.compare)
-	return sorted
+	slices.SortFunc(claims, listedClaim.compare)
 }
 
 // answerHeld gives one page, and keeps the list if there are more.

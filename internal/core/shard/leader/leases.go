@@ -7,20 +7,37 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // A claim's time starts at the first check after it was made. Most claims of a fast campaign have
 // ended by the second, so only those that last until then, or that a call names, get a timer.
+//
+// A million claims may need a timer, a note or an expiry at once. So a check does a little of that work, and the
+// rest goes on in steps, which wait while the log is behind. That makes claims end late, and never early.
 
 const leaseCheckEvery = 200 * time.Millisecond
 
 var expiriesAtOnce = threshold.Of(4096, 2)
 
+// The budget that starting or looking at a timer uses up, and that which an expiry adds.
+const timerCost, expiryCost = 8, 24
+
+// leaseCommandsAhead is how many Expires and Elapses may be unapplied before the work on timers waits for them.
+const leaseCommandsAhead = 8
+
 type leases struct {
 	// fresh were claimed since the last check, and started before it.
 	fresh, started []secrets
+	// untimed have lasted long enough to need timers, the oldest first.
+	untimed []startedSecrets
+	// inherited is over the claims that the leader found. It is nil once it has ended.
+	inherited *machine.ClaimWalk
+	// unapplied counts Expires and Elapses, and isQueued says that a step will go on with the timers.
+	unapplied int
+	isQueued  bool
 	// timers are listed by the secrets of their claims.
 	timers map[uint64]*timer
 	queue  timerQueue
@@ -32,6 +49,11 @@ type leases struct {
 
 // secrets are those of the claims that one command made.
 type secrets struct{ first, count uint64 }
+
+type startedSecrets struct {
+	secrets
+	at time.Duration
+}
 
 // timer is the leader's view of when a claim ends.
 type timer struct {
@@ -76,13 +98,32 @@ func (q *timerQueue) Pop() any {
 
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
-	l.leases = leases{timers: map[uint64]*timer{}, nextCheck: l.now()}
-	for claim := range l.machine.Claims() {
-		if usage := claim.Usage(); usage != (command.Usage{}) {
-			l.resumeTimer(l.timerOf(claim.Secret()), usage)
-		} else {
-			l.leases.fresh = append(l.leases.fresh, secrets{claim.Secret(), 1})
+	l.leases = leases{timers: map[uint64]*timer{}, lastCheck: -1, nextCheck: l.now()}
+	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
+		fresh := l.leases.fresh
+		switch last := len(fresh) - 1; {
+		case claim.Usage() != (command.Usage{}):
+			l.timerOf(claim.Secret())
+		case last >= 0 && fresh[last].first == claim.Secret()+1:
+			fresh[last] = secrets{claim.Secret(), fresh[last].count + 1}
+		default:
+			l.leases.fresh = append(fresh, secrets{claim.Secret(), 1})
 		}
+	})
+	budget := l.beginSearch()
+	l.findInherited(&budget)
+	l.endSearch(&budget)
+	l.queueLeaseWork()
+}
+
+func (l *leader) findInherited(budget *int) {
+	if s := &l.leases; s.inherited != nil {
+		allowed := max(*budget/timerCost, 1)
+		left := allowed
+		if s.inherited.Step(&left) {
+			s.inherited = nil
+		}
+		*budget -= (allowed - left) * timerCost
 	}
 }
 
@@ -118,7 +159,7 @@ func (s *leases) dropTimer(secret uint64) {
 	}
 }
 
-// timerOf returns the timer of a claim in force, or nil. A new one is not running.
+// timerOf returns the timer of a claim in force, or nil. A new one is not running, unless an earlier leader has logged the claim's usage.
 func (l *leader) timerOf(secret uint64) *timer {
 	if t := l.leases.timers[secret]; t != nil {
 		return t
@@ -131,6 +172,9 @@ func (l *leader) timerOf(secret uint64) *timer {
 	l.leases.timers[secret] = t
 	claim.MarkTimed()
 	heap.Push(&l.leases.queue, t)
+	if usage := claim.Usage(); usage != (command.Usage{}) {
+		l.resumeTimer(t, usage)
+	}
 	return t
 }
 
@@ -205,49 +249,100 @@ func (l *leader) answerRenew(c *call, renew *command.Renew) {
 
 func (l *leader) checkLeases() {
 	s, now := &l.leases, l.now()
-	l.startTimers()
+	for _, made := range s.started {
+		s.untimed = append(s.untimed, startedSecrets{made, s.lastCheck})
+	}
+	s.started, s.fresh = s.fresh, s.started[:0]
+	budget := l.beginSearch()
+	defer l.endSearch(&budget)
+	l.startTimers(&budget)
 	// After a pause of its own, the leader cannot know who tried to renew meanwhile.
 	if late := now - s.nextCheck; late > limits.MinLease/2 {
 		for _, t := range s.queue {
 			t.deadline += late
 		}
-	}
-	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
-	l.expireClaims()
-	l.pauseLeasesOfFinishes()
-}
-
-// startTimers times the claims that have lasted since before the last check.
-func (l *leader) startTimers() {
-	s := &l.leases
-	for _, made := range s.started {
-		for claim := range l.machine.ClaimsFrom(made.first, made.count) {
-			if s.timers[claim.Secret()] == nil {
-				l.restartTimer(l.timerOf(claim.Secret()), s.lastCheck)
-			}
+		for i := range s.untimed {
+			s.untimed[i].at += late
 		}
 	}
-	s.started, s.fresh = s.fresh, s.started[:0]
+	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
+	l.expireClaims(&budget)
+	l.pauseLeasesOfFinishes()
+	l.queueLeaseWork()
 }
 
-func (l *leader) expireClaims() {
+// queueLeaseWork has what the last check left over done in steps.
+func (l *leader) queueLeaseWork() {
+	s := &l.leases
+	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.mayLookAtTimer() {
+		return
+	}
+	s.isQueued = true
+	l.queueSearch(func() {
+		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
+		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.expireClaims} {
+			budget := stepBudget
+			work(&budget)
+			l.spend(stepBudget - budget)
+		}
+		s.isQueued = false
+		l.queueLeaseWork()
+	})
+}
+
+func (s *leases) mayLookAtTimer() bool {
+	return len(s.queue) > 0 && s.queue[0].due <= s.lastCheck && s.unapplied < leaseCommandsAhead
+}
+
+func (l *leader) proposeForLeases(c command.Command) {
+	l.leases.unapplied++
+	l.proposeOwn(c)
+}
+
+func (l *leader) leaseCommandApplied() {
+	l.leases.unapplied--
+	l.queueLeaseWork()
+}
+
+// startTimers times the claims that have lasted for a whole round of checks.
+func (l *leader) startTimers(budget *int) {
+	s := &l.leases
+	for len(s.untimed) > 0 && *budget > 0 {
+		made := &s.untimed[0]
+		count := min(made.count, uint64(*budget/timerCost+1))
+		*budget--
+		for claim := range l.machine.ClaimsFrom(made.first, count) {
+			*budget -= timerCost
+			if s.timers[claim.Secret()] == nil {
+				l.restartTimer(l.timerOf(claim.Secret()), made.at)
+			}
+		}
+		if made.first, made.count = made.first+count, made.count-count; made.count == 0 {
+			s.untimed = s.untimed[1:]
+		}
+	}
+}
+
+// expireClaims ends only claims whose time was over at the last check, since only a check allows for a pause of the leader.
+func (l *leader) expireClaims(budget *int) {
 	var charged, orphans []uint64
 	var used command.Elapse
 	queue, now := &l.leases.queue, l.now()
-	for len(*queue) > 0 && (*queue)[0].due <= now {
+	for *budget > 0 && l.leases.mayLookAtTimer() {
 		t := (*queue)[0]
+		*budget -= timerCost
 		if !t.running {
 			l.restartTimer(t, now)
 		}
-		if t.end() > now {
+		if t.end() > l.leases.lastCheck {
 			l.noteUsage(t, &used)
 			t.due = min(t.end(), t.nextNote(now))
 			heap.Fix(queue, t.place)
 			continue
 		}
-		t.expiring = true
+		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/bytesPerCost
 		heap.Remove(queue, t.place)
-		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || now < at) {
+		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.lastCheck < at) {
 			orphans = append(orphans, t.claim.Secret())
 		} else {
 			charged = append(charged, t.claim.Secret())
@@ -258,9 +353,9 @@ func (l *leader) expireClaims() {
 	slices.Sort(orphans)
 	l.host.Stats.Expired += uint64(len(charged) + len(orphans))
 	for secrets := range slices.Chunk(charged, expiriesAtOnce) {
-		l.proposeOwn(&command.Expire{Charged: secrets})
+		l.proposeForLeases(&command.Expire{Charged: secrets})
 	}
 	for secrets := range slices.Chunk(orphans, expiriesAtOnce) {
-		l.proposeOwn(&command.Expire{Orphans: secrets})
+		l.proposeForLeases(&command.Expire{Orphans: secrets})
 	}
 }

@@ -114,7 +114,8 @@ func (l *leader) mayNeedDisk(c *call) bool {
 	case len(p.More) > 0 || c.requeueing != nil:
 		return true
 	case c.Kind == command.KindUpdate:
-		if p.Spans[0].First+farTuples < l.store.Bag(c.group.bag.At(p.Priority)).Tail {
+		// An update has a pick in a bag of few tuples only if those are large or on disk.
+		if bag := l.store.Bag(c.group.bag.At(p.Priority)); p.Spans[0].First+farTuples < bag.Tail || bag.Live <= farTuples {
 			return true
 		}
 	case min(p.Spans[0].First, p.Spans[len(p.Spans)-1].First)+farTuples < c.held.tail && (p.Bytes >= bulkBytes || c.held.group.pattern.Selective()):

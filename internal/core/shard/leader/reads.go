@@ -168,7 +168,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
 		stays := c.inProgress && unfinished != nil
 		if c.place != nil && !stays {
-			l.noMatch(c)
+			l.noMatch(c, budget)
 		}
 		return !stays
 	})
@@ -185,7 +185,7 @@ func (l *leader) recheckProbes() {
 }
 
 // noMatch acts on there being no match for c at this instant.
-func (l *leader) noMatch(c *call) {
+func (l *leader) noMatch(c *call, budget *int) {
 	switch {
 	case c.Kind == command.KindTake:
 		l.closeWith(c, command.None)
@@ -196,18 +196,22 @@ func (l *leader) noMatch(c *call) {
 	case c.IfNone == command.Probe:
 		c.unpark()
 		c.answerRead(command.Outcome{Status: command.None})
-	case c.inProgress && l.machine.InProgress(c.Space, c.group.pattern):
-		c.unpark()
-		c.answer(command.Outcome{Status: command.Done})
+	case c.inProgress:
+		l.checkProgress(c, budget)
 	case c.Kind == command.KindWatch:
-		token, _ := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
-		c.watch = cmp.Or(token, l.host.env.Random()|1)
-		if c.inProgress {
-			c.watch ^= waitTokenBit
-		}
-		l.waiters.watches[c.watch]++
-		c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
+		l.tellDry(c)
 	}
+}
+
+// tellDry tells a Watch that it has no match. It stays, to be answered by the next.
+func (l *leader) tellDry(c *call) {
+	token, _ := l.machine.MarkOf(&c.Query, l.host.links.Clock.Now())
+	c.watch = cmp.Or(token, l.host.env.Random()|1)
+	if c.inProgress {
+		c.watch ^= waitTokenBit
+	}
+	l.waiters.watches[c.watch]++
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry}, Token: c.watch})
 }
 
 // The watches of a pattern take their token from its mark, and any of them can then confirm the others. A delayed

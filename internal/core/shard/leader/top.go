@@ -23,8 +23,9 @@ const bestPerBlock, bandGrowth = 64, 4
 
 type topSearch struct {
 	*pager
-	best  *tuple.Best
-	tails tails
+	leader *leader
+	best   *tuple.Best
+	tails  tails
 
 	// In bag, band is being searched and rest is still to be. blocks is what the next band should touch.
 	bag        store.BagKey
@@ -39,7 +40,7 @@ func (l *leader) top(c *call, asked *command.Top) {
 	l.runWalk(c, l.queueSearch, func() (walk, *pager) {
 		p, ranking := l.newPager(c, nil), asked.Ranking()
 		p.stepBudget = stepBudget
-		return &topSearch{pager: p, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: tails{horizon: l.store.Horizon()}}, p
+		return &topSearch{pager: p, leader: l, best: tuple.NewBest(ranking, p.pattern.Fields[ranking.Field].Kind), tails: tails{horizon: l.store.Horizon()}}, p
 	})
 }
 
@@ -49,8 +50,12 @@ func (t *topSearch) step() (ended bool) {
 }
 
 func (t *topSearch) answer() *command.Answer {
-	return &command.Answer{Outcome: command.BestOutcome(t.best)}
+	outcome := command.BestOutcome(t.best)
+	t.leader.spend(offerCost * int(outcome.Count)) // for sorting them
+	return &command.Answer{Outcome: outcome}
 }
+
+func (t *topSearch) stop() {}
 
 func (t *topSearch) inserted(bag store.BagKey, first uint64, _ int) {
 	if bag.Area() == t.area && !t.hasLeft(bag) {

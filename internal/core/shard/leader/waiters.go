@@ -47,6 +47,9 @@ type group struct {
 	census *census
 	// undecided are the calls that have yet to learn that there is no match.
 	undecided []*call
+	// needProgress are the watches of waits that have no match, and wait for a search of the claims.
+	needProgress        []*call
+	isQueuedForProgress bool
 
 	// users counts the group's waiters and reservations.
 	users                     int

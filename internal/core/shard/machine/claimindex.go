@@ -13,6 +13,8 @@ import (
 const (
 	// indexedClaims is the fewest claims for which a bag has an index, and claimIndexes the most that it has.
 	indexedClaims, claimIndexes = 64, 4
+	// An index is built in one go, at indexCost of the budget for each claim, and so for at most mostIndexedClaims.
+	mostIndexedClaims, indexCost = 1 << 15, 8
 )
 
 type claimIndex struct {
@@ -41,21 +43,25 @@ func (x *claimIndex) count(pattern *tuple.Pattern) int {
 	return x.counts[string(x.key)]
 }
 
-// indexFor returns an index of the later fields that a pattern binds, or nil if a search must do.
+// indexFor returns the index of the later fields that a pattern binds, or nil.
 func (b *claimedBag) indexFor(pattern *tuple.Pattern) *claimIndex {
-	bound := pattern.Bound &^ 1
-	if i := slices.IndexFunc(b.indexes, func(x *claimIndex) bool { return x.bound == bound }); i >= 0 {
+	if i := slices.IndexFunc(b.indexes, func(x *claimIndex) bool { return x.bound == pattern.Bound&^1 }); i >= 0 {
 		return b.indexes[i]
 	}
-	if bound == 0 || b.count < indexedClaims || len(b.indexes) >= claimIndexes {
-		return nil
+	return nil
+}
+
+// buildIndex makes that index if the bag merits it, and any budget is left.
+func (b *claimedBag) buildIndex(pattern *tuple.Pattern, budget *int) {
+	bound := pattern.Bound &^ 1
+	if bound == 0 || *budget <= 0 || b.count < indexedClaims || b.count > mostIndexedClaims || len(b.indexes) >= claimIndexes || b.indexFor(pattern) != nil {
+		return
 	}
 	x := &claimIndex{bound: bound, counts: make(map[string]int, b.count)}
 	for claim := range b.all {
 		x.add(claim.Tuple, 1)
 	}
-	b.indexes = append(b.indexes, x)
-	return x
+	b.indexes, *budget = append(b.indexes, x), *budget-indexCost*b.count
 }
 
 // updateIndexes follows a claim that has been made, with a change of 1, or has ended, with -1.

@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/protocol/limits"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
-
-// Finished jobs are counted, for display, in talliedBags bags with keys of up to talliedKeyBytes.
-const talliedBags, talliedKeyBytes = 1024, 512
 
 // Claim returns a claim in force, or nil.
 func (m *Machine) Claim(secret uint64) *Claim { return m.claims.get(secret) }
@@ -53,29 +48,8 @@ func (m *Machine) Claimed(bag store.BagKey) (count int) {
 // ClaimedBags yields the bags that have claims in force, in no fixed order.
 func (m *Machine) ClaimedBags() iter.Seq[store.BagKey] { return maps.Keys(m.claims.bags) }
 
-// ClaimedMatches is how many claimed jobs match a pattern.
-func (m *Machine) ClaimedMatches(space uint64, pattern *tuple.Pattern) int {
-	return m.claims.countMatches(space, m.Priorities(space, ""), pattern, math.MaxInt)
-}
-
 // Finished yields how many jobs were finished from each bag, in no fixed order.
 func (m *Machine) Finished() iter.Seq2[store.BagKey, uint64] { return maps.All(m.ledger.finished) }
-
-// InProgress reports whether a matching job is claimed, or finished with effects
-// still on their way.
-func (m *Machine) InProgress(space uint64, pattern *tuple.Pattern) bool {
-	if m.claims.countMatches(space, m.Priorities(space, ""), pattern, 1) > 0 {
-		return true
-	}
-	for _, box := range m.outboxes {
-		for i := range box.messages {
-			if posted := &box.messages[i]; posted.Message.Space == space && posted.hasJob(pattern) {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, haul *command.Outcome) {
 	m.claims.add(haul.Secret, m.originOf(client), bag, lease, int(haul.Count), haul.Tuples)
@@ -156,21 +130,6 @@ func (m *Machine) elapse(c *command.Elapse) {
 func (m *Machine) unshare(claim *Claim) {
 	claim.alone = true
 	m.unsave(claim)
-}
-
-func (m *Machine) tallyFinished(claims []*Claim) {
-	for len(claims) > 0 {
-		bag, alike := claims[0].run.bag, 1
-		for alike < len(claims) && claims[alike].run.bag == bag {
-			alike++
-		}
-		if finished, key := m.ledger.finished, bag.key.Plain(); len(finished) < talliedBags && len(key) <= talliedKeyBytes || finished[key] > 0 {
-			finished[key] += uint64(alike)
-			m.noteFinishedValues(key, claims[:alike])
-		}
-		m.timeJobs(bag, claims[:alike])
-		claims = claims[alike:]
-	}
 }
 
 func (m *Machine) expire(charged, orphans []uint64) {

@@ -74,6 +74,9 @@ type claimRun struct {
 	claims       []Claim
 	// next is another run whose secrets have the same high bits.
 	next *claimRun
+	// older and newer are its neighbours in the order in which runs were made, and serial grows in that order.
+	older, newer *claimRun
+	serial       uint64
 	// inForce counts the claims that have not ended, and place is the run's index in its bag.
 	inForce, place int32
 	// timed is not replicated; see MarkTimed.
@@ -104,6 +107,10 @@ type claimTable struct {
 	spaces map[uint64]*claimTotal
 	// recent saves looking for the same bag again.
 	recent *claimedBag
+	// newest is the last run in force of the `made` so far. See claimwalk.go.
+	newest *claimRun
+	made   uint64
+	walks  []*ClaimWalk
 }
 
 func newClaimTable() claimTable {
@@ -162,6 +169,7 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 		}
 		run.next, bag.runs = t.runs.get(first>>runBits), append(bag.runs, run)
 		t.runs.put(first>>runBits, run)
+		t.pushNewest(run)
 		first += uint64(size)
 	}
 }
@@ -181,6 +189,9 @@ func (t *claimTable) totalIn(space uint64) claimTotal {
 // remove ends a claim, which stays readable.
 func (t *claimTable) remove(claim *Claim) {
 	run, bag := claim.run, claim.run.bag
+	for _, w := range t.walks {
+		w.ending(claim)
+	}
 	claim.ended = true
 	run.inForce--
 	t.tally(bag, -1, -len(claim.Tuple))
@@ -191,6 +202,7 @@ func (t *claimTable) remove(claim *Claim) {
 		return
 	}
 	t.unlink(run)
+	t.leaveOrder(run)
 	last := len(bag.runs) - 1
 	bag.runs[last].place, bag.runs[run.place] = run.place, bag.runs[last]
 	bag.runs[last], bag.runs = nil, bag.runs[:last]
@@ -237,47 +249,4 @@ func (t *claimTable) values() iter.Seq[*Claim] {
 			}
 		}
 	}
-}
-
-// countMatches counts the claimed jobs that match a pattern. It may stop at enough.
-func (t *claimTable) countMatches(space uint64, priorities Priorities, pattern *tuple.Pattern, enough int) (count int) {
-	if key := store.OnlyBag(space, wire.Waiting, pattern); key != "" {
-		for priority := range priorities.Descending {
-			count += t.bag(key.At(priority)).countMatches(pattern, enough-count)
-		}
-		return count
-	}
-	for key, bag := range t.bags {
-		if key.Space() == space && pattern.Admits(key.Signature()) {
-			count += bag.countMatches(pattern, enough-count)
-		}
-		if count >= enough {
-			break
-		}
-	}
-	return count
-}
-
-func (b *claimedBag) countMatches(pattern *tuple.Pattern, enough int) (count int) {
-	switch {
-	case b == nil:
-		return 0
-	case !pattern.Selective():
-		return b.count
-	}
-	if index := b.indexFor(pattern); index != nil {
-		// The index knows nothing of ranges, so with those it can only rule out a match.
-		if withValues := index.count(pattern); withValues == 0 || len(pattern.LaterRanges()) == 0 {
-			return withValues
-		}
-	}
-	for claim := range b.all {
-		if pattern.Matches(claim.Tuple) {
-			count++
-		}
-		if count >= enough {
-			break
-		}
-	}
-	return count
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -57,8 +56,12 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 	if bag.lengths == nil {
 		key := bag.key.Plain()
 		if m.lengths[key] == nil {
-			if len(m.lengths) >= timedBags || len(key) > talliedKeyBytes {
+			// A job with a bag of its own takes no other's place.
+			if len(key) > talliedKeyBytes || len(m.lengths) >= timedBags && m.ledger.finished[key] <= 1 {
 				return
+			}
+			if len(m.lengths) >= timedBags {
+				m.dropLeastLengths()
 			}
 			m.lengths[key] = new(jobLengths)
 		}
@@ -75,6 +78,17 @@ func (m *Machine) timeJobs(bag *claimedBag, claims []*Claim) {
 		lengths.total /= 2
 		for i := range lengths.counts {
 			lengths.counts[i] /= 2
+		}
+	}
+}
+
+func (m *Machine) dropLeastLengths() {
+	for _, bag := range leastOfCrowded(m.lengths, func(lengths *jobLengths) uint64 { return uint64(lengths.total) }) {
+		delete(m.lengths, bag)
+		for part := range m.EachPriority(bag) {
+			if claimed := m.claims.bag(part); claimed != nil {
+				claimed.lengths = nil
+			}
 		}
 	}
 }
@@ -97,34 +111,6 @@ func (m *Machine) ClaimsOn(bag store.BagKey) iter.Seq[*Claim] {
 			}
 			for claim := range claimed.all {
 				if !yield(claim) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// CaptureClaims returns the claims on a pattern's matches as a sequence that may be read off the loop.
-// It has all that are in force now, and may have some that have ended. Capturing copies one pointer for each run.
-func (m *Machine) CaptureClaims(space uint64, pattern *tuple.Pattern) iter.Seq[*Claim] {
-	var bags [][]*claimRun
-	if only := store.OnlyBag(space, wire.Waiting, pattern); only != "" {
-		for part := range m.EachPriority(only) {
-			if bag := m.claims.bag(part); bag != nil {
-				bags = append(bags, slices.Clone(bag.runs))
-			}
-		}
-	} else {
-		for key, bag := range m.claims.bags {
-			if key.Space() == space && pattern.Admits(key.Signature()) {
-				bags = append(bags, slices.Clone(bag.runs))
-			}
-		}
-	}
-	return func(yield func(*Claim) bool) {
-		for _, run := range slices.Concat(bags...) {
-			for i := range run.claims {
-				if claim := &run.claims[i]; pattern.Matches(claim.Tuple) && !yield(claim) {
 					return
 				}
 			}

@@ -22,8 +22,9 @@ func (m *Machine) hasOverflowed(target *target) (overflowed bool) {
 	}
 	parked, budget := target.bag.In(wire.Parked), math.MaxInt
 	m.store.Find(parked, target.pattern, 0, &budget, func(seq uint64, _ []byte) bool {
-		note, _ := m.noteOn(bucketOf(parked), parked, seq)
-		overflowed = note.Error == overflowNote
+		var seen command.Outcome
+		m.CopyMatch(parked, seq, nil, &seen)
+		overflowed = len(seen.Notes) > 0 && seen.Notes[0].Error == overflowNote
 		return !overflowed
 	})
 	return overflowed

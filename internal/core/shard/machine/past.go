@@ -14,7 +14,7 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 	}
 	past = wire.PastNone
 	only := store.OnlyBag(space, wire.Waiting, pattern)
-	if len(finished) >= talliedBags || len(only) > talliedKeyBytes {
+	if m.mayLackTally(space) || len(only) > talliedKeyBytes {
 		past = wire.PastUnknown
 	}
 	hadJobs := func(bag store.BagKey) {

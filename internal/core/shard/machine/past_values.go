@@ -77,7 +77,7 @@ func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
 			}
 			hash := hashValue(&fields[1+i])
 			if at, found := slices.BinarySearch(values, hash); !found {
-				known[i] = slices.Insert(values, at, hash)
+				known[i] = slices.Insert(slices.Clip(values), at, hash) // a checkpoint may be reading the old list
 				p.count++
 			}
 		}
@@ -119,9 +119,9 @@ func (p *pastValues) recount() {
 }
 
 func (p *pastValues) save(record *ledgerRecord) {
-	record.ClaimingPatterns = p.patterns
-	for _, bag := range slices.Sorted(maps.Keys(p.fields)) {
-		record.FinishedValues = append(record.FinishedValues, bagValues{string(bag), p.fields[bag]})
+	record.ClaimingPatterns = slices.Clone(p.patterns)
+	for bag, known := range p.fields {
+		record.FinishedValues = append(record.FinishedValues, bagValues{string(bag), slices.Clone(known)})
 	}
 }
 

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -24,9 +25,11 @@ const (
 	namePrefix    = "n"
 	homePrefix    = "h"
 	notePrefix    = "f"
+	// These are followed by the space whose buckets they hold.
+	notedPrefix, prioritiesPrefix, replacementsPrefix = "Bn", "Bp", "Br"
 )
 
-// ledger is the state that is small enough to save whole.
+// ledger is the state that is always in memory, other than slots, claims and messages.
 type ledger struct {
 	version  uint32
 	floor    uint64
@@ -35,47 +38,69 @@ type ledger struct {
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
 	past              pastValues
+	// untallied has the spaces that have lost a count of finished jobs. noSpace stands for any.
+	untallied map[uint64]bool
 	// noted counts the tuples that have a note, so that most removals need not look for one.
-	noted map[bagBucket]uint64
+	noted buckets
 	// spilled are the generations of slot records in the store, oldest first.
 	spilled []generation
 	// priorities has a bit for each priority above 0 that a bucket's signatures have had.
-	priorities map[bagBucket]uint64
+	priorities buckets
 	// replacements counts those of each bucket's signatures or shapes.
-	replacements map[bagBucket]uint64
+	replacements buckets
 	// delayed and timers count each space's delayed tuples and their timers.
 	delayed, timers map[uint64]uint64
 	time            command.ShardTime
 }
 
-// Save puts all that is only in memory into the store.
+// Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
+// which the checkpoint sorts and encodes off the loop.
 func (m *Machine) Save() {
 	m.saveChanges()
 	record := ledgerRecord{
 		Version:  m.ledger.version,
 		Floor:    m.ledger.floor,
-		Dropped:  slices.Sorted(maps.Keys(m.ledger.dropped)),
 		Marks:    m.markRecords(),
 		Returned: m.returned.records(),
-		Spilled:  m.ledger.spilled,
+		Spilled:  slices.Clone(m.ledger.spilled),
 	}
-	record.Finished, record.Removed = listTallies(m.ledger.finished), listTallies(m.ledger.removed)
-	record.Noted, record.Priorities = listBuckets(m.ledger.noted), listBuckets(m.ledger.priorities)
 	m.ledger.past.save(&record)
-	record.Replacements = listBuckets(m.ledger.replacements)
+	record.Untallied = m.untalliedSpaces()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
 	}
 	if m.ledger.time != (command.ShardTime{}) {
-		record.Time = &m.ledger.time
+		record.Time = new(m.ledger.time)
 	}
-	for _, shard := range slices.Sorted(maps.Keys(m.ledger.received)) {
-		record.Received = append(record.Received, counter{shard, m.ledger.received[shard]})
+	record.Delivered = make([]counter, 0, len(m.outboxes))
+	for shard, box := range m.outboxes {
+		record.Delivered = append(record.Delivered, counter{shard, box.delivered})
 	}
-	for _, shard := range m.Destinations() {
-		record.Delivered = append(record.Delivered, counter{shard, m.outboxes[shard].delivered})
+	dropped, received := maps.Clone(m.ledger.dropped), maps.Clone(m.ledger.received)
+	finished, removed := maps.Clone(m.ledger.finished), maps.Clone(m.ledger.removed)
+	noted, priorities := m.saveBuckets()
+	m.store.PutLater(noSpace, func(put putFunc) {
+		record.Dropped = slices.Sorted(maps.Keys(dropped))
+		record.Finished, record.Removed = listTallies(finished), listTallies(removed)
+		record.Noted, record.Priorities = listBuckets(noted), listBuckets(priorities)
+		for _, shard := range slices.Sorted(maps.Keys(received)) {
+			record.Received = append(record.Received, counter{shard, received[shard]})
+		}
+		slices.SortFunc(record.Delivered, func(a, b counter) int { return cmp.Compare(a.Shard, b.Shard) })
+		slices.SortFunc(record.FinishedValues, func(a, b bagValues) int { return cmp.Compare(a.Bag, b.Bag) })
+		put(ledgerKey, wire.Append(nil, &record))
+	})
+}
+
+// saveBuckets returns the rows that belong in the ledger's record.
+func (m *Machine) saveBuckets() (noted, priorities map[uint64]*bucketRow) {
+	if m.Version() < wire.Version3 {
+		return m.ledger.noted.capture(), m.ledger.priorities.capture()
 	}
-	m.store.Put(noSpace, ledgerKey, m.encode(&record))
+	m.ledger.noted.saveApart(m.store, notedPrefix)
+	m.ledger.priorities.saveApart(m.store, prioritiesPrefix)
+	m.ledger.replacements.saveApart(m.store, replacementsPrefix)
+	return nil, nil
 }
 
 func (m *Machine) load() {
@@ -114,20 +139,21 @@ func (m *Machine) loadLedger() {
 		decode(value, &record)
 	}
 	m.ledger = ledger{
-		version:    wire.OrVersion1(record.Version),
-		floor:      record.Floor,
-		spilled:    record.Spilled,
-		dropped:    map[uint64]bool{},
-		received:   map[uint32]uint64{},
-		finished:   mapTallies(record.Finished),
-		removed:    mapTallies(record.Removed),
-		noted:      mapBuckets(record.Noted),
-		priorities: mapBuckets(record.Priorities),
-		delayed:    map[uint64]uint64{},
-		timers:     map[uint64]uint64{},
+		version:  wire.OrVersion1(record.Version),
+		floor:    record.Floor,
+		spilled:  record.Spilled,
+		dropped:  map[uint64]bool{},
+		received: map[uint32]uint64{},
+		finished: mapTallies(record.Finished),
+		removed:  mapTallies(record.Removed),
+		delayed:  map[uint64]uint64{},
+		timers:   map[uint64]uint64{},
 	}
-	m.ledger.replacements = mapBuckets(record.Replacements)
+	m.ledger.noted.load(record.Noted, m.store, notedPrefix)
+	m.ledger.priorities.load(record.Priorities, m.store, prioritiesPrefix)
+	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
 	m.ledger.past.load(&record)
+	m.loadUntallied(record.Untallied)
 	m.loadMarks(record.Marks)
 	m.returned.load(record.Returned)
 	for _, delays := range record.Delays {
@@ -145,21 +171,6 @@ func (m *Machine) loadLedger() {
 	for _, delivered := range record.Delivered {
 		m.outbox(delivered.Shard).delivered = delivered.Value
 	}
-}
-
-func listBuckets(values map[bagBucket]uint64) (list []bucketValue) {
-	for _, bucket := range slices.SortedFunc(maps.Keys(values), bagBucket.compare) {
-		list = append(list, bucketValue{bucket.space, bucket.hash, values[bucket]})
-	}
-	return list
-}
-
-func mapBuckets(list []bucketValue) map[bagBucket]uint64 {
-	values := map[bagBucket]uint64{}
-	for _, item := range list {
-		values[bagBucket{item.Space, item.Hash}] = item.Value
-	}
-	return values
 }
 
 func listTallies(tallies map[store.BagKey]uint64) (counters []bagCounter) {

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"iter"
-	"maps"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,19 +41,19 @@ func signatureBucket(bag store.BagKey) bagBucket {
 }
 
 func (m *Machine) notePriority(bag store.BagKey) {
-	m.ledger.priorities[wholeSpace(bag.Space())] |= 1 << bag.Priority()
-	m.ledger.priorities[signatureBucket(bag)] |= 1 << bag.Priority()
+	m.ledger.priorities.addBits(wholeSpace(bag.Space()), 1<<bag.Priority())
+	m.ledger.priorities.addBits(signatureBucket(bag), 1<<bag.Priority())
 }
 
 // Priorities returns those that tuples of a bag's signature may have, or with the bag "", any tuples
 // of the space. They always include 0.
 func (m *Machine) Priorities(space uint64, bag store.BagKey) Priorities {
-	if len(m.ledger.priorities) == 0 {
+	if m.ledger.priorities.isEmpty() {
 		return onlyDefault
 	}
-	used := m.ledger.priorities[wholeSpace(space)]
+	used := m.ledger.priorities.get(wholeSpace(space))
 	if used != 0 && bag != "" {
-		used = m.ledger.priorities[signatureBucket(bag)]
+		used = m.ledger.priorities.get(signatureBucket(bag))
 	}
 	return onlyDefault | Priorities(used)
 }
@@ -102,6 +101,4 @@ func (m *Machine) MayBeOutranked(bag store.BagKey, pattern *tuple.Pattern) bool 
 	return false
 }
 
-func (m *Machine) dropPriorities(space uint64) {
-	maps.DeleteFunc(m.ledger.priorities, func(bucket bagBucket, _ uint64) bool { return bucket.space == space })
-}
+func (m *Machine) dropPriorities(space uint64) { m.ledger.priorities.dropSpace(space) }

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter bagValues bucketValue delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -87,7 +87,7 @@ type slotID struct {
 	slot   uint32
 }
 
-// ledgerRecord is a ledger, and where each outbox begins.
+// ledgerRecord is a ledger, and where each outbox begins. From version 3 on, Noted and Priorities are empty.
 type ledgerRecord struct {
 	Floor      uint64             `msg:"f"`
 	Dropped    []uint64           `msg:"x"`
@@ -103,11 +103,11 @@ type ledgerRecord struct {
 	Priorities []bucketValue      `msg:"p,omitempty"`
 	Delays     []delayCounter     `msg:"l,omitempty"`
 	Time       *command.ShardTime `msg:"c,omitempty"`
-	// Replacements is empty before version 3.
-	Replacements []bucketValue `msg:"u,omitempty"`
 	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.
 	ClaimingPatterns []uint64    `msg:"cp,omitempty"`
 	FinishedValues   []bagValues `msg:"fv,omitempty"`
+	// Untallied is empty before version 3.
+	Untallied []uint64 `msg:"ut,omitempty"`
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.
@@ -145,6 +145,12 @@ type bagValues struct {
 }
 
 type delayCounter struct{ Space, Tuples, Timers uint64 }
+
+// bucketRow is one space's part of a buckets, in the order of the hashes.
+type bucketRow struct {
+	Hashes []uint16
+	Values []uint64
+}
 
 type bucketValue struct {
 	Space uint64

@@ -127,6 +127,80 @@ func (z *bagValues) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *bucketRow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o = msgp.AppendUint16(o, z.Hashes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Values)))
+	for za0002 := range z.Values {
+		o = msgp.AppendUint64(o, z.Values[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *bucketRow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hashes")
+		return
+	}
+	if cap(z.Hashes) >= int(zb0002) {
+		z.Hashes = (z.Hashes)[:zb0002]
+	} else {
+		z.Hashes = make([]uint16, zb0002)
+	}
+	for za0001 := range z.Hashes {
+		z.Hashes[za0001], bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Values")
+		return
+	}
+	if cap(z.Values) >= int(zb0003) {
+		z.Values = (z.Values)[:zb0003]
+	} else {
+		z.Values = make([]uint64, zb0003)
+	}
+	for za0002 := range z.Values {
+		z.Values[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Values", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *bucketRow) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint16Size)) + msgp.ArrayHeaderSize + (len(z.Values) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z bucketValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -635,15 +709,15 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Replacements == nil {
+	if z.ClaimingPatterns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ClaimingPatterns == nil {
+	if z.FinishedValues == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.FinishedValues == nil {
+	if z.Untallied == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
@@ -794,40 +868,36 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "u"
-			o = append(o, 0xa1, 0x75)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacements)))
-			for za0013 := range z.Replacements {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Replacements[za0013].Space)
-				o = msgp.AppendUint16(o, z.Replacements[za0013].Hash)
-				o = msgp.AppendUint64(o, z.Replacements[za0013].Value)
-			}
-		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
-			for za0014 := range z.ClaimingPatterns {
-				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
+			for za0013 := range z.ClaimingPatterns {
+				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0013])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "fv"
 			o = append(o, 0xa2, 0x66, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
-			for za0015 := range z.FinishedValues {
+			for za0014 := range z.FinishedValues {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.FinishedValues[za0015].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields)))
-				for za0016 := range z.FinishedValues[za0015].Fields {
-					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields[za0016])))
-					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
-						o = msgp.AppendUint32(o, z.FinishedValues[za0015].Fields[za0016][za0017])
+				o = msgp.AppendString(o, z.FinishedValues[za0014].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0014].Fields)))
+				for za0015 := range z.FinishedValues[za0014].Fields {
+					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0014].Fields[za0015])))
+					for za0016 := range z.FinishedValues[za0014].Fields[za0015] {
+						o = msgp.AppendUint32(o, z.FinishedValues[za0014].Fields[za0015][za0016])
 					}
 				}
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "ut"
+			o = append(o, 0xa2, 0x75, 0x74)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
+			for za0017 := range z.Untallied {
+				o = msgp.AppendUint64(o, z.Untallied[za0017])
 			}
 		}
 	}
@@ -1258,122 +1328,102 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "u":
+		case "cp":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Replacements")
-				return
-			}
-			if cap(z.Replacements) >= int(zb0023) {
-				z.Replacements = (z.Replacements)[:zb0023]
-			} else {
-				z.Replacements = make([]bucketValue, zb0023)
-			}
-			for za0013 := range z.Replacements {
-				var zb0024 uint32
-				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacements", za0013)
-					return
-				}
-				if zb0024 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0024}
-					return
-				}
-				z.Replacements[za0013].Space, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacements", za0013, "Space")
-					return
-				}
-				z.Replacements[za0013].Hash, bts, err = msgp.ReadUint16Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacements", za0013, "Hash")
-					return
-				}
-				z.Replacements[za0013].Value, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Replacements", za0013, "Value")
-					return
-				}
-			}
-		case "cp":
-			var zb0025 uint32
-			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClaimingPatterns")
 				return
 			}
-			if cap(z.ClaimingPatterns) >= int(zb0025) {
-				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0025]
+			if cap(z.ClaimingPatterns) >= int(zb0023) {
+				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0023]
 			} else {
-				z.ClaimingPatterns = make([]uint64, zb0025)
+				z.ClaimingPatterns = make([]uint64, zb0023)
 			}
-			for za0014 := range z.ClaimingPatterns {
-				z.ClaimingPatterns[za0014], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0013 := range z.ClaimingPatterns {
+				z.ClaimingPatterns[za0013], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClaimingPatterns", za0014)
+					err = msgp.WrapError(err, "ClaimingPatterns", za0013)
 					return
 				}
 			}
 		case "fv":
-			var zb0026 uint32
-			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0024 uint32
+			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FinishedValues")
 				return
 			}
-			if cap(z.FinishedValues) >= int(zb0026) {
-				z.FinishedValues = (z.FinishedValues)[:zb0026]
+			if cap(z.FinishedValues) >= int(zb0024) {
+				z.FinishedValues = (z.FinishedValues)[:zb0024]
 			} else {
-				z.FinishedValues = make([]bagValues, zb0026)
+				z.FinishedValues = make([]bagValues, zb0024)
 			}
-			for za0015 := range z.FinishedValues {
-				var zb0027 uint32
-				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0014 := range z.FinishedValues {
+				var zb0025 uint32
+				zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015)
+					err = msgp.WrapError(err, "FinishedValues", za0014)
 					return
 				}
-				if zb0027 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
+				if zb0025 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0025}
 					return
 				}
-				z.FinishedValues[za0015].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.FinishedValues[za0014].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015, "Bag")
+					err = msgp.WrapError(err, "FinishedValues", za0014, "Bag")
 					return
 				}
-				var zb0028 uint32
-				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0026 uint32
+				zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0015, "Fields")
+					err = msgp.WrapError(err, "FinishedValues", za0014, "Fields")
 					return
 				}
-				if cap(z.FinishedValues[za0015].Fields) >= int(zb0028) {
-					z.FinishedValues[za0015].Fields = (z.FinishedValues[za0015].Fields)[:zb0028]
+				if cap(z.FinishedValues[za0014].Fields) >= int(zb0026) {
+					z.FinishedValues[za0014].Fields = (z.FinishedValues[za0014].Fields)[:zb0026]
 				} else {
-					z.FinishedValues[za0015].Fields = make([][]uint32, zb0028)
+					z.FinishedValues[za0014].Fields = make([][]uint32, zb0026)
 				}
-				for za0016 := range z.FinishedValues[za0015].Fields {
-					var zb0029 uint32
-					zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				for za0015 := range z.FinishedValues[za0014].Fields {
+					var zb0027 uint32
+					zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016)
+						err = msgp.WrapError(err, "FinishedValues", za0014, "Fields", za0015)
 						return
 					}
-					if cap(z.FinishedValues[za0015].Fields[za0016]) >= int(zb0029) {
-						z.FinishedValues[za0015].Fields[za0016] = (z.FinishedValues[za0015].Fields[za0016])[:zb0029]
+					if cap(z.FinishedValues[za0014].Fields[za0015]) >= int(zb0027) {
+						z.FinishedValues[za0014].Fields[za0015] = (z.FinishedValues[za0014].Fields[za0015])[:zb0027]
 					} else {
-						z.FinishedValues[za0015].Fields[za0016] = make([]uint32, zb0029)
+						z.FinishedValues[za0014].Fields[za0015] = make([]uint32, zb0027)
 					}
-					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
-						z.FinishedValues[za0015].Fields[za0016][za0017], bts, err = msgp.ReadUint32Bytes(bts)
+					for za0016 := range z.FinishedValues[za0014].Fields[za0015] {
+						z.FinishedValues[za0014].Fields[za0015][za0016], bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016, za0017)
+							err = msgp.WrapError(err, "FinishedValues", za0014, "Fields", za0015, za0016)
 							return
 						}
 					}
+				}
+			}
+		case "ut":
+			var zb0028 uint32
+			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Untallied")
+				return
+			}
+			if cap(z.Untallied) >= int(zb0028) {
+				z.Untallied = (z.Untallied)[:zb0028]
+			} else {
+				z.Untallied = make([]uint64, zb0028)
+			}
+			for za0017 := range z.Untallied {
+				z.Untallied[za0017], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Untallied", za0017)
+					return
 				}
 			}
 		default:
@@ -1416,13 +1466,14 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Replacements) * (18 + msgp.Uint64Size + msgp.Uint16Size + msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0015 := range z.FinishedValues {
-		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0015].Bag) + msgp.ArrayHeaderSize
-		for za0016 := range z.FinishedValues[za0015].Fields {
-			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0015].Fields[za0016]) * (msgp.Uint32Size))
+	s += 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0014 := range z.FinishedValues {
+		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0014].Bag) + msgp.ArrayHeaderSize
+		for za0015 := range z.FinishedValues[za0014].Fields {
+			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0014].Fields[za0015]) * (msgp.Uint32Size))
 		}
 	}
+	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size))
 	return
 }
 

@@ -1,8 +1,6 @@
 package machine
 
 import (
-	"maps"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -46,12 +44,12 @@ func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, scratch []byte) {
 // removing comes just before a span's tuples leave their bag.
 func (m *Machine) removing(bag store.BagKey, span command.Span) {
 	if m.isReplacing && m.Version() >= wire.Version3 {
-		m.ledger.replacements[signatureBucket(bag)]++
+		m.ledger.replacements.increment(signatureBucket(bag))
 		shape := bag.Signature().Shape()
-		m.ledger.replacements[shapeBucket(bag.Space(), shape)]++
-		m.ledger.replacements[shapeBucket(bag.Space(), shape[:1])]++
-		m.ledger.replacements[shapeBucket(bag.Space(), shape[:2])]++
-		m.ledger.replacements[nameBucket(bag.Space(), int(shape[0]), bag.Signature().First())]++
+		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape))
+		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape[:1]))
+		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape[:2]))
+		m.ledger.replacements.increment(nameBucket(bag.Space(), int(shape[0]), bag.Signature().First()))
 	}
 	if m.OnRemove != nil {
 		m.OnRemove(bag, span, m.isReplacing)
@@ -70,14 +68,12 @@ func (m *Machine) Replacements(space uint64, area wire.Area, pattern *tuple.Patt
 	case m.Version() < wire.Version3:
 		return 0
 	case bag != "":
-		return NoReplacements + m.ledger.replacements[signatureBucket(bag)]
+		return NoReplacements + m.ledger.replacements.get(signatureBucket(bag))
 	case !pattern.Fields[0].Wild:
-		return NoReplacements + m.ledger.replacements[nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil))]
+		return NoReplacements + m.ledger.replacements.get(nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil)))
 	default:
-		return NoReplacements + m.ledger.replacements[shapeBucket(space, shapeOf(pattern))]
+		return NoReplacements + m.ledger.replacements.get(shapeBucket(space, shapeOf(pattern)))
 	}
 }
 
-func (m *Machine) dropReplacements(space uint64) {
-	maps.DeleteFunc(m.ledger.replacements, func(bucket bagBucket, _ uint64) bool { return bucket.space == space })
-}
+func (m *Machine) dropReplacements(space uint64) { m.ledger.replacements.dropSpace(space) }

@@ -105,7 +105,7 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 	parsed := m.target(bag.Space(), pattern).pattern
 	// A leader that names tuples has found no free match of a higher priority, and a later one may be passed over.
 	isForemost := len(pick.Spans) > 0 && m.Version() >= wire.Version3
-	if !isForemost && m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick.From) {
+	if !isForemost && m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick) {
 		return
 	}
 	if seq, ok := m.firstMatch(bag, parsed, pick.From); ok {
@@ -113,10 +113,25 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 	}
 }
 
-// isLongSearch reports whether a search for a range is one to leave to the leader, which alone has the means to make it quick.
-func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, from uint64) bool {
+// From version 3 on, no take whose pick has gone searches more than about this at apply.
+const fallbackTuples, fallbackBytes = 1 << 15, 32 << 20
+
+// isLongSearch reports whether a search is one to leave to the leader, which alone can do it in steps. The answer
+// decides an outcome, so it goes by the size of the picked tuples, and not by what this replica has in memory.
+func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, pick *command.Pick) bool {
 	info := m.store.Bag(bag)
-	return len(pattern.LaterRanges()) > 0 && info.Live > searchedAtApply && info.Tail-min(from, info.Tail) > searchedAtApply
+	ahead := min(info.Live, info.Tail-min(pick.From, info.Tail))
+	if len(pattern.LaterRanges()) > 0 && ahead > searchedAtApply {
+		return true
+	}
+	if !pattern.Selective() || m.Version() < wire.Version3 {
+		return false
+	}
+	var picked uint64
+	for _, span := range pick.Spans {
+		picked += span.End - span.First
+	}
+	return ahead > fallbackTuples || ahead*uint64(pick.Bytes)/max(picked, 1) > fallbackBytes
 }
 
 // firstMatch searches without a budget, so that all replicas find the same tuple.
@@ -151,11 +166,8 @@ func (m *Machine) remove(bag store.BagKey, span command.Span, haul *command.Outc
 
 // CopyMatch is Copy for one tuple that a search has found. It does not need the tuple's block.
 func (m *Machine) CopyMatch(bag store.BagKey, seq uint64, match []byte, page *command.Outcome) {
-	if len(m.ledger.noted) > 0 {
-		if note, ok := m.noteOn(bucketOf(bag), bag, seq); ok {
-			note.Index = uint32(page.Count)
-			page.Notes = append(page.Notes, note)
-		}
+	for _, record := range m.notesIn(bag, command.Span{First: seq, End: seq + 1}) {
+		addNote(page, page.Count, record.Value)
 	}
 	page.Tuples, page.Count = append(page.Tuples, match...), page.Count+1
 }

@@ -21,14 +21,22 @@ const (
 	surviveOverflow overflowRule = true
 )
 
-// searchedAtApply is the size of bag up to which an update finds its own match.
+// searchedAtApply is the most tuples among which an update finds its own match.
 var searchedAtApply = threshold.Of[uint64](1<<15, 2)
 
 // NeedsPick reports whether the leader should search for an update's match, because
 // searching at apply could hold up every replica.
 func (m *Machine) NeedsPick(space uint64, u *wire.Update) bool {
 	target := m.target(space, u.Pattern)
-	return target.pattern.Selective() && m.Live(target.bag) > searchedAtApply
+	if !target.pattern.Selective() {
+		return false
+	}
+	for bag := range m.EachPriority(target.bag) {
+		if !m.store.IsQuickToSearch(bag) {
+			return true
+		}
+	}
+	return m.Live(target.bag) > searchedAtApply
 }
 
 // locate finds an update's match in one bag. A pick names the match that the leader saw, if any.

@@ -30,7 +30,7 @@ var machineBugs = []Bug{
 	},
 	{
 		Name:   "wait-ignores-deliveries",
-		edits:  []edit{{"internal/core/shard/machine/claims.go", "posted.Message.Space == space && ", "false && "}},
+		edits:  []edit{{"internal/core/shard/machine/outboxsearch.go", "posted.Message.Space == space && ", "false && "}},
 		faults: "delay,slow-links", breaks: []verdict.Promise{verdict.OneResult},
 	},
 	{

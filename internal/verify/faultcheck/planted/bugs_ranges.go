@@ -44,7 +44,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "replicas-search-for-a-range",
-		edits: []edit{{"internal/core/shard/machine/take.go", " || m.isLongSearch(bag, parsed, pick.From)", ""}},
+		edits: []edit{{"internal/core/shard/machine/take.go", " || m.isLongSearch(bag, parsed, pick)", ""}},
 		test:  goTest{leaderTests, "TestReplicasDoNotSearchADeepBagForARangeWhosePickHasGone", "is not less than"},
 	},
 	{

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// Each shard answers a top with its own best, so a large one brings megabytes from every shard. A gateway
+// has few of those under way. Each asks a few shards at a time, for only the values that can still win, and their
+// answers are merged a little in each turn.
+
+var (
+	// A top is large if its shards may together answer with more than largeTopTuples.
+	largeTopTuples = threshold.Of(1<<15, 64)
+	// mergedPerTurn is how many tuples the large tops may offer in one turn, which takes a few milliseconds.
+	mergedPerTurn = threshold.Of(8192, 64)
+)
+
+const (
+	// A large top asks as many shards at once as may answer with askedAtOnce tuples.
+	askedAtOnce = 1 << 18
+	// slowLargeTop is slowRequest for a large top.
+	slowLargeTop = 10 * time.Second
+)
+
+// topMerge is the rest of one shard's answer to a large top.
+type topMerge struct {
+	top   *top
+	batch []byte
+}
+
+// mergeTops goes on with the answers in the order in which they came.
+func (g *Gateway) mergeTops() {
+	for budget := mergedPerTurn; budget > 0 && len(g.topMerges) > 0; {
+		merge := &g.topMerges[0]
+		o := merge.top
+		if !o.ended {
+			if merge.batch = offerInOrder(o.best, merge.batch, &budget); len(merge.batch) > 0 {
+				return
+			}
+		}
+		g.topMerges[0], g.topMerges = topMerge{}, g.topMerges[1:]
+		if !o.ended {
+			budget -= o.merged()
+		}
+	}
+}
+
+// offerInOrder takes a batch that has its best first, and returns what the budget has left over of it.
+func offerInOrder(best *tuple.Best, batch []byte, budget *int) (rest []byte) {
+	for ; *budget > 0 && len(batch) > 0; *budget-- {
+		var first []byte
+		if first, batch = tuple.Cut(batch); !best.Offer(first) {
+			return nil
+		}
+	}
+	return batch
+}
