@@ -34,6 +34,7 @@ type delays struct {
 	// lookAt is when a timer may be due, and promoting counts the Promotes that are not applied yet.
 	lookAt    time.Duration
 	promoting int
+	starts    timerStarts
 }
 
 func (l *leader) wallMillis() uint64 { return uint64(max(l.host.env.Wall().UnixMilli(), 0)) }
@@ -42,6 +43,7 @@ func (l *leader) startShardClock() {
 	last, wall := l.machine.Time(), l.wallMillis()
 	passed := max(uint64((l.now() - l.timeAppliedAt).Milliseconds()), wall-min(wall, last.Wall))
 	l.delays = delays{start: last.Now + passed, since: l.now(), leastWall: last.Wall + passed}
+	l.delays.starts.needed = l.hasUnstartedTimers()
 }
 
 func (l *leader) shardNow() uint64 {
@@ -91,7 +93,7 @@ func (h *Host) promoteDue() {
 
 // noteDelayed has the timer of newly delayed tuples started, and tells the waits that they match.
 func (l *leader) noteDelayed(bag store.BagKey, first uint64, batch []byte) {
-	l.delays.lookAt = 0
+	l.delays.lookAt, l.delays.starts.needed = 0, true
 	l.waiters.eachMatch(bag.In(wire.Waiting), batch, func(g *group, _ []byte, _ uint64) {
 		if g.delayed != nil {
 			g.delayed.add(bag, first)

@@ -255,3 +255,43 @@ func TestAFullDiskRefusesMoves(t *testing.T) {
 	r.diskFull = false
 	require.EqualValues(t, 50, move(command.Move{Space: space, Priority: new(uint8(5))}).Count)
 }
+
+func TestADelayHasStartedOnceItsWriteIsAnswered(t *testing.T) {
+	const delay = 10 * time.Second
+	later := delayedOut(delay, 1, encode("job", 1, 1))
+	claim := func(r *rig) uint64 {
+		r.do(r.request(outOf(jobNumber(1))))
+		return r.do(r.request(&command.Take{Pattern: anyJob.pattern(), Lease: &wire.Lease{Millis: 60_000}})).Outcome.Secret
+	}
+	for name, write := range map[string]func(*rig) command.Command{
+		"an out":   func(r *rig) command.Command { return r.request(later) },
+		"a finish": func(r *rig) command.Command { return r.request(settleOne(wire.EndFinish, claim(r), later.Parcel)) },
+		"a release": func(r *rig) command.Command {
+			release := settleOne(wire.EndRelease, claim(r))
+			release.Groups[0].DelayMillis = uint64(delay.Milliseconds())
+			return r.request(release)
+		},
+		"another shard's finish": func(*rig) command.Command {
+			return &command.Deliver{From: farShard, First: 1, Messages: []command.Message{command.Seal(space, &later.Parcel)}}
+		},
+		"a retry at the next leader": func(r *rig) command.Command {
+			out := r.request(later)
+			r.send(out)
+			r.failOver(true)
+			return out
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			r.startCampaign(0, 0)
+			answer := r.send(write(r))
+			for answer.Outcome.Status != command.Done {
+				require.True(t, r.turn(), "it was not answered")
+			}
+			r.now += 2 * delay
+			r.restart()
+			r.pass(5*env.TickInterval, env.TickInterval)
+			require.EqualValues(t, 1, r.waitingJobs())
+		})
+	}
+}

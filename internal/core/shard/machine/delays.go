@@ -97,6 +97,11 @@ func (m *Machine) NextDue(space uint64) uint64 {
 	return dueOf(timers)
 }
 
+// BudgetToStart is the least with which a Promote starts all of a space's new timers.
+func (m *Machine) BudgetToStart(space uint64) uint32 {
+	return uint32(m.Live(timersAt(space, 0)) * timerCost)
+}
+
 func dueOf(timers store.BagKey) uint64 { return tuple.FieldAt(timers.Signature().Pattern(), 0).Bits }
 
 // Time is that of the latest Promote.

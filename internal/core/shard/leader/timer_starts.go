@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+)
+
+// A new timer has no time until a Promote starts it (machine/delays.go). If a crash came in between, the
+// delay would count from the restart. So while some timer is unstarted, the answers to writes wait for a
+// Promote, which is then logged at once. That also covers retries, and deliveries that confirm earlier ones.
+
+type timerStarts struct {
+	// needed is set while a timer may be unstarted.
+	needed bool
+	// held wait for Promotes that have yet to be proposed, and covered for those that are under way.
+	held, covered []heldAnswer
+	promotes      []*call
+}
+
+type heldAnswer struct {
+	ticket link.Ticket
+	answer command.Answer
+}
+
+// answerWrite answers a command that may have stored delayed tuples.
+func (l *leader) answerWrite(c *call, a *command.Answer) {
+	s := &l.delays.starts
+	if !s.needed {
+		c.ticket.Answer(a)
+		return
+	}
+	s.held = append(s.held, heldAnswer{c.ticket, *a})
+	l.markDirty()
+}
+
+// startDelays proposes the Promotes that held answers wait for. Without room for what a Promote may copy, no answer waits.
+func (l *leader) startDelays() {
+	s := &l.delays.starts
+	if len(s.held) == 0 || len(s.promotes) > 0 {
+		return
+	}
+	s.held, s.covered, s.needed = nil, s.held, false
+	for _, space := range l.machine.TimedSpaces() {
+		if budget := l.machine.BudgetToStart(space); budget > 0 && !l.host.outOfRoom(l.shard) {
+			c := l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})
+			s.promotes, s.needed = append(s.promotes, c), true
+			l.propose(c)
+		}
+	}
+	s.release()
+}
+
+func (l *leader) promoted(c *call) {
+	s := &l.delays.starts
+	s.needed = l.hasUnstartedTimers()
+	if i := slices.Index(s.promotes, c); i >= 0 {
+		s.promotes = slices.Delete(s.promotes, i, i+1)
+		s.release()
+	} else {
+		l.delays.promoting--
+	}
+}
+
+func (l *leader) hasUnstartedTimers() bool {
+	return slices.ContainsFunc(l.machine.TimedSpaces(), func(space uint64) bool { return l.machine.BudgetToStart(space) > 0 })
+}
+
+func (s *timerStarts) release() {
+	if len(s.promotes) > 0 {
+		return
+	}
+	for i := range s.covered {
+		s.covered[i].ticket.Answer(&s.covered[i].answer)
+	}
+	s.covered = nil
+}
