@@ -58,8 +58,8 @@ type Machine struct {
 	prefetched  uint64
 	unbeaten    unbeaten
 	searchHints searchHints
-	// isReplacing is set while the tuples that are removed are to be replaced. See replacements.go.
-	isReplacing bool
+	// replacedBy is a pattern while its matches that are removed are to be replaced. See replacements.go.
+	replacedBy []byte
 	// comebacks are those of the latest haul.
 	comebacks []comeback
 	settling  settling

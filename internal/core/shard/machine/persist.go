@@ -48,6 +48,7 @@ type ledger struct {
 	priorities buckets
 	// replacements counts those of each bucket's signatures or shapes.
 	replacements buckets
+	replacers    replacers
 	// delayed and timers count each space's delayed tuples and their timers.
 	delayed, timers map[uint64]uint64
 	time            command.ShardTime
@@ -65,6 +66,7 @@ func (m *Machine) Save() {
 		Spilled:  slices.Clone(m.ledger.spilled),
 	}
 	m.ledger.past.save(&record)
+	record.Replacers = m.ledger.replacers.records()
 	record.Untallied = m.untalliedSpaces()
 	for _, space := range m.TimedSpaces() {
 		record.Delays = append(record.Delays, delayCounter{space, m.ledger.delayed[space], m.ledger.timers[space]})
@@ -151,6 +153,7 @@ func (m *Machine) loadLedger() {
 	}
 	m.ledger.noted.load(record.Noted, m.store, notedPrefix)
 	m.ledger.priorities.load(record.Priorities, m.store, prioritiesPrefix)
+	m.ledger.replacers = loadReplacers(record.Replacers)
 	m.ledger.replacements.load(nil, m.store, replacementsPrefix)
 	m.ledger.past.load(&record)
 	m.loadUntallied(record.Untallied)

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -103,6 +103,8 @@ type ledgerRecord struct {
 	Priorities []bucketValue      `msg:"p,omitempty"`
 	Delays     []delayCounter     `msg:"l,omitempty"`
 	Time       *command.ShardTime `msg:"c,omitempty"`
+	// Replacers is empty before version 3.
+	Replacers []replacerRecord `msg:"rp,omitempty"`
 	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.
 	ClaimingPatterns []uint64    `msg:"cp,omitempty"`
 	FinishedValues   []bagValues `msg:"fv,omitempty"`
@@ -137,6 +139,11 @@ type counter struct {
 type bagCounter struct {
 	Bag   string
 	Value uint64
+}
+
+type replacerRecord struct {
+	Bag, Pattern string
+	Times        uint64
 }
 
 type bagValues struct {

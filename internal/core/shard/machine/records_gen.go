@@ -674,8 +674,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(17)
-	var zb0001Mask uint32 /* 17 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -709,17 +709,21 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.ClaimingPatterns == nil {
+	if z.Replacers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.FinishedValues == nil {
+	if z.ClaimingPatterns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Untallied == nil {
+	if z.FinishedValues == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
+	}
+	if z.Untallied == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -868,36 +872,48 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "cp"
-			o = append(o, 0xa2, 0x63, 0x70)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
-			for za0013 := range z.ClaimingPatterns {
-				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0013])
+			// string "rp"
+			o = append(o, 0xa2, 0x72, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacers)))
+			for za0013 := range z.Replacers {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendString(o, z.Replacers[za0013].Bag)
+				o = msgp.AppendString(o, z.Replacers[za0013].Pattern)
+				o = msgp.AppendUint64(o, z.Replacers[za0013].Times)
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "cp"
+			o = append(o, 0xa2, 0x63, 0x70)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
+			for za0014 := range z.ClaimingPatterns {
+				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
+			}
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "fv"
 			o = append(o, 0xa2, 0x66, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
-			for za0014 := range z.FinishedValues {
+			for za0015 := range z.FinishedValues {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendString(o, z.FinishedValues[za0014].Bag)
-				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0014].Fields)))
-				for za0015 := range z.FinishedValues[za0014].Fields {
-					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0014].Fields[za0015])))
-					for za0016 := range z.FinishedValues[za0014].Fields[za0015] {
-						o = msgp.AppendUint32(o, z.FinishedValues[za0014].Fields[za0015][za0016])
+				o = msgp.AppendString(o, z.FinishedValues[za0015].Bag)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields)))
+				for za0016 := range z.FinishedValues[za0015].Fields {
+					o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues[za0015].Fields[za0016])))
+					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
+						o = msgp.AppendUint32(o, z.FinishedValues[za0015].Fields[za0016][za0017])
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "ut"
 			o = append(o, 0xa2, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
-			for za0017 := range z.Untallied {
-				o = msgp.AppendUint64(o, z.Untallied[za0017])
+			for za0018 := range z.Untallied {
+				o = msgp.AppendUint64(o, z.Untallied[za0018])
 			}
 		}
 	}
@@ -1328,101 +1344,140 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "cp":
+		case "rp":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replacers")
+				return
+			}
+			if cap(z.Replacers) >= int(zb0023) {
+				z.Replacers = (z.Replacers)[:zb0023]
+			} else {
+				z.Replacers = make([]replacerRecord, zb0023)
+			}
+			for za0013 := range z.Replacers {
+				var zb0024 uint32
+				zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0013)
+					return
+				}
+				if zb0024 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0024}
+					return
+				}
+				z.Replacers[za0013].Bag, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0013, "Bag")
+					return
+				}
+				z.Replacers[za0013].Pattern, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0013, "Pattern")
+					return
+				}
+				z.Replacers[za0013].Times, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Replacers", za0013, "Times")
+					return
+				}
+			}
+		case "cp":
+			var zb0025 uint32
+			zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ClaimingPatterns")
 				return
 			}
-			if cap(z.ClaimingPatterns) >= int(zb0023) {
-				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0023]
+			if cap(z.ClaimingPatterns) >= int(zb0025) {
+				z.ClaimingPatterns = (z.ClaimingPatterns)[:zb0025]
 			} else {
-				z.ClaimingPatterns = make([]uint64, zb0023)
+				z.ClaimingPatterns = make([]uint64, zb0025)
 			}
-			for za0013 := range z.ClaimingPatterns {
-				z.ClaimingPatterns[za0013], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0014 := range z.ClaimingPatterns {
+				z.ClaimingPatterns[za0014], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ClaimingPatterns", za0013)
+					err = msgp.WrapError(err, "ClaimingPatterns", za0014)
 					return
 				}
 			}
 		case "fv":
-			var zb0024 uint32
-			zb0024, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0026 uint32
+			zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "FinishedValues")
 				return
 			}
-			if cap(z.FinishedValues) >= int(zb0024) {
-				z.FinishedValues = (z.FinishedValues)[:zb0024]
+			if cap(z.FinishedValues) >= int(zb0026) {
+				z.FinishedValues = (z.FinishedValues)[:zb0026]
 			} else {
-				z.FinishedValues = make([]bagValues, zb0024)
+				z.FinishedValues = make([]bagValues, zb0026)
 			}
-			for za0014 := range z.FinishedValues {
-				var zb0025 uint32
-				zb0025, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0015 := range z.FinishedValues {
+				var zb0027 uint32
+				zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0014)
+					err = msgp.WrapError(err, "FinishedValues", za0015)
 					return
 				}
-				if zb0025 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0025}
+				if zb0027 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0027}
 					return
 				}
-				z.FinishedValues[za0014].Bag, bts, err = msgp.ReadStringBytes(bts)
+				z.FinishedValues[za0015].Bag, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0014, "Bag")
+					err = msgp.WrapError(err, "FinishedValues", za0015, "Bag")
 					return
 				}
-				var zb0026 uint32
-				zb0026, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0028 uint32
+				zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "FinishedValues", za0014, "Fields")
+					err = msgp.WrapError(err, "FinishedValues", za0015, "Fields")
 					return
 				}
-				if cap(z.FinishedValues[za0014].Fields) >= int(zb0026) {
-					z.FinishedValues[za0014].Fields = (z.FinishedValues[za0014].Fields)[:zb0026]
+				if cap(z.FinishedValues[za0015].Fields) >= int(zb0028) {
+					z.FinishedValues[za0015].Fields = (z.FinishedValues[za0015].Fields)[:zb0028]
 				} else {
-					z.FinishedValues[za0014].Fields = make([][]uint32, zb0026)
+					z.FinishedValues[za0015].Fields = make([][]uint32, zb0028)
 				}
-				for za0015 := range z.FinishedValues[za0014].Fields {
-					var zb0027 uint32
-					zb0027, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				for za0016 := range z.FinishedValues[za0015].Fields {
+					var zb0029 uint32
+					zb0029, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "FinishedValues", za0014, "Fields", za0015)
+						err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016)
 						return
 					}
-					if cap(z.FinishedValues[za0014].Fields[za0015]) >= int(zb0027) {
-						z.FinishedValues[za0014].Fields[za0015] = (z.FinishedValues[za0014].Fields[za0015])[:zb0027]
+					if cap(z.FinishedValues[za0015].Fields[za0016]) >= int(zb0029) {
+						z.FinishedValues[za0015].Fields[za0016] = (z.FinishedValues[za0015].Fields[za0016])[:zb0029]
 					} else {
-						z.FinishedValues[za0014].Fields[za0015] = make([]uint32, zb0027)
+						z.FinishedValues[za0015].Fields[za0016] = make([]uint32, zb0029)
 					}
-					for za0016 := range z.FinishedValues[za0014].Fields[za0015] {
-						z.FinishedValues[za0014].Fields[za0015][za0016], bts, err = msgp.ReadUint32Bytes(bts)
+					for za0017 := range z.FinishedValues[za0015].Fields[za0016] {
+						z.FinishedValues[za0015].Fields[za0016][za0017], bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "FinishedValues", za0014, "Fields", za0015, za0016)
+							err = msgp.WrapError(err, "FinishedValues", za0015, "Fields", za0016, za0017)
 							return
 						}
 					}
 				}
 			}
 		case "ut":
-			var zb0028 uint32
-			zb0028, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0030 uint32
+			zb0030, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Untallied")
 				return
 			}
-			if cap(z.Untallied) >= int(zb0028) {
-				z.Untallied = (z.Untallied)[:zb0028]
+			if cap(z.Untallied) >= int(zb0030) {
+				z.Untallied = (z.Untallied)[:zb0030]
 			} else {
-				z.Untallied = make([]uint64, zb0028)
+				z.Untallied = make([]uint64, zb0030)
 			}
-			for za0017 := range z.Untallied {
-				z.Untallied[za0017], bts, err = msgp.ReadUint64Bytes(bts)
+			for za0018 := range z.Untallied {
+				z.Untallied[za0018], bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Untallied", za0017)
+					err = msgp.WrapError(err, "Untallied", za0018)
 					return
 				}
 			}
@@ -1466,11 +1521,15 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0013 := range z.Replacers {
+		s += 1 + msgp.StringPrefixSize + len(z.Replacers[za0013].Bag) + msgp.StringPrefixSize + len(z.Replacers[za0013].Pattern) + msgp.Uint64Size
+	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.ClaimingPatterns) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0014 := range z.FinishedValues {
-		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0014].Bag) + msgp.ArrayHeaderSize
-		for za0015 := range z.FinishedValues[za0014].Fields {
-			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0014].Fields[za0015]) * (msgp.Uint32Size))
+	for za0015 := range z.FinishedValues {
+		s += 1 + msgp.StringPrefixSize + len(z.FinishedValues[za0015].Bag) + msgp.ArrayHeaderSize
+		for za0016 := range z.FinishedValues[za0015].Fields {
+			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0015].Fields[za0016]) * (msgp.Uint32Size))
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size))
@@ -1777,6 +1836,54 @@ func (z *postedMessage) Msgsize() (s int) {
 	for za0001 := range z.Bags {
 		s += msgp.StringPrefixSize + len(z.Bags[za0001])
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z replacerRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Bag)
+	o = msgp.AppendString(o, z.Pattern)
+	o = msgp.AppendUint64(o, z.Times)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *replacerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Bag, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bag")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.Times, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Times")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z replacerRecord) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Bag) + msgp.StringPrefixSize + len(z.Pattern) + msgp.Uint64Size
 	return
 }
 

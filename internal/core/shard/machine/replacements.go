@@ -35,24 +35,29 @@ func shapeOf(pattern *tuple.Pattern) []byte {
 }
 
 // removeReplaced removes the match of an update, and appends it to scratch.
-func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, scratch []byte) {
-	m.comebacks, m.isReplacing = m.comebacks[:0], true
+func (m *Machine) removeReplaced(bag store.BagKey, seq uint64, pattern, scratch []byte) {
+	m.comebacks, m.replacedBy = m.comebacks[:0], pattern
 	m.remove(bag, command.Span{First: seq, End: seq + 1}, &command.Outcome{Tuples: scratch})
-	m.isReplacing = false
+	m.replacedBy = nil
 }
 
 // removing comes just before a span's tuples leave their bag.
 func (m *Machine) removing(bag store.BagKey, span command.Span) {
-	if m.isReplacing && m.Version() >= wire.Version3 {
-		m.ledger.replacements.increment(signatureBucket(bag))
-		shape := bag.Signature().Shape()
-		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape))
-		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape[:1]))
-		m.ledger.replacements.increment(shapeBucket(bag.Space(), shape[:2]))
-		m.ledger.replacements.increment(nameBucket(bag.Space(), int(shape[0]), bag.Signature().First()))
+	if m.replacedBy != nil && m.Version() >= wire.Version3 {
+		m.noteReplacement(bag, m.replacedBy)
 	}
 	if m.OnRemove != nil {
-		m.OnRemove(bag, span, m.isReplacing)
+		m.OnRemove(bag, span, m.replacedBy != nil)
+	}
+}
+
+func (m *Machine) countInBuckets(bag store.BagKey, times uint64) {
+	space, shape := bag.Space(), bag.Signature().Shape()
+	for _, bucket := range [...]bagBucket{
+		signatureBucket(bag), shapeBucket(space, shape), shapeBucket(space, shape[:1]), shapeBucket(space, shape[:2]),
+		nameBucket(space, int(shape[0]), bag.Signature().First()),
+	} {
+		m.ledger.replacements.set(bucket, m.ledger.replacements.get(bucket)+times)
 	}
 }
 
@@ -62,18 +67,22 @@ const NoReplacements = 1
 // Replacements returns a number that grows whenever a match of a pattern is replaced, and at some other times.
 // It is zero while the shard does not count them.
 func (m *Machine) Replacements(space uint64, area wire.Area, pattern *tuple.Pattern) uint64 {
+	listed := NoReplacements + m.ledger.replacers.overlapping(space, pattern)
 	switch bag := store.OnlyBag(space, area, pattern); {
 	case area != wire.Waiting:
 		return NoReplacements
 	case m.Version() < wire.Version3:
 		return 0
 	case bag != "":
-		return NoReplacements + m.ledger.replacements.get(signatureBucket(bag))
+		return listed + m.ledger.replacements.get(signatureBucket(bag))
 	case !pattern.Fields[0].Wild:
-		return NoReplacements + m.ledger.replacements.get(nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil)))
+		return listed + m.ledger.replacements.get(nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil)))
 	default:
-		return NoReplacements + m.ledger.replacements.get(shapeBucket(space, shapeOf(pattern)))
+		return listed + m.ledger.replacements.get(shapeBucket(space, shapeOf(pattern)))
 	}
 }
 
-func (m *Machine) dropReplacements(space uint64) { m.ledger.replacements.dropSpace(space) }
+func (m *Machine) dropReplacements(space uint64) {
+	m.ledger.replacements.dropSpace(space)
+	m.ledger.replacers.dropSpace(space)
+}

@@ -60,9 +60,11 @@ func join(haul, part *command.Outcome) {
 
 func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outcome {
 	haul, bag := command.Outcome{Status: command.Done}, m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
-	m.isReplacing = c.Move != nil && c.Move.Space == c.Space
+	if c.Move != nil && c.Move.Space == c.Space {
+		m.replacedBy = c.Pattern
+	}
 	m.takePicked(bag, c.Pattern, pick, allPicked, &haul)
-	m.isReplacing = false
+	m.replacedBy = nil
 	switch {
 	case haul.Count == 0:
 	case c.Move != nil:

@@ -85,7 +85,7 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	if overflowed && (rule == refuseOverflow || m.Version() >= wire.Version3) {
 		if rule == surviveOverflow {
 			if found {
-				m.removeReplaced(bag, seq, nil)
+				m.removeReplaced(bag, seq, u.Pattern, nil)
 			}
 			m.parkPartOfSum(target, current)
 		}
@@ -93,7 +93,7 @@ func (m *Machine) update(space uint64, u *wire.Update, pick *command.Pick, rule 
 	}
 	if found && changed {
 		// The old tuple lands in current, which next no longer shares.
-		m.removeReplaced(bag, seq, current[:0])
+		m.removeReplaced(bag, seq, u.Pattern, current[:0])
 	}
 	if changed || !found {
 		m.insert(bag, 1, next)

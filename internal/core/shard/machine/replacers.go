@@ -1,0 +1,113 @@
+package machine
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+)
+
+// The buckets of replacements.go are blind to later fields. So replacements by a pattern that looks at those are
+// counted under that pattern, and concern only the scans that it overlaps. When the list is full, counts move
+// to the buckets, so no scan's count ever falls.
+
+const (
+	mostReplacers, replacerBytes = 256, 512
+	// A bag with more than this many, as of one counter for each molecule, is the first to lose them.
+	replacersPerBag = 16
+)
+
+// replacers counts replacements by bag, and then by encoded pattern.
+type replacers struct {
+	byBag map[store.BagKey]map[string]*uint64
+	count int
+}
+
+func (r *replacers) add(bag store.BagKey, pattern []byte, times uint64) {
+	if known := r.byBag[bag][string(pattern)]; known != nil {
+		*known += times
+		return
+	}
+	if r.byBag == nil {
+		r.byBag = map[store.BagKey]map[string]*uint64{}
+	}
+	if r.byBag[bag] == nil {
+		r.byBag[bag] = map[string]*uint64{}
+	}
+	r.byBag[bag][string(pattern)] = new(times)
+	r.count++
+}
+
+func (r *replacers) drop(bag store.BagKey) {
+	r.count -= len(r.byBag[bag])
+	delete(r.byBag, bag)
+}
+
+// noteReplacement counts that a match of a pattern is about to be replaced.
+func (m *Machine) noteReplacement(bag store.BagKey, pattern []byte) {
+	if len(bag)+len(pattern) > replacerBytes || !m.target(bag.Space(), pattern).pattern.Selective() {
+		m.countInBuckets(bag, 1)
+		return
+	}
+	r := &m.ledger.replacers
+	if r.add(bag, pattern, 1); r.count > mostReplacers {
+		if m.forgetReplacers(replacersPerBag); r.count > mostReplacers/2 {
+			m.forgetReplacers(0)
+		}
+	}
+}
+
+// forgetReplacers moves to the buckets the counts of each bag that has more than this many patterns.
+func (m *Machine) forgetReplacers(most int) {
+	r := &m.ledger.replacers
+	for _, bag := range slices.Sorted(maps.Keys(r.byBag)) {
+		if len(r.byBag[bag]) > most {
+			var sum uint64
+			for _, times := range r.byBag[bag] {
+				sum += *times
+			}
+			m.countInBuckets(bag, sum)
+			r.drop(bag)
+		}
+	}
+}
+
+// overlapping sums the replacements that may have been of a pattern's matches.
+func (r *replacers) overlapping(space uint64, pattern *tuple.Pattern) (sum uint64) {
+	for bag, patterns := range r.byBag {
+		if bag.Space() != space || !pattern.Admits(bag.Signature()) {
+			continue
+		}
+		for encoded, times := range patterns {
+			if pattern.MayOverlap(tuple.MustParsePattern([]byte(encoded))) {
+				sum += *times
+			}
+		}
+	}
+	return sum
+}
+
+func (r *replacers) dropSpace(space uint64) {
+	for bag := range r.byBag {
+		if bag.Space() == space {
+			r.drop(bag)
+		}
+	}
+}
+
+func (r *replacers) records() (records []replacerRecord) {
+	for _, bag := range slices.Sorted(maps.Keys(r.byBag)) {
+		for _, pattern := range slices.Sorted(maps.Keys(r.byBag[bag])) {
+			records = append(records, replacerRecord{string(bag), pattern, *r.byBag[bag][pattern]})
+		}
+	}
+	return records
+}
+
+func loadReplacers(records []replacerRecord) (r replacers) {
+	for _, record := range records {
+		r.add(store.BagKey(record.Bag), []byte(record.Pattern), record.Times)
+	}
+	return r
+}
