@@ -60,3 +60,22 @@ func TestAWorkerThatSpeaksAfterASupposedTakeoverIsCalledDeadWhenItDies(t *testin
 		require.Equal(t, !speaks, last.Moved)
 	}
 }
+
+func TestASilentWorkerIsCalledDeadOnceALeaderHasTakenBackItsTakeover(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+	_, call := expectCall[*command.Take](r)
+	call.answer(command.Answer{Outcome: granted(5, encode("job", 1))})
+	secrets := []uint64{w.expectReply().Claims[0].Secret}
+	for _, answer := range []command.Answer{{Moved: secrets}, {Stayed: secrets}} {
+		r.pass(2 * holdEvery)
+		r.endTurn()
+		answer.Outcome = doneOutcome
+		r.lastHold.answer(answer)
+	}
+	r.endTurn()
+	w.client.Close()
+	r.pass(2 * holdEvery)
+	require.Equal(t, &command.Hold{Orphans: secrets}, r.holds[len(r.holds)-1])
+}

@@ -115,6 +115,7 @@ func (o *scan) scanFrom(index int, cursor []byte) {
 		reply := o.replyFor(0, &a.Outcome, &wire.Reply{})
 		if more {
 			reply.Cursor = clientCursor(o.shards[index], a.Cursor)
+			o.client.noteView(o.shards[index], a.Cursor)
 			for _, later := range a.Later {
 				reply.Later = append(reply.Later, clientCursor(o.shards[index], later))
 			}

@@ -280,8 +280,8 @@ func (z *Advance) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(19)
+	var zb0001Mask uint32 /* 19 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -331,25 +331,29 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Noticed == false {
+	if z.Stayed == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Stalled == false {
+	if z.Noticed == false {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Others == nil {
+	if z.Stalled == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Shown == nil {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -433,39 +437,47 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+			// string "stayed"
+			o = append(o, 0xa6, 0x73, 0x74, 0x61, 0x79, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Stayed)))
+			for za0004 := range z.Stayed {
+				o = msgp.AppendUint64(o, z.Stayed[za0004])
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "n"
 			o = append(o, 0xa1, 0x6e)
 			o = msgp.AppendBool(o, z.Noticed)
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "stalled"
 			o = append(o, 0xa7, 0x73, 0x74, 0x61, 0x6c, 0x6c, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Stalled)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0004 := range z.Others {
-				o, err = z.Others[za0004].MarshalMsg(o)
+			for za0005 := range z.Others {
+				o, err = z.Others[za0005].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0004)
+					err = msgp.WrapError(err, "Others", za0005)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
-			for za0005 := range z.Versions {
+			for za0006 := range z.Versions {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Versions[za0005].Tail)
-				o = msgp.AppendUint64(o, z.Versions[za0005].Live)
+				o = msgp.AppendUint64(o, z.Versions[za0006].Tail)
+				o = msgp.AppendUint64(o, z.Versions[za0006].Live)
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -617,6 +629,25 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "stayed":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stayed")
+				return
+			}
+			if cap(z.Stayed) >= int(zb0005) {
+				z.Stayed = (z.Stayed)[:zb0005]
+			} else {
+				z.Stayed = make([]uint64, zb0005)
+			}
+			for za0004 := range z.Stayed {
+				z.Stayed[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stayed", za0004)
+					return
+				}
+			}
 		case "n":
 			z.Noticed, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -630,55 +661,55 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "others":
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0005) {
-				z.Others = (z.Others)[:zb0005]
+			if cap(z.Others) >= int(zb0006) {
+				z.Others = (z.Others)[:zb0006]
 			} else {
-				z.Others = make([]Outcome, zb0005)
+				z.Others = make([]Outcome, zb0006)
 			}
-			for za0004 := range z.Others {
-				bts, err = z.Others[za0004].UnmarshalMsg(bts)
+			for za0005 := range z.Others {
+				bts, err = z.Others[za0005].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0004)
+					err = msgp.WrapError(err, "Others", za0005)
 					return
 				}
 			}
 		case "v":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Versions")
 				return
 			}
-			if cap(z.Versions) >= int(zb0006) {
-				z.Versions = (z.Versions)[:zb0006]
+			if cap(z.Versions) >= int(zb0007) {
+				z.Versions = (z.Versions)[:zb0007]
 			} else {
-				z.Versions = make([]BagVersion, zb0006)
+				z.Versions = make([]BagVersion, zb0007)
 			}
-			for za0005 := range z.Versions {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0006 := range z.Versions {
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0005)
+					err = msgp.WrapError(err, "Versions", za0006)
 					return
 				}
-				if zb0007 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0007}
+				if zb0008 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0008}
 					return
 				}
-				z.Versions[za0005].Tail, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Versions[za0006].Tail, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0005, "Tail")
+					err = msgp.WrapError(err, "Versions", za0006, "Tail")
 					return
 				}
-				z.Versions[za0005].Live, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Versions[za0006].Live, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Versions", za0005, "Live")
+					err = msgp.WrapError(err, "Versions", za0006, "Live")
 					return
 				}
 			}
@@ -717,9 +748,9 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
-	for za0004 := range z.Others {
-		s += z.Others[za0004].Msgsize()
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0005 := range z.Others {
+		s += z.Others[za0005].Msgsize()
 	}
 	s += 2 + msgp.ArrayHeaderSize + (len(z.Versions) * (11 + msgp.Uint64Size + msgp.Uint64Size)) + 6
 	if z.Shown == nil {
@@ -3396,6 +3427,58 @@ func (z *Read) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Read) Msgsize() (s int) {
 	s = 1 + 1 + msgp.Uint64Size + z.Query.Area.Msgsize() + msgp.BytesPrefixSize + len(z.Query.Pattern) + msgp.Uint8Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Readers) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Views)))
+	for za0001 := range z.Views {
+		o = msgp.AppendUint64(o, z.Views[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Readers) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Views")
+		return
+	}
+	if cap(z.Views) >= int(zb0002) {
+		z.Views = (z.Views)[:zb0002]
+	} else {
+		z.Views = make([]uint64, zb0002)
+	}
+	for za0001 := range z.Views {
+		z.Views[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Views", za0001)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Readers) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Views) * (msgp.Uint64Size))
 	return
 }
 

@@ -45,6 +45,7 @@ const (
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
 	KindRequeue     Kind = 93
+	KindReaders     Kind = 96
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
 )
@@ -89,6 +90,7 @@ var makers = [128]func() Command{
 	KindArrivals:    func() Command { return new(Arrivals) },
 	KindTurn:        func() Command { return new(Turn) },
 	KindRequeue:     func() Command { return new(Requeue) },
+	KindReaders:     func() Command { return new(Readers) },
 	KindStandby:     func() Command { return new(Standby) },
 	KindCarry:       func() Command { return new(Carry) },
 	KindTop:         func() Command { return new(Top) },
@@ -119,6 +121,7 @@ func (*Room) Kind() Kind        { return KindRoom }
 func (*Arrivals) Kind() Kind    { return KindArrivals }
 func (*Turn) Kind() Kind        { return KindTurn }
 func (*Requeue) Kind() Kind     { return KindRequeue }
+func (*Readers) Kind() Kind     { return KindReaders }
 func (*Promote) Kind() Kind     { return KindPromote }
 func (*Undo) Kind() Kind        { return KindUndo }
 func (*Urgency) Kind() Kind     { return KindUrgency }

@@ -2,7 +2,7 @@ package command
 
 // These commands need cluster version 3. None is logged as it is.
 
-//msgp:tuple Room Arrivals Turn Requeue
+//msgp:tuple Room Arrivals Turn Readers Requeue
 
 // Room is answered with Done if the shard has a majority and would store tuples that are moved to Space.
 type Room struct{ Space uint64 }
@@ -22,6 +22,9 @@ type Turn struct {
 	// Ends gives the turn up.
 	Ends bool
 }
+
+// Readers names, in order, the views of scans whose client is still connected. The answer's Claims are those that have no page left to serve.
+type Readers struct{ Views []uint64 }
 
 // Requeue puts back up to Max parked matches from Cursor on. The leader logs it as a Take, or as a Close if
 // the shard has no more. The answer has the next Cursor, which is empty at the shard's end.

@@ -17,7 +17,7 @@ import (
 func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
-	case *Standby, *Carry, *Room, *Arrivals, *Turn, *Requeue, *Undo:
+	case *Standby, *Carry, *Room, *Arrivals, *Turn, *Readers, *Requeue, *Undo:
 		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil

@@ -15,6 +15,7 @@ import (
 //
 // A later leader knows nothing of a gateway that has died. So the leader also tells a gateway
 // when another has taken its worker over, and that gateway then never calls the worker dead.
+// It takes that back if the other's connection turns out to be the one that has ended.
 
 // takeoverSlack is how much later than its successor a new leader may first hear from a gateway.
 const takeoverSlack = 300 * time.Millisecond
@@ -34,6 +35,11 @@ type holder struct {
 
 func (w *whereabouts) find(gateway topology.NodeID) int {
 	return slices.IndexFunc(w.holders, func(h holder) bool { return h.gateway == gateway })
+}
+
+// isLeftWith reports whether the worker is dead as soon as this gateway's connection ends.
+func (w *whereabouts) isLeftWith(gateway topology.NodeID) bool {
+	return w.calledDead && len(w.holders) == 1 && w.holders[0].gateway == gateway
 }
 
 // hold takes in a gateway's report on its workers.
@@ -110,6 +116,12 @@ func (l *leader) noteGone(t *timer, gateway topology.NodeID, dead bool) {
 
 // answerHold tells a gateway which claims it can stop reporting.
 func (l *leader) answerHold(c *call, report *command.Hold) {
+	var stayed []uint64
+	for _, secret := range report.Claims {
+		if t := l.attachedTimer(secret); t != nil && t.worker.isLeftWith(c.ticket.Caller()) {
+			stayed = append(stayed, secret)
+		}
+	}
 	ended := slices.DeleteFunc(append(report.Claims, report.Orphans...), func(secret uint64) bool { return l.attachedTimer(secret) != nil })
-	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended, Moved: c.moved})
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended, Moved: c.moved, Stayed: stayed})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -29,7 +30,7 @@ const (
 	viewSweepEvery       = 100 * time.Millisecond
 	// A node's views may take this part of its memory. Then moves wait for up to moveHold in all, and updates, which never wait, may add half as much again.
 	viewsShare, moveHold = 8, 20 * time.Second
-	// No move waits for a view that has not been read for viewAbandoned, since a reader that has gone leaves no word.
+	// No move waits for a view that has been neither read nor named by its reader's gateway for viewAbandoned.
 	viewAbandoned = 3 * time.Second
 	// viewEntryBytes is about what a run, a tail or a cursor takes beyond its own bytes.
 	viewEntryBytes = 256
@@ -67,6 +68,8 @@ type view struct {
 	unserved map[string]bool
 	bytes    int
 	readAt   time.Duration
+	// namedAt is when a gateway last said that its reader is connected.
+	namedAt time.Duration
 	// held is how long moves have waited for memory since the view was opened.
 	held time.Duration
 	// place is nil once the view has been dropped.
@@ -248,7 +251,19 @@ func (l *leader) largestView() (largest *view) {
 	return largest
 }
 
-func (l *leader) isAbandoned(v *view) bool { return l.now()-v.readAt > viewAbandoned }
+func (l *leader) isAbandoned(v *view) bool { return l.now()-max(v.readAt, v.namedAt) > viewAbandoned }
+
+// serveReaders notes the views whose readers are connected, and answers with those that need no more reports.
+func (l *leader) serveReaders(c *call, report *command.Readers) {
+	isOpen := map[uint64]bool{}
+	for name, v := range l.views.byName {
+		if _, isNamed := slices.BinarySearch(report.Views, name.id); isNamed && !v.isServed() {
+			v.namedAt, isOpen[name.id] = l.now(), true
+		}
+	}
+	ended := slices.DeleteFunc(slices.Clone(report.Views), func(id uint64) bool { return isOpen[id] })
+	c.ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Done}, Claims: ended})
+}
 
 // viewToDrop is largestView, but prefers an abandoned view that is not much smaller.
 func (l *leader) viewToDrop() *view {

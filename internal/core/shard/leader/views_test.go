@@ -285,3 +285,66 @@ func TestTopIsNotRefusedForLargeTuplesOutsideItsAnswer(t *testing.T) {
 		require.EqualValues(t, min(most, 10), outcome.Count)
 	}
 }
+
+func TestAMoveWaitsForAPausedScanWhoseReaderIsConnected(t *testing.T) {
+	r := newRig(t, 1)
+	r.host.MemoryBytes = 8 << 20
+	r.raiseVersion()
+	for key := range 20 {
+		large := encode("a", key, bytes.Repeat([]byte{1}, 100_000))
+		r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: large}}}}))
+	}
+	pattern := encode("a", tuple.Int, tuple.Bytes)
+	scan := command.Scan{Query: queryOf(pattern), Max: 1}
+	scan.Cursor = r.do(&scan).Cursor
+	at, _ := command.ReadCursor(scan.Cursor)
+	report := &command.Readers{Views: []uint64{at.View}}
+	move := r.do(r.request(moveTo(1, pattern, 1)))
+	for move.Outcome.Count == 1 {
+		move = r.do(r.request(moveTo(1, pattern, 1)))
+	}
+	for range 15 {
+		require.Empty(t, r.do(report).Claims)
+		r.pass(time.Second, 100*time.Millisecond)
+	}
+	require.Equal(t, command.Undecided, move.Outcome.Status)
+	for range 19 {
+		page := r.do(&scan)
+		require.EqualValues(t, 1, page.Outcome.Count)
+		scan.Cursor = page.Cursor
+	}
+	for len(scan.Cursor) > 0 {
+		scan.Cursor = r.do(&scan).Cursor
+	}
+	require.Equal(t, report.Views, r.do(report).Claims)
+}
+
+func TestAScanOutlivesItsLeaderIfOnlyOtherTuplesOfItsBagWereReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		meanwhile func(s *steered)
+		code      errcode.Code
+	}{
+		"a move":    {func(s *steered) { s.do(s.request(moveTo(1, encode("b", tuple.Int, 7), 1))) }, ""},
+		"a match's": {func(s *steered) { s.do(s.request(moveTo(1, encode("b", 20, tuple.Int), 1))) }, errcode.ScanLost},
+		"many updates in another bag": {func(s *steered) {
+			s.do(s.request(moveTo(1, encode("b", tuple.Int, 7), 1)))
+			for key := range s.count {
+				s.do(s.request(addOne("a", key)))
+			}
+		}, ""},
+		"a match's, among too many to list": {func(s *steered) {
+			for key := range s.count {
+				s.do(s.request(moveTo(1, encode("b", key, 0), 1)))
+			}
+		}, errcode.ScanLost},
+	} {
+		s := newSteered(t, 1, 257)
+		s.do(s.request(outOf(item{"b", 1000, 7})))
+		scan := command.Scan{Query: queryOf(encode("b", tuple.Int, 0)), Max: 9}
+		scan.Cursor = s.do(&scan).Cursor
+		test.meanwhile(s)
+		s.checkpoint()
+		s.restart()
+		require.EqualValues(t, test.code, s.do(&scan).Outcome.Code, name)
+	}
+}
