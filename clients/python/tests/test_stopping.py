@@ -1,6 +1,7 @@
 """No way of leaving a job or a program strands a claim, and orderly ones cost no try."""
 
 import asyncio
+import gc
 import itertools
 import signal
 import sys
@@ -10,6 +11,7 @@ from tqdm import tqdm
 
 import shardline
 from shardline import _callers, _engine, _wire
+from shardline._neighbours import neighbours
 from shardline._work import supervisor
 from support import eventually
 
@@ -78,7 +80,6 @@ def test_a_job_that_is_kept_for_later_does_not_count_as_skipped(space, collect, 
     assert space.count(*JOB) == (0, 0, 0)
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
 def test_ctrl_c_at_any_call_of_a_loop_hands_its_job_back(space):
     """Python runs signal handlers as a function starts and as a native one returns."""
 
@@ -93,6 +94,7 @@ def test_ctrl_c_at_any_call_of_a_loop_hands_its_job_back(space):
                 pass
 
     space.out_many(("job", n) for n in range(3000))
+    running_before = set(neighbours._running)
     for chosen in itertools.count():
         points, kept = itertools.count(), None
         try:
@@ -103,9 +105,12 @@ def test_ctrl_c_at_any_call_of_a_loop_hands_its_job_back(space):
         finally:
             sys.setprofile(None)
         eventually(lambda: space.count(*JOB)[1:] == (0, 0))
-        if kept is None and next(points) <= chosen:
+        if kept is None:
+            assert next(points) <= chosen, "the interrupt was swallowed"
             break
     assert chosen > 100
+    gc.collect()
+    assert not neighbours._running.keys() - running_before, "suspects would wait for these"
 
 
 def test_ctrl_c_costs_no_try_without_a_with_block(space, spawn):

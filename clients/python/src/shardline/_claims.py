@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
+from operator import attrgetter
 from typing import TYPE_CHECKING, NamedTuple
 
 from . import _blame, _client, _operations, _reads, _schedule, _wire
@@ -300,10 +301,13 @@ class BaseJob(Results):
         self._is_handed_on = True
         return self.__dict__ | {"_open_in": None}
 
-    def __del__(self) -> None:
+    # Python swallows a Ctrl-C that comes inside a finalizer, so an ended job runs only native code.
+    __del__ = property(attrgetter("_on_delete"))
+
+    def _on_delete(self) -> None:
+        neighbours.leave(id(self))  # Ctrl-C may have come between its end and that
         if self._client is None or self._ended:
             return
-        neighbours.leave(id(self))
         is_handed_on = self._is_handed_on or self._forks_before != _client.forks
         if self._claimed.lease and not is_handed_on:
             claimed, fate = self._claimed, partial(_client.fate_of_dropped_job, self._started_at)
@@ -329,6 +333,7 @@ class BaseJob(Results):
     def _note_end(self, reply: Message) -> bool:
         self._close()
         self._leave_loop()
+        vars(self)["_on_delete"] = int
         return bool(reply.get("changed"))
 
     def _note_finish(self, reply: Message) -> bool:
