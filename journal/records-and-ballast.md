@@ -34,9 +34,17 @@ A fixed size would not do: a backup needs a checkpoint of all that is unsaved, w
 The ballast is also the reserve under a quota that the node cannot read. A write that is refused while the disk claims to have room gives the ballast back, and the disk counts as full
 until the ballast can be laid again with 32 MiB to spare. That is tried every 5 s. Without this memory, new tuples would take what was given back as soon as one checkpoint had worked.
 
+## Wrong guesses
+
+Telling the leader was not enough for a follower. On a disk of 300 MiB, named claims of one job of 400 KB went on for the 2 s that a dip is waited out. The disk fell to 4,096 bytes,
+and even the checkpoint that dropped the space did not fit. So a checkpoint now leaves up to 2 MiB to smaller ones, and a disk that is lower than compactions take it is reported at once.
+That did not help, since the room was held by [a deleted table that was still open](bugs/344-a-failed-table-keeps-its-room.md). With that mended, writes resumed within 12 s of `space empty` in 3 of 3 runs.
+
+The first start on a full disk spent the ballast, and a second failed once the other program had taken the rest again. A node now keeps a quarter of what it has left.
+
 ## What remains
 
 - A program that goes on filling the disk takes what the node gives back, too.
-- Takes with IDs that remove little or nothing can still use the reserve down to its last 32 MiB, at about 100 bytes each.
+- Takes with IDs that remove nothing for good, such as polls, and claims that are released, can still use the reserve down to its last 32 MiB.
 - A client that is killed leaves its last large answers for a day, unless their space is emptied.
 - The unreadable quota has been tested only with a file system that imitates one.

@@ -22,6 +22,8 @@ const (
 	ballastPieceBytes = 8 << 20
 	// leastPieces are one for the start, and one for the log and the checkpoint of an idle node.
 	leastPieces = 2
+	// leastScrapBytes is about the least that a start needs.
+	leastScrapBytes = 128 << 10
 	// surplusTicks is for how long pieces that a burst of writes needed are kept.
 	surplusTicks = 30 * upkeepTicks
 	// layAgainTicks is the pause after a piece could not be laid.
@@ -36,6 +38,8 @@ type ballast struct {
 	// overQuota is set from a write that was refused although the disk claimed to have room, until
 	// the ballast has been laid again with some to spare. The disk counts as full meanwhile.
 	overQuota bool
+	// hasScrap is set once a smaller file stands in for the first piece, for which a start has left no room.
+	hasScrap bool
 }
 
 // NoteRefusedRoom tells the engine that a write has just failed for lack of room. Call it after NoteDiskUsage.
@@ -70,7 +74,19 @@ func (e *Engine) tendBallast() {
 		e.probeQuota(wanted + int(r.last()/ballastPieceBytes))
 	case b.pieces < wanted && r.free >= kept+ballastPieceBytes:
 		e.layPiece()
+	case b.pieces == 0 && !b.hasScrap && r.free >= 4*leastScrapBytes:
+		e.layScrap(int64(min(r.free/4, ballastPieceBytes/4)))
 	}
+}
+
+func (e *Engine) layScrap(size int64) {
+	b, d := &e.ballast, e.disk
+	var err error
+	b.changing = true
+	e.env.Go(func() { err = d.layFile(d.fs.PathJoin(d.dir, ballastName), size) }, func() {
+		b.hasScrap = err == nil
+		e.laid(b.pieces, err)
+	})
 }
 
 func (e *Engine) shedBallast(left int) {
@@ -123,21 +139,28 @@ func (d *disk) piecePath(piece int) string {
 // layPieces lays all of the pieces in [from, end), or none.
 func (d *disk) layPieces(from, end int) error {
 	for piece := from; piece < end; piece++ {
-		file, err := d.fs.Create(d.piecePath(piece), vfs.WriteCategoryUnspecified)
-		if err == nil {
-			err = errors.Join(occupy(file), file.Close())
-		}
-		if err != nil {
-			d.removePieces(from, piece+1)
+		if err := d.layFile(d.piecePath(piece), ballastPieceBytes); err != nil {
+			d.removePieces(from, piece)
 			return err
 		}
 	}
 	return nil
 }
 
-// occupy gives a piece its blocks. Some file systems, such as NFS 3 and ZFS, give them only for bytes that do not compress.
-func occupy(file vfs.File) error {
-	if err := file.Preallocate(0, ballastPieceBytes); durable.IsNoRoom(err) {
+func (d *disk) layFile(path string, size int64) error {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(occupy(file, size), file.Close()); err != nil {
+		_ = d.fs.Remove(path) // as in removePieces
+	}
+	return err
+}
+
+// occupy gives a file its blocks. Some file systems, such as NFS 3 and ZFS, give them only for bytes that do not compress.
+func occupy(file vfs.File, size int64) error {
+	if err := file.Preallocate(0, size); durable.IsNoRoom(err) {
 		return err
 	}
 	info, err := file.Stat()
@@ -145,10 +168,10 @@ func occupy(file vfs.File) error {
 		return err
 	}
 	const blockBytes = 512
-	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); !isOnDisk || stat.Blocks*blockBytes >= ballastPieceBytes {
+	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); !isOnDisk || stat.Blocks*blockBytes >= size {
 		return nil
 	}
-	_, err = io.CopyN(file, rand.Reader, ballastPieceBytes)
+	_, err = io.CopyN(file, rand.Reader, size)
 	return errors.Join(err, file.Sync())
 }
 

@@ -29,31 +29,41 @@ func (f *bufferedFile) Write(p []byte) (int, error) {
 
 func (f *bufferedFile) flush() {
 	if f.err == nil && len(f.pending) > 0 {
-		_, f.err = f.File.Write(f.pending)
+		_, err := f.File.Write(f.pending)
+		f.closeIfFailed(err)
 	}
 	f.pending = f.pending[:0]
+}
+
+// closeIfFailed does not wait for Close, which Pebble leaves out once a sync has failed. A file that is
+// deleted and still open would keep the last of the disk.
+func (f *bufferedFile) closeIfFailed(err error) {
+	if err != nil {
+		f.err = errors.Join(err, f.File.Close())
+	}
 }
 
 func (f *bufferedFile) Sync() error     { return f.afterFlush(f.File.Sync) }
 func (f *bufferedFile) SyncData() error { return f.afterFlush(f.File.SyncData) }
 
 func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
-	f.flush()
-	if f.err != nil {
-		return false, f.err
-	}
-	return f.File.SyncTo(length)
+	err = f.afterFlush(func() error {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
 }
 
 func (f *bufferedFile) afterFlush(sync func() error) error {
-	f.flush()
-	if f.err != nil {
-		return f.err
+	if f.flush(); f.err == nil {
+		f.closeIfFailed(sync())
 	}
-	return sync()
+	return f.err
 }
 
 func (f *bufferedFile) Close() error {
-	f.flush()
-	return errors.Join(f.err, f.File.Close())
+	if f.flush(); f.err != nil {
+		return f.err
+	}
+	return f.File.Close()
 }
