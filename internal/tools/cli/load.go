@@ -36,6 +36,9 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 	var o loader.Options
 	set.StringVar(&o.As, "as", "", "the `name` that becomes each tuple's first field (default: the file's first column)")
 	set.BoolVar(&o.Number, "number", false, "put a number after the name, counting on from 0 or from earlier loads of that name")
+	// Loading again repeats a campaign from the same file; there is no figure to measure. It is off so that a
+	// rerun of an interrupted load writes each row once. Turn it on to have every row run a second time. See
+	// journal/load-exactly-once.md.
 	set.BoolVar(&o.Again, "again", false, "load the file anew, even if it was loaded before")
 	set.StringSliceVar(&o.Columns, "columns", nil, "keep these columns, by name or by number from 1")
 	set.StringSlice("types", nil, "the type of each column: int, float, string, bytes, bool or any (inferred)")
