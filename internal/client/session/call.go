@@ -141,6 +141,9 @@ func (s *Session) awaitEnd(ctx context.Context, c *call) error {
 	return nil
 }
 
+// laterBytes is room for the keys that a request gains when it is sent, offered a match or cancelled.
+const laterBytes = 128
+
 // checkSize refuses a request that no node would read, since it would be resent forever.
 func checkSize(r *wire.Request) error {
 	size := len(r.Tuples) + len(r.Body) + len(r.Cursor) + len(r.Name) + len(r.Error)
@@ -157,8 +160,12 @@ func checkSize(r *wire.Request) error {
 		return errcode.New(errcode.TooLarge, "a pattern of %d bytes is over the limit of %d", len(r.Pattern), limits.TupleBytes)
 	case size > limits.RequestBytes+limits.NameBytes:
 		return errcode.New(errcode.TooLarge, "a request of %d bytes is over the limit of %d", size, limits.RequestBytes)
+	case len(r.After)+len(r.Groups) == 0: // the rest is far from filling a frame
+		return nil
+	case r.Msgsize()+laterBytes <= limits.FrameBytes:
+		return nil
 	}
-	return nil
+	return wire.CheckFrameSize(len(wire.Append(nil, r)) + laterBytes)
 }
 
 func (s *Session) admit() error {

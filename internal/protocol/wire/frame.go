@@ -8,6 +8,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 )
 
 // Preambles open a connection, so that one port serves clients, peers and HTTP.
@@ -61,6 +62,33 @@ func ReadFrame(r *bufio.Reader, limit int) ([]byte, error) {
 	body := make([]byte, size)
 	_, err = io.ReadFull(r, body)
 	return body, err
+}
+
+// CheckFrameSize refuses a client's frame that no node would read.
+func CheckFrameSize(size int) error {
+	if size > limits.FrameBytes {
+		return errcode.New(errcode.TooLarge, "a frame of %d bytes is over the limit of %d", size, limits.FrameBytes)
+	}
+	return nil
+}
+
+// IdentityIn returns a request with the Slot and Seq of one that Decode has refused, or zeros if they cannot be found.
+func IdentityIn(body []byte) *Request {
+	r := &Request{}
+	count, rest, err := msgp.ReadMapHeaderBytes(body)
+	for ; count > 0 && err == nil; count-- {
+		var key []byte
+		switch key, rest, err = msgp.ReadMapKeyZC(rest); {
+		case err != nil:
+		case string(key) == "slot":
+			r.Slot, rest, err = msgp.ReadUint32Bytes(rest)
+		case string(key) == "seq":
+			r.Seq, rest, err = msgp.ReadUint64Bytes(rest)
+		default:
+			rest, err = msgp.Skip(rest)
+		}
+	}
+	return r
 }
 
 // Decode reads a frame's body from an untrusted sender into msg.

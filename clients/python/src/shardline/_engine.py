@@ -36,6 +36,8 @@ _STAY_AT_LEAST = 1.0
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
 _MAX_HINTS = 256
+# Room for the keys that a request gains when it is offered a match or cancelled.
+_LATER_BYTES = 128
 _NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
 _RUN_TO_THE_END = _wire.CLAIM_ENDINGS | {_wire.OUT}
@@ -335,8 +337,17 @@ class Engine:
                 elif self.clock.real < expiry:
                     request["attempt"] = hint
             call.sent = True
-            self._send(call)
+            self._send_first(call, self.stream)
             request.pop("fresh", None)
+
+    def _send_first(self, call: Call[Any], stream: Stream) -> None:
+        """Refuse a request that no node would read, since it would be sent again for ever."""
+        frame = _wire.frame(call.request)
+        if (size := len(frame) + _LATER_BYTES) <= _wire.MAX_FRAME_BYTES:
+            stream.send(call.request, frame)
+        else:
+            message = f"a frame of {size} bytes is over the limit of {_wire.MAX_FRAME_BYTES}"
+            self._end(call, errors.TooLarge(message))
 
     def _check_version(self, call: Call[Any]) -> None:
         """Refuse a call for its version only after a ping. An idle client hears of a raise late."""
@@ -356,7 +367,7 @@ class Engine:
 
     def _send(self, call: Call[Any]) -> None:
         if self.stream is not None:
-            self.stream.send(call.request)
+            self.stream.send(call.request, _wire.frame(call.request))
 
     def _note_cluster(self, message: Message) -> None:
         if "stamp" in message:

@@ -35,6 +35,8 @@ class Results:
 
     # Whether a finish has been asked for, which a later result would miss.
     _is_sent = False
+    # What the updates leave of a finish's bytes.
+    _tuple_room = MAX_REQUEST_BYTES
 
     def __init__(self) -> None:
         self._ended = False
@@ -90,7 +92,12 @@ class Results:
             self._check_open()
             if len(self._updates) == _wire.MAX_UPDATES:
                 raise TooLarge(f"one finish may have {_wire.MAX_UPDATES} updates")
+            room = self._tuple_room - _wire.update_size(message)
+            if len(self._tuples) > room:
+                raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
             self._updates.append(message)
+            self._tuple_room = room
+            self._limit_plain()
 
     @property
     def _tuples(self) -> bytearray:
@@ -105,15 +112,18 @@ class Results:
         with _lock:
             self._check_open()
             size = len(self._tuples) + len(encoded)
-            if size > MAX_REQUEST_BYTES or self._encoded_count + count > MAX_REQUEST_TUPLES:
+            if size > self._tuple_room or self._encoded_count + count > MAX_REQUEST_TUPLES:
                 raise TooLarge(f"the results of one finish may have {Batch.LIMITS}")
             self._append(encoded, count)
 
     def _append(self, encoded: bytes | bytearray, count: int) -> None:
         self._encoded += encoded
         self._encoded_count += count
+        self._limit_plain()
+
+    def _limit_plain(self) -> None:
         self._most_plain = min(
-            (MAX_REQUEST_BYTES - len(self._encoded)) // _PLAIN_BYTES,
+            (self._tuple_room - len(self._encoded)) // _PLAIN_BYTES,
             MAX_REQUEST_TUPLES - self._encoded_count,
         )
 

@@ -28,8 +28,7 @@ class Stream:
         self._incoming = bytearray()
         self._watchdog = Watchdog(clock, max_wait)
 
-    def send(self, request: _wire.Message) -> None:
-        frame = _wire.frame(request)
+    def send(self, request: _wire.Message, frame: bytes) -> None:
         self.binds = self.binds or request["op"] not in _HARMLESS
         self.outgoing += frame
         self._watchdog.sent(len(frame))

@@ -59,6 +59,7 @@ MAX_REQUEST_BYTES = 4 << 20
 MAX_REQUEST_TUPLES = 1 << 18
 # No tuple is under two bytes, so this many bytes of tuples are within all three limits.
 SAFE_BYTES = 2 * MAX_REQUEST_TUPLES
+MAX_FRAME_BYTES = 6 << 20
 MAX_REPLY_BYTES = 96 << 20
 MAX_NAME_BYTES = 256
 MAX_ERROR_BYTES = 4096
@@ -97,6 +98,11 @@ def named_claims(request: Message) -> list[ClaimID]:
         return [request["claim"]]
     groups = request.get("groups", ())
     return [(request["shard"], secret) for group in groups for secret in group["claims"]]
+
+
+def update_size(update: Message) -> int:
+    """Return what an update with an initial tuple counts towards MAX_REQUEST_BYTES."""
+    return len(update["pattern"]) + len(update["operand"]) + len(update["initial"])
 
 
 def frame(message: Message) -> bytes:

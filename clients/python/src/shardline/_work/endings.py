@@ -18,7 +18,7 @@ _FINISH_BYTES = 256
 def results_size(tuples: bytes, updates: Sequence[Message]) -> int:
     size = _FINISH_BYTES + len(tuples)
     for update in updates:
-        size += len(update["pattern"]) + len(update["operand"]) + len(update["initial"])
+        size += _wire.update_size(update)
     return size
 
 

@@ -1,0 +1,33 @@
+"""A request that no node can read is refused, and not sent again."""
+
+import pytest
+
+import shardline
+from shardline import _wire
+from shardline._call import Call, ignore
+from shardline._results import Results
+
+
+def test_a_wait_over_the_frame_limit_is_refused(space):
+    stages = [(f"stage{n}", "x" * 1_000_000) for n in range(7)]
+    with pytest.raises(shardline.TooLarge, match=str(_wire.MAX_FRAME_BYTES)):
+        space.wait("job", int, after=stages, timeout=20)
+    space.wait("job", int, after=stages[:6])
+
+
+def test_a_request_that_a_node_cannot_decode_is_refused(space):
+    call = Call({"op": _wire.RDP, "pattern": b"\x91\x01", "max": 1 << 40}, ignore)
+    with pytest.raises(shardline.Invalid, match="malformed"):
+        space._run(call, 20)
+
+
+def test_updates_count_towards_the_size_of_a_finish():
+    results = Results()
+    model = shardline.set(("model", bytes), ("model", bytes(400_000)))
+    for _ in range(5):
+        results.update(model)
+    with pytest.raises(shardline.TooLarge):
+        results.update(model)
+    with pytest.raises(shardline.TooLarge):
+        results.out("result", bytes(400_000))
+    results.out("result", 1)
