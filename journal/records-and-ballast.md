@@ -13,7 +13,7 @@ Every request leaves a record, and a name's stays for good with its answer. The 
 | A drain's next take | Always | It frees room, and the drain's later takes wait for it. |
 | A slot's large answer | Freed by the slot's next request, a close, or the end of its space | It may be a won take's only copy, so a full disk must not shorten its life. |
 
-Every refusal is logged. A refusal of an open take's first attempt was at first answered at once, but a replaced leader could then have refused the retry of a take that had won.
+A plain `in` has no name from version 3 on, so it is never refused for room. Every refusal is logged. A refusal of an open take's first attempt was at first answered at once, but a replaced leader could then have refused the retry of a take that had won.
 
 A leader goes by the fullest live voter also for the last 32 MiB. Before, a follower with a smaller disk went on to 0 bytes, and then never applied the drop that would have freed it.
 The price is that one such disk holds back due tuples and named takes on its shards, where it already stops new tuples.

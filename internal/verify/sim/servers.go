@@ -158,6 +158,8 @@ func (v *server) ended(err error) {
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	case slices.Contains(s.twins, v) && slices.Contains(s.usurped, v.id) && strings.Contains(err.Error(), "taken this one's place"):
 		v.gone = true // A copy is replaced along with its original.
+	case slices.Contains(s.twins, v) && slices.Contains(s.removedCopies, v.id) && strings.Contains(err.Error(), "was removed"):
+		v.gone = true // It is a copy of a copy that had started afresh.
 	case errors.Is(err, cluster.ErrRestart), errors.Is(err, syscall.ENOSPC):
 		s.After(s.Between(0, 200*time.Millisecond), v.start)
 	default:

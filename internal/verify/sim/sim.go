@@ -52,6 +52,8 @@ type simulation struct {
 	supports func(*server) uint32
 	// removedIDs are servers' former selves that the operator removed. A backup may hold one.
 	removedIDs []string
+	// removedCopies are the members that copies became by starting afresh, and that the operator then removed.
+	removedCopies []cluster.NodeID
 	// usurped are the nodes whose address was given to an empty one.
 	usurped []cluster.NodeID
 

@@ -124,6 +124,7 @@ func (v *server) end() {
 	v.gone = true
 	v.Kill()
 	if v.id != 0 && v.id != v.copyOf {
+		v.s.removedCopies = append(v.s.removedCopies, v.id)
 		v.s.Spawn(func(t *world.Task) { v.s.command(t, admin.RemoveNode, v) })
 	}
 }
