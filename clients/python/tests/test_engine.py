@@ -445,3 +445,32 @@ def test_a_named_claim_is_held_while_its_retry_reads_and_afterwards(script):
     retry.deliver()
     assert run_connected(script, 70) == "stays"
     assert script.engine.holdings.claims
+
+
+def test_a_long_round_trip_is_not_silence(script):
+    script.engine.connected({}, True, 3.0)
+    script.run_for(3)
+    script.reply(script.sent(pings=True)[0])
+    script.run_for(25)
+    script.take()
+    assert script.until_left() > 3
+
+
+def test_a_slow_greeting_on_a_fast_link_delays_no_failover(script):
+    script.engine.connected({}, True, 3.0)
+    script.reply(script.sent(pings=True)[0])
+    script.take()
+    assert script.until_left() < 1
+
+
+def test_a_transfer_that_stalls_now_and_then_ends_at_last(script):
+    script.take()
+    for _ in range(5):
+        script.reconnect()
+        for _ in range(600):
+            script.run_for(0.1)
+            script.reply({"slot": 0, "seq": 0}, receipt=True)
+        script.run_for(2)
+        if not script.engine.stream.broken:
+            return
+    pytest.fail("the client left at every stall")

@@ -155,7 +155,7 @@ func (s *Session) hello() wire.Hello {
 		hello.ClusterVersion = s.version
 	}
 	if !s.config.InProcess { // such a session serves other hosts' requests, and keeps them in the node's memory
-		hello.Host, hello.Process, hello.Resends = machineName(), uint32(os.Getpid()), true
+		hello.Host, hello.Process, hello.Resends, hello.Receipts = machineName(), uint32(os.Getpid()), true, true
 	}
 	if s.config.TLS != nil || s.config.InProcess {
 		hello.Token = s.config.Token
@@ -169,6 +169,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 	if dial == nil {
 		dial = s.dialTCP
 	}
+	began := now()
 	raw, err := dial(ctx, addr)
 	if err != nil {
 		return nil, nil, err
@@ -192,6 +193,7 @@ func (s *Session) open(ctx context.Context, addr string, hello *wire.Hello) (*co
 		_ = raw.Close()
 		return nil, welcome, err
 	}
+	conn.roundTrip = now() - began
 	return conn, welcome, nil
 }
 
@@ -260,6 +262,9 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	s.noteAlive()
 	conn.pingEvery, conn.due = pingAfter, at+blockedPingEvery
 	conn.timer = time.AfterFunc(blockedPingEvery, func() { s.watch(conn) })
+	if conn.isDistant() {
+		conn.queue(&wire.Request{Op: wire.OpPing, Slot: roundTripSlot, Seq: pingSeq})
+	}
 	for _, c := range s.slots {
 		if c.busy {
 			s.send(c)

@@ -32,6 +32,8 @@ type nodes struct {
 	// welcome answers a dial. A nil answer refuses the connection.
 	welcome func(addr string) *wire.Welcome
 	dials   []time.Time
+	// pongDelay is that of each new connection.
+	pongDelay time.Duration
 }
 
 // node is the server's end of one connection.
@@ -98,7 +100,7 @@ func (all *nodes) dial(_ context.Context, addr string) (net.Conn, error) {
 		return nil, errors.New("connection refused")
 	}
 	client, server := net.Pipe()
-	go (&node{t: all.t, addr: addr, conn: server, requests: make(chan *wire.Request, 2*limits.Slots)}).serve(welcome, all.accepted)
+	go (&node{t: all.t, addr: addr, conn: server, pongDelay: all.pongDelay, requests: make(chan *wire.Request, 2*limits.Slots)}).serve(welcome, all.accepted)
 	return client, nil
 }
 

@@ -45,6 +45,11 @@ func (s *Session) readReplies(conn *connection) error {
 }
 
 func (s *Session) receive(reply *wire.Reply) {
+	if reply.Receipt {
+		s.slack.renew(now())
+		return
+	}
+	s.conn.answeredAt = time.Duration(s.conn.heardAt.Load())
 	s.version = max(s.version, reply.ClusterVersion)
 	if reply.Stamp != 0 {
 		s.stamps.hear(reply.Stamp, now())
@@ -54,8 +59,10 @@ func (s *Session) receive(reply *wire.Reply) {
 		return
 	}
 	if reply.Seq == pingSeq {
-		// With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
-		if reply.Code == "" && s.conn.pongDue {
+		switch {
+		case reply.Slot == roundTripSlot:
+			s.conn.roundTrip = min(s.conn.roundTrip, now()-s.conn.adoptedAt)
+		case reply.Code == "" && s.conn.pongDue: // With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
 			s.conn.pongDue = false
 			s.slack.observe(s.conn.pingedAt, now())
 			s.noteAlive()

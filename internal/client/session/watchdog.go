@@ -37,6 +37,8 @@ const (
 
 	// pingSeq marks pings. Requests count from 1.
 	pingSeq = 0
+	// roundTripSlot marks the ping that follows a slow greeting, and shows whether the link was the cause.
+	roundTripSlot = 1
 )
 
 var (
@@ -56,7 +58,13 @@ type watchdog struct {
 	pongDue         bool
 	pingEvery       time.Duration
 	lastChances     int
+	// roundTrip is the time that the greeting took, or the ping after it if that was quicker.
+	roundTrip time.Duration
+	// answeredAt is heardAt as of the last whole frame other than a receipt.
+	answeredAt time.Duration
 }
+
+func (w *watchdog) isDistant() bool { return w.roundTrip > pingAfter }
 
 func (c *connection) wakeAt(due, at time.Duration) {
 	c.due = due
@@ -93,6 +101,9 @@ func (s *Session) watch(conn *connection) {
 // has missed its chance to answer.
 func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 	heardAt := time.Duration(conn.heardAt.Load())
+	if heardAt > conn.answeredAt { // a transfer is under way, which no pong can pass
+		s.slack.renew(at)
+	}
 	if conn.pingedAt <= heardAt {
 		if due := s.nextPing(conn, heardAt); at < due {
 			conn.wakeAt(due, at)
@@ -106,6 +117,9 @@ func (s *Session) checkNode(conn *connection, at time.Duration) (alive bool) {
 		conn.pingEvery = min(2*conn.pingEvery, blockedPingEvery+rand.N(blockedPingEvery/10))
 	}
 	deadline := conn.pingedAt + pongWait + s.slack.at(at) + time.Duration(conn.unansweredBytes)*slowLinkPerByte
+	if conn.isDistant() {
+		deadline += 2 * conn.roundTrip
+	}
 	if s.idle() && len(s.claims) == 0 {
 		deadline += maxSlack // nothing is at stake
 	}
@@ -160,6 +174,8 @@ func (s *slack) set(extra, at time.Duration) {
 	s.extra = min(extra, maxSlack)
 	s.until = at + slackMemory + s.extra
 }
+
+func (s *slack) renew(at time.Duration) { s.set(s.at(at), at) }
 
 // observe lets slack rise at once and fall by halves.
 func (s *slack) observe(pingedAt, at time.Duration) { s.set(max(3*(at-pingedAt), s.at(at)/2), at) }

@@ -31,6 +31,8 @@ type Hello struct {
 	Operator bool `msg:"operator,omitempty"`
 	// Resends says that the client follows Reply.Again.
 	Resends bool `msg:"resends,omitempty"`
+	// Receipts asks for Reply.Receipt.
+	Receipts bool `msg:"receipts,omitempty"`
 }
 
 // Welcome answers Hello. With a Code, the node then closes the connection.
@@ -353,6 +355,8 @@ type Reply struct {
 	// should move to the first if that one serves it. The connection stays open either way.
 	Addrs    []string `msg:"addrs,omitempty"`
 	Redirect bool     `msg:"redirect,omitempty"`
+	// Receipt comes unasked, with Seq 0, while the client's frames are arriving slowly. A ping may be far behind them.
+	Receipt bool `msg:"receipt,omitempty"`
 }
 
 // HintMillis is how long a Reply.Hint may be used.

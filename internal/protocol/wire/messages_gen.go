@@ -310,8 +310,8 @@ func (z *Group) Msgsize() (s int) {
 func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Token == "" {
 		zb0001Len--
@@ -344,6 +344,10 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Resends == false {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Receipts == false {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -401,6 +405,11 @@ func (z *Hello) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "resends"
 			o = append(o, 0xa7, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x64, 0x73)
 			o = msgp.AppendBool(o, z.Resends)
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "receipts"
+			o = append(o, 0xa8, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74, 0x73)
+			o = msgp.AppendBool(o, z.Receipts)
 		}
 	}
 	return
@@ -516,6 +525,12 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Resends")
 				return
 			}
+		case "receipts":
+			z.Receipts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipts")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -530,7 +545,7 @@ func (z *Hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Hello) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize
+	s = 1 + 8 + msgp.Uint32Size + 7 + msgp.Uint64Size + 6 + msgp.StringPrefixSize + len(z.Token) + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 16 + msgp.Uint32Size + 8 + msgp.StringPrefixSize + len(z.Machine) + 5 + msgp.StringPrefixSize + len(z.Host) + 8 + msgp.Uint32Size + 9 + msgp.BoolSize + 8 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 
@@ -1137,8 +1152,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1259,6 +1274,10 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1498,6 +1517,11 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
+		}
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "receipt"
+			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
+			o = msgp.AppendBool(o, z.Receipt)
 		}
 	}
 	return
@@ -1916,6 +1940,12 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Redirect")
 				return
 			}
+		case "receipt":
+			z.Receipt, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Receipt")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1962,7 +1992,7 @@ func (z *Reply) Msgsize() (s int) {
 	for za0007 := range z.Addrs {
 		s += msgp.StringPrefixSize + len(z.Addrs[za0007])
 	}
-	s += 9 + msgp.BoolSize
+	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize
 	return
 }
 

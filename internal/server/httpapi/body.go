@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -77,6 +78,8 @@ func (x *exchange) readBody(parse func(*members)) error {
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return errBodyTooLarge
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return errcode.New(errcode.Invalid, "the body did not arrive whole within the limit of %v; on a slow link, send less in each request", limits.HTTPTransfer)
 	} else if err != nil {
 		return errcode.New(errcode.Invalid, "the body did not arrive whole: %v", err)
 	}

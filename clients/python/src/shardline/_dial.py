@@ -6,6 +6,7 @@ import contextlib
 import copy
 import os
 import socket
+import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -122,6 +123,8 @@ class Dialer:
         self.cluster = cluster
         self._last = ""
         self._wait = _LEAST_WAIT
+        # How long the last connection took to open.
+        self.greeting_seconds = 0.0
 
     def candidates(self) -> list[str]:
         """Shuffle the nodes, so that clients spread out, and do not start with the one just left.
@@ -167,12 +170,13 @@ class Dialer:
         return self._open(address, hello)  # it serves a client that can reach no other
 
     def _open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
+        began = time.monotonic()
         try:
             connection = self._greet(address, hello)
         except TimeoutError:
             self._wait = min(2 * self._wait, _MOST_WAIT)
             raise
-        self._wait = _LEAST_WAIT
+        self._wait, self.greeting_seconds = _LEAST_WAIT, time.monotonic() - began
         return connection
 
     def _greet(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:

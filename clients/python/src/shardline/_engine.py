@@ -199,8 +199,8 @@ class Engine:
 
     # What the connection reports.
 
-    def connected(self, welcome: Message, can_move: bool) -> None:
-        self.stream = Stream(self.clock, self._pong_timeout)
+    def connected(self, welcome: Message, can_move: bool, greeting_seconds: float = 0) -> None:
+        self.stream = Stream(self.clock, self._pong_timeout, greeting_seconds)
         self._can_move = can_move
         self.connections += 1
         self._known_as = welcome.get("client", self.client_id)

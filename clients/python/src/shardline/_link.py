@@ -331,9 +331,8 @@ class Link:
 
     def _hello(self) -> _wire.Message:
         hello: _wire.Message = {"version": _wire.VERSION, "client": self._engine.client_id}
-        hello.update(
-            host=_machine_name(), machine=_machine_name(), process=os.getpid(), resends=True
-        )
+        hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
+        hello.update(resends=True, receipts=True)
         if self._engine.holdings.claims:
             hello["claims"] = list(self._engine.holdings.claims)
         if self.cluster_version > 1:
@@ -357,7 +356,8 @@ class Link:
         if self._is_outage_logged:
             warn("the cluster can be reached again")
         self._lost_at, self._is_outage_logged = None, False
-        self._engine.connected(welcome, can_move=len(self._dialer.addresses) > 1)
+        can_move = len(self._dialer.addresses) > 1
+        self._engine.connected(welcome, can_move, self._dialer.greeting_seconds)
 
     def _not_connected(self, refusal: errors.ShardlineError | None) -> None:
         if not self.ended:

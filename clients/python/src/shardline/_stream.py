@@ -8,6 +8,8 @@ from ._watchdog import Due, PongTimeout, Watchdog
 
 # Requests count from 1, so a pong is never taken for a reply.
 _PING = _wire.frame({"op": _wire.PING, "slot": 0, "seq": 0})
+# This one follows a slow greeting, and shows whether the link was the cause.
+_ROUND_TRIP_SLOT = 1
 _HARMLESS = _wire.READS | {_wire.PING}
 
 
@@ -18,7 +20,7 @@ def _is_final(reply: _wire.Message) -> bool:
 class Stream:
     """Frames in and out. Its owner moves `outgoing` to a socket and feeds it what arrives."""
 
-    def __init__(self, clock: Clock, max_wait: PongTimeout) -> None:
+    def __init__(self, clock: Clock, max_wait: PongTimeout, greeting_seconds: float) -> None:
         self.outgoing = bytearray()
         self.opened_at = clock.now
         # Why the owner should now close the socket and connect again.
@@ -26,7 +28,10 @@ class Stream:
         # Whether the cluster has answered a request, or may have been changed by one.
         self.binds = False
         self._incoming = bytearray()
-        self._watchdog = Watchdog(clock, max_wait)
+        self._watchdog = Watchdog(clock, max_wait, greeting_seconds)
+        self._clock = clock
+        if self._watchdog.is_distant:
+            self.outgoing += _wire.frame({"op": _wire.PING, "slot": _ROUND_TRIP_SLOT, "seq": 0})
 
     def send(self, request: _wire.Message, frame: bytes) -> None:
         self.binds = self.binds or request["op"] not in _HARMLESS
@@ -39,7 +44,6 @@ class Stream:
 
     def feed(self, data: bytes) -> list[_wire.Message]:
         """Return the frames that data completes. Raises ConnectionError on nonsense."""
-        self._watchdog.heard()
         buffer = self._incoming
         buffer += data
         messages = []
@@ -47,9 +51,17 @@ class Stream:
             end = _wire.HEADER_BYTES + _wire.body_size(buffer[: _wire.HEADER_BYTES])
             if len(buffer) < end:
                 break
-            messages.append(_wire.parse(buffer[_wire.HEADER_BYTES : end]))
-            self.binds = self.binds or _is_final(messages[-1])
+            message = _wire.parse(buffer[_wire.HEADER_BYTES : end])
             del buffer[:end]
+            if not message.get("seq"):
+                if "receipt" in message:
+                    continue
+                if message.get("slot") == _ROUND_TRIP_SLOT:
+                    took = self._clock.now - self.opened_at
+                    self._watchdog.round_trip = min(self._watchdog.round_trip, took)
+            messages.append(message)
+            self.binds = self.binds or _is_final(message)
+        self._watchdog.heard(is_answer=bool(messages))
         return messages
 
     def check(self, waiting: bool, holding: bool) -> float:

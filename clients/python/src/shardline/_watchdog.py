@@ -15,7 +15,7 @@ _LEAST_TIMEOUT = 0.4
 _MOST_TIMEOUT = 12.0
 # This outlasts the gap between pings, so that each slow pong renews the time-out.
 _TIMEOUT_LASTS = 2 * _BUSY_PING_EVERY
-# A node gives up on a frame that takes longer.
+# A node that is still reading says so long before this.
 _LONGEST_SEND = 30.0
 _LAST_CHANCE = 0.02
 _SLOW_LINK_BYTES_PER_SECOND = 1e6
@@ -47,6 +47,10 @@ class PongTimeout:
     def note_pong(self, took: float) -> None:
         self._set(max(3 * took, self.seconds / 2, _LEAST_TIMEOUT))
 
+    def note_transfer(self, took: float) -> None:
+        """Keep what earlier silences have taught, since no pong can pass a long transfer."""
+        self._set(max(3 * took, self.seconds))
+
     def note_silence(self) -> None:
         self._set(2 * self.seconds)
 
@@ -62,8 +66,10 @@ class Watchdog:
     ping was written, and it is left only at a check after its time ran out.
     """
 
-    def __init__(self, clock: Clock, max_wait: PongTimeout) -> None:
+    def __init__(self, clock: Clock, max_wait: PongTimeout, round_trip: float) -> None:
         self._clock, self._pong_timeout = clock, max_wait
+        # The time that the greeting took, or the ping after it if that was quicker.
+        self.round_trip = round_trip
         self._ping_every = _FIRST_PING_AFTER
         self._quiet_since = clock.now
         self._unanswered_bytes = 0
@@ -72,19 +78,25 @@ class Watchdog:
         self._bytes_ahead = 0
         self._leave_at: float | None = None
 
+    @property
+    def is_distant(self) -> bool:
+        return self.round_trip > _FIRST_PING_AFTER
+
     def sent(self, size: int) -> None:
         if not self._unanswered_bytes:
             self._quiet_since = self._clock.now
         self._unanswered_bytes += size
         self._ping_every = _FIRST_PING_AFTER
 
-    def heard(self) -> None:
-        self._quiet_since = self._clock.now
+    def heard(self, is_answer: bool) -> None:
+        """Note input. Receipts and the first parts of a frame are no answer."""
+        now = self._quiet_since = self._clock.now
         self._unanswered_bytes = 0
-        if self._pinging:
-            if self._pinged_at is not None:
-                self._pong_timeout.note_pong(self._clock.now - self._pinged_at)
-            self._pinging, self._pinged_at, self._leave_at = False, None, None
+        if not is_answer:
+            self._pong_timeout.note_transfer(now - (self._pinged_at or now))
+        elif self._pinged_at is not None:
+            self._pong_timeout.note_pong(now - self._pinged_at)
+        self._pinging, self._pinged_at, self._leave_at = False, None, None
 
     def drained(self, bytes_left: int) -> None:
         """A ping that is behind a large request is not late while that is still being taken."""
@@ -109,6 +121,8 @@ class Watchdog:
             slowness = max_wait / _LEAST_TIMEOUT if waiting else 1
             sending = slowness * self._bytes_ahead / _SLOW_LINK_BYTES_PER_SECOND
             pong_by = self._pinged_at + max_wait + min(sending, _LONGEST_SEND)
+            if self.is_distant:
+                pong_by += 2 * self.round_trip
             if now < pong_by:
                 return Due.NOTHING, pong_by
             # Waking late is a sign of a starved machine, on which the node may be starved too.
