@@ -1,6 +1,9 @@
 package wal
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // A bad last batch is dropped, since it may be torn. But unless the mirror rules it out, it may also have been
 // confirmed and damaged since, in a single group's record. So its sound records are handed to the caller, which
@@ -28,7 +31,7 @@ func (l *Log) TakeRemains() []Run {
 func (r *replay) gatherRemains(s *segment) (runs []Run) {
 	_, size, headed := parseBatchHeader(r.buffer, s.end, s.salt)
 	if !headed {
-		size = mostSearchedBytes
+		size = endOfLastState(r.buffer[s.end:s.size], s.salt)
 	}
 	batch := r.buffer[:min(s.end+size, s.size)]
 	open, blamed, allBlamed := map[uint32]Run{}, map[uint32]bool{}, false
@@ -59,4 +62,22 @@ func (r *replay) gatherRemains(s *segment) (runs []Run) {
 		}
 		open[next.group] = run
 	}
+}
+
+// endOfLastState bounds a last batch that has lost its header: no run ends later. It is zero if b has no
+// sound State. States have one size, so this search takes linear time, even in what a reused file holds.
+func endOfLastState(b []byte, salt uint64) (end int64) {
+	const sizeOffset = 4
+	size := le.AppendUint32(nil, stateRecordBytes)
+	for from := sizeOffset; from < len(b); from++ {
+		found := bytes.Index(b[from:], size)
+		if found < 0 {
+			break
+		}
+		from += found
+		if next, ok := parseRecord(b[from-sizeOffset:], salt); ok && next.kind == kindState {
+			end = int64(from - sizeOffset + stateRecordBytes)
+		}
+	}
+	return end
 }
