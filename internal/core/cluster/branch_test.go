@@ -212,7 +212,7 @@ func TestFoldersOfAnOlderReleaseBecomeABranchOnceSuspected(t *testing.T) {
 	copies := r.copies(true, originals...)
 	for i, n := range copies {
 		n.config.Supports, n.config.Addr = wire.LatestVersion, ""
-		require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1))
+		require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
 		originals[i].config.Supports = wire.LatestVersion
 		n.Disk, originals[i].Disk = originals[i].Disk, n.Disk
 	}
@@ -472,4 +472,37 @@ func rehearseUpgrade(t *testing.T, early int) {
 	r.start(originals[:2]...)
 	r.whole(10 * time.Second)
 	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestATrialOfAnOlderReleasesFolderLeavesItsOriginalsMirrorAlone(t *testing.T) {
+	r := found(t, 1, cluster.Config{Shards: 1, Replicas: 1, Supports: wire.Version2})
+	n := r.nodes[0]
+	r.count(0)
+	n.Kill()
+	original := n.Disk.Backup()
+	require.NoError(t, cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, nil))
+	n.config.Supports = wire.LatestVersion
+	n.Start()
+	r.whole(10 * time.Second)
+	r.count(0)
+	n.Kill()
+
+	n.Disk.Restore(original)
+	n.config.Supports = wire.Version2
+	n.Start()
+	assert.EqualValues(t, 2, r.count(0))
+}
+
+func TestAnOlderReleasesFolderThatNeedsOtherNodesMustKeepItsAddress(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1, Supports: wire.Version2})
+	n := r.nodes[0]
+	n.Kill()
+	suspectAt := func(addr string) error {
+		return cluster.SuspectCopies(n.Disk.FS(), []string{r.base.Dir}, 1, map[string]string{r.base.Dir: addr})
+	}
+	require.ErrorIs(t, suspectAt("host0:8400"), cluster.ErrInseparable)
+	require.NoError(t, suspectAt(n.config.Addr))
+	n.config.Supports = wire.LatestVersion
+	n.Start()
+	r.whole(10 * time.Second)
 }

@@ -57,6 +57,8 @@ type identity struct {
 	Displaced NodeID `json:"displaced,omitempty"`
 	// Separated is set in a copy of a cluster that has become one of its own.
 	Separated bool `json:"separated,omitempty"`
+	// OwnMirror names the folder of the mirror, if the usual one may be an original's; see SuspectCopies.
+	OwnMirror uint64 `json:"own_mirror,omitempty"`
 	// Branch is nil in the history that the cluster was founded with. Copy is set until a
 	// node that may be a copy has settled. See branch.go.
 	Branch *branch    `json:"branch,omitempty"`

@@ -15,28 +15,14 @@ import (
 // Copies of all nodes become a branch by themselves (branch.go). Whoever knows that they are copies, and not a
 // cluster that has moved, also gives them another cluster ID, which keeps the original's clients away.
 
-// ErrInseparable is Separate's refusal, which changes nothing.
+// ErrInseparable is the refusal of Separate and SuspectCopies, which changes nothing.
 var ErrInseparable = errors.New("nodes outside the folder hold some of its cluster's replicas")
 
 // Separate makes the stopped nodes in dirs a cluster with this ID and the same data.
 // It blocks, and skips folders that have never been in a cluster. It is safe to repeat.
 func Separate(disk vfs.FS, dirs []string, id uint64) error {
-	inside := map[uint64]bool{}
-	newest := &catalog.State{}
-	err := editNodes(disk, dirs, func(f *folder, me *identity) error {
-		inside[uint64(me.ID)], inside[uint64(me.Former)] = true, true
-		if state, err := f.readCatalog(); err == nil && state.Version > newest.Version {
-			newest = state
-		}
-		return nil
-	})
-	usesOutsider := func(g catalog.Group) bool {
-		return slices.ContainsFunc(g.Holders(), func(node uint64) bool { return !inside[node] })
-	}
-	if err != nil {
+	if err := requireAllHolders(disk, dirs); err != nil {
 		return err
-	} else if slices.ContainsFunc(newest.Groups, usesOutsider) {
-		return ErrInseparable
 	}
 	return editNodes(disk, dirs, func(f *folder, me *identity) error {
 		state, err := f.readCatalog()
@@ -52,14 +38,52 @@ func Separate(disk vfs.FS, dirs []string, id uint64) error {
 	})
 }
 
-// SuspectCopies makes those of the stopped nodes in dirs that have never recorded their place start as
-// copies do. If they start together, they become a branch, whether they are copies or originals.
-func SuspectCopies(disk vfs.FS, dirs []string, nonce uint64) error {
+// requireAllHolders returns ErrInseparable unless the nodes in dirs hold all the replicas of their cluster.
+func requireAllHolders(disk vfs.FS, dirs []string) error {
+	inside := map[uint64]bool{}
+	newest := &catalog.State{}
+	err := editNodes(disk, dirs, func(f *folder, me *identity) error {
+		inside[uint64(me.ID)], inside[uint64(me.Former)] = true, true
+		if state, err := f.readCatalog(); err == nil && state.Version > newest.Version {
+			newest = state
+		}
+		return nil
+	})
+	usesOutsider := func(g catalog.Group) bool {
+		return slices.ContainsFunc(g.Holders(), func(node uint64) bool { return !inside[node] })
+	}
+	if err == nil && slices.ContainsFunc(newest.Groups, usesOutsider) {
+		return ErrInseparable
+	}
+	return err
+}
+
+// SuspectCopies makes those of the stopped nodes in dirs that have never recorded their place start as copies do.
+// If they hold all replicas, they become a branch with mirrors of its own, whether they are copies or originals.
+// Otherwise they go on as the members that they were, so it returns ErrInseparable, and changes nothing, if one is
+// to leave its address. nextAddrs has the addresses by folder.
+func SuspectCopies(disk vfs.FS, dirs []string, nonce uint64, nextAddrs map[string]string) error {
+	suspect := func(me *identity) bool { return me.Joined && me.Place == "" && me.Marked < wire.Version3 }
+	err := requireAllHolders(disk, dirs)
+	complete := err == nil
+	if errors.Is(err, ErrInseparable) {
+		err = editNodes(disk, dirs, func(f *folder, me *identity) error {
+			if next, starts := nextAddrs[f.dir]; starts && suspect(me) && next != me.Addr {
+				return fmt.Errorf("%w, and know %s at %s", ErrInseparable, f.dir, me.Addr)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
 	return editNodes(disk, dirs, func(f *folder, me *identity) error {
-		if !me.Joined || me.Place != "" || me.Marked >= wire.Version3 {
+		if !suspect(me) {
 			return nil
 		}
-		me.Copy = &copyState{Nonce: nonce}
+		if me.Copy = (&copyState{Nonce: nonce}); complete {
+			me.OwnMirror = nonce
+		}
 		return f.writeIdentity(*me)
 	})
 }
@@ -103,12 +127,16 @@ func (c *Cluster) underOwnID(state *catalog.State) *catalog.State {
 	return &renamed
 }
 
-// mirrorDir keeps a separated node from the mirror of its original, which has the same NodeID.
+// mirrorDir keeps a separated or suspected copy from the mirror of its original, which has the same NodeID.
 func (c *Cluster) mirrorDir(me identity) string {
-	if !me.Separated || c.config.MemoryDir == "" {
+	name := me.OwnMirror
+	if me.Separated {
+		name = me.Cluster
+	}
+	if name == 0 || c.config.MemoryDir == "" {
 		return c.config.MemoryDir
 	}
-	return c.folder.fs.PathJoin(c.config.MemoryDir, clusterName(me.Cluster))
+	return c.folder.fs.PathJoin(c.config.MemoryDir, clusterName(name))
 }
 
 // refuseRunningOriginal keeps a copy from starting on the machine where its original runs, or

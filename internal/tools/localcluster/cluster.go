@@ -83,7 +83,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err := requireUnused(addrs); err != nil {
 		return nil, err
 	}
-	if err := o.separateCopy(); err != nil {
+	if err := o.separateCopy(addrs); err != nil {
 		return nil, err
 	}
 	if o.Disposable && sockowner.Supported() != nil {

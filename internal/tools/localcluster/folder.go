@@ -65,7 +65,7 @@ func (p place) isCopyOf(original place) bool {
 
 // separateCopy turns a copy of a cluster's folder into a cluster of its own. Its nodes know the
 // original's addresses, and would otherwise mix their history into the original's.
-func (o *Options) separateCopy() error {
+func (o *Options) separateCopy(addrs []string) error {
 	here, err := placeOf(o.Dir)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (o *Options) separateCopy() error {
 	text, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist): // Releases before 0.3 left no sign by which to tell a copy.
-		if err := o.markNodes(cluster.SuspectCopies); err != nil {
+		if err := o.suspectCopy(addrs); err != nil {
 			return err
 		}
 	case err != nil:
@@ -106,6 +106,22 @@ func (o *Options) separate(here, original place) error {
 	}
 	return fmt.Errorf("%s is a copy of %s, and would take its place, since %w. For a trial, use `shardline backup` "+
 		"and `shardline restore`; for a move, remove or rename the original first", o.Dir, original.Path, err)
+}
+
+// suspectCopy deals with a folder that may be a copy or the original. addrs are where its nodes are to start.
+func (o *Options) suspectCopy(addrs []string) error {
+	nextAddrs := map[string]string{}
+	for i, addr := range addrs {
+		nextAddrs[o.DataDir(i)] = addr
+	}
+	err := o.markNodes(func(disk vfs.FS, dirs []string, nonce uint64) error {
+		return cluster.SuspectCopies(disk, dirs, nonce, nextAddrs)
+	})
+	if errors.Is(err, cluster.ErrInseparable) {
+		return fmt.Errorf("%s was last run by an earlier release, and if it is a copy it would take its original's place, since %w. "+
+			"For a trial, use `shardline backup` and `shardline restore`; if this is the original, start it once with its former --port", o.Dir, err)
+	}
+	return err
 }
 
 func (p place) isAt(path string) bool {
