@@ -216,6 +216,7 @@ func (c *Cluster) vouch(body []byte) error {
 	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
 	if consent.AcceptLoss {
 		c.host.ReviveLost()
+		c.host.SkipLostTerms()
 	}
 	c.host.Vouch()
 	if c.settler != nil {

@@ -57,6 +57,8 @@ const (
 	fenceTicks = 50
 	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
 	oneBadDiskVoters = 3
+	// mostLostTerms is far more elections than an old disk can have missed.
+	mostLostTerms = 1 << 20
 )
 
 type vouching struct {
@@ -100,7 +102,7 @@ func (h *Host) KnownOlder() (count int) {
 // that are KnownOlder, it gives up whatever only the missing ones have.
 func (h *Host) Vouch() {
 	for _, r := range h.inOrder() {
-		if r.state.Doubt == trusted || r.raft == nil && r.vouching == nil {
+		if !r.takesOperatorsWord() {
 			continue
 		}
 		r.advance()
@@ -111,6 +113,23 @@ func (h *Host) Vouch() {
 			r.begin()
 		}
 	}
+}
+
+// SkipLostTerms moves each replica in doubt past any term that the missing ones can have reached. It is for an
+// operator who gives those up, and Vouch follows it. Nodes that kept running believe in the leader of the latest
+// term that they have heard of, so they would never find one of an earlier term. The clock only serves to
+// pass an earlier skip that the disk has forgotten too.
+func (h *Host) SkipLostTerms() {
+	clock := uint64(max(h.env.Wall().Unix(), 0))
+	for _, r := range h.inOrder() {
+		if r.takesOperatorsWord() {
+			r.raiseTerm(max(r.state.Term+mostLostTerms, clock))
+		}
+	}
+}
+
+func (r *replica) takesOperatorsWord() bool {
+	return r.state.Doubt != trusted && (r.raft != nil || r.vouching != nil)
 }
 
 func (r *replica) seekVouchers() {
