@@ -47,12 +47,13 @@ The run with random bits was not repeated.
 
 ## A sound store behind the kept log
 
-This is open as bug 242, and no bounded disk can close it. Let one node be away while the others take writes, and then let both their stores be destroyed. What is left is the old store and two logs.
-The writes may be of any size and need not compress, so the logs can restore them only by holding them all. With tuples that are put and taken, that grows without bound while the stores stay small.
-To keep only the net change would be to keep a second store, which the same fault destroys.
-
-So a cluster beside a dead node must at some point refuse writes, which breaks the promise that a majority serves, or release log. It releases log, [late](../docs/cluster.md#catching-up), and rebuilds the replica if
+This is open as bug 242, because of what a fix costs. Let one node be away while the others take writes, and then let both their stores be destroyed. What is left is the old store and two logs.
+With tuples that are put and taken, a log that holds all those writes grows without bound. So the nodes release log, [late](../docs/cluster.md#catching-up), and rebuild the replica if
 another node can take it. A higher bound would only move the case. The shard then stops, and gives no wrong answer.
+
+I first wrote that no bounded disk can close it, since the net change would be a second store, which the same fault destroys. A tester who wrote none of it refuted that: the promise assumes sound logs.
+Before it releases log that a voter lacks, a replica could write a snapshot of the shard into the log's folder, and renew it whenever the log behind it outgrows it. That takes a fixed multiple
+of the live data. It costs up to a second copy on disk while a voter is away, and the writes to keep it up. It has not been built or measured.
 
 ## Still weak
 

@@ -37,6 +37,14 @@ instead keeps one request parked on each dry shard, and asks stocked shards only
 A time-out must stop late copies of a take, yet leave its name open. Recording the cancel under the library
 ID and the result under the name does both.
 
+## A named open take waits for its home shard
+
+This is open as bug 89. Two processes with one request ID must not take on two shards, so their attempts must meet somewhere. If every shard with a majority had to serve, on either side of a partition,
+no such place could exist, and the second and fourth promises would conflict.
+
+A tester who wrote none of it showed that this is only one reading. The fourth promise lets "a node on the minority side" wait, and at most one side has most of the nodes. Attempts that were recorded
+on a majority of all nodes would meet the promise so read. That is a new protocol, with a write to over 350 of 700 machines for each such take. So the bug stays open for its cost. It has not been built or measured.
+
 ## Forgetting clients
 
 A shard that drops a record raises a floor to that request's stamp and refuses unrecorded requests below it.

@@ -113,3 +113,16 @@ reaches the store before that. The node was promoted and killed in between. It c
 **Fix.** A replica from a snapshot reports doubt until its first state is durable. `TestALearnerIsPromotedOnlyOnceItsFirstStateIsOnDisk` wedged in just that way before.
 
 My first try to reproduce it was 1,800 simulated replacements under storms. None hit it, but one found the bug that [shared-log.md](shared-log.md#a-copy-that-was-read-too-soon) tells of.
+
+## A dead node and a reboot
+
+This is open as bug 88. Let A and B commit without C. Then A falls silent, and B comes back from a reboot. To B and C, an honest disk and an old one look the same. So with three nodes, a shard
+cannot both go on here and be safe against a disk that has gone back in time. That much is an impossibility, and a tester who wrote none of it found no way around it.
+
+Which of the two to give up is a choice. The five promises speak of crashes, and trusting a rebooted disk would meet them all. The promise on old disks is the project's own, and it has been put above the fourth.
+
+| Way out | What it costs |
+|---|---|
+| Trust a rebooted disk, always or by a setting | Confirmed writes are lost in silence if that disk is an old one. Not built. |
+| A witness outside the shard | It needs more than three nodes, and a new protocol. Not built. |
+| A seal that B leaves at C when it is stopped | It misses crashes. Unless B knows that it will reboot, a plain restart then needs C, or the seal goes stale unseen. |
