@@ -25,7 +25,7 @@ These are all the ways in which a folder gets elsewhere, and what a node can see
 | The same, with the former address and memory folder, and no mirror that says it is older | That the original cannot run beside it | A copy in place |
 | A block clone or a shared disk, on another machine at another address | A new boot and address | A possible copy |
 | A folder of 0.1 or 0.2 at another address, copied or not | No record | A possible copy, and a known one once its original answers |
-| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk. Only its [eras](#eras) can show more |
+| A block clone or snapshot, or a folder of 0.1 or 0.2, at the same address | Nothing, or a reboot | Itself, or an old disk, which starts and vouching handle |
 | `shardline restore` | | Another cluster |
 
 What a copy then does depends only on who answers. A node of 0.2 answers by any message.
@@ -38,18 +38,9 @@ What a copy then does depends only on who answers. A node of 0.2 answers by any 
 | Nobody | Waits. On an operator's word, most voters of each group found a branch | Waits. On an operator's word, possible copies stay |
 | Only another branch | Waits, or joins without its log as above | Waits, or follows if it has no replicas |
 
-## Eras
+## Clones at the same addresses
 
-Clones at the same addresses, and copies of folders of 0.2 there, found no branch. They are told apart afterwards, by what the two histories have committed. A catalog leader logs a random era if it is the first that its
-process has seen, and after a raise of the version. Two nodes compare eras before either believes in a later start, which is the only way for two histories to meet. If the last era that both have differs, they are strangers.
-A node that hears its catalog's leader also keeps out one with more eras, and that leader logs another, so an original that never stopped is safe too.
-
-- Eras were first a field of the catalog, from version 3 on. An original that met its clone before its own raise then had none. They are now a setting, which every release passes on.
-- A clone's stamp made an original of version 1 demand stamps of its own nodes, and their next restart left them deaf. A stamp now counts only after the comparison.
-- Catalogs of different generations are not compared, since a rebuild may lose an era. Nor are clusters of under three replicas, where one old disk can take the catalog back.
-- A rehearsal that never reached version 3, or never had a catalog leader, is not found out.
-
-This costs one catalog entry for each start of a whole cluster, and one round trip between two nodes after a reboot.
+These, and copies of folders of 0.2 there, found no branch. That is what is open of bug 93. One part of it cannot be fixed, and the rest can, at a cost.
 
 ### What no node can decide
 
@@ -59,7 +50,27 @@ Let disks A, B and C be cloned while the cluster is stopped. Take two stories.
 2. A rehearsal runs on the three clones. Later the untouched originals A and B start beside the clone of C. They must not catch up with it.
 
 Let both stories have the same requests, addresses and random numbers. Every byte on the three disks that meet, and so every message, is then the same. Which set was the real one is known only to the operator.
-So any program fails in one story, and the promise on old disks decides which. That is what is open of bug 93.
+So any program fails in one story, and the promise on old disks decides which.
+
+That proves it only for an original that has committed nothing since the cloning. A tester who wrote none of it checked the argument, and showed that it goes no further: an original that has
+confirmed writes since has entries that no old disk of the clones' history can have. There a node could decide, and today none does.
+
+### Eras, which were tried and undone
+
+A catalog leader logged a random era after each start of a whole cluster, and nodes compared their eras before they believed in a later start. Those that differed ignored each other.
+That protected an original that had been restarted since the cloning. It failed both ways.
+
+- **It missed an original that kept running**, which logs no era. After a power cut, one used clone replaced its 100 jobs and 100 results (found as 345, now a case of 93).
+  It also left out rehearsals below version 3, rebuilt catalogs, and clusters of under three replicas.
+- **It shut out sound nodes** ([347](bugs/347-eras-shut-out-sound-nodes.md)). An accepted loss takes the catalog back behind an era, and whoever remembers that era looks like a clone.
+
+| Way out | Why not |
+|---|---|
+| Log eras on a timer too | It closes the first gap, and makes every rollback contradict the nodes that it spared. |
+| Have an accepted loss mark the eras as not comparable | The mark must outlive crashes, and reach the log before any leader's next era, though the operator's word goes to one node at a time. A rollback of the catalog's disks that needs no such word would still shut nodes out. Not built. |
+
+A history that an operator takes back forks just as a rehearsal does, so whatever detects forks needs the operator's word on which side is real. Such a design may well exist; it has not been found or ruled out.
+To stop a real cluster in its recovery is worse than to leave this rehearsal unguarded, so eras were removed.
 
 ## What else was considered
 
@@ -99,9 +110,11 @@ Nothing on a request's path. `identity` has the keys `branch`, `copy`, `place` a
 
 ## What is still not told apart
 
-- Block-level clones that keep their addresses, from an original that has not run since. See [above](#what-no-node-can-decide).
+- Block-level clones that keep their addresses. See [above](#clones-at-the-same-addresses).
 - Block-level clones of most of a group's nodes, started while their originals are silent and an uncopied node answers. Under Slurm that is an ordinary requeue.
 - An original's gateway, or its lone moved folder, while the original is silent and a branch answers at the original's addresses. That is also a whole move. It joins the branch, and keeps any data in `other-branch-*`.
 - Stale copies of most folders, put in place after a reboot. That is also a move to new disks. They count as old disks, and take what the other nodes have.
 - Copies of an earlier release's folders, started one by one while each one's own original is down and another node of that release answers. That is also an upgrade with a move.
 - Folders that `serve` of 0.2 last ran, copied and started at the same addresses. They have no record of their place, and are like those clones. Nor can a rehearsal that 0.2 itself ran be known afterwards, except under `dev`.
+- A copy of a `dev` folder of 0.2 at the same port, if nodes outside it hold replicas. That is also a plain upgrade.
+- A copy of such a `dev` folder of any release, once its original has been renamed or is out of sight. That is how a move is asked for.

@@ -1,7 +1,7 @@
 """What no node can tell from old disks; see journal/branches.md. An upgrade is tried on copies of
 an earlier release's folders, at the same addresses, while the original is stopped. At the
 original's first start after that, one used copy runs in place of its third node. Right: the
-original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 lets the original run once first."""
+original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 begins with this release."""
 
 import os
 import shutil
@@ -36,7 +36,8 @@ def rehearse(h):
 
 
 def one_round():
-    with Cluster(shards=8, bins=dict.fromkeys(ORIGINAL, released_program())) as c:
+    bins = {} if os.environ.get("CONTROL") else dict.fromkeys(ORIGINAL, released_program())
+    with Cluster(shards=8, bins=bins) as c:
 
         def start(nodes):
             for i in nodes:
@@ -56,10 +57,6 @@ def one_round():
             start(COPY)
             rehearse(c.http())
             stop(COPY)
-        if os.environ.get("CONTROL"):
-            start(ORIGINAL)
-            time.sleep(2)
-            stop(ORIGINAL)
         start((0, 1, 5))
         time.sleep(2)
         stop((0, 1, 5))

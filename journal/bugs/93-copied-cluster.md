@@ -11,8 +11,8 @@ which keeps the original's clients away. A `dev` folder of an earlier release ha
 
 The first fix had only `dev`'s cluster ID and the mirror's lock, and left [191](191-serve-copy.md).
 
-Clones that keep their addresses are kept out by [eras](../branches.md#eras). The bug is still open for an original that has not run since its clones did, which no node can tell from old disks.
+The bug is still open for [clones that keep their addresses](../branches.md#clones-at-the-same-addresses). No node can decide that for an original that has committed nothing since. For any other, the one fix that was tried shut out sound nodes, and was undone.
 
-**Tests.** `cluster/branch_test.go`, `cluster/eras_test.go`, and `cli.TestDataFolders`, in "a copied cluster" and "a copy of a running node".
+**Tests.** `cluster/branch_test.go`, and `cli.TestDataFolders`, in "a copied cluster" and "a copy of a running node".
 
 **Cost.** See [branches](../branches.md), which also lists the copies that still cannot be told from a move.

@@ -1,7 +1,5 @@
 package cluster
 
-import "github.com/shardline/shardline/internal/core/topology/catalog"
-
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 // inquiry comes from a node that does not know which branch it belongs to; see branch.go.
@@ -34,13 +32,6 @@ type testimony struct {
 	Branch *branch
 	// InTouch is set if the sender hears its catalog's leader.
 	InTouch bool
-}
-
-// eras are those of the sender's catalog at Version; see eras.go. Unless it is a Reply, it asks for the receiver's.
-type eras struct {
-	Version uint64
-	Eras    catalog.Eras
-	Reply   bool
 }
 
 // branch is one history of a cluster. It is also stored in the identity.

@@ -52,8 +52,6 @@ type catalogLeadership struct {
 
 	// agreed is a cluster version that all members support, and raising one that is on its way through the log.
 	agreed, raising uint32
-	// owesEra is set until a new era has been queued; see eras.go.
-	owesEra bool
 }
 
 // pendingChange is a change and, if someone waits for its result, the ask that brought it.
@@ -107,7 +105,6 @@ func newCatalogLeadership(k *catalogReplica, term uint64) *catalogLeadership {
 	return &catalogLeadership{
 		c: k.c, catalogReplica: k, term: term, since: k.c.awake, joining: map[uint64]bool{},
 		members: map[NodeID]*reportingMember{}, groups: make([]groupReport, len(k.c.state.Groups)),
-		owesEra: k.c.copy.freshAt == 0 && k.c.joinedAt == 0,
 	}
 }
 

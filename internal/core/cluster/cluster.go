@@ -149,8 +149,6 @@ func (c *Cluster) Receive(fromAddr string, msg []byte) {
 	case e.kind == kindHello:
 		decode(c, body, func(m *hello) { c.greet(fromAddr, m) })
 	case e.cluster == 0 || e.from == c.me.ID || e.to != 0 && e.to != c.me.ID:
-	case e.kind == kindEras:
-		decode(c, body, func(m *eras) { c.onEras(fromAddr, e.from, s, m) })
 	case c.admit(fromAddr, e, s):
 		c.dispatch(e, body)
 	}
@@ -207,7 +205,7 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 		decode(c, body, func(m *backupOrder) { c.onBackupOrder(from, m) })
 	case kindBackupReply:
 		decode(c, body, c.onBackupReply)
-	case kindHello, kindReferral, kindStranger, kindRefused, kindInquiry, kindTestimony, kindEras:
+	case kindHello, kindReferral, kindStranger, kindRefused, kindInquiry, kindTestimony:
 	}
 }
 
@@ -265,7 +263,6 @@ func (c *Cluster) Tick() {
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.tick()
 		catalogLeadership.tickVersion()
-		catalogLeadership.tickEras()
 	}
 }
 

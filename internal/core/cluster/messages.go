@@ -42,7 +42,6 @@ const (
 	kindSuccession                  // succession
 	kindInquiry                     // inquiry
 	kindTestimony                   // testimony
-	kindEras                        // eras
 	kindOutOfRoom                   // nothing: the sender is in the last bytes of its disk
 )
 

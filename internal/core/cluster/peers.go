@@ -63,10 +63,6 @@ type peer struct {
 	rival consensus.Start
 	// rivalNonce is the last unsettled copy that was told that this peer runs.
 	rivalNonce uint64
-	// isKin is set once its process with kinStart has shown eras that agree with this node's.
-	isKin          bool
-	kinStart       consensus.Start
-	nextComparison time.Duration
 
 	watched, down bool
 	boot          uint64

@@ -17,8 +17,6 @@ import (
 type stamp struct {
 	// present is false in a message of version 1.
 	present bool
-	// version is the cluster version, as far as the sender knows.
-	version uint8
 	// vouched is set if the sender's replicas have been vouched for since it started.
 	vouched bool
 	// from is the sender's start, and to is the receiver's latest that the sender knows of.
@@ -37,7 +35,7 @@ func openStamp(msg []byte) (s stamp, rest []byte) {
 		return s, msg
 	}
 	return stamp{
-		present: true, version: msg[0], vouched: msg[1] != 0,
+		present: true, vouched: msg[1] != 0,
 		from: consensus.Start(binary.BigEndian.Uint64(msg[2:])), to: consensus.Start(binary.BigEndian.Uint64(msg[10:])),
 	}, msg[stampBytes:]
 }
@@ -55,10 +53,6 @@ func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
 		c.env.Send(addr, lane, msg[stampBytes:])
 		return
 	}
-	c.sendStamped(addr, to, lane, msg)
-}
-
-func (c *Cluster) sendStamped(addr string, to NodeID, lane env.Lane, msg []byte) {
 	start, vouched := c.host.Start()
 	msg[0], msg[1] = byte(max(c.version(), wire.Version2)), 0
 	if vouched {
@@ -71,16 +65,12 @@ func (c *Cluster) sendStamped(addr string, to NodeID, lane env.Lane, msg []byte)
 
 // admit notes a message from a node of this cluster, and reports whether to act on it.
 func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
-	own, _ := c.host.Start()
-	superseded, latest := e.to == c.me.ID && s.to > own, c.host.StartOf(e.from)
-	if (superseded || s.from > latest) && !c.isKin(addr, e.from, s) {
-		return false
-	}
 	c.peers.heardStamp = c.peers.heardStamp || s.present
-	if superseded {
+	if own, _ := c.host.Start(); e.to == c.me.ID && s.to > own {
 		c.host.LearnStart(c.me.ID, s.to)
 		return false
 	}
+	latest := c.host.StartOf(e.from)
 	if s.from < latest || c.stamps() && !s.present {
 		if e.kind != kindRefused {
 			c.sendAt(addr, e.from, env.Fast, c.seal(kindRefused, e.from, 0))

@@ -74,15 +74,9 @@ func (o *catalogLeadership) tickVersion() {
 		return
 	}
 	if queued := o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Raise, ClusterVersion: marked}}); queued {
-		o.raising, o.owesEra = marked, true
+		o.raising = marked
 		c.log.Info("raising the cluster version", "version", marked)
 	}
-}
-
-// changesSettings reports whether a change of a setting is on its way through the log.
-func (o *catalogLeadership) changesSettings() bool {
-	changesSetting := func(p pendingChange) bool { return p.change.Setting != nil }
-	return slices.ContainsFunc(o.queued, changesSetting) || slices.ContainsFunc(o.proposed, changesSetting)
 }
 
 // amendSettings queues what Config.AmendSetting changes. It reports false if it must be called
@@ -92,7 +86,8 @@ func (o *catalogLeadership) amendSettings() bool {
 	if amend == nil {
 		return true
 	}
-	if o.changesSettings() {
+	changesSetting := func(p pendingChange) bool { return p.change.Setting != nil }
+	if slices.ContainsFunc(o.queued, changesSetting) || slices.ContainsFunc(o.proposed, changesSetting) {
 		return false
 	}
 	for _, setting := range o.c.View().Settings() {

@@ -46,3 +46,22 @@ func TestAnOperatorMayAcceptTheLossOfWhatAnOlderDiskLacks(t *testing.T) {
 	require.NoError(t, r.admin(damaged, admin.VouchNode, admin.Consent{AcceptLoss: true}, nil))
 	assert.EqualValues(t, 1, r.count(0))
 }
+
+func TestTwoOldDisksFromBeforeWholeRestartsCatchUp(t *testing.T) {
+	r, nodes := placed(t, 3)
+	first, second := nodes[0].Disk.Backup(), nodes[1].Disk.Backup()
+	for range 2 {
+		r.kill(nodes...)
+		r.start(nodes...)
+		r.whole(10 * time.Second)
+		r.count(0)
+	}
+	for _, n := range nodes {
+		n.PowerOff()
+	}
+	nodes[0].Disk.Restore(first)
+	nodes[1].Disk.Restore(second)
+	r.start(nodes...)
+	r.whole(10 * time.Second)
+	assert.EqualValues(t, 4, r.count(0))
+}

@@ -85,13 +85,11 @@ func (v *View) Spaces() []admin.Space {
 // Setting returns a cluster-wide value.
 func (v *View) Setting(key string) (string, bool) { return v.state.Setting(key) }
 
-// Settings returns every cluster-wide value, in order of key. The eras are left out, since they belong to these very disks.
+// Settings returns every cluster-wide value, in order of key.
 func (v *View) Settings() []admin.Setting {
-	settings := make([]admin.Setting, 0, len(v.state.Settings))
-	for _, setting := range v.state.Settings {
-		if setting.Key != catalog.ErasKey {
-			settings = append(settings, admin.Setting(setting))
-		}
+	settings := make([]admin.Setting, len(v.state.Settings))
+	for i, setting := range v.state.Settings {
+		settings[i] = admin.Setting(setting)
 	}
 	return settings
 }
