@@ -4,7 +4,7 @@ import msgpack
 import pytest
 
 import shardline
-from shardline import _claims, _operations, _wire
+from shardline import _claims, _lists, _operations, _wire
 from shardline._call import Call, ignore
 from shardline._clock import Clock
 from shardline._engine import Engine
@@ -474,3 +474,19 @@ def test_a_transfer_that_stalls_now_and_then_ends_at_last(script):
         if not script.engine.stream.broken:
             return
     pytest.fail("the client left at every stall")
+
+
+def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
+    claims = {(0, secret) for secret in range(100_000)}
+    script.engine.holdings.claims.update(dict.fromkeys(claims, SPACE))
+    listed = _lists.for_hello(script.engine.holdings, 3)
+    assert len(listed) == _lists.MAX_LISTED
+    script.engine.connected({}, True, 0, listed)
+    refused, *pings = script.sent(pings=True)
+    script.reply(refused, code="overloaded")
+    while pings:
+        for ping in pings:
+            listed += ping["claims"]
+            script.reply(ping)
+        pings = script.sent(pings=True)
+    assert set(listed) == claims

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -118,7 +117,8 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	addr := s.addrs[0]
 	s.addrs = append(slices.Delete(s.addrs, 0, 1), addr)
 	hello := s.hello()
-	hello.Claims = slices.Collect(maps.Keys(s.claims))
+	var laterClaims []wire.ClaimID
+	hello.Claims, laterClaims = s.splitClaims()
 	s.mu.Unlock()
 	if !s.config.FixedAddrs {
 		hello.Machine = machineName()
@@ -132,7 +132,7 @@ func (s *Session) tryNext(ctx context.Context, timeout time.Duration, mayRedirec
 	defer s.unlockAndFlushLater()
 	if err == nil {
 		if err = ctx.Err(); err == nil { // under the lock, so that shutDown cannot miss conn
-			err = s.adopt(conn, welcome, mayRedirect)
+			err = s.adopt(conn, welcome, mayRedirect, laterClaims)
 		}
 		if err != nil {
 			_ = conn.raw.Close()
@@ -240,7 +240,7 @@ func (c *connection) greet(hello *wire.Hello) (*wire.Welcome, error) {
 }
 
 // adopt makes conn the session's connection, or follows its redirect.
-func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect bool) error {
+func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect bool, laterClaims []wire.ClaimID) error {
 	if s.bound && welcome.Cluster != s.cluster {
 		return errcode.New(errcode.Invalid, "the node belongs to cluster %x, but this client began with cluster %x", welcome.Cluster, s.cluster)
 	}
@@ -265,6 +265,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	if conn.isDistant() {
 		conn.queue(&wire.Request{Op: wire.OpPing, Slot: roundTripSlot, Seq: pingSeq})
 	}
+	s.listClaims(laterClaims, false)
 	for _, c := range s.slots {
 		if c.busy {
 			s.send(c)

@@ -37,6 +37,7 @@ type connection struct {
 	adoptedAt time.Duration
 	// heardAt is when the node last sent anything.
 	heardAt atomic.Int64
+	lists   claimLists
 	watchdog
 }
 

@@ -121,7 +121,7 @@ func (n *node) serve(welcome *wire.Welcome, accepted chan<- *node) {
 		if body, err = wire.ReadFrame(reader, limits.FrameBytes); err != nil || wire.Decode(body, request) != nil {
 			return
 		}
-		if request.Op != wire.OpPing {
+		if request.Op != wire.OpPing || len(request.Claims) > 0 {
 			n.requests <- request
 			continue
 		}

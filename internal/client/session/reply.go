@@ -60,6 +60,8 @@ func (s *Session) receive(reply *wire.Reply) {
 	}
 	if reply.Seq == pingSeq {
 		switch {
+		case reply.Slot == listSlot:
+			s.hearOfList(reply)
 		case reply.Slot == roundTripSlot:
 			s.conn.roundTrip = min(s.conn.roundTrip, now()-s.conn.adoptedAt)
 		case reply.Code == "" && s.conn.pongDue: // With a code it is the node's reason for hanging up, and unasked it is a keep-alive.
@@ -79,6 +81,9 @@ func (s *Session) receive(reply *wire.Reply) {
 		s.bound = true
 		s.noteServed()
 		s.conclude(c, reply)
+		if len(reply.Claims) > 0 {
+			s.checkClaimsIfDue()
+		}
 	case reply.Move && reply.Code != "" && c.onCutOff != nil:
 		c.onCutOff()
 	case reply.Move:

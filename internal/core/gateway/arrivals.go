@@ -32,15 +32,46 @@ type arrivals struct {
 	waiting int
 }
 
-// refusal is nil if there is room for a list.
-func (a *arrivals) refusal(claims []wire.ClaimID) *errcode.Error {
+var errManyArrivals = errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
+
+func (a *arrivals) isFull() bool {
 	if a.waiting >= mostArrivals {
 		a.dropClosed()
 	}
-	if a.waiting < mostArrivals || len(claims) <= arrivalsPerCall {
-		return nil
+	return a.waiting >= mostArrivals
+}
+
+// refusal is nil if there is room for a Hello's list.
+func (a *arrivals) refusal(claims []wire.ClaimID) *errcode.Error {
+	if a.isFull() && len(claims) > arrivalsPerCall {
+		return errManyArrivals
 	}
-	return errcode.New(errcode.Overloaded, "this node is still taking in the claims of other clients")
+	return nil
+}
+
+// ListClaims answers a ping that has claims.
+func (c *Client) ListClaims(r *wire.Request) {
+	g, reply := c.gateway, &wire.Reply{}
+	switch {
+	case !c.isOpen():
+		return
+	case r.Check:
+		reply.Claims = slices.DeleteFunc(r.Claims, g.holds.mayBeInForce)
+	case g.holds.arrivals.isFull():
+		reply = errorReply(errManyArrivals)
+	default:
+		g.resumeClaims(c, r.Claims)
+	}
+	c.send(r, reply)
+}
+
+// mayBeInForce is for a claim that a connected client has won or listed here. Such a claim is let go only once it has ended.
+func (h *holds) mayBeInForce(claim wire.ClaimID) bool {
+	if _, isArriving := h.arrivals.queues[claim.Shard]; isArriving || int(claim.Shard) >= len(h.byShard) {
+		return true
+	}
+	_, isHeld := h.byShard[claim.Shard].claims[claim.Secret]
+	return isHeld
 }
 
 // dropClosed leaves the claims of clients that have gone to the gateways that had them before.

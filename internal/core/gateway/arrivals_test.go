@@ -54,3 +54,34 @@ func TestLongListsOfClaimsWaitOutsideWhileTooManyAreInside(t *testing.T) {
 	require.EqualValues(t, errcode.Overloaded, r.connectWith(2, 1, arrivalsPerCall+1).Code)
 	require.Empty(t, r.connectWith(3, 1, arrivalsPerCall).Code)
 }
+
+// listener keeps a client's latest reply.
+type listener struct {
+	worker
+	latest wire.Reply
+}
+
+func (l *listener) Reply(reply *wire.Reply) { l.latest = *reply }
+
+func TestAPingListsFurtherClaimsAndAsksWhichHaveEnded(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	conn, live, ended := &listener{worker: worker{rig: r}}, wire.ClaimID{Secret: 1}, wire.ClaimID{Secret: 2}
+	c, _ := r.gateway.Connect(conn, &wire.Hello{Version: wire.Version, Client: 1})
+	list := func(check bool) wire.Reply {
+		c.ListClaims(&wire.Request{Op: wire.OpPing, Claims: []wire.ClaimID{live, ended}, Check: check})
+		r.endTurn()
+		return conn.latest
+	}
+	require.Empty(t, list(false).Code)
+	require.Equal(t, []uint64{live.Secret, ended.Secret}, r.holds[0].Claims)
+	require.Empty(t, list(true).Claims)
+
+	answer := status(command.Done)
+	answer.Claims = []uint64{ended.Secret}
+	r.lastHold.answer(answer)
+	r.endTurn()
+	require.Equal(t, []wire.ClaimID{ended}, list(true).Claims)
+
+	r.connectWith(2, 10, mostArrivals+2*arrivalsPerCall)
+	require.EqualValues(t, errcode.Overloaded, list(false).Code)
+}

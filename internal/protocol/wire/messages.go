@@ -187,6 +187,10 @@ type Request struct {
 	Cancel bool `msg:"cancel,omitempty"`
 	// Kept is how many of the take's first tuples an OpUndo leaves with its caller.
 	Kept uint32 `msg:"kept,omitempty"`
+	// Claims, in an OpPing, are held like those of a Hello. With Check they are only looked up, and
+	// the reply's Claims are some that have ended. Nodes before release 0.3 ignore both.
+	Claims []ClaimID `msg:"claims,omitempty,limit=4096"`
+	Check  bool      `msg:"check,omitempty"`
 	// Discard marks a take whose purpose is to be rid of its tuples, so that they are never put back. It is not sent.
 	Discard bool `msg:"-"`
 }
@@ -358,6 +362,9 @@ type Reply struct {
 	// Receipt comes unasked, with Seq 0, while the client's frames are arriving slowly. A ping may be far behind them.
 	Receipt bool `msg:"receipt,omitempty"`
 }
+
+// ListedClaims is the most claims in a ping. From Version3 on, the libraries put no more in a Hello.
+const ListedClaims = 4096
 
 // HintMillis is how long a Reply.Hint may be used.
 const HintMillis = 100

@@ -2000,8 +2000,8 @@ func (z *Reply) Msgsize() (s int) {
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(36)
-	var zb0001Mask uint64 /* 36 bits */
+	zb0001Len := uint32(38)
+	var zb0001Mask uint64 /* 38 bits */
 	_ = zb0001Mask
 	if z.Stamp == 0 {
 		zb0001Len--
@@ -2134,6 +2134,14 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Kept == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
+	}
+	if z.Claims == nil {
+		zb0001Len--
+		zb0001Mask |= 0x1000000000
+	}
+	if z.Check == false {
+		zb0001Len--
+		zb0001Mask |= 0x2000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -2362,6 +2370,22 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "kept"
 			o = append(o, 0xa4, 0x6b, 0x65, 0x70, 0x74)
 			o = msgp.AppendUint32(o, z.Kept)
+		}
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+			// string "claims"
+			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+			for za0003 := range z.Claims {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, z.Claims[za0003].Shard)
+				o = msgp.AppendUint64(o, z.Claims[za0003].Secret)
+			}
+		}
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "check"
+			o = append(o, 0xa5, 0x63, 0x68, 0x65, 0x63, 0x6b)
+			o = msgp.AppendBool(o, z.Check)
 		}
 	}
 	return
@@ -2722,6 +2746,50 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Kept")
 				return
 			}
+		case "claims":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims")
+				return
+			}
+			if zb0008 > 4096 {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Claims) >= int(zb0008) {
+				z.Claims = (z.Claims)[:zb0008]
+			} else {
+				z.Claims = make([]ClaimID, zb0008)
+			}
+			for za0003 := range z.Claims {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0003)
+					return
+				}
+				if zb0009 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0009}
+					return
+				}
+				z.Claims[za0003].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0003, "Shard")
+					return
+				}
+				z.Claims[za0003].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0003, "Secret")
+					return
+				}
+			}
+		case "check":
+			z.Check, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Check")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2768,7 +2836,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size
+	s += 6 + msgp.BoolSize + 7 + msgp.BoolSize + 12 + msgp.Uint32Size + 7 + msgp.BoolSize + 5 + msgp.Uint32Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.BoolSize
 	return
 }
 

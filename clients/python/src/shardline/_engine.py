@@ -11,11 +11,11 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from . import _schedule, _undo, _wire, errors
+from . import _lists, _schedule, _undo, _wire, errors
 from ._call import Call, ignore
 from ._clock import Clock
 from ._fields import needs_ranges
@@ -54,6 +54,9 @@ _CANCELLABLE = (
 
 
 class Engine:
+    # The present connection's.
+    _claim_lists: _lists.ClaimLists
+
     def __init__(self, client_id: int, clock: Clock) -> None:
         self.client_id = client_id
         self.clock = clock
@@ -199,8 +202,15 @@ class Engine:
 
     # What the connection reports.
 
-    def connected(self, welcome: Message, can_move: bool, greeting_seconds: float = 0) -> None:
+    def connected(
+        self,
+        welcome: Message,
+        can_move: bool,
+        greeting_seconds: float = 0,
+        in_hello: Sequence[_wire.ClaimID] = (),
+    ) -> None:
         self.stream = Stream(self.clock, self._pong_timeout, greeting_seconds)
+        self._claim_lists = _lists.ClaimLists(self.clock, self.stream, self.holdings, in_hello)
         self._can_move = can_move
         self.connections += 1
         self._known_as = welcome.get("client", self.client_id)
@@ -226,6 +236,8 @@ class Engine:
                 self.advice.append(reply)
             call = self._slots.get(reply.get("slot", 0))
             if call is None or call.request["seq"] != reply.get("seq"):
+                if reply.get("slot") == _lists.SLOT and not reply.get("seq"):
+                    self._claim_lists.hear(reply)
                 continue
             if "offer" in reply:
                 if "cancel" not in call.request:
@@ -389,6 +401,8 @@ class Engine:
             self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
             return
         self.holdings.note(call, reply)
+        if "claims" in reply and self.cluster_version >= _lists.VERSION:
+            self._claim_lists.check_if_due()
         if _undo.leaves_large_answer(request, reply):
             self._large_answers[request["slot"]] = request["space"]
         self.settle_seconds = SETTLE_SECONDS

@@ -44,7 +44,7 @@ class Holdings:
         if "claim" in request:
             code = reply.get("code")
             if code in ("claim_lost", "no_space") or (not code and request["op"] != _wire.RENEW):
-                self._forget(request["claim"])
+                self.forget(request["claim"])
         elif "groups" in request:
             self._note_settled(request, reply)
         if "claims" in reply:
@@ -68,9 +68,9 @@ class Holdings:
             secrets = group["claims"]
             if index not in refusals or (refusals[index] == "claim_lost" and len(secrets) == 1):
                 for secret in secrets:
-                    self._forget((shard, secret))
+                    self.forget((shard, secret))
 
-    def _forget(self, claim: ClaimID) -> None:
+    def forget(self, claim: ClaimID) -> None:
         self.claims.pop(claim, None)
         self.handed_on.discard(claim)
         self._named.pop(claim, None)
@@ -98,7 +98,7 @@ class Holdings:
                 self._hold_for_retry(left, since)
             elif left:
                 for claim in left:
-                    self._forget(claim)
+                    self.forget(claim)
                 self._reconnect()  # a node holds a claim for as long as the connection lasts
 
         self._clock.after(_LOOK_FOR_CALLERS_EVERY, look)
@@ -108,7 +108,7 @@ class Holdings:
             self.handed_on.add(claim)
 
     def release(self, claim: ClaimID, space: int, then: Then = ignore) -> None:
-        self._forget(claim)
+        self.forget(claim)
         self._start({"op": _wire.RELEASE, "space": space, "claim": claim}, then)
 
     def note_dropped(self, claim: ClaimID, lease: float, job: str, fate: Fate) -> None:

@@ -19,7 +19,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, ClassVar
 
-from . import _wire, errors
+from . import _lists, _wire, errors
 from ._addresses import AddressBook
 from ._call import Call
 from ._clock import Clock
@@ -299,7 +299,8 @@ class Link:
         self._is_trying = engine.is_paused = False
         if opened is None:
             return
-        if engine.stream is not stream or engine.closing:
+        has_too_many = len(engine.holdings.claims) > _lists.MAX_LISTED
+        if engine.stream is not stream or engine.closing or has_too_many:
             opened[0].close()
         elif engine.holdings.claims.keys() - hello.get("claims", ()):
             opened[0].close()
@@ -308,7 +309,7 @@ class Link:
         else:
             self._disconnect("the node advised another")
             self._dialer = self._trial_dialer
-            self._connected(*opened)
+            self._connected(hello, *opened)
 
     def _drop(self, trouble: str) -> None:
         assert self._engine.stream is not None
@@ -334,7 +335,7 @@ class Link:
         hello.update(host=_machine_name(), machine=_machine_name(), process=os.getpid())
         hello.update(resends=True, receipts=True)
         if self._engine.holdings.claims:
-            hello["claims"] = list(self._engine.holdings.claims)
+            hello["claims"] = _lists.for_hello(self._engine.holdings, self.cluster_version)
         if self.cluster_version > 1:
             hello["cluster_version"] = self.cluster_version
         return hello
@@ -345,7 +346,7 @@ class Link:
         self._backoff = min(_LONGEST_BACKOFF, max(_FIRST_BACKOFF, self._backoff * 2))
         self._dial_wanted.release()
 
-    def _connected(self, sock: socket.socket, welcome: _wire.Message) -> None:
+    def _connected(self, hello: _wire.Message, sock: socket.socket, welcome: _wire.Message) -> None:
         if self.ended:
             sock.close()
             return
@@ -356,8 +357,8 @@ class Link:
         if self._is_outage_logged:
             warn("the cluster can be reached again")
         self._lost_at, self._is_outage_logged = None, False
-        can_move = len(self._dialer.addresses) > 1
-        self._engine.connected(welcome, can_move, self._dialer.greeting_seconds)
+        can_move, claims = len(self._dialer.addresses) > 1, hello.get("claims", ())
+        self._engine.connected(welcome, can_move, self._dialer.greeting_seconds, claims)
 
     def _not_connected(self, refusal: errors.ShardlineError | None) -> None:
         if not self.ended:
@@ -400,7 +401,7 @@ class Link:
                 failures.append(error)
                 self._post(partial(self._engine.disconnected, f"{address}: {error}"))
             else:
-                self._post(partial(self._connected, *connection))
+                self._post(partial(self._connected, hello, *connection))
                 return
         self._dialer.read_addresses_again()
         self._post(partial(self._not_connected, _refusal(failures, self._dialer.cluster)))
