@@ -299,7 +299,7 @@ def test_close_hands_back_held_claims_but_not_one_being_finished(script):
 
 def test_requests_past_the_last_slot_wait_their_turn(script):
     for _ in range(_wire.MAX_SLOTS + 1):
-        script.take()
+        script.submit(_operations.match("default", _wire.INP, PATTERN, None))
     sent = script.sent()
     assert len(sent) == _wire.MAX_SLOTS
     script.reply(sent[5], tuples=JOB, count=1)
@@ -490,3 +490,31 @@ def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
             script.reply(ping)
         pings = script.sent(pings=True)
     assert set(listed) == claims
+
+
+def test_blocked_takes_leave_slots_for_other_calls(script):
+    for _ in range(_wire.MAX_SLOTS + 1):
+        script.take()
+    script.sent()
+    script.submit(Call({"op": _wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
+    assert script.sent_one()["op"] == _wire.OUT
+
+
+@pytest.mark.parametrize("has_won", [False, True])
+def test_more_blocked_takes_than_slots_take_turns(script, monkeypatch, has_won):
+    monkeypatch.setattr(_wire, "MAX_SLOTS", 2)
+    monkeypatch.setattr("shardline._engine._SPARE_SLOT_IN", 2)
+    first, second = script.take("first"), script.take("second")
+    request = script.sent_one()
+    for _ in range(11):
+        script.run_for(0.1)
+        script.pong()
+    assert script.sent_one() == {**request, "cancel": True}
+    script.reply(request, **({"tuples": JOB, "count": 1} if has_won else {"code": "timeout"}))
+    assert first.ended == has_won
+    request = script.sent_one()
+    assert request["name"] == "second"
+    script.reply(request, tuples=JOB, count=1)
+    assert second.collect() == ("job", 1)
+    again = [(request["name"], "cancel" in request) for request in script.sent()]
+    assert again == ([] if has_won else [("first", False)])

@@ -104,7 +104,7 @@ func (s *Session) begin(ctx context.Context, request *wire.Request) (*call, erro
 		return nil, err
 	}
 	s.mu.Lock()
-	if err := s.admit(); err != nil {
+	if err := s.admit(request); err != nil {
 		s.mu.Unlock()
 		return nil, err
 	}
@@ -168,11 +168,31 @@ func checkSize(r *wire.Request) error {
 	return wire.CheckFrameSize(len(wire.Append(nil, r)) + laterBytes)
 }
 
-func (s *Session) admit() error {
-	if s.err == nil && len(s.free) == 0 && len(s.slots) >= limits.Slots {
+// blockingSlots leaves some slots to the requests that would wake the blocked ones, or end their claims.
+const blockingSlots = limits.Slots - limits.Slots/64
+
+func (s *Session) admit(request *wire.Request) error {
+	switch inUse := len(s.slots) - len(s.free); {
+	case s.err != nil:
+		return s.err
+	case inUse >= limits.Slots:
 		return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, which is the limit", limits.Slots)
+	case inUse >= blockingSlots && mayBlock(request):
+		return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, and the limit for one that may block is %d", inUse, blockingSlots)
 	}
-	return s.err
+	return nil
+}
+
+// mayBlock reports whether a request can wait for what other requests do.
+func mayBlock(r *wire.Request) bool {
+	switch r.Op {
+	case wire.OpIn, wire.OpRd, wire.OpClaim, wire.OpWait:
+		return !r.Cancel
+	case wire.OpUpdate:
+		return !r.Cancel && len(r.Updates) > 0 && len(r.Updates[0].Initial) == 0
+	default:
+		return false
+	}
 }
 
 // start puts request in a free slot and sends it if there is a connection.

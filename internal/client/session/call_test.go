@@ -296,10 +296,26 @@ func TestLimitsAreRefusedBeforeSending(t *testing.T) {
 		requireCode(t, errcode.TooLarge, (<-begin(t.Context(), s, wire.Request{Op: wire.OpOut, Tuples: make([]byte, limits.FrameBytes)})).err)
 		n.expectNothing()
 		for range limits.Slots {
-			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
+			begin(context.Background(), s, wire.Request{Op: wire.OpRdp})
 		}
 		synctest.Wait()
 		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, out)).err)
+	})
+}
+
+func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
+	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+		for range limits.Slots {
+			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
+		}
+		synctest.Wait()
+		for len(n.requests) > 0 {
+			n.expect(wire.OpRd)
+		}
+		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, wire.Request{Op: wire.OpIn})).err)
+		done := begin(t.Context(), s, out)
+		n.reply(n.expect(wire.OpOut), wire.Reply{})
+		require.NoError(t, (<-done).err)
 	})
 }
 

@@ -53,6 +53,8 @@ class Call(Generic[T]):
     sent = False
     resent = False
     given_up = False
+    # It has been cancelled only so that another blocked call can have its slot for a while.
+    yields_slot = False
     ended = False
     # The caller will not see the reply, so whatever it took must be put back.
     orphaned = False

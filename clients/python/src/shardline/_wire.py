@@ -100,6 +100,15 @@ def named_claims(request: Message) -> list[ClaimID]:
     return [(request["shard"], secret) for group in groups for secret in group["claims"]]
 
 
+def may_block(request: Message) -> bool:
+    """Return whether a request can wait for what other requests do."""
+    if "cancel" in request:
+        return False
+    if request["op"] == UPDATE:
+        return "initial" not in request["updates"][0]
+    return request["op"] in (IN, RD, CLAIM, WAIT)
+
+
 def update_size(update: Message) -> int:
     """Return what an update with an initial tuple counts towards MAX_REQUEST_BYTES."""
     return len(update["pattern"]) + len(update["operand"]) + len(update["initial"])
