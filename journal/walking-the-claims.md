@@ -19,7 +19,7 @@ Only reading was used to compare the options. The figures of the chosen one are 
 
 ## What still takes one turn
 
-- Dropping a space ends all its claims in one entry, and a checkpoint collects a pointer to each claim. Both are bounded by a shard's limit of claims.
+- Dropping a space ends all its claims in one entry, though their timers go later, and a checkpoint collects a pointer to each claim. Both are bounded by a shard's limit of claims.
 - While finishes wait for another shard, each check renews the leases of their next jobs.
 - A checkpoint copies one number for each pair of shards that have exchanged messages.
 - `status` may cross the deleted keys of drained bags once after a restart.

@@ -29,6 +29,7 @@ const timerCost, expiryCost = 8, 24
 const leaseCommandsAhead = 8
 
 type leases struct {
+	machine *machine.Machine
 	// fresh were claimed since the last check, and started before it.
 	fresh, started []secrets
 	// untimed have lasted long enough to need timers, the oldest first.
@@ -98,7 +99,7 @@ func (q *timerQueue) Pop() any {
 
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
-	l.leases = leases{timers: map[uint64]*timer{}, lastCheck: -1, nextCheck: l.now()}
+	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, lastCheck: -1, nextCheck: l.now()}
 	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
 		fresh := l.leases.fresh
 		switch last := len(fresh) - 1; {
@@ -150,18 +151,26 @@ func (s *leases) noteFresh(outcome *command.Outcome) {
 	}
 }
 
-// dropTimer is for a claim that has ended. It may have no timer.
+// dropTimer is for a claim that has ended. It may have no timer. A space may go with a million
+// claims, which is too many for one turn, so their timers stay until they are due.
 func (s *leases) dropTimer(secret uint64) {
-	t := s.timers[secret]
-	delete(s.timers, secret)
-	if t != nil && !t.expiring {
+	if t := s.timers[secret]; t != nil && (t.expiring || !s.isOfDroppedSpace(t)) {
+		s.removeTimer(t)
+	}
+}
+
+func (s *leases) isOfDroppedSpace(t *timer) bool { return s.machine.Dropped(t.claim.Bag().Space()) }
+
+func (s *leases) removeTimer(t *timer) {
+	delete(s.timers, t.claim.Secret())
+	if !t.expiring {
 		heap.Remove(&s.queue, t.place)
 	}
 }
 
 // timerOf returns the timer of a claim in force, or nil. A new one is not running, unless an earlier leader has logged the claim's usage.
 func (l *leader) timerOf(secret uint64) *timer {
-	if t := l.leases.timers[secret]; t != nil {
+	if t := l.leases.timers[secret]; t != nil && !l.leases.isOfDroppedSpace(t) {
 		return t
 	}
 	claim := l.machine.Claim(secret)
@@ -331,6 +340,10 @@ func (l *leader) expireClaims(budget *int) {
 	for *budget > 0 && l.leases.mayLookAtTimer() {
 		t := (*queue)[0]
 		*budget -= timerCost
+		if l.leases.isOfDroppedSpace(t) {
+			l.leases.removeTimer(t)
+			continue
+		}
 		if !t.running {
 			l.restartTimer(t, now)
 		}

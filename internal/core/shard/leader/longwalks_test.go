@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/threshold"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -187,4 +188,17 @@ func TestManyClaimsAreTimedAndEndedALittleInEachTurn(t *testing.T) {
 			require.EqualValues(t, manyClaims, r.count(anyJob.pattern()))
 		})
 	}
+}
+
+func TestTheTimersOfADroppedSpaceGoInLaterTurns(t *testing.T) {
+	r := newRig(t, 1)
+	held := &command.Hold{Claims: r.startCampaign(3, 3)}
+	require.Empty(t, r.do(held).Claims)
+	r.do(&command.Drop{Space: space})
+	require.Equal(t, 3, r.host.Timers())
+	require.Equal(t, held.Claims, r.do(held).Claims, "the gateway is told that they have ended")
+	logged := len(r.log)
+	r.pass(2*limits.LostGatewayLeases*limits.DefaultLease, time.Second/2)
+	require.Len(t, r.log, logged)
+	require.Zero(t, r.host.Timers())
 }

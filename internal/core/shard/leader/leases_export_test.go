@@ -1,0 +1,4 @@
+package leader
+
+// Timers counts those of the first leader.
+func (h *Host) Timers() int { return len(h.leaders[0].leases.timers) }
