@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,4 +126,25 @@ func TestALoopGoesOnWhileARequestForJobsIsUnanswered(t *testing.T) {
 			s.requireDoneOnce(plenty)
 		})
 	}
+}
+
+func TestTimeInAnOutageIsNotIdle(t *testing.T) {
+	s := newSpace(t, nil)
+	require.NoError(t, s.OutMany(s.ctx, manyJobs(1)))
+	var probes atomic.Int32
+	var isOver atomic.Bool
+	remote := s.screened(func(r *wire.Request, pass func(), refuse func(errcode.Code)) {
+		// Claims fail until the limit has run out twice. Only the first probe for a job gets through.
+		if !isOver.Load() && (r.Op == wire.OpClaim && probes.Load() < 2 || r.Op == wire.OpRdp && probes.Add(1) > 1) {
+			refuse(errcode.Unavailable)
+		} else {
+			pass()
+		}
+	})
+	err := remote.Work(s.ctx, intJobs, func(ctx context.Context, job sl.Tuple) (sl.Effects, error) {
+		isOver.Store(true)
+		return succeed(ctx, job)
+	}, sl.WithIdleLimit(time.Millisecond))
+	require.ErrorIs(t, err, sl.ErrTimeout)
+	s.requireDoneOnce(1)
 }

@@ -17,13 +17,15 @@ type outage struct {
 	on                bool
 	since, nextLogged time.Duration
 	logged            bool
+	// earlier is the length of all the outages that have ended.
+	earlier time.Duration
 }
 
 // noteTrouble notes that no node serves the session, and logs that if it has lasted.
 func (s *Session) noteTrouble(why error) {
 	o, at := &s.outage, now()
 	if !o.on {
-		*o = outage{on: true, since: at, nextLogged: at + quietOutage}
+		*o = outage{on: true, since: at, nextLogged: at + quietOutage, earlier: o.earlier}
 	}
 	if at >= o.nextLogged {
 		o.logged, o.nextLogged = true, at+reminderEvery
@@ -43,7 +45,21 @@ func (s *Session) noteServed() {
 	if o := s.outage; o.logged {
 		s.log("the cluster is back after %v", (now() - o.since).Round(time.Second))
 	}
-	s.outage = outage{}
+	s.outage = outage{earlier: s.timeInOutages()}
+}
+
+// TimeInOutages returns how long the session has had no node that could serve it, in all.
+func (s *Session) TimeInOutages() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.timeInOutages()
+}
+
+func (s *Session) timeInOutages() time.Duration {
+	if s.outage.on {
+		return s.outage.earlier + now() - s.outage.since
+	}
+	return s.outage.earlier
 }
 
 // log never waits for a slow log, since its callers hold the lock.
