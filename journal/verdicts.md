@@ -39,8 +39,18 @@ The strict rule's false errors grow with the fleet: one that has 60 bad jobs in 
 
 The model found one more road. A short outage among a lone worker's last 100 jobs parked 77 of them, and the success of the survivors then cleared it. Jobs that were parked on a guess are now cleared only by a job that had never failed.
 
+## Slow failures and late workers
+
+Those measurements had bad jobs that failed as quickly as good ones finished. A bad job that takes 40 times as long holds its slot 40 times as long, so 1% of the jobs fill a third of the slots, and a healthy campaign ends with many failures and no success (349).
+A failure is therefore no sign of a fault if it lingered, as measured against the worker's mean. The longest success would be no measure, since under a program's own time limit it is as long as a failure.
+A worker that joins when only passed-over jobs are left can never get evidence (354). It leaves them to the worker that marked them.
+
+The model bounds the tries that good jobs lose in every row. Rows with outages, or with several faults, state a bound of their own, which is near what was measured.
+In "last jobs that hang", 9 or 10 of the ten workers doubt, by the order in which they meet the jobs.
+
 ## Limits
 
+- A fault whose failures linger, and which costs each worker at most two jobs, ends in success.
 - The promise is of the fleet, and so is lost if the workers that had the doubts are killed. A worker that only gives later tries to a job may succeed.
 - A fault that hits exactly the jobs which an earlier fault passed over, and begins before this worker has finished one of those, looks like bad jobs.
 - In a fleet, bad jobs that a broken worker had passed over can lose their evidence when its marks are refuted. If they are then last, the workers end with an error.

@@ -42,9 +42,10 @@ type Tally struct{ Left, Parked int64 }
 func (r *Record) Witness(f Failure, tally func(unlessWaiting bool) *Tally) {
 	r.mu.Lock()
 	s := &r.streak
-	doubtsItself, jobs := s.newJobs >= trustedFailures, len(s.jobs)
-	// Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
-	needed := f.New && (doubtsItself || !f.TimedOut) && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs <= unprovenAllowance
+	doubtsItself, jobs := s.newJobs-s.excused >= trustedFailures, len(s.jobs)
+	// A worker that has finished nothing cannot tell whether a run lingered. But it parks no job while many are left.
+	isTelling := doubtsItself || r.finished > 0 && !r.lingered(f)
+	needed := f.New && isTelling && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs-s.excused <= unprovenAllowance
 	r.mu.Unlock()
 	if !needed {
 		return

@@ -13,20 +13,26 @@ import (
 // A job that is passed over stays new, and whoever meets it next must know that it has failed before. It
 // therefore carries a [Mark]. Marks belong to their jobs, so they say nothing about any other batch.
 
+// jitter is the difference in length between two runs that means nothing.
+const jitter = 10 * time.Millisecond
+
 // Mark says which streak last passed a job over, and when by this worker's clock. Streak is 0 if none has.
 type Mark struct {
 	Streak uint64
 	At     time.Duration
 }
 
-// newStreakID returns a name that is not 0.
-func newStreakID() uint64 { return 1 + rand.Uint64N(1<<62) }
+// inheritedBit is added to the streak in the mark of an inherited job, so that the next worker inherits it too.
+const inheritedBit = 1
+
+// newStreakID returns a name that is even and not 0.
+func newStreakID() uint64 { return 2 + 2*rand.Uint64N(1<<61) }
 
 // evidence is what a worker knows about the jobs that have failed.
 type evidence struct {
-	// finished counts the jobs that have, and lastStart is the latest start of one.
-	finished  int
-	lastStart time.Duration
+	// finished counts the jobs that have, worked is the time that they took, and lastStart is the latest start of one.
+	finished          int
+	worked, lastStart time.Duration
 	// known has the jobs that failed before the worker started and finished another.
 	known map[uint64]knownJob
 	// strangers has the other failed jobs.
@@ -50,6 +56,9 @@ type stranger struct {
 	started     time.Duration
 	streak      uint64
 	answeredFor bool
+	// inherited is set if the worker that first passed the job over is left to answer for it. A worker that has
+	// finished nothing does that, since it may have come when only bad jobs were left.
+	inherited bool
 	// mostParked is 0, or what [Record.Witness] found that the campaign may end with.
 	mostParked int64
 	// guessed is set if the worker parked the job when it was new here, or for want of another job to try.
@@ -62,13 +71,13 @@ func newEvidence() evidence {
 
 // succeeded notes what a success says about the jobs that have failed.
 func (e *evidence) succeeded(s Success) {
-	e.finished, e.lastStart = e.finished+1, max(e.lastStart, s.Started)
+	e.finished, e.worked, e.lastStart = e.finished+1, e.worked+s.Took, max(e.lastStart, s.Started)
 	if len(e.known)+len(e.refuted)+len(e.guesses) > mostKnownJobs {
 		clear(e.known)
 		clear(e.refuted)
 		clear(e.guesses)
 	}
-	e.refute(s.Streak)
+	e.refute(s.Streak &^ inheritedBit)
 	if len(e.known)+len(e.strangers) == 0 {
 		return
 	}
@@ -105,19 +114,27 @@ func (e *evidence) failed(f Failure) (known bool) {
 	if _, known := e.known[f.Job]; known {
 		return true
 	}
-	if mark := f.Mark; mark.Streak != 0 && !e.refuted[mark.Streak] && e.finished > 0 && mark.At <= e.lastStart {
-		e.known[f.Job] = knownJob{streak: mark.Streak}
+	streak := f.Mark.Streak &^ inheritedBit
+	isMarked := streak != 0 && !e.refuted[streak]
+	if isMarked && e.finished > 0 && f.Mark.At <= e.lastStart {
+		e.known[f.Job] = knownJob{streak: streak}
 		return true
 	}
 	s, seen := e.strangers[f.Job]
 	if !seen {
-		s.started = f.Started
+		s.started, s.inherited = f.Started, isMarked && (e.finished == 0 || f.Mark.Streak&inheritedBit != 0)
 	}
-	// A later job may have finished first. But a run that fails slowly and by itself may have met a fault since.
-	overtaken := e.lastStart > f.Started && (f.Took <= quickFailure || f.TimedOut)
-	s.answeredFor = s.answeredFor || f.New && !overtaken
+	// A later job may have finished first. But a run that fails after the usual time may have met a fault since.
+	overtaken := e.lastStart > f.Started && (f.Took <= quickFailure || e.lingered(f))
+	s.answeredFor = s.answeredFor || f.New && !overtaken && !s.inherited
 	e.strangers[f.Job] = s
 	return false
+}
+
+// lingered reports whether a failed run took clearly longer than the worker's jobs do. Such runs outlast
+// the others, so it is no wonder if a healthy campaign ends with many, and nothing is finished after one.
+func (e *evidence) lingered(f Failure) bool {
+	return f.TimedOut || e.finished > 0 && f.Took > e.worked/time.Duration(e.finished)*3/2+jitter
 }
 
 // passedOver notes that a job goes back at no cost, and returns the streak to mark it with. A known job keeps its mark.
@@ -128,6 +145,9 @@ func (e *evidence) passedOver(job, streak uint64) uint64 {
 	}
 	s.streak = streak
 	e.strangers[job] = s
+	if s.inherited {
+		return streak | inheritedBit
+	}
 	return streak
 }
 

@@ -101,6 +101,8 @@ type streak struct {
 	broken  bool
 	// knownJobs counts the jobs that were known, which say nothing against the worker.
 	knownJobs int
+	// excused counts the other new jobs that the worker does not answer for.
+	excused int
 	// uncounted counts the failures of known jobs, and those that set a job aside.
 	uncounted int64
 	// delays has the last delay of each job that was set aside.
@@ -185,6 +187,8 @@ func (r *Record) note(f Failure) (believed, known bool, times int) {
 		if times == 1 {
 			s.knownJobs++
 		}
+	} else if f.New && times == 1 && !r.strangers[f.Job].answeredFor {
+		s.excused++
 	}
 	r.runs++
 	r.longestRun = max(r.longestRun, f.Took)

@@ -27,6 +27,7 @@ type scenario struct {
 	SameLengths    bool   `json:"same_lengths"`
 	TimesOut       bool   `json:"times_out"`
 	ParkedBefore   int64  `json:"parked_before"`
+	MostCharged    int    `json:"most_charged"`
 	Expect         map[string][2]int
 }
 
@@ -168,6 +169,9 @@ func (c *campaign) end(w *worker) {
 	j.dueAt = max(j.dueAt, now+200*time.Millisecond<<j.failures)
 	if j.failures++; j.failures == c.Tries {
 		c.parked = append(c.parked, j)
+		if !j.bad {
+			c.healthyCharged -= c.Tries // the scenario bounds those jobs themselves
+		}
 	} else {
 		c.bag = slices.Insert(c.bag, 0, j)
 	}
@@ -218,9 +222,8 @@ func TestVerdicts(t *testing.T) {
 				}
 				if slices.ContainsFunc(c.parked, func(j *job) bool { return !j.bad }) {
 					require.Positive(t, outcome["stopped"]+outcome["doubting"], "seed %d: healthy jobs were parked", seed)
-				} else if s.OutageMillis[1] == 0 && (len(c.workers) == 1 || len(c.bag) == 0) {
-					require.LessOrEqual(t, c.healthyCharged, trustedFailures*max(1, outcome["stopped"]), "seed %d", seed)
 				}
+				require.LessOrEqual(t, c.healthyCharged, cmp.Or(s.MostCharged, trustedFailures*max(1, outcome["stopped"])), "seed %d", seed)
 			}
 		})
 	}
@@ -228,7 +231,7 @@ func TestVerdicts(t *testing.T) {
 
 func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
 	finish := func(r *Record, started time.Duration) {
-		r.Finished(Success{Job: func() uint64 { return 0 }, Started: started})
+		r.Finished(Success{Job: func() uint64 { return 0 }, Started: started, Took: time.Hour})
 	}
 	fail := func(r *Record, f Failure) {
 		f.Job, f.New, f.Started = 1, true, time.Minute
@@ -241,7 +244,7 @@ func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
 	finish(r, time.Hour)
 	require.Empty(t, r.Doubts().Jobs)
 
-	for f, clears := range map[Failure]bool{{}: true, {Took: time.Hour}: false, {Took: time.Hour, TimedOut: true}: true} {
+	for f, clears := range map[Failure]bool{{}: true, {Took: time.Hour}: false, {Took: 2 * time.Hour}: true, {Took: time.Hour, TimedOut: true}: true} {
 		r := NewRecord(2)
 		finish(r, 2*time.Minute)
 		fail(r, f)

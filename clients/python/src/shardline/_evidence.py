@@ -14,7 +14,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 QUICK_SECONDS = 1.0
+# The difference in length between two runs that means nothing.
+_JITTER_SECONDS = 0.01
 _MOST_KNOWN_JOBS = 100_000
+# It is added to the streak in the mark of an inherited job, so that others inherit it too.
+_INHERITED_BIT = 1
 
 
 class Failure(NamedTuple):
@@ -35,7 +39,7 @@ class Failure(NamedTuple):
 
 
 def new_streak_id() -> int:
-    return 1 + secrets.randbits(62)
+    return 2 + 2 * secrets.randbits(61)
 
 
 @dataclass
@@ -51,6 +55,9 @@ class _Stranger:
     started_at: float
     streak: int = 0
     is_answered_for: bool = False
+    # The worker that first passed it over is left to answer for it. A worker that has finished
+    # nothing does that, since it may have come when only bad jobs were left.
+    is_inherited: bool = False
     # How many parked jobs the campaign may end with, by a count at this job's failure.
     most_parked: float = math.inf
     is_parked: bool = False
@@ -63,7 +70,9 @@ class Evidence:
         # The jobs that failed before the worker started and finished another, and the others.
         self.known: dict[Hashable, _Known] = {}
         self.strangers: dict[Hashable, _Stranger] = {}
-        # The latest start of a job that has finished.
+        # How many jobs have finished, the time that they took, and the latest start of one.
+        self.finished = 0
+        self._worked_seconds = 0.0
         self._last_start = -math.inf
         # The streaks that passed over a job which this worker has finished. They were faults of
         # a machine, and so say nothing about their other jobs.
@@ -72,8 +81,12 @@ class Evidence:
         # streak. It answers for one whose streak is refuted, or is 0.
         self._guesses: dict[Hashable, int] = {}
 
-    def note_success(self, started_at: float, job: Hashable, streak: int, failures: int) -> None:
-        had_finished = self._last_start > -math.inf
+    def note_success(
+        self, started_at: float, seconds: float, job: Hashable, streak: int, failures: int
+    ) -> None:
+        had_finished = self.finished > 0
+        self.finished += 1
+        self._worked_seconds += seconds
         self._last_start = max(self._last_start, started_at)
         if not (streak or self.known or self.strangers):
             return
@@ -81,7 +94,7 @@ class Evidence:
             self.known.clear()
             self._refuted.clear()
             self._guesses.clear()
-        self._refute(streak)
+        self._refute(streak & ~_INHERITED_BIT)
         for own in self.known.pop(job, None), self.strangers.pop(job, None):
             self._refute(own.streak if own else 0)
         for failed, other in list(self.strangers.items()):
@@ -103,25 +116,38 @@ class Evidence:
         """Return whether the job is known."""
         if failure.job in self.known:
             return True
-        counts = failure.streak and failure.streak not in self._refuted
-        if counts and failure.passed_over_at <= self._last_start:
-            self.known[failure.job] = _Known(failure.streak)
+        streak = failure.streak & ~_INHERITED_BIT
+        is_marked = streak != 0 and streak not in self._refuted
+        if is_marked and failure.passed_over_at <= self._last_start:
+            self.known[failure.job] = _Known(streak)
             return True
-        # A later job may have finished first. But a run that fails slowly and by itself may have
+        # A later job may have finished first. But a run that fails after the usual time may have
         # met a fault since.
         is_overtaken = self._last_start > failure.started_at and (
-            failure.seconds <= QUICK_SECONDS or failure.timed_out
+            failure.seconds <= QUICK_SECONDS or self.has_lingered(failure)
         )
-        stranger = self.strangers.setdefault(failure.job, _Stranger(failure.started_at))
-        stranger.is_answered_for |= failure.is_new and not is_overtaken
+        is_inherited = is_marked and (not self.finished or failure.streak != streak)
+        stranger = self.strangers.setdefault(
+            failure.job, _Stranger(failure.started_at, is_inherited=is_inherited)
+        )
+        stranger.is_answered_for |= failure.is_new and not (is_overtaken or stranger.is_inherited)
         return False
+
+    def has_lingered(self, failure: Failure) -> bool:
+        """Whether a failed run took clearly longer than the worker's jobs do.
+
+        Such runs outlast the others, so it is no wonder if a healthy campaign ends with many, and
+        nothing is finished after one.
+        """
+        usual = self._worked_seconds / self.finished if self.finished else math.inf
+        return failure.timed_out or failure.seconds > 1.5 * usual + _JITTER_SECONDS
 
     def note_passed_over(self, job: Hashable, streak: int) -> int:
         """Return the streak to mark the job with, or 0 for a known job, which keeps its mark."""
         if job not in self.strangers:
             return 0
         self.strangers[job].streak = streak
-        return streak
+        return streak | _INHERITED_BIT if self.strangers[job].is_inherited else streak
 
     def note_parked(self, job: Hashable, streak: int, is_last_resort: bool) -> None:
         """It is a last resort if the worker has found no other job to try."""

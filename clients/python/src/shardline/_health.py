@@ -48,7 +48,7 @@ class Health:
 
     def __init__(self, jobs_at_once: int) -> None:
         self._jobs_at_once = jobs_at_once
-        self._runs = self._finished = 0
+        self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
         self.evidence = Evidence()
@@ -60,6 +60,8 @@ class Health:
         self._new_jobs = 0
         # How many of its jobs were known, and so say nothing against the worker.
         self._known_jobs = 0
+        # How many of its other new jobs the worker does not answer for.
+        self._excused = 0
         # The failures of known jobs, and those that set a job aside.
         self._uncounted = 0
         # How many jobs are known to have been parked before it began.
@@ -81,8 +83,7 @@ class Health:
         """The job matters only if the worker `remembers_failures`. The streak passed it over."""
         self._note_run(seconds)
         self._runs_at_last_finish = self._runs
-        self._finished += 1
-        self.evidence.note_success(started_at, job, streak, failures)
+        self.evidence.note_success(started_at, seconds, job, streak, failures)
         if not (self.streak or self._delays):
             return
         for failed in self._delays.keys() & self.evidence.known.keys():
@@ -103,6 +104,8 @@ class Health:
         if times == 1:
             self._pass_seconds += failure.seconds + _PAUSE_SECONDS * self._jobs_at_once
             self._known_jobs += is_known
+            if failure.is_new and not is_known:
+                self._excused += not self.evidence.strangers[failure.job].is_answered_for
         # Equal tuples are different jobs if each was new and cost a try.
         self._new_jobs += failure.is_new and (charged or by_rule_1 or times == 1)
         if charged:
@@ -165,11 +168,17 @@ class Health:
     def needs_tally(self, failure: Failure) -> bool:
         """Whether `note_tally` should follow a failure, unless `spares_a_full_bag` forbids it."""
         stranger = self.evidence.strangers.get(failure.job)
-        # Jobs that hang outlast all others, so it is no wonder if nothing is finished after one.
-        is_telling = not failure.timed_out or self._new_jobs >= _TRUSTED_FAILURES
+        # A worker that has finished nothing cannot tell whether a run lingered. But it parks no job
+        # while many are left.
+        is_usual = self._has_finished and not self.evidence.has_lingered(failure)
+        is_telling = is_usual or self._unexcused >= _TRUSTED_FAILURES
         is_first = failure.is_new and self.streak[failure.job] == 1
         is_answered_for = stranger is not None and stranger.is_answered_for
-        return is_first and is_telling and is_answered_for and self._new_jobs <= _FIRST_ALLOWANCE
+        return is_first and is_telling and is_answered_for and self._unexcused <= _FIRST_ALLOWANCE
+
+    @property
+    def _unexcused(self) -> int:
+        return self._new_jobs - self._excused
 
     @property
     def spares_a_full_bag(self) -> bool:
@@ -183,14 +192,14 @@ class Health:
         """
         stranger = self.evidence.strangers.get(job)
         if stranger is not None and counts.waiting + counts.claimed > _FIRST_ALLOWANCE:
-            doubts_itself = self._new_jobs >= _TRUSTED_FAILURES
+            doubts_itself = self._unexcused >= _TRUSTED_FAILURES
             most = counts.parked + _FIRST_ALLOWANCE if doubts_itself else sum(counts) - 1
             stranger.most_parked = most
 
     @property
     def tolerated(self) -> int:
         """How many of the jobs that the worker answers for may be parked at the campaign's end."""
-        earned = 0 if self.evidence.parked_in_faults() else self._finished
+        earned = 0 if self.evidence.parked_in_faults() else self.evidence.finished
         return min(_FIRST_ALLOWANCE, max(earned, _TRUSTED_FAILURES - 1))
 
     @property
