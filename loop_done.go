@@ -60,14 +60,18 @@ func (l *loop) awaitDone(ctx context.Context) error {
 // known of that stage, which is wire.PastUntold if the cluster did not answer.
 func (l *loop) stageNotBegun(ctx context.Context) (*tuple.Pattern, uint8) {
 	// Most loops get a job at once, and need not ask.
-	unknown := l.stages
-	if !pace.Sleep(l.unclaimed, firstClaimWait) {
-		unknown = unknown[:len(unknown)-1]
+	own := wire.PastSome
+	if pace.Sleep(l.unclaimed, firstClaimWait) {
+		own = l.client.pastOf(ctx, l.jobs)
 	}
-	for _, stage := range unknown {
-		if past := l.client.pastOf(ctx, stage); past != wire.PastSome {
+	for _, stage := range l.stages[:len(l.stages)-1] {
+		// Where the cluster cannot tell, the loop's own jobs speak for the stages that make them.
+		if past := l.client.pastOf(ctx, stage); past != wire.PastSome && (past != wire.PastUnknown || own != wire.PastSome) {
 			return stage, past
 		}
+	}
+	if own != wire.PastSome {
+		return l.jobs, own
 	}
 	return nil, wire.PastSome
 }

@@ -37,3 +37,13 @@ func TestOtherJobsOfItsBagAreNoPastOfAPattern(t *testing.T) {
 		}
 	})
 }
+
+func TestAStageMayFollowAPartOfWhatOtherWorkersDid(t *testing.T) {
+	s := newSpace(t, nil)
+	s.out("dock", 7)
+	require.NoError(t, s.claim(sl.Pattern{"dock", sl.Int}).Finish(s.ctx, sl.Effects{Outs: []sl.Tuple{{"job", 7}}}))
+	upstream := sl.Pattern{"dock", sl.Where(sl.Int).Ge(5)}
+	require.Equal(t, wire.PastUnknown, s.PastOf(s.ctx, upstream))
+	require.NoError(t, s.Work(s.ctx, intJobs, succeed, sl.UntilDone(), sl.After(upstream)))
+	require.Equal(t, wire.PastNone, s.PastOf(s.ctx, sl.Pattern{"dock", 8}), "a misspelt value is no such part")
+}

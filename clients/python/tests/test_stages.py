@@ -51,6 +51,17 @@ def test_a_stage_whose_jobs_went_to_others_ends_with_the_one_before(space):
     with_jobs(space)
 
 
+@pytest.mark.parametrize("second_stage", [with_jobs, with_work])
+def test_a_stage_may_follow_a_part_of_what_other_workers_did(space, second_stage, monkeypatch):
+    monkeypatch.setattr(_campaign, "FIRST_JOB_SECONDS", 0)
+    space.out_many([("rough", 7), ("fine", 7)])
+    space.claim(*ROUGH).finish()
+    second_stage(space, [("rough", shardline.where(int, ge=5))])
+    assert space.count("result", 7).waiting == 1
+    with pytest.raises(shardline.NoJobs, match="rough"):
+        second_stage(space, [("rough", 8)])
+
+
 def with_wait(space, after):
     space.wait(*FINE, after=after)
 

@@ -7,7 +7,7 @@ const (
 	PastUntold uint8 = iota
 	PastNone
 	// PastUnknown means that a shard has had jobs in more bags than it keeps track of, or that the
-	// pattern's bags have had jobs, of which none is known to have had its later values.
+	// pattern's bags have had jobs, and it cannot tell whether one had the pattern's later values.
 	PastUnknown
 	PastSome
 )

@@ -189,16 +189,15 @@ class Campaign:
         """Note which stages have begun. If one has not, pause."""
         found = yield from insist(partial(_survey.has_had_job, self.options.space, self._unbegun))
         expired = time.monotonic() - self._began >= FIRST_JOB_SECONDS
-        self._unbegun = [
-            stage
-            for stage, has_had_job in zip(self._unbegun, found, strict=True)
-            if not has_had_job
-        ]
+        pasts = dict(zip(self._unbegun, found, strict=True))
+        # Where the cluster cannot tell, the loop's own jobs speak for the stages that make them.
+        begun = (True, None) if pasts.get(self.options.pattern, True) else (True,)
+        self._unbegun = [stage for stage, past in pasts.items() if past not in begun]
         if not self._unbegun:
             return
         yield from self._refuse_twins()
         if expired:
-            is_sure = next(answer for answer in found if not answer) is not None
+            is_sure = pasts[self._unbegun[0]] is not None
             past = "none ever has" if is_sure else "the cluster knows of none that ever has"
             raise NoJobs(
                 f"no job matched {_survey.describe(self._unbegun[0])} in the space "

@@ -24,5 +24,5 @@ func TestAShardRemembersTheValuesOfFinishedJobsAcrossARestart(t *testing.T) {
 		return r.do(&command.Count{Query: queryOf(pattern)}).Past
 	}
 	require.Equal(t, wire.PastSome, pastOf(1))
-	require.Equal(t, wire.PastUnknown, pastOf(7))
+	require.Equal(t, wire.PastNone, pastOf(7))
 }

@@ -17,14 +17,17 @@ func (m *Machine) Past(space uint64, pattern *tuple.Pattern) (past uint8, search
 	if m.mayLackTally(space) || len(only) > talliedKeyBytes {
 		past = wire.PastUnknown
 	}
+	removedFrom := func(bag store.BagKey) uint64 {
+		return removed[bag] + removed[bag.In(wire.Parked)] + removed[movedTally(bag)]
+	}
 	hadJobs := func(bag store.BagKey) {
-		past = max(past, wire.PastUnknown)
-		if values.hasFinished(bag, pattern) {
-			past = wire.PastSome
+		past = max(past, values.ofFinished(bag, pattern))
+		if removedFrom(bag.Plain()) > 0 { // the values of such jobs are not kept
+			past = max(past, wire.PastUnknown)
 		}
 	}
 	if only != "" {
-		if finished[only]+removed[only]+removed[only.In(wire.Parked)]+removed[movedTally(only)] > 0 {
+		if finished[only]+removedFrom(only) > 0 {
 			hadJobs(only)
 		}
 		return past, 0

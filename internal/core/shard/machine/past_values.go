@@ -91,17 +91,24 @@ func (p *pastValues) hasClaimed(space uint64, pattern *tuple.Pattern) bool {
 	return pattern.Selective() && slices.Contains(p.patterns, hashPattern(space, pattern))
 }
 
-// hasFinished reports whether a bag that has had jobs is known to have had a match.
-func (p *pastValues) hasFinished(bag store.BagKey, pattern *tuple.Pattern) bool {
+// ofFinished says whether a match has finished in a bag that has had jobs.
+func (p *pastValues) ofFinished(bag store.BagKey, pattern *tuple.Pattern) uint8 {
 	later := pattern.Bound &^ 1
 	if !pattern.Selective() {
-		return true
+		return wire.PastSome
 	}
 	if len(pattern.LaterRanges()) > 0 || bits.OnesCount64(later) > 1 || p.fields[bag] == nil {
-		return false
+		return wire.PastUnknown
 	}
 	field := bits.TrailingZeros64(later)
-	return slices.Contains(p.fields[bag][field-1], hashValue(&pattern.Fields[field]))
+	switch values := p.fields[bag][field-1]; {
+	case slices.Contains(values, hashValue(&pattern.Fields[field])):
+		return wire.PastSome
+	case hasRoom(values) && p.count < pastValuesKept:
+		return wire.PastNone
+	default:
+		return wire.PastUnknown
+	}
 }
 
 func (p *pastValues) dropSpace(space uint64) {
