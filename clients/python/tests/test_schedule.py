@@ -105,6 +105,20 @@ def test_no_move_gives_two_rows_one_number(either_api, space):
     assert free.read(*jobs) == ("job", 2, "CS")
 
 
+def test_a_move_of_numbers_that_are_free_in_the_new_space(space):
+    other, gpu = (space.create_space(f"{space.name}-{n}") for n in ("other", "gpu"))
+    space.load([("CCO",)] * 9 + [("CCCO",)], "job", number=True)
+    other.load([("CCS",)] * 10, "job", number=True)
+    gpu.load([("CO",), ("CN",)], "job", number=True)
+    assert other.move("job", 4, str, to_space=gpu.name) == 1
+    assert space.move("job", int, "CCCO", to_space=gpu.name) == 1
+    assert space.move("job", shardline.where(int, ge=7), str, to_space=gpu.name) == 2
+    for source, number in (space, 0), (space, 4), (other, 9):
+        with pytest.raises(shardline.Invalid, match="different"):
+            source.move("job", number, str, to_space=gpu.name)
+    assert gpu.move("job", int, "CCO", to_space=space.name) == 2
+
+
 def test_a_take_that_is_interrupted_writes_its_tuple_back_with_its_priority(space, monkeypatch):
     def interrupt(*_):
         raise KeyboardInterrupt

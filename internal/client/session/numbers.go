@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -26,10 +27,16 @@ const (
 	MovedInTag = "moved in"
 )
 
-// Numbers is the part of a load's plan that says which numbers its rows have. Equal ones mean the same rows.
+// mostExactRecords is how many records a space gets before moves record all the free numbers of their loads.
+// Otherwise a program that moves its jobs one by one would leave a record for each.
+const mostExactRecords = 64
+
+// Numbers is the part of a load's plan that says which numbers its rows have.
 type Numbers struct {
-	Name   string `json:"-"`
-	From   uint64 `json:"from"`
+	Name string `json:"-"`
+	From uint64 `json:"from"`
+	// To, unless it is 0, is the row before which a record of only some of the rows ends.
+	To     uint64 `json:"to,omitempty"`
 	Rows   uint64 `json:"rows"`
 	Offset uint64 `json:"offset"`
 	Digest uint64 `json:"digest"`
@@ -38,9 +45,36 @@ type Numbers struct {
 	} `json:"shape"`
 }
 
-func (n Numbers) first() int64 { return int64(n.Offset + n.From) }
+// span is the numbers from first to last. It is empty if first is the greater.
+type span struct{ first, last int64 }
 
-// End is the number after the last.
+func (a span) isEmpty() bool { return a.first > a.last }
+
+func (a span) within(b span) span { return span{max(a.first, b.first), min(a.last, b.last)} }
+
+// without returns what is left of the spans outside taken.
+func without(spans []span, taken span) (left []span) {
+	for _, a := range spans {
+		left = append(left, span{a.first, min(a.last, taken.first-1)}, span{max(a.first, taken.last+1), a.last})
+	}
+	return slices.DeleteFunc(left, span.isEmpty)
+}
+
+func (n Numbers) span() span {
+	return span{int64(n.Offset + n.From), int64(n.Offset+cmp.Or(n.To, n.Rows)) - 1}
+}
+
+// part returns the record of some of the numbers.
+func (n Numbers) part(a span) Numbers {
+	n.From, n.To = uint64(a.first)-n.Offset, uint64(a.last+1)-n.Offset
+	return n
+}
+
+func (n Numbers) isOfSameLoad(other Numbers) bool {
+	return n.Rows == other.Rows && n.Offset == other.Offset && n.Digest == other.Digest
+}
+
+// End is the number after the last of the whole load.
 func (n Numbers) End() int64 { return int64(n.Offset + n.Rows) }
 
 // ReadNumbers returns what a space's records with these tags have, for a name or a wildcard.
@@ -105,21 +139,33 @@ func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tupl
 	there = append(there, movedIn...)
 	var moving []Numbers
 	for _, n := range here {
-		if slices.Contains(there, n) {
-			continue
-		}
-		if moves, err := s.hasNumbered(ctx, move.Space, p, n); err != nil {
-			return err
-		} else if !moves {
-			continue
+		free := []span{n.span()}
+		if len(movedIn) < mostExactRecords {
+			free[0] = picked(p, n.span())
 		}
 		for _, other := range there {
-			if first, end := max(n.first(), other.first()), min(n.End(), other.End()); other.Name == n.Name && first < end {
+			shared := n.span().within(other.span())
+			if other.Name != n.Name || shared.isEmpty() {
+				continue
+			}
+			free = without(free, shared)
+			if n.isOfSameLoad(other) {
+				continue
+			}
+			if clashes, err := s.hasNumbered(ctx, move.Space, p, n.Name, shared); err != nil {
+				return err
+			} else if clashes {
 				return errcode.New(errcode.Invalid, "loads in both spaces gave the numbers %d to %d to different %.64q rows, so nothing was moved; "+
-					"export these jobs with --drain, and load them there with --number and --columns", first, end-1, n.Name)
+					"export these jobs with --drain, and load them there with --number and --columns", shared.first, shared.last, n.Name)
 			}
 		}
-		moving = append(moving, n)
+		for _, numbers := range free {
+			if moves, err := s.hasNumbered(ctx, move.Space, p, n.Name, numbers); err != nil {
+				return err
+			} else if moves {
+				moving = append(moving, n.part(numbers))
+			}
+		}
 	}
 	turns := map[string]int{}
 	for _, n := range movedIn {
@@ -139,20 +185,25 @@ func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tupl
 
 func mayBe(f tuple.Field, kind tuple.Kind) bool { return f.Kind == kind || f.Kind == tuple.Any }
 
-// hasNumbered reports whether a match has one of the numbers. A claimed one counts, since it may come back during the move.
-func (s *Session) hasNumbered(ctx context.Context, space uint64, p *tuple.Pattern, n Numbers) (bool, error) {
-	first, last := n.first(), n.End()-1
+// picked returns those of the numbers that a pattern allows.
+func picked(p *tuple.Pattern, numbers span) span {
 	switch number := &p.Fields[1]; {
 	case number.IsRange():
 		allowed := number.Interval()
-		first, last = max(first, int64(allowed.Low)^math.MinInt64), min(last, int64(allowed.High)^math.MinInt64)
+		return numbers.within(span{int64(allowed.Low) ^ math.MinInt64, int64(allowed.High) ^ math.MinInt64})
 	case !number.Wild:
-		first, last = max(first, int64(number.Bits)), min(last, int64(number.Bits))
+		return numbers.within(span{int64(number.Bits), int64(number.Bits)})
+	default:
+		return numbers
 	}
-	if first > last {
+}
+
+// hasNumbered reports whether a match has one of the numbers. A claimed one counts, since it may come back during the move.
+func (s *Session) hasNumbered(ctx context.Context, space uint64, p *tuple.Pattern, name string, numbers span) (bool, error) {
+	if numbers = picked(p, numbers); numbers.isEmpty() {
 		return false, nil
 	}
-	values := []any{n.Name, tuple.Where(tuple.Int).Ge(first).Le(last)}
+	values := []any{name, tuple.Where(tuple.Int).Ge(numbers.first).Le(numbers.last)}
 	for i := range p.Fields[2:] {
 		values = append(values, p.Fields[2+i].Value())
 	}

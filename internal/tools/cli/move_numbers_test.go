@@ -14,7 +14,9 @@ import (
 )
 
 func TestNoMoveGivesTwoRowsOneNumber(t *testing.T) {
-	runAll(t, map[string]func(*shell){"own load": moveMeetsALoad, "two stagings": movesMeetEachOther, "at once": movesAtOnce})
+	runAll(t, map[string]func(*shell){
+		"own load": moveMeetsALoad, "two stagings": movesMeetEachOther, "at once": movesAtOnce, "free numbers": movesOfFreeNumbers,
+	})
 }
 
 // loadNumbered makes a space if it is not the shell's, and loads two molecules there.
@@ -44,6 +46,22 @@ func moveMeetsALoad(s *shell) {
 	s.prints("2", "move", `("job", ?int>=2, ?string)`, "--space", staging, "--to-space", s.space)
 }
 
+func movesOfFreeNumbers(s *shell) {
+	first, second := s.space+"-first", s.space+"-second"
+	for space, atom := range map[string]string{first: "O", second: "S"} {
+		s.ok("space", "create", space)
+		s.ok("load", s.write(atom+".csv", "smiles\n"+strings.Repeat("CC"+atom+"\n", 9)+"CCC"+atom+"\n"), "--as", "job", "--number", "--space", space)
+	}
+	s.loadNumbered(s.space, "N")
+	s.prints("3", "move", `("job", ?int>=7, ?string)`, "--space", first, "--to-space", s.space)
+	s.prints("1", "move", `("job", 4, ?string)`, "--space", second, "--to-space", s.space)
+	s.fails(2, "numbers 0 to 1", "move", jobs, "--space", first, "--to-space", s.space)
+	s.fails(2, "numbers 4 to 4", "move", `("job", ?int>=2, ?string)`, "--space", first, "--to-space", s.space)
+	s.fails(2, "numbers 7 to 9", "move", `("job", 8, ?string)`, "--space", second, "--to-space", s.space)
+	s.prints("2", "move", `("job", ?int>=5, ?string)`, "--space", first, "--to-space", s.space)
+	s.prints("4", "move", `("job", ?int, "CCO")`, "--to-space", first)
+}
+
 func movesMeetEachOther(s *shell) {
 	first, second := s.space+"-first", s.space+"-second"
 	s.loadNumbered(first, "O")
@@ -53,7 +71,7 @@ func movesMeetEachOther(s *shell) {
 	s.prints("2", "move", jobs, "--to-space", first)
 	s.prints("2", "move", jobs, "--space", first, "--to-space", s.space)
 	s.prints("2", "cancel", jobs) // their results would still have the numbers
-	s.fails(2, "numbers 0 to 1", "move", jobs, "--space", second, "--to-space", s.space)
+	s.fails(2, "numbers 0 to 0", "move", jobs, "--space", second, "--to-space", s.space)
 	s.loadNumbered(s.space, "S")
 	s.sameLines("job,2,CCS\njob,3,CCCS", s.ok("export", jobs))
 }

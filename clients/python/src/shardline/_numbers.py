@@ -8,7 +8,7 @@ from __future__ import annotations
 import json
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from typing import Any, NamedTuple
@@ -24,11 +24,14 @@ from .errors import IDMismatch, Invalid
 Ask = Callable[[str, Message], Any]
 
 _LOADED, _MOVED_IN = "loaded", "moved in"
+_MOST_EXACT_RECORDS = 64
 
 
 class _Numbers(NamedTuple):
     name: str
     start: int
+    # Unless it is 0, a record of only some of the rows ends before this one.
+    to: int
     rows: int
     offset: int
     digest: int
@@ -36,11 +39,15 @@ class _Numbers(NamedTuple):
     @property
     def given(self) -> range:
         first = (self.offset + self.start) % 2**64
-        return range(first, first + self.rows - self.start)
+        return range(first, first + (self.to or self.rows) - self.start)
+
+    @property
+    def load(self) -> tuple[int, int, int]:
+        return self.rows, self.offset, self.digest
 
     def record(self) -> bytes:
         plan = {"from": self.start, "rows": self.rows, "offset": self.offset, "digest": self.digest}
-        text = json.dumps(plan | {"shape": {"numbered": True}})
+        text = json.dumps(plan | {"to": self.to, "shape": {"numbered": True}})
         return encode_tuple((_MOVED_IN, self.name, text))
 
 
@@ -57,7 +64,8 @@ def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
             moved_in = yield from _read(ask, to_space, name, _MOVED_IN)
             there = moved_in | (yield from _read(ask, to_space, name, _LOADED))
             turns = Counter(numbers.name for numbers in moved_in)
-            for numbers in (yield from _moving(ask, space, pattern, here, there)):
+            is_exact = len(moved_in) < _MOST_EXACT_RECORDS
+            for numbers in (yield from _moving(ask, space, pattern, here, there, is_exact)):
                 digest = sha256(numbers.name.encode()).hexdigest()[:16]
                 request = {"op": _wire.OUT, "area": _wire.LOADING, "tuples": numbers.record()}
                 yield ask(to_space, request | {"name": f"moved-in/{digest}/{turns[numbers.name]}"})
@@ -66,42 +74,62 @@ def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
 
 
 def _moving(
-    ask: Ask, space: str, pattern: list[object], here: set[_Numbers], there: set[_Numbers]
+    ask: Ask,
+    space: str,
+    pattern: list[object],
+    here: set[_Numbers],
+    there: set[_Numbers],
+    is_exact: bool,
 ) -> Steps[list[_Numbers]]:
     """Return the numbers that the move brings along, unless the new space has had some of them."""
-    moving = []
-    for numbers in here - there:
-        if not (picked := _picked(numbers.given, pattern[1])):
-            continue
-        jobs = numbers.name, where(int, ge=picked[0], le=picked[-1]), *pattern[2:]
+
+    def has_numbered(name: str, given: range) -> Steps[bool]:
+        if not (picked := _picked(given, pattern[1])):
+            return False
+        jobs = name, where(int, ge=picked[0], le=picked[-1]), *pattern[2:]
         counts = yield ask(space, {"op": _wire.COUNT, "pattern": encode_pattern(jobs)})
-        if not counts.get("count") and not counts.get("claimed"):
-            continue
+        return bool(counts.get("count") or counts.get("claimed"))
+
+    moving = []
+    for numbers in here:
+        given = numbers.given
+        free = [_picked(given, pattern[1]) if is_exact else given]
         for other in there:
-            first = max(numbers.given.start, other.given.start)
-            last = min(numbers.given[-1], other.given[-1])
-            if other.name == numbers.name and first <= last:
+            shared = range(max(given.start, other.given.start), min(given.stop, other.given.stop))
+            if other.name != numbers.name or not shared:
+                continue
+            free = _without(free, shared)
+            if numbers.load != other.load and (yield from has_numbered(numbers.name, shared)):
                 raise Invalid(
-                    f"loads in both spaces gave the numbers {first} to {last} to different "
-                    f"{numbers.name!r:.64} rows, so nothing was moved; take these jobs, and load "
-                    "them there with number=True"
+                    f"loads in both spaces gave the numbers {shared[0]} to {shared[-1]} to "
+                    f"different {numbers.name!r:.64} rows, so nothing was moved; take these jobs, "
+                    "and load them there with number=True"
                 )
-        moving.append(numbers)
+        for part in free:
+            if (yield from has_numbered(numbers.name, part)):
+                row_0 = given.start - numbers.start
+                moving.append(numbers._replace(start=part.start - row_0, to=part.stop - row_0))
     return moving
+
+
+def _without(spans: list[range], taken: range) -> list[range]:
+    below = (range(span.start, min(span.stop, taken.start)) for span in spans)
+    above = (range(max(span.start, taken.stop), span.stop) for span in spans)
+    return [span for span in (*below, *above) if span]
 
 
 def _may_be(field: object, kind: type) -> bool:
     return field is ANY or getattr(field, "kind", field) is kind or type(field) is kind
 
 
-def _picked(given: range, field: object) -> Sequence[int]:
+def _picked(given: range, field: object) -> range:
     """Return the numbers that a pattern's field matches."""
     if isinstance(field, Range):
         above = Range(int, field.gt, field.ge, None, None)
         given = given[bisect_left(given, True, key=above.__contains__) :]
         return given[: bisect_left(given, True, key=lambda number: number not in field)]
     if isinstance(field, int):
-        return [field] if field in given else []
+        return range(max(given.start, field), min(given.stop, field + 1))
     return given
 
 
@@ -115,8 +143,8 @@ def _read(ask: Ask, space: str, name: object, *tags: str) -> Steps[set[_Numbers]
             for _, named, text in decode_tuples(page, page.get("count", 0)):
                 plan = json.loads(text)
                 if plan.get("shape", {}).get("numbered") and plan.get("from", 0) < plan["rows"]:
-                    parts = (plan.get(key, 0) for key in ("from", "rows", "offset", "digest"))
-                    found.add(_Numbers(named, *parts))
+                    keys = "from", "to", "rows", "offset", "digest"
+                    found.add(_Numbers(named, *(plan.get(key, 0) for key in keys)))
             if not page.get("cursor"):
                 break
             page = yield ask(space, request | {"cursor": page["cursor"]})
