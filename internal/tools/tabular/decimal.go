@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 )
 
 // fixedDecimal is the decimal mark that the options or the format dictate, or 0.
@@ -67,12 +68,21 @@ func (s *survey) pointUnlessInDoubt(t *tally) (byte, error) {
 	case own == ',' && t.withComma.line != 0:
 		s.note("%s is text; give --decimal , if %s is a number", &t.Column, t.withComma.text)
 	case !t.point.numeric() || !t.comma.numeric():
-	case t.withComma.line != 0 && (!s.proves('.') || s.proves(',')):
+	case t.withComma.line != 0 && (!s.proves('.') || s.hasPlainDecimalCommas()):
 		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
-	case t.withPoint.line != 0 && !s.proves('.') && s.proves(','):
+	case t.withPoint.line != 0 && !s.proves('.') && s.hasPlainDecimalCommas():
 		return 0, askAboutMark(t, t.withPoint, "the point in %s may be decimal or mark thousands")
 	}
 	return '.', nil
+}
+
+// hasPlainDecimalCommas reports whether some column's commas are decimal by the user's word, or by a start such as -7,5 or 0,5.
+// A column of 1,2 and 2,6 may list positions in a ring, and says nothing about the others.
+func (s *survey) hasPlainDecimalCommas() bool {
+	return slices.ContainsFunc(s.tallies, func(t *tally) bool {
+		first := strings.TrimSpace(t.withComma.text)
+		return s.ownDecimal(t) == ',' && first != "" && (t.given || first[0] == '-' || first[0] == '0')
+	})
 }
 
 // proves reports whether some column has fractions that are numbers only with that decimal mark.

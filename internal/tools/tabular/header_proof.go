@@ -12,7 +12,9 @@ import (
 // quantityWords are common in the names of columns too, but say too little to find a table's top by.
 var quantityWords = strings.Fields(`drug sample target protein receptor gene chain batch plate well run seed step index idx number num
 	count rank size length width height mass weight mw molwt logp clogp tpsa charge energy affinity potency activity solubility
-	concentration dose time duration temperature price cost amount quantity age year ic pic ec pec ki kd binding docking molecular`)
+	concentration dose time duration temperature price cost amount quantity age year ic pic ec pec ki kd binding docking molecular
+	cid sid cas chembl zinc pubchem uniprot pdb pdbid molid molname cmpd cpd lig entry complex pose conformer conf model frame replica cluster
+	residue atom method basis mult rmsd rmsf resolution dg ddg exp pred predicted experimental vina glide gscore docked qed sa`)
 
 // provingWords is how many different odd words make a header of any width.
 const provingWords = 3
@@ -30,6 +32,8 @@ func provesHeader(row sampled, body []sampled) bool {
 		case isMissing([]byte(row.cell(i))), isValue(text), failureMark.MatchString(text), slices.Contains(failureWords, text):
 		case isUsualName(text) && share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0:
 			return true
+		case text == "n" && holdsValues(body, i):
+			return true
 		case holdsValues(body, i), holdsMolecules(body, i), i == 0 && headsTupleNames(text, body):
 			odd[text] = true
 		}
@@ -45,7 +49,9 @@ func isUsualName(text string) bool {
 		text = strings.TrimSpace(text[:unit])
 	}
 	words := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
-	isRare := func(word string) bool { return !isPlainName(word) && !slices.Contains(quantityWords, word) }
+	isRare := func(word string) bool {
+		return !isPlainName(word) && !slices.Contains(quantityWords, word) && !strings.HasSuffix(word, "score")
+	}
 	if len(words) == 0 || words[0] == "no" || words[0] == "not" {
 		return false
 	}

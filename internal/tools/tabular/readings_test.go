@@ -127,7 +127,12 @@ func TestNoWordForANumberMakesARowAHeader(t *testing.T) {
 
 func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	for body, headers := range map[string][]string{
-		"caffeine,6.5\nnaproxen,7.2\n":        {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
+		"caffeine,6.5\nnaproxen,7.2\n": {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
+		"Z1,-6.5\nZ2,-7.2\n": {
+			"pdb,resolution", "pose,dG", "cmpd,rmsd", "molid,exp", "Entry,GlideScore", "lig,ddG", "complex,RMSD", "hit,ChemScore",
+		},
+		"2244\n3672\n":                        {"CID", "cid", "n", "frame", "replica"},
+		"hf,sto3g,1\nmp2,ccpvdz,3\n":          {"method,basis,mult"},
 		"1,6.5\n2,7.2\n":                      {"x,y"},
 		"setosa,5.1,3,1\nvirginica,6.3,2,6\n": {"species,sepal,petal,stem"},
 	} {
@@ -150,6 +155,9 @@ func TestACommaInACommaFileIsNotTakenForThousands(t *testing.T) {
 		{file: "\"0,5\",2.125\n\"1,5\",3.250\n", refusal: askDecimal},
 		{file: "0.5,\"2,125\"\n1.5,950\n", rows: "(0.5, 2125)(1.5, 950)"},
 		{file: "1,\"2,125,000\"\n2,\"3,250\"\n", rows: "(1, 2125000)(2, 3250)"},
+		{file: "\"-7,5\",2.125\n\"1,5\",3.250\n", refusal: askDecimal},
+		{file: "180.159,\"1,2\"\n181.159,4\n", rows: `(180.159, "1,2")(181.159, "4")`},
+		{file: "0.5,\"2,125\",\"1,2\"\n1.5,950,\"2,6\"\n", rows: `(0.5, 2125, "1,2")(1.5, 950, "2,6")`},
 		{file: "1,2.125\n2,3.250\n", rows: "(1, 2.125)(2, 3.25)"},
 		{file: "0.5,\"12,15\"\n1.5,\"4,7\"\n", rows: `(0.5, "12,15")(1.5, "4,7")`},
 	})

@@ -251,7 +251,7 @@ func (c *placedCell) isLikelyField(h *history, job jobFacts) bool {
 	case !saysMore, isSpare(c.cell, c.line):
 		return false
 	case c.isBlank():
-		return !h.words && h.has(c.cell, func(m *match) bool { return m.staysBlank }) && repeatsTheJob(c.line, job.fields)
+		return !h.words && h.has(c.cell, func(m *match) bool { return m.staysBlank }) && repeatsTheJob(c.line, job)
 	default:
 		return c.isLong()
 	}
@@ -268,15 +268,17 @@ func isSpare(c *cell, line []cell) bool {
 	return alike > len(c.echoes)
 }
 
-// repeatsTheJob reports whether a line has a cell for each of the job's values, in any order.
-func repeatsTheJob(line []cell, jobFields int) bool {
+// repeatsTheJob reports whether a line has a cell for each of the job's values that fits one, in any order.
+func repeatsTheJob(line []cell, job jobFacts) bool {
 	repeated := map[int]bool{}
 	for _, c := range line[1:] {
-		if i := slices.IndexFunc(c.echoes, func(e echo) bool { return e.position > 0 && e.position < jobFields && !repeated[e.position] }); i >= 0 {
+		if i := slices.IndexFunc(c.echoes, func(e echo) bool {
+			return e.position > 0 && e.position < job.fields && fitsACell(e.field) && !repeated[e.position]
+		}); i >= 0 {
 			repeated[c.echoes[i].position] = true
 		}
 	}
-	return len(repeated) == jobFields-1
+	return len(repeated) == job.printable
 }
 
 func (h *history) trust(c *cell, job jobFacts) {

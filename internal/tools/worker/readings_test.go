@@ -120,6 +120,15 @@ func TestMissingScoresStayFailuresHoweverManyComeFirst(t *testing.T) {
 	}
 }
 
+func TestABlankTitleMayBeEchoedWithoutTheTextOfItsMolecule(t *testing.T) {
+	job := func(id int) string { return fmt.Sprintf(`("job", %d, "\n  RDKit\n\nM  END\n", "")`, id) }
+	runTries(t, nil,
+		try{job: job(0), output: "result\t0\t\t-7.5\n", cause: "is empty"},
+		try{job: job(1), output: "result\t1\t\t-6.5\n", want: `("result", 1, "", -6.5)`},
+		try{job: job(0), output: "result\t0\t\t-7.5\n", want: `("result", 0, "", -7.5)`},
+		try{job: job(2), output: "result\t2\t\t\n", cause: "is empty"})
+}
+
 func TestAColumnMayHoldAScoreInOneLineAndTheNameInAnother(t *testing.T) {
 	runTries(t, nil,
 		try{job: `("job", 0, "4E46")`, output: "prop\t0\tscore\t-7.5\nprop\t0\tname\t4E46\n", want: `("prop", 0, "score", -7.5) ("prop", 0, "name", "4E46")`},
