@@ -13,8 +13,9 @@
 - With `keep_going`, it ended when a job's own call met the cluster's trouble.
 - Go charged a try for such a call, where Python did not.
 
-Python ends as idle only on the cluster's word, since that end is a success. Go's idle limit is an error, and the `--timeout` of `work`, so it still runs during an outage.
+A loop ends as idle only on the cluster's word. Go's idle limit, which is the `--timeout` of `work`, was at first left to run during an outage. It now leaves out the session's outages,
+and asks with an `rdp` before it ends the loop (`loop_idle.go`, `TestTimeInAnOutageIsNotIdle`). The manual of 0.2 said only "without a job".
 
 **Tests.** `test_outages.py` and `loop_outages_test.go` refuse each kind of request once.
 
-**Cost.** A Python loop with `idle_timeout` waits for a cluster that is gone, as other calls do.
+**Cost.** A loop with an idle limit waits for a cluster that is gone, as other calls do.
