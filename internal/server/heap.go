@@ -28,12 +28,18 @@ const (
 	smallestHeap = 4 << 20
 	// programBytes is the resident size of the executable, with room for the collector to overshoot.
 	programBytes = 48 << 20
+	// storeCacheShare is the divisor of the memory for Pebble's cache.
+	storeCacheShare = 10
 )
 
 // tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
 func tuneRuntime(ctx context.Context, memoryBytes int64) {
-	debug.SetMemoryLimit(memoryBytes - max(memoryBytes/6, programBytes)) // the rest is what Go does not count
-	runtime.MemProfileRate = 8 << 20                                     // the default costs a busy node 1.5% of its time
+	uncounted := int64(programBytes) // by Go
+	if !storeCacheIsInHeap {
+		uncounted += memoryBytes / storeCacheShare
+	}
+	debug.SetMemoryLimit(memoryBytes - max(memoryBytes/6, uncounted))
+	runtime.MemProfileRate = 8 << 20 // the default costs a busy node 1.5% of its time
 	if os.Getenv("GOGC") == "" {
 		go sizeHeap(ctx, memoryBytes)
 	}

@@ -11,6 +11,7 @@ package link
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
@@ -169,6 +170,9 @@ func AddAttestation(batch []byte, attestation func(shard uint32) consensus.TermA
 type buffer []byte
 
 func (b buffer) open() buffer {
+	if b == nil {
+		b = *largeBuffers.Get().(*buffer)
+	}
 	if len(b) == 0 {
 		return append(b, make([]byte, headerBytes)...)
 	}
@@ -194,11 +198,20 @@ func (l *Links) sendWithTail(to route, h header, b buffer, tail []byte) buffer {
 	} else {
 		l.router.Send(next, b, tail)
 	}
-	if cap(b) > 3*batchBytes {
-		return nil
+	if cap(b) <= ownBufferBytes {
+		return b[:0]
 	}
-	return b[:0]
+	if cap(b) <= 3*batchBytes {
+		largeBuffers.Put(new(b[:0]))
+	}
+	return nil
 }
+
+// A node has a stream for each shard, and a session for each gateway at each leader. So these keep only
+// buffers of up to ownBufferBytes between batches, and share the larger ones.
+const ownBufferBytes = 32 << 10
+
+var largeBuffers = sync.Pool{New: func() any { return new(buffer) }}
 
 func (h *header) put(b []byte) {
 	b = binary.BigEndian.AppendUint32(append(b[:0], byte(h.Flags)), h.Shard)

@@ -391,3 +391,11 @@ func TestARelayedBatchAttestsNothing(t *testing.T) {
 	require.Contains(t, n.b.served, "relayed")
 	require.Zero(t, n.b.attestations["relayed"])
 }
+
+func TestAStreamKeepsNoLargeBuffer(t *testing.T) {
+	n := newNetwork(t)
+	large := n.b.call(strings.Repeat("x", 500_000))
+	require.Empty(t, n.take())
+	require.Len(t, n.b.served, 1)
+	require.LessOrEqual(t, cap(large.stream.out), ownBufferBytes)
+}

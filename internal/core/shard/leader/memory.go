@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
 	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -19,9 +20,9 @@ import (
 // The shares of Host.MemoryBytes, as divisors.
 const claimsShare, recordsShare = 3, 8
 
-// A space whose jobs on a shard take less than this part of the claims' share is never refused, so
-// that one space cannot stop the others.
-const spaceReserve = 256
+// Beyond the claims' share there is 1/reservesShare more, so that one space cannot stop the others. A space may
+// have 1/spaceReserve of what is left of that on this node, or one batch.
+const reservesShare, spaceReserve = 4, 8
 
 // One Spill moves about this much, so that applying it holds the loop only briefly.
 var spilledRecords, spilledBytes = threshold.Of(8192, 4), 16 << 20
@@ -36,7 +37,12 @@ type memoryWatch struct {
 	// takenBytes is the size of the heavy takes since recordBytes was measured.
 	takenBytes int
 	claimsFull bool
-	spills     uint32
+	// claimBytes, and spaceClaims while claimsFull is set, are measured at each tick, and grow with each grant.
+	claimBytes  int
+	spaceClaims map[uint64]int
+	// waiterBytes is kept up by the leaders; see crowding.go.
+	waiterBytes int
+	spills      uint32
 }
 
 func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }
@@ -44,12 +50,16 @@ func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }
 // RecordBytes is the memory that records of requests took at the last Tick.
 func (h *Host) RecordBytes() int { return h.memory.recordBytes }
 
+// ClaimBytes is the memory that claims take.
+func (h *Host) ClaimBytes() int { return h.memory.claimBytes }
+
 func (h *Host) watchMemory() {
 	claims, records := 0, 0
 	for _, r := range h.memory.replicas {
 		claims, records = claims+r.machine.ClaimedBytes(), records+r.machine.RecordBytes()
 	}
 	h.memory.recordBytes, h.memory.takenBytes = records, 0
+	h.memory.claimBytes, h.memory.spaceClaims = claims, nil
 	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
 	switch share := h.memoryBytes() / recordsShare; {
 	case len(h.leaders) == 0:
@@ -103,11 +113,39 @@ func (l *leader) keepRoomForRecord(bytes int) {
 	}
 }
 
+// useReserve reports whether a space may claim more although the share is full, and then counts that.
+func (h *Host) useReserve(space uint64, bytes int) bool {
+	m, share := &h.memory, h.memoryBytes()/claimsShare
+	held, known := m.spaceClaims[space]
+	if !known {
+		for _, r := range m.replicas {
+			held += r.machine.ClaimedBytesIn(space)
+		}
+	}
+	reserve := (share + share/reservesShare - m.claimBytes) / spaceReserve
+	fits := held+bytes <= reserve || held == 0 && reserve > 0
+	if fits {
+		held, m.claimBytes = held+bytes, m.claimBytes+bytes
+	}
+	if m.spaceClaims == nil {
+		m.spaceClaims = map[uint64]int{}
+	}
+	m.spaceClaims[space] = held
+	return fits
+}
+
+func (c *call) pickedCount() int {
+	if c.held == nil {
+		return c.want
+	}
+	return c.held.count
+}
+
 // withholdJobs takes a call's picked jobs back if there is no room for them. A Take is then refused,
 // and a Settle only ends its claims.
 func (l *leader) withholdJobs(c *call) {
 	if c.Pick == nil || c.lease == nil || l.logVersion() < wire.Version2 ||
-		l.machine.ClaimedBytesIn(c.Space) < l.host.memoryBytes()/claimsShare/spaceReserve {
+		l.host.useReserve(c.Space, machine.ClaimMemory(c.pickedCount(), int(c.Pick.Bytes))) {
 		return
 	}
 	l.release(c.held)

@@ -71,3 +71,59 @@ func TestAFloodOfScansIsSpreadOverTurns(t *testing.T) {
 		require.NotZero(t, scan.Outcome.Count)
 	}
 }
+
+func TestSmallClaimsCountWithTheirTimers(t *testing.T) {
+	r := newRig(t, 1)
+	r.host.MemoryBytes = 3 << 20
+	r.raiseVersion()
+	run := command.Run{Count: 20_000}
+	for i := range run.Count {
+		run.Tuples = append(run.Tuples, encode("job", int(i))...)
+	}
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+	var held []command.Outcome
+	for {
+		r.pass(env.TickInterval, env.TickInterval)
+		got := r.do(r.request(&command.Take{Pattern: encode("job", tuple.Int), Max: 500, IfNone: command.Probe, Lease: &wire.Lease{}})).Outcome
+		if got.Count == 0 {
+			require.EqualValues(t, errcode.Overloaded, got.Code)
+			break
+		}
+		held = append(held, got)
+	}
+	require.InDelta(t, 4000, 500*len(held), 1000, "each claim holds about 256 bytes")
+	for _, batch := range held {
+		for i := range batch.Count {
+			r.send(r.request(settleOne(wire.EndFinish, batch.Secret+i)))
+		}
+	}
+	r.settle()
+	r.pass(env.TickInterval, env.TickInterval)
+	require.Zero(t, r.host.ClaimBytes())
+}
+
+func TestTheReservesOfManySpacesAreBounded(t *testing.T) {
+	r := newRig(t, 1)
+	const share = 20 * largeJobBytes
+	r.host.MemoryBytes = 3 * share
+	r.raiseVersion()
+	claimIn := func(space uint64) command.Outcome {
+		out := r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("job", 0, make([]byte, largeJobBytes))}}}})
+		take := r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true, Millis: 3_600_000}})
+		command.RequestOf(out).Space, command.RequestOf(take).Space = space, space
+		var outcome command.Outcome
+		for _, c := range []command.Command{out, take} {
+			r.links.Call(0, c, func(a *command.Answer) { outcome = a.Outcome })
+			r.pass(env.TickInterval, env.TickInterval)
+			r.settle()
+		}
+		return outcome
+	}
+	for claimIn(space).Count > 0 {
+	}
+	require.EqualValues(t, 1, claimIn(space+1).Count, "one space cannot stop another")
+	for other := range uint64(60) {
+		claimIn(space + 2 + other)
+	}
+	require.LessOrEqual(t, r.host.ClaimBytes(), share+share/4+2*largeJobBytes)
+}

@@ -56,7 +56,7 @@ func (m *Machine) addClaims(bag store.BagKey, client uint64, lease *wire.Lease, 
 	for _, note := range haul.Notes {
 		claim := m.claims.get(haul.Secret + uint64(note.Index))
 		note.Index = 0
-		claim.note = &note
+		m.claims.setNote(claim, note)
 	}
 	for _, some := range m.comebacks {
 		for i := some.first; i < some.end; i++ {
@@ -90,10 +90,10 @@ func (m *Machine) hasMostClaims(space uint64) bool {
 	return m.claims.count >= limits.ShardClaims && (m.Version() < wire.Version2 || m.claims.totalIn(space).count >= limits.SpaceClaims)
 }
 
-// ClaimedBytes is the size of the claimed jobs.
+// ClaimedBytes is about the memory that the claims hold, with their jobs, notes and timers. Replicas may differ in it.
 func (m *Machine) ClaimedBytes() int { return m.claims.bytes }
 
-// ClaimedBytesIn is the size of one space's claimed jobs.
+// ClaimedBytesIn is ClaimedBytes for one space.
 func (m *Machine) ClaimedBytesIn(space uint64) int { return m.claims.totalIn(space).bytes }
 
 // ClaimedBagCount is how many bags have claims in force.

@@ -79,6 +79,8 @@ type claimRun struct {
 	serial       uint64
 	// inForce counts the claims that have not ended, and place is the run's index in its bag.
 	inForce, place int32
+	// memory is what the run holds until its last claim has ended.
+	memory int
 	// timed is not replicated; see MarkTimed.
 	timed bool
 	// lone saves a run of one claim its second allocation.
@@ -96,8 +98,14 @@ type claimedBag struct {
 	lengths *jobLengths
 }
 
-// claimTotal counts claims and the bytes of their jobs.
+// claimTotal counts claims and the memory that they hold.
 type claimTotal struct{ count, bytes int }
+
+// These are about the sizes of a run, of a claim in it, of a claim's timer and its gateway's hold, of a note and of a bag.
+const runBytes, claimBytes, inForceBytes, noteBytes, claimedBagBytes = 192, 64, 192, 48, 192
+
+// ClaimMemory is about what count claims on jobs of so many bytes hold, if one command makes them.
+func ClaimMemory(count, bytes int) int { return runBytes + count*(claimBytes+inForceBytes) + bytes }
 
 type claimTable struct {
 	runs table[uint64, claimRun]
@@ -147,11 +155,12 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 		}
 		bag = &claimedBag{key: key, space: t.spaces[key.Space()]}
 		t.bags[key] = bag
+		t.tally(bag, 0, claimedBagBytes+len(key))
 	}
-	t.tally(bag, count, len(tuples))
+	t.tally(bag, count, count*inForceBytes)
 	for count > 0 {
 		size := min(count, int(1<<runBits-first%(1<<runBits)))
-		run := &claimRun{first: first, stamp: origin.stamp, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs))}
+		run := &claimRun{first: first, stamp: origin.stamp, bag: bag, lease: *lease, inForce: int32(size), place: int32(len(bag.runs)), memory: runBytes}
 		run.claims = run.lone[:]
 		if size > 1 {
 			run.claims = make([]Claim, size)
@@ -163,15 +172,24 @@ func (t *claimTable) add(first uint64, origin claimOrigin, key store.BagKey, lea
 			if count > 0 {
 				claim.Tuple, tuples = tuple.Cut(tuples)
 			}
+			run.memory += claimBytes + len(claim.Tuple)
 			if len(bag.indexes) > 0 {
 				bag.updateIndexes(claim.Tuple, 1)
 			}
 		}
+		t.tally(bag, 0, run.memory)
 		run.next, bag.runs = t.runs.get(first>>runBits), append(bag.runs, run)
 		t.runs.put(first>>runBits, run)
 		t.pushNewest(run)
 		first += uint64(size)
 	}
+}
+
+func (t *claimTable) setNote(claim *Claim, note wire.Note) {
+	size := noteBytes + len(note.Error)
+	claim.note = &note
+	claim.run.memory += size
+	t.tally(claim.run.bag, 0, size)
 }
 
 func (t *claimTable) tally(bag *claimedBag, count, bytes int) {
@@ -194,19 +212,21 @@ func (t *claimTable) remove(claim *Claim) {
 	}
 	claim.ended = true
 	run.inForce--
-	t.tally(bag, -1, -len(claim.Tuple))
+	t.tally(bag, -1, -inForceBytes)
 	if len(bag.indexes) > 0 {
 		bag.updateIndexes(claim.Tuple, -1)
 	}
 	if run.inForce > 0 {
 		return
 	}
+	t.tally(bag, 0, -run.memory)
 	t.unlink(run)
 	t.leaveOrder(run)
 	last := len(bag.runs) - 1
 	bag.runs[last].place, bag.runs[run.place] = run.place, bag.runs[last]
 	bag.runs[last], bag.runs = nil, bag.runs[:last]
 	if last == 0 {
+		t.tally(bag, 0, -claimedBagBytes-len(bag.key))
 		delete(t.bags, bag.key)
 		t.recent = nil
 	}

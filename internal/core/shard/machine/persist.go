@@ -120,7 +120,7 @@ func (m *Machine) loadClaims(record *claimRecord) (weight int) {
 	m.claims.add(record.Secret, claimOrigin{record.Client, record.Stamp}, m.BagOf(record.Space, wire.Waiting.At(record.Priority), record.Tuple), &record.Lease, count, record.Tuple)
 	for claim := range m.ClaimsFrom(record.Secret, uint64(count)) {
 		if record.Note != (wire.Note{}) {
-			claim.note = new(record.Note)
+			m.claims.setNote(claim, record.Note)
 		}
 		claim.comebacks, claim.saved, claim.usage = record.Comebacks, true, unknownUsage
 		weight += claim.weight()
