@@ -72,7 +72,9 @@ func (o *catalogCommand) ask(command string, body []byte, done func([]byte, erro
 // bagList adds up what the shards report of their bags.
 type bagList struct{ Request }
 
-func (o *bagList) start() {
+func (o *bagList) start() { o.inTurn(listing, o.askShards) }
+
+func (o *bagList) askShards() {
 	shards := o.gateway.cluster.View().Shards
 	reports, work := map[uint32]*admin.Bags{}, activities{}
 	answer := sync.OnceFunc(func() {

@@ -43,6 +43,12 @@ type Gateway struct {
 	cluster Cluster
 	// maxStuckBytes bounds the tuples that are held for shards that do not answer.
 	maxStuckBytes int
+	// These are the memory of reads and takes (account.go), of their pools and probes (places.go), of the
+	// calls of costly requests (shares.go) and of stock tables.
+	requests account
+	places   places
+	fanned   fanned
+	stocked  account
 
 	clients     list.List
 	pools       map[queryKey]*reservationPool
@@ -95,7 +101,8 @@ type Stats struct {
 }
 
 // New returns a gateway with no clients. Of memoryBytes, which is 1 GiB if it is zero, writes that
-// wait for silent shards may use a quarter, and copies of tuples a sixty-fourth.
+// wait for silent shards may use a quarter, and so may waiting requests, and their pools and probes.
+// The calls of costly requests may use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
 	g := &Gateway{
@@ -104,6 +111,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 	}
+	g.requests.limit, g.places.limit, g.fanned.limit, g.stocked.limit = memory/4, memory/4, memory/8, memory/16
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
 	return g
 }
@@ -132,6 +140,7 @@ func (g *Gateway) Flush() {
 	g.reads.flush()
 	g.flushSettles()
 	g.flushShares()
+	g.places.flush(g.env.Now())
 }
 
 // Tick runs the gateway's timers.
@@ -142,6 +151,8 @@ func (g *Gateway) Tick() {
 	for _, run := range due {
 		run()
 	}
+	g.places.tick(g.env.Now())
+	g.reweighFanned()
 	g.reads.tick()
 	g.prechecks.tick()
 	g.renewHolds()

@@ -129,6 +129,10 @@ func (t *openTake) listen() {
 		t.timeOut()
 		return
 	}
+	if t.unwelcome != nil {
+		t.fail(t.unwelcome)
+		return
+	}
 	if t.directed {
 		t.reserveAlone()
 		return

@@ -99,6 +99,10 @@ type Request struct {
 	began   time.Duration
 	calls   []*link.Call
 	ended   bool
+	// charge is what it counts for in the account of requests, and weight in that of costly calls.
+	charge, weight int
+	// unwelcome is why there is no room for it, or nil.
+	unwelcome error
 }
 
 func (r *Request) request() *Request            { return r }
@@ -192,6 +196,7 @@ func (r *Request) withdrawCalls() {
 // end frees the request's slot, and gives up all that it waits for.
 func (r *Request) end() {
 	r.ended = true
+	r.refund()
 	r.client.running[r.Slot] = nil
 	r.withdrawCalls()
 	r.operation.leave()

@@ -14,10 +14,13 @@ import (
 type count struct{ readOnly }
 
 func (o *count) start() {
-	if isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; isOneBag {
-		o.askShards()
-	} else {
+	switch isOneBag := !o.pattern.Selective() && !o.pattern.Fields[0].Wild; {
+	case !isOneBag:
 		o.inTurn(search, o.askShards)
+	case len(o.shards) > 1:
+		o.inTurn(tally, o.askShards)
+	default:
+		o.askShards()
 	}
 }
 

@@ -51,6 +51,12 @@ type reservationPool struct {
 	gateway *Gateway
 	key     queryKey
 	reserve *command.Reserve
+	shards  []uint32
+	// It asks no shard while it waits for a place. hasMatched is set by the first match since it got one.
+	place      place
+	hasMatched bool
+	// isPopular is set once it has had a worker, or two takers at once.
+	isPopular bool
 
 	takers list.List
 	// probers are the takers that end if there is no match, and may need a probe.
@@ -96,13 +102,55 @@ func (g *Gateway) poolFor(t *openTake) *reservationPool {
 	}
 	p = &reservationPool{gateway: g, key: key, reserve: &command.Reserve{Query: key.query()}, sources: map[uint32]*source{}}
 	g.pools[key] = p
-	p.startExploring(t.shards)
+	p.shards, p.place = t.shards, g.places.newPlace(p, fannedBytes(len(t.shards), len(key.pattern)))
+	if g.places.enter(&p.place, g.env.Now()) {
+		p.startExploring(p.shards)
+	}
 	return p
+}
+
+func (p *reservationPool) resume() {
+	if p.takers.Len() == 0 {
+		p.close()
+		return
+	}
+	p.startExploring(p.shards)
+	p.pump()
+}
+
+func (p *reservationPool) suspend() {
+	if p.takers.Len() == 0 {
+		p.close()
+		return
+	}
+	p.withdrawAsks()
+	p.asks.Init()
+	p.fresh, p.stocked, p.sources, p.hasMatched = 0, nil, map[uint32]*source{}, false
+	p.collection, p.unexplored = collection{active: p.collection.active}, unexplored{}
+	p.gateway.places.queue(&p.place, &p.gateway.places.returning)
+}
+
+func (p *reservationPool) tenancy() tenancy {
+	t := tenancy{idle: p.takers.Len() == 0, popular: p.isPopular, restless: p.hasMatched}
+	if t.idle || p.gateway.places.queuedBytes == 0 {
+		return t
+	}
+	t.dry = len(p.sources) == len(p.shards)
+	for _, s := range p.sources {
+		if s.parked == 0 {
+			t.dry, t.restless = false, t.restless || p.gateway.links.IsStuck(s.shard)
+		}
+	}
+	return t
 }
 
 func (p *reservationPool) join(t *openTake) {
 	t.pool, t.place = p, p.takers.PushBack(t)
 	p.collection.active = p.collection.active || t.collects()
+	if !p.isPopular && (t.Op == wire.OpClaim || p.takers.Len() > 1) {
+		p.isPopular = true
+		p.gateway.places.hurry(&p.place)
+	}
 	if t.probes() {
 		p.probers = append(p.probers, t)
 	}
@@ -114,6 +162,9 @@ func (p *reservationPool) leave(t *openTake) {
 	p.takers.Remove(t.place)
 	t.pool, t.place = nil, nil
 	p.usedAt = p.gateway.env.Now()
+	if p.takers.Len() == 0 && !p.closed && !p.gateway.places.holds(&p.place) {
+		p.close()
+	}
 	p.keepTicking()
 }
 
@@ -203,6 +254,7 @@ func (p *reservationPool) answered(a *ask, answer *command.Answer) {
 	case command.Done:
 		p.asks.Remove(a.place)
 		p.noteMatch()
+		p.hasMatched = true
 		p.unexplored.misses = 0
 		if !a.parked {
 			s.window = min(s.window+1, maxWindow)
@@ -291,6 +343,11 @@ func (p *reservationPool) awaitsTour() bool { return p.gateway.stockTables[p.key
 func (p *reservationPool) close() {
 	p.closed = true
 	delete(p.gateway.pools, p.key)
+	p.gateway.places.leave(&p.place)
+	p.withdrawAsks()
+}
+
+func (p *reservationPool) withdrawAsks() {
 	for place := p.asks.Front(); place != nil; place = place.Next() {
 		p.gateway.links.Withdraw(place.Value.(*ask).call, nil)
 	}

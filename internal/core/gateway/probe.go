@@ -85,6 +85,8 @@ type probe struct {
 	tokens  []uint64
 	pending int
 	started bool
+	// It starts only once it has a place.
+	place place
 }
 
 type probeMember struct {
@@ -106,8 +108,12 @@ func (s *probeSeat) leave() {
 	}
 	s.probe = nil
 	p.left--
-	if p.left == 0 && p.started {
+	switch {
+	case p.left > 0:
+	case p.started:
 		p.finish(nil)
+	case p.place.list != nil:
+		p.resume()
 	}
 }
 
@@ -122,7 +128,7 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	p := queue.next
 	if p == nil {
 		p = &probe{probeScope: scope, gateway: g, queue: queue}
-		queue.next = p
+		queue.next, p.place = p, g.places.newPlace(p, scope.fannedBytes())
 		if queue.running > 0 {
 			g.after(0, p.start)
 		}
@@ -133,10 +139,60 @@ func (g *Gateway) probeFor(seat *probeSeat, scope probeScope, mode probeMode, do
 	}
 }
 
-func (p *probe) start() {
-	if p.started {
-		return
+func (s *probeScope) fannedBytes() int {
+	if s.patterns == nil {
+		return fannedBytes(len(s.shards), len(s.key.pattern))
 	}
+	total := 0
+	for _, pattern := range s.patterns {
+		total += fannedBytes(1, len(pattern))
+	}
+	return total
+}
+
+func (p *probe) start() {
+	g, pattern := p.gateway, p.key
+	pattern.mode = 0
+	switch pool := g.pools[pattern]; {
+	case p.started || p.place.list != nil:
+	case p.left == 0:
+		p.resume()
+	case pool != nil && g.places.holds(&pool.place) && p.key.mode == probeOnce && p.queue.running == 0:
+		// The pool's takers wait for this probe, which therefore shares its turn.
+		g.places.hold(&p.place, g.env.Now())
+		p.resume()
+	case g.places.enter(&p.place, g.env.Now()):
+		p.resume()
+	}
+}
+
+// suspend has the members wait for the queue's next probe, which may be this one again.
+func (p *probe) suspend() {
+	p.withdraw()
+	p.queue.running--
+	places, next := &p.gateway.places, p.queue.next
+	if next == nil {
+		next = &probe{probeScope: p.probeScope, gateway: p.gateway, queue: p.queue}
+		p.queue.next, next.place = next, places.newPlace(next, p.place.bytes)
+	}
+	for _, member := range p.members {
+		if member.seat.probe == p {
+			member.seat.probe, next.members, next.left = next, append(next.members, member), next.left+1
+		}
+	}
+	places.leave(&p.place)
+	if next.place.list == nil {
+		places.queue(&next.place, &places.returning)
+	}
+}
+
+func (p *probe) tenancy() tenancy {
+	t := tenancy{popular: p.left > 1, dry: p.key.mode == probeUntilMatch && p.pending == 0}
+	t.restless = p.gateway.places.queuedBytes > 0 && slices.ContainsFunc(p.shards, p.gateway.links.IsStuck)
+	return t
+}
+
+func (p *probe) resume() {
 	p.started, p.queue.next = true, nil
 	p.queue.running++
 	p.queue.started++
@@ -217,6 +273,7 @@ func (p *probe) withdraw() {
 
 func (p *probe) finish(outcome *command.Outcome) {
 	p.withdraw()
+	p.gateway.places.leave(&p.place)
 	p.queue.running--
 	if p.queue.next != nil {
 		p.queue.next.start()

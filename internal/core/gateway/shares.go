@@ -20,12 +20,15 @@ const (
 	largePage costlyKind = iota
 	search
 	largeTop
+	// A tally is the count of one bag on many shards, and a listing that of all bags.
+	tally
+	listing
 	// A cancellation is logged.
 	cancellation
 	costlyKinds
 )
 
-var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, cancellation: threshold.Of(256, 16)}
+var mostUnderWay = [costlyKinds]int{largePage: 6, search: 128, largeTop: 4, tally: 256, listing: 4, cancellation: threshold.Of(256, 16)}
 
 // slowRequest is the age at which a request gives up its place, since a search may take any time.
 const slowRequest = 250 * time.Millisecond
@@ -65,7 +68,7 @@ func (g *Gateway) flushShares() {
 			slow = slowLargeTop
 		}
 		s.underWay = slices.DeleteFunc(s.underWay, func(r startedRequest) bool { return r.request.ended || g.env.Now()-r.at >= slow })
-		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] {
+		for len(s.turns) > 0 && len(s.underWay) < mostUnderWay[kind] && (kind == cancellation || g.fanned.used < g.fanned.limit) {
 			client := s.turns[0]
 			s.turns[0], s.turns = nil, s.turns[1:]
 			queue := &client.waiting[kind]
@@ -87,10 +90,44 @@ func (s *share) start(w waitingRequest) {
 		return
 	}
 	w.start()
+	if !r.Op.Writes() && !r.ended {
+		r.gateway.fanned.requests = append(r.gateway.fanned.requests, r)
+		r.weighCalls()
+	}
 	switch {
 	case r.ended: // the answer may still tell of claims that its client has won
 		r.withdrawCalls()
 	case !r.waitsFor(r.gateway.links.IsStuck): // a shard that is down must not hold up the others
 		s.underWay = append(s.underWay, startedRequest{r, r.gateway.env.Now()})
+	}
+}
+
+// fanned is the memory that the calls of costly reads hold at their leaders. A slow read gives up its
+// place among those under way, but not this.
+type fanned struct {
+	account
+	requests []*Request
+}
+
+func (r *Request) weigh(bytes int) {
+	r.gateway.fanned.used += bytes - r.weight
+	r.weight = bytes
+}
+
+// weighCalls leaves out the shards that are down, which hold nothing.
+func (r *Request) weighCalls() {
+	calls := 0
+	for _, call := range r.calls {
+		if call.Waiting() && !r.gateway.links.IsStuck(call.Shard()) {
+			calls++
+		}
+	}
+	r.weigh(fannedBytes(calls, len(r.Pattern)))
+}
+
+func (g *Gateway) reweighFanned() {
+	g.fanned.requests = slices.DeleteFunc(g.fanned.requests, func(r *Request) bool { return r.ended })
+	for _, r := range g.fanned.requests {
+		r.weighCalls()
 	}
 }

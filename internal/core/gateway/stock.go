@@ -93,13 +93,17 @@ type rota struct {
 }
 
 // stockTableFor returns the table for a request that claims with its pattern. It is nil unless
-// that pattern is open and the request has no name.
+// that pattern is open, the request has no name, and there is room for the table.
 func (g *Gateway) stockTableFor(r *Request) *stockTable {
 	if r.route == nil || r.directed || r.Name != "" {
 		return nil
 	}
 	s := g.stockTables[r.queryKey()]
 	if s == nil {
+		if g.stocked.used >= g.stocked.limit {
+			return nil
+		}
+		g.stocked.used += stockTableBytes(r.queryKey(), r.shards)
 		s = &stockTable{gateway: g, key: r.queryKey(), shards: r.shards, stocks: map[uint32]*stock{}}
 		// Gateways begin their rounds at different shards.
 		s.surveyed = int(g.env.Random() % uint64(len(s.shards)))
@@ -112,6 +116,10 @@ func (g *Gateway) stockTableFor(r *Request) *stockTable {
 	}
 	s.uses++
 	return s
+}
+
+func stockTableBytes(key queryKey, shards []uint32) int {
+	return requestBytes + len(shards)*(entryBytes+shardCopies*len(key.pattern))
 }
 
 func (s *stockTable) tick() {
@@ -130,6 +138,7 @@ func (s *stockTable) tick() {
 		return
 	}
 	delete(g.stockTables, s.key)
+	g.stocked.used -= stockTableBytes(s.key, s.shards)
 	s.stopWatching()
 	s.endTour()
 	for _, shard := range s.shards {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -30,6 +31,10 @@ func (o *blocking) cancel() {
 }
 
 func (o *blocking) answered(a *command.Answer) {
+	if a.Outcome.Code == string(errcode.Overloaded) && (o.Op == wire.OpIn || o.Op == wire.OpUpdate) { // The shard's words are about claims.
+		o.fail(errCrowded)
+		return
+	}
 	if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
 		o.noteHaul(o.shards[0], &a.Outcome)
 	}

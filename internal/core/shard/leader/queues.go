@@ -11,6 +11,8 @@ import (
 // park adds c to one of its group's queues, in order of arrival.
 func (c *call) park(queue *list.List) {
 	c.group.users++
+	c.parkedBytes = parkedBytes + len(c.encoded)
+	c.leader.countWaiters(c.parkedBytes)
 	if back := queue.Back(); back == nil || back.Value.(*call).arrival < c.arrival {
 		c.place = queue.PushBack(c)
 		return
@@ -46,6 +48,7 @@ func (c *call) unpark() {
 		c.leader.forgetTwin(c)
 	}
 	c.place = nil
+	c.leader.countWaiters(-c.parkedBytes)
 	c.leader.leave(c.group)
 }
 

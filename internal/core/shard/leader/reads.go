@@ -104,6 +104,9 @@ func (l *leader) serveRead(c *call) {
 		c.answerRead(found(match))
 		return
 	}
+	if l.turnsAway(c) {
+		return
+	}
 	c.park(c.readQueue())
 	g.undecided = append(g.undecided, c)
 	l.wake(g)

@@ -87,6 +87,9 @@ type waiters struct {
 	rangedGroups int
 	contested    []contested
 
+	// bytes is the memory of all groups and parked calls, and idleBytes that of the groups in idle.
+	bytes, idleBytes int
+
 	dropAt time.Duration
 	fields []tuple.Field
 	key    []byte
@@ -144,6 +147,7 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 		w.rangedGroups++
 	}
 	g.place = w.all.PushBack(g)
+	l.countWaiters(g.bytes())
 	g.free.restart()
 	g.present.restart()
 	g.users = 1
@@ -157,24 +161,29 @@ func (l *leader) leave(g *group) {
 	if g.users == 0 && !g.isIdle {
 		g.isIdle = true
 		l.waiters.idle = append(l.waiters.idle, g)
+		l.waiters.idleBytes += g.bytes()
 	}
 }
 
 // keptGroups is how many unused groups may wait a second for their pattern to come again.
 var keptGroups = threshold.Of(4096, 2)
 
+// A group takes groupBytes, and its pattern. A node's unused ones may fill 1/idleShare of Host.MemoryBytes.
+const groupBytes, idleShare = 1536, 16
+
 func (l *leader) dropIdleGroups() {
 	w := &l.waiters
-	if len(w.idle) <= keptGroups && l.now() < w.dropAt {
+	if len(w.idle) <= keptGroups && w.idleBytes*len(l.host.leaders) <= l.host.memoryBytes()/idleShare && l.now() < w.dropAt {
 		return
 	}
-	w.dropAt = l.now() + time.Second
+	w.dropAt, w.idleBytes = l.now()+time.Second, 0
 	for _, g := range w.idle {
 		g.isIdle = false
 		if g.users > 0 {
 			continue
 		}
 		w.all.Remove(g.place)
+		l.countWaiters(-g.bytes())
 		if g.set != nil {
 			g.class.removeRanged(g)
 			w.rangedGroups--

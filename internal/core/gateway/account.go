@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Reads, takes and updates may stay for any time, so a gateway counts what they hold, here and at the
+// leaders. Once they fill their share of memory, it turns new ones away, but only those of clients that
+// have much outstanding. What a connection may always have is covered by the limit of connections.
+//
+// A take or an update may be the retry of one that has won. So a directed one is refused by its shard's
+// log, and an open one only where a cancel would end it too.
+
+const (
+	// requestBytes is about what a waiting request holds, apart from copies of its pattern and of its other bytes.
+	requestBytes, patternCopies, otherCopies = 1024, 8, 3
+	// shardBytesHeld is about what a call to one of many shards holds, apart from the shardCopies of its pattern.
+	shardBytesHeld, shardCopies = 2560, 3
+)
+
+var (
+	errCrowded = errcode.New(errcode.Overloaded,
+		"waiting requests fill their share of a node's memory; try again later, wait on fewer patterns, or raise --memory")
+	errWidePattern = errcode.New(errcode.TooLarge,
+		"a copy of this pattern for each shard that it must search does not fit this node's memory; shorten it, make it directed, or raise --memory")
+)
+
+// account is some of a gateway's memory.
+type account struct{ used, limit int }
+
+// fannedBytes is what asking so many shards for a pattern holds.
+func fannedBytes(shards, patternBytes int) int {
+	return shards * (shardBytesHeld + shardCopies*patternBytes)
+}
+
+// heldBytes is what a request counts for while it runs. It is 0 for one that waits for no match and makes no search.
+func (r *Request) heldBytes() int {
+	if r.route == nil || r.Op == wire.OpFinish || r.Op == wire.OpSettle || r.Op == wire.OpUndo || r.Op == wire.OpAcknowledge {
+		return 0
+	}
+	if r.Op == wire.OpUpdate && len(r.Updates[0].Initial) > 0 {
+		return 0
+	}
+	size := len(r.Cursor) + len(r.Tuples) + len(r.Body) + len(r.Error)
+	for i := range r.Updates {
+		size += r.Updates[i].Size()
+	}
+	for _, templates := range [...]wire.Templates{r.Reads, r.After} {
+		for _, template := range templates {
+			size += len(template)
+		}
+	}
+	return requestBytes + patternCopies*len(r.text) + otherCopies*size + 4*len(r.shards)
+}
+
+// admit charges a request and starts it, or refuses it.
+func (c *Client) admit(r *Request) {
+	r.charge = r.heldBytes()
+	c.charged += r.charge
+	c.gateway.requests.used += r.charge
+	if r.charge > 0 && !r.Cancel {
+		r.unwelcome = r.lackOfRoom()
+	}
+	switch {
+	case r.unwelcome == nil:
+		r.operation.start()
+	case !r.Op.Writes():
+		r.fail(r.unwelcome)
+	case r.Op == wire.OpUpdate && r.client.resends && r.gateway.clusterVersion() >= wire.Version3 && r.gateway.links.IsStuck(r.shards[0]):
+		r.standBy(r.shards[0], &command.Standby{})
+	case r.isClosable():
+		r.refuseByLog()
+	default: // See openTake.listen.
+		r.operation.start()
+	}
+}
+
+// refund is for a request that has ended.
+func (r *Request) refund() {
+	r.client.charged -= r.charge
+	r.gateway.requests.used -= r.charge
+	r.charge = 0
+	r.weigh(0)
+}
+
+// lackOfRoom returns why a request that has just been charged cannot stay, or nil.
+func (r *Request) lackOfRoom() error {
+	g := r.gateway
+	switch {
+	case !r.directed && shardCopies*len(r.Pattern)*len(r.shards) > max(g.places.limit, shardCopies*limits.TupleBytes):
+		return errWidePattern
+	case r.client.charged <= limits.ClientMemoryBytes:
+		return nil
+	case g.requests.used-r.charge >= g.requests.limit:
+		if isBrief := r.directed && r.probes() && r.charge <= 2*requestBytes && g.requests.used <= 2*g.requests.limit; !isBrief {
+			return errCrowded
+		}
+	case g.places.isQueueFull() && !r.directed && (r.Op == wire.OpIn || r.Op == wire.OpRd) && !g.isAwaited(r.queryKey()):
+		return errCrowded
+	}
+	return nil
+}
+
+// isAwaited reports whether takers or readers already wait for a pattern.
+func (g *Gateway) isAwaited(key queryKey) bool {
+	read := key
+	read.mode = probeUntilMatch
+	return g.pools[key] != nil || g.probes[read] != nil
+}
+
+// isClosable reports whether one Close on the request's shard decides it.
+func (r *Request) isClosable() bool {
+	switch r.operation.(type) {
+	case *directedTake, *update:
+		return true
+	default:
+		return false
+	}
+}
+
+// loggedRefusal stands in for a directed take or update that there is no room for. It keeps none of the request's frame.
+type loggedRefusal struct {
+	Request
+	shard uint32
+	// digests are those that a named request may have been recorded with.
+	digests []uint64
+}
+
+func (r *Request) refuseByLog() {
+	o := &loggedRefusal{shard: r.shards[0], digests: append([]uint64{r.digest}, r.otherDigests...)}
+	r.end()
+	r.client.run(bind(o, &wire.Request{Op: r.Op, Slot: r.Slot, Seq: r.Seq, Stamp: r.Stamp, Space: r.Space, Name: r.Name, Lease: r.Lease}))
+}
+
+func (o *loggedRefusal) start() { o.inTurn(cancellation, o.close) }
+
+func (o *loggedRefusal) close() {
+	o.digest, o.digests = o.digests[0], o.digests[1:]
+	ending := command.Refused
+	if o.gateway.clusterVersion() < wire.Version2 {
+		ending = command.Cancelled
+	}
+	o.callWrite(o.shard, &command.Close{Request: o.identity(), Ending: ending}, func(a *command.Answer) {
+		switch code := errcode.Code(a.Outcome.Code); {
+		case code == errcode.IDMismatch && len(o.digests) > 0:
+			o.close()
+		case code == errcode.Overloaded, a.Outcome.Status == command.Cancelled && !o.Cancel:
+			o.fail(errCrowded)
+		default:
+			if o.Op == wire.OpIn || o.Op == wire.OpInp || o.Op == wire.OpUpdate {
+				o.noteHaul(o.shard, &a.Outcome)
+			}
+			o.conclude(o.shard, &a.Outcome)
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package leader
+
+import (
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// Each gateway bounds what its own clients wait for, but many gateways may send their waiters to one node. So
+// leaders count their groups and parked calls too. Past that share they turn away the waiters that cost most, which
+// are large or have a selective pattern of their own. Past twice the share they turn away all.
+
+const (
+	// waitersShare is a divisor of Host.MemoryBytes.
+	waitersShare = 2
+	// parkedBytes is about the size of a call, apart from its command, and of its place in the link.
+	parkedBytes, smallCallBytes = 512, 1024
+)
+
+// WaiterBytes is the memory of the patterns and calls that wait at this node's leaders.
+func (h *Host) WaiterBytes() int { return h.memory.waiterBytes }
+
+func (l *leader) countWaiters(bytes int) {
+	l.waiters.bytes += bytes
+	l.host.memory.waiterBytes += bytes
+}
+
+func (g *group) bytes() int { return groupBytes + 2*(len(g.key)+len(g.class.family)) }
+
+// turnsAway refuses a call that is about to be parked, if it might wait for long and there is no room for that.
+func (l *leader) turnsAway(c *call) bool {
+	used, share := l.host.memory.waiterBytes, l.host.memoryBytes()/waitersShare
+	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle || l.logVersion() < wire.Version2 {
+		return false
+	}
+	if g := c.group; used <= 2*share && len(c.encoded) <= smallCallBytes && (g.users > 0 || !g.pattern.Selective()) {
+		return false
+	}
+	if r := c.request(); r != nil { // Only the log can tell that no other copy has won.
+		c.become(&command.Close{Request: *r, Ending: command.Refused})
+		l.propose(c)
+	} else {
+		c.answer(command.Refuse(errcode.New(errcode.Overloaded,
+			"waiting requests fill their share of the memory of shard %d's node; try again later, or raise --memory", l.shard)))
+	}
+	return true
+}
