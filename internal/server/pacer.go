@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -12,47 +13,76 @@ const (
 	// pacedAhead is how much a small reply may find ahead of it on the way to the sockets.
 	pacedAhead = 8 << 20
 	pacerPoll  = time.Millisecond
+	// A client that is owed much is hung up on once it has read nothing for stalledAfter.
+	stalledAfter = time.Second
+	// Requests whose replies were dropped are asked for again at this many bytes of replies a second.
+	askAgainRate = 256 << 20
 )
 
-// pacer holds large replies back until the sockets have room, oldest first. One tuple that
-// wakes thousands of readers is gigabytes of replies, but here it is held once.
+// pacer holds large replies back until their sockets have room. Clients take turns, and each gets
+// its oldest first. One tuple that wakes thousands of readers is gigabytes of replies, but here it is held once.
 // Small replies pass, so the node goes on answering pings and other work.
+//
+// If different replies fill its memory, it drops further ones, and later asks their clients to repeat
+// those requests. A shard answers the repeat of a take from its record.
 type pacer struct {
-	queue []pacedReply
+	// owed are the clients that have replies here, in the order in which they go next.
+	owed []*client
+	// isShort says that some of them wait only for room that all share.
+	isShort bool
 	// sharers counts the queued replies that point at each run of tuples, and bytes is those runs' size.
-	sharers map[*byte]int
-	bytes   int64
-	timer   *time.Timer
+	sharers    map[*byte]int
+	bytes      int64
+	askAgainAt time.Duration
+	timer      *time.Timer
+}
+
+// debt is what the pacer has for one client.
+type debt struct {
+	replies []pacedReply
+	// unsent is how much its socket had left to take at progressAt, which is when that last changed.
+	unsent     int64
+	progressAt time.Duration
 }
 
 type pacedReply struct {
-	client *client
-	reply  wire.Reply
+	reply wire.Reply
+	// dropped is the size of the tuples, if the reply only asks for the request again.
+	dropped int
 }
 
-// add reports false if r would make the pacer hold more than limit.
+// add reports false if r would make the pacer hold more than limit, and its client cannot repeat the request.
 func (p *pacer) add(c *client, r *wire.Reply, limit int64) bool {
-	size := int64(len(r.Tuples))
-	if p.sharers[&r.Tuples[0]] == 0 {
-		if p.bytes+size > limit {
-			return false
+	size, run, paced := int64(len(r.Tuples)), &r.Tuples[0], pacedReply{reply: *r}
+	switch {
+	case p.sharers[run] > 0 || p.bytes+size <= limit:
+		if p.sharers[run] == 0 {
+			p.bytes += size
 		}
-		p.bytes += size
+		p.sharers[run]++
+		c.paced += size
+	case c.resends:
+		paced = pacedReply{wire.Reply{Slot: r.Slot, Seq: r.Seq, ClusterVersion: r.ClusterVersion, Again: true}, len(r.Tuples)}
+	default:
+		return false
 	}
-	p.sharers[&r.Tuples[0]]++
-	p.queue, c.paced = append(p.queue, pacedReply{c, *r}), c.paced+size
+	if len(c.debt.replies) == 0 {
+		p.owed, c.debt.progressAt = append(p.owed, c), c.clients.loop.Now()
+	}
+	c.debt.replies = append(c.debt.replies, paced)
 	return true
 }
 
-func (p *pacer) next() pacedReply {
-	first := p.queue[0]
-	p.queue[0], p.queue = pacedReply{}, p.queue[1:]
-	tuples := first.reply.Tuples
-	first.client.paced -= int64(len(tuples))
-	p.sharers[&tuples[0]]--
-	if p.sharers[&tuples[0]] == 0 {
-		delete(p.sharers, &tuples[0])
-		p.bytes -= int64(len(tuples))
+func (p *pacer) next(c *client) pacedReply {
+	first := c.debt.replies[0]
+	c.debt.replies[0], c.debt.replies = pacedReply{}, c.debt.replies[1:]
+	if tuples := first.reply.Tuples; first.dropped == 0 {
+		c.paced -= int64(len(tuples))
+		p.sharers[&tuples[0]]--
+		if p.sharers[&tuples[0]] == 0 {
+			delete(p.sharers, &tuples[0])
+			p.bytes -= int64(len(tuples))
+		}
 	}
 	return first
 }
@@ -68,9 +98,16 @@ func (cs *clients) hasRoom() bool {
 	return staged+unwritten < pacedAhead && staged+cs.unsent.Used() < cs.unsent.Limit/4*3
 }
 
+// isReady reports whether the client has read enough to be sent a large reply. The sessions of HTTP
+// read at once, so for them it is the callers who must have.
+func (c *client) isReady() bool {
+	cs := c.clients
+	return c.conn.Unsent() < min(unreadToHold, cs.unsent.Limit/32) && (!c.conn.inProcess || cs.webReplies.HasRoom())
+}
+
 // sendLarge reports false if there is no room for r, even to wait.
 func (cs *clients) sendLarge(c *client, r *wire.Reply) bool {
-	if len(cs.pacer.queue) > 0 || !cs.hasRoom() {
+	if len(c.debt.replies) > 0 || cs.pacer.isShort || !c.isReady() || !cs.hasRoom() {
 		return cs.pacer.add(c, r, cs.unsent.Limit/2)
 	}
 	c.stageLarge(r)
@@ -79,14 +116,64 @@ func (cs *clients) sendLarge(c *client, r *wire.Reply) bool {
 
 func (cs *clients) stagePaced() {
 	p := &cs.pacer
-	for len(p.queue) > 0 && (p.queue[0].client.ended || cs.hasRoom()) {
-		if next := p.next(); !next.client.ended {
-			next.client.stageLarge(&next.reply)
+	p.isShort = false
+	if len(p.owed) == 0 {
+		return
+	}
+	now := cs.loop.Now()
+	for served := true; served && !p.isShort; {
+		served = false
+		for range len(p.owed) {
+			c := p.owed[0]
+			if !c.ended && !cs.hasRoom() {
+				p.isShort = true
+				break
+			}
+			served = cs.payOnce(c, now) || served
+			p.owed[0], p.owed = nil, p.owed[1:]
+			if len(c.debt.replies) > 0 {
+				p.owed = append(p.owed, c)
+			}
 		}
 	}
-	if len(p.queue) > 0 {
+	if p.isShort {
+		p.owed = slices.DeleteFunc(p.owed, func(c *client) bool { return cs.dropIfStalled(c, now) })
+	}
+	if len(p.owed) > 0 {
 		p.timer.Reset(pacerPoll)
 	}
+}
+
+// payOnce reports whether it has staged a reply.
+func (cs *clients) payOnce(c *client, now time.Duration) bool {
+	p := &cs.pacer
+	if cs.dropIfStalled(c, now) || !c.isReady() || c.debt.replies[0].dropped > 0 && now < p.askAgainAt {
+		return false
+	}
+	if next := p.next(c); next.dropped == 0 {
+		c.stageLarge(&next.reply)
+	} else {
+		p.askAgainAt = max(p.askAgainAt, now-pacerPoll) + time.Duration(next.dropped)*time.Second/askAgainRate
+		c.writer.Stage(c.conn.Conn, func(dst []byte) []byte { return wire.AppendFrame(dst, &next.reply) })
+	}
+	c.debt.progressAt = now
+	return true
+}
+
+// dropIfStalled hangs up on a client that is owed much and reads nothing. It drops the replies of any that has ended.
+func (cs *clients) dropIfStalled(c *client, now time.Duration) bool {
+	d := &c.debt
+	switch unsent := c.conn.Unsent(); {
+	case unsent != d.unsent || unsent == 0:
+		d.unsent, d.progressAt = unsent, now
+	case now-d.progressAt >= stalledAfter && c.unread() > cs.unsent.Limit/4 && !c.ended && !c.conn.inProcess:
+		cs.stats.slowReaders++
+		c.hangUp()
+	}
+	for c.ended && len(d.replies) > 0 {
+		cs.pacer.next(c)
+	}
+	return c.ended
 }
 
 func (c *client) stageLarge(r *wire.Reply) {

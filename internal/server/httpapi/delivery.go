@@ -41,10 +41,29 @@ func (x *exchange) deliver(request *wire.Request, d *session.Delivery, print fun
 		}
 		return errcode.New(errcode.Timeout, "the client hung up, so what it had taken was put back")
 	}
-	if write(x.w, http.StatusOK, print()) != nil && takes {
+	if x.writeReply(d, takes, print) != nil && takes {
 		_ = x.handBack(request, d) // nobody is left to tell
 	}
 	return nil
+}
+
+// writeReply counts a large reply until it is written. Unless it may have to be handed back, only its body is kept.
+func (x *exchange) writeReply(d *session.Delivery, takes bool, print func() any) error {
+	u, size := x.handler.unwritten, len(d.Tuples)+len(d.Reads)
+	if size < largeReplyBytes {
+		return write(x.w, http.StatusOK, print())
+	}
+	printed := charge(&u.printing, printedCopies*size)
+	defer printed()
+	body, release := u.share(encodeBody(print()))
+	defer release()
+	if takes {
+		defer charge(&u.used, size)()
+	} else {
+		d.Reply = wire.Reply{}
+	}
+	printed()
+	return u.send(x.w, body)
 }
 
 // handBack undoes a take, or releases claims. A claim that is not released runs out.

@@ -25,10 +25,11 @@ var openAPI []byte
 
 // Handler serves every path under /v1/.
 type Handler struct {
-	mux      *http.ServeMux
-	sessions *pool
-	uploads  uploads
-	waiters  waiters
+	mux       *http.ServeMux
+	sessions  *pool
+	uploads   uploads
+	waiters   waiters
+	unwritten *Unwritten
 }
 
 // exchange is one HTTP request, with the session of its token.
@@ -48,9 +49,10 @@ type endpoint func(*exchange) error
 
 // New returns a handler that reaches its node through dial, which must give a
 // connection that speaks the client protocol from the preamble on. Large bodies take
-// turns, so that they have at most uploadBytes together, or one is alone.
-func New(dial func(ctx context.Context) (net.Conn, error), uploadBytes int64) *Handler {
+// turns, so that they have at most uploadBytes together, or one is alone. Large replies are counted in unwritten.
+func New(dial func(ctx context.Context) (net.Conn, error), uploadBytes int64, unwritten *Unwritten) *Handler {
 	h := &Handler{mux: http.NewServeMux(), sessions: newPool(dial), waiters: newWaiters(), uploads: uploads{semaphore.NewWeighted(uploadBytes), uploadBytes}}
+	h.unwritten = unwritten
 	allowed := map[string][]string{}
 	for route, serve := range endpoints() {
 		h.mux.Handle(route, h.withSession(serve))
@@ -174,6 +176,15 @@ type object map[string]any
 
 // write sends value as JSON. An error means that the client cannot have received all of it.
 func write(w http.ResponseWriter, status int, value any) error {
+	body := encodeBody(value)
+	control := beginReply(w, status, len(body))
+	if _, err := w.Write(body); err != nil {
+		return err
+	}
+	return control.Flush()
+}
+
+func encodeBody(value any) []byte {
 	body, ok := value.(json.RawMessage)
 	if !ok {
 		var err error
@@ -181,17 +192,18 @@ func write(w http.ResponseWriter, status int, value any) error {
 			panic(err) // replies hold only plain values and JSON that was printed here
 		}
 	}
-	body = append(body, '\n')
+	return append(body, '\n')
+}
+
+// beginReply sends the head of a reply whose body has this size.
+func beginReply(w http.ResponseWriter, status, size int) *http.ResponseController {
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Content-Length", strconv.Itoa(size))
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails below
+	_ = control.SetWriteDeadline(time.Now().Add(limits.HTTPTransfer)) // a closed connection fails at the write
 	w.WriteHeader(status)
-	if _, err := w.Write(body); err != nil {
-		return err
-	}
-	return control.Flush()
+	return control
 }

@@ -88,7 +88,7 @@ func TestThePoolIsBoundedAndMakesRoomByClosingIdleSessions(t *testing.T) {
 }
 
 func TestAClosedHandlerIsUnavailable(t *testing.T) {
-	h, reply := New(nil, 1), httptest.NewRecorder()
+	h, reply := New(nil, 1, NewUnwritten(16<<20)), httptest.NewRecorder()
 	require.NoError(t, h.Close())
 	h.ServeHTTP(reply, post(t.Context(), "count", `{`+anyJob+`}`))
 	require.Equal(t, http.StatusServiceUnavailable, reply.Code)

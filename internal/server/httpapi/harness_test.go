@@ -47,7 +47,7 @@ func firstNodeOf(t *testing.T, cluster *localcluster.Cluster) *api {
 
 // handler returns a Handler in the test's own process that is a client of the node.
 func (a *api) handler() *Handler {
-	h := New(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", a.addr) }, 1<<20)
+	h := New(func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", a.addr) }, 1<<20, NewUnwritten(16<<20))
 	a.t.Cleanup(func() { _ = h.Close() })
 	return h
 }

@@ -1,0 +1,59 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline"
+)
+
+// The callers read in an order of their own, so the node must hold all the replies at once.
+func TestOneLargeTupleReachesACrowdOfHTTPCallersWithNoHangUp(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, "--memory", "128MiB")
+	const crowd = 100
+	var callers []*rawConn
+	for range crowd {
+		callers = append(callers, f.dial(0, nil).post(f.token, "rd", `{"pattern":["big",{"any":"string"}]}`))
+	}
+	text := strings.Repeat("x", 1_000_000)
+	require.NoError(t, f.connect().Out(f.ctx, shardline.Tuple{"big", text}))
+	for _, caller := range callers {
+		status, body := caller.answer()
+		require.Equal(t, http.StatusOK, status)
+		require.True(t, strings.Contains(body, text), "the reply is cut short")
+	}
+	require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+}
+
+func TestDifferentLargeRepliesThatDoNotFitAreEachDeliveredOnce(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, "--memory", "128MiB")
+	const count = 80 // ten times the pacer's room
+	client, payload := f.connect(), largePayload()
+	for i := range count {
+		require.NoError(t, client.Out(f.ctx, shardline.Tuple{fmt.Sprint("big", i%2), i, payload}))
+	}
+	var taken sync.Map
+	var takers errgroup.Group
+	for i := range count {
+		takers.Go(func() error {
+			got, err := client.In(f.ctx, shardline.Pattern{fmt.Sprint("big", i%2), shardline.Int, shardline.Bytes})
+			if err != nil {
+				return err
+			}
+			if _, twice := taken.LoadOrStore(got[1], true); twice {
+				return fmt.Errorf("tuple %v was taken twice", got[1])
+			}
+			return nil
+		})
+	}
+	require.NoError(t, takers.Wait())
+	require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+}
