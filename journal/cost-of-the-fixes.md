@@ -20,4 +20,20 @@ All four medians lie within 0.2's range, but plain `out` and `in` were 12 and 16
 | 250 ms | 7.6 to 7.7 | 3.91 |
 | 1 s | 1.97 | 1.58 |
 
+## After the fixes of outages, verdicts and full disks
+
+Commit 64e5935 against 0.2, in the same way. The host was contended in the first run of 0.2. The rows for `work` used one node and `--jobs 8`.
+
+| Work | 0.2 | With the fixes | Medians |
+|---|---|---|--:|
+| The campaign of 6,000 workers, jobs/s | 137,100; 137,200; 136,300 | 135,200; 135,400; 137,200 | −1% |
+| Its p99 of a take, ms | 21.5; 20.7; 21.8 | 21.5; 20.9; 22.9 | 0% |
+| `Work` with 64 workers, jobs/s | 292,300; 559,000; 574,100 | 526,200; 597,200; 563,500 | +1% |
+| `single`, operations/s | 287,200; 305,100; 307,500 | 255,800; 262,900; 267,200 | −14% |
+| `work` on `true`, jobs/s | 2,101; 2,104; 2,102 | 503; 517; 580 | −75% |
+| `work --keep-min` on a `printf` with an ID, jobs/s | 1,597; 1,597; 1,458 | 428; 428; 479 | −73% |
+| `work` on a script of 250 ms, jobs/s | 29; 29; 29 | 14; 15; 15 | −48% |
+
+Each program now starts beside a witness of signals (bug 326), and the wait after it remains. Their shares were not measured apart.
+
 The cost of Python's new children is in [python-children.md](python-children.md). `load` reads its files three times instead of twice, which was not timed.
