@@ -232,6 +232,7 @@ func TestAFleetThatParksOneLastJobEachIsNoSuccess(t *testing.T) {
 					rounds[runs-1].Wait()
 				}
 				if runs == 1 {
+					time.Sleep(2 * time.Second) // beside such a job, no failure lingers by waiting for the others
 					return sl.Effects{}, nil
 				}
 				return sl.Effects{}, errPoison

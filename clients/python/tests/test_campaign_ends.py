@@ -1,6 +1,7 @@
 """A loop with until_done returns only once it has seen its campaign done."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -93,6 +94,7 @@ def test_a_fleet_that_parks_one_last_job_each_is_no_success(space):
                 if run:
                     job.fail("no licence")
                 else:
+                    time.sleep(2)  # beside such a job, no failure lingers by waiting for the others
                     job.finish()
         except shardline.WorkerFailing:
             return False
