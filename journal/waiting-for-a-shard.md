@@ -26,6 +26,7 @@ None of these was built, so there are no measurements of them.
 | Handing the shard to a better placed replica | The balancer hands it back, and no replica need be better placed. |
 
 HTTP requests get no standby, since their copy is in the node's own memory.
+A library of 0.2 cannot be asked to resend, so its finishes past the share are kept and count as backlog, as they did in 0.2. Holding back only that connection would leave memory to grow with the number of workers.
 
 ## What it does not cover
 

@@ -34,7 +34,7 @@ func (o *out) check(p *preparer) (err error) {
 }
 
 func (o *out) start() {
-	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.gateway.hasNoRoomFor(p.Shard) }); {
+	switch crowded := slices.IndexFunc(o.parcels, func(p command.Parcel) bool { return o.hasNoRoomFor(p.Shard) }); {
 	case o.scheduled && o.gateway.clusterVersion() < wire.Version2:
 		o.fail(errNoSchedules)
 	case len(o.parcels) == 0:

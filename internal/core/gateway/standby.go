@@ -12,6 +12,9 @@ import (
 // Writes that wait for a shard may fill only a share of a gateway's memory. A library has its own copy of
 // each, so past that share the gateway keeps just the request's slot, and asks for the rest again when the
 // wait is over. It is still the same request, so it runs once.
+//
+// An older library cannot be asked, and its loops end on a refusal. So stalled calls never get it refused.
+// Its settles past the share count as backlog, which makes the node stop reading before memory runs out.
 
 // errNoRoom ends the write of a client that cannot send it again. It may be a retry, so its outcome is not known.
 var errNoRoom = errcode.New(errcode.OutcomeUnknown, "overloaded: too many writes are waiting for a shard that does not answer")
@@ -21,6 +24,18 @@ func (g *Gateway) stuckShareIsFull() bool { return g.links.StuckBytes() >= g.max
 // hasNoRoomFor reports whether a shard is silent, and no more writes may wait for such shards.
 func (g *Gateway) hasNoRoomFor(shard uint32) bool {
 	return g.stuckShareIsFull() && g.links.IsStuck(shard)
+}
+
+// isOlderLibrary reports whether the client cannot resend, and is not one of the node's own sessions,
+// which watch for a cut-off and pass refusals on over HTTP.
+func (c *Client) isOlderLibrary() bool {
+	return !c.resends && !slices.Contains(c.gateway.cutOff.clients, c)
+}
+
+// hasNoRoomFor is the gateway's, but leaves stalled calls out for an older library.
+func (r *Request) hasNoRoomFor(shard uint32) bool {
+	g := r.gateway
+	return g.hasNoRoomFor(shard) && (!r.client.isOlderLibrary() || g.links.StuckBytes()-g.links.StalledBytes() >= g.maxStuckBytes)
 }
 
 // standby is a write that its client must send again once a shard has answered.
@@ -88,6 +103,21 @@ func (o *settle) standByIfNoRoom() bool {
 	if len(await.Shards) == 0 && !g.links.IsStuck(o.shard) {
 		return false
 	}
+	if o.client.isOlderLibrary() && !o.hasNoRoomFor(o.shard) {
+		if len(await.Shards) > 0 {
+			o.countAsBacklog()
+		}
+		return false
+	}
 	o.standBy(o.shard, await)
 	return true
+}
+
+func (o *settle) countAsBacklog() {
+	bytes := len(o.Tuples)
+	for i := range o.Updates {
+		bytes += len(o.Updates[i].Operand) + len(o.Updates[i].Initial)
+	}
+	o.gateway.links.AddBacklog(bytes - o.backlog)
+	o.backlog = bytes
 }

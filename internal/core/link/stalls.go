@@ -16,12 +16,16 @@ func (t Ticket) AnswerStalled(shard uint32) {
 // IsStalled reports whether one of this node's calls waits for a stall to end.
 func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
 
+// StalledBytes is the part of StuckBytes that is in stalled calls.
+func (l *Links) StalledBytes() int { return l.stalledBytes }
+
 func (l *Links) noteStall(call *Call, to uint32) {
 	call.leaveWindow()
 	l.uncount(call)
 	call.stall = &Stall{call.stream.shard, to}
 	l.stalls[*call.stall]++
 	l.stuckBytes += call.bytes
+	l.stalledBytes += call.bytes
 	if l.OnStall != nil {
 		l.OnStall(*call.stall)
 	}
@@ -34,6 +38,7 @@ func (l *Links) uncount(call *Call) {
 		return
 	}
 	l.stuckBytes -= call.bytes
+	l.stalledBytes -= call.bytes
 	if l.stalls[*call.stall]--; l.stalls[*call.stall] == 0 {
 		delete(l.stalls, *call.stall)
 	}

@@ -36,6 +36,8 @@ type callers struct {
 	// backlog leaves out stuck streams, whose bytes are in stuckBytes.
 	backlog    atomic.Int64
 	stuckBytes int
+	// stalledBytes is the part of stuckBytes that is in stalled calls.
+	stalledBytes int
 	// stalls counts the calls that wait for each.
 	stalls map[Stall]int
 	// restartedAt is when an answered stream last began a new epoch, or 0.

@@ -6,6 +6,9 @@ import "github.com/shardline/shardline/internal/core/threshold"
 // from any goroutine.
 func (l *Links) Backlog() int64 { return l.backlog.Load() }
 
+// AddBacklog counts bytes that the caller holds among the backlog, until it adds their negative.
+func (l *Links) AddBacklog(bytes int) { l.backlog.Add(int64(bytes)) }
+
 // StuckBytes is the bytes of tuples held for shards that do not answer, and in stalled calls.
 func (l *Links) StuckBytes() int { return l.stuckBytes }
 

@@ -27,6 +27,26 @@ func TestShardsWithAMajorityServeWhileOthersAreDown(t *testing.T) {
 	}
 }
 
+func TestAnOlderLibraryWaitsForTheShardOfItsResults(t *testing.T) {
+	t.Parallel()
+	_, err := perform(0, nil, func(s *simulation, t *world.Task) {
+		o, operator := s.newOutage(t)
+		heal := o.begin()
+		c := s.newClientAt(o.gateway)
+		c.cannotResend = true
+		c.reconnect()
+		finishes := o.pileUpFinishes(c)
+		o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("k", o.down[0], true)}, forever))
+		t.Sleep(2*time.Second, 2*time.Second)
+		backlog := o.gateway.node.Gateway().Backlog
+		s.require(backlog() >= heavyBytes, "nothing bounds the finishes past the share", s.openCalls)
+		heal()
+		o.requireResults(operator, finishes)
+		s.require(backlog() == 0, "answered finishes still count as backlog", s.openCalls)
+	})
+	require.NoError(t, err)
+}
+
 // No node of one leader's shard reaches a node of the other's, and only a gateway reaches both.
 func TestAFinishIsAnsweredIfItsGatewayReachesBothShards(t *testing.T) {
 	t.Parallel()
@@ -59,13 +79,12 @@ type outage struct {
 	waiting []*call
 }
 
-// playOutage asks for progress before the cluster is healed.
-func (s *simulation) playOutage(t *world.Task) {
+func (s *simulation) newOutage(t *world.Task) (_ *outage, operator *client) {
 	s.shape = shape{nodes: 5, gateways: 1, replicas: 3, shards: 16, logBytes: 64 << 20, rebuildAfter: time.Hour}
 	s.startServers()
 	s.mend(t)
 	t.Sleep(5*time.Second, 5*time.Second) // the replicas spread
-	operator := s.newClient()
+	operator = s.newClient()
 	s.space = operator.createSpace(t, admin.Space{Name: "keyed", Keys: map[string]int{"job": 1, "k": 1}}).ID
 	var jobs []byte
 	for number := range 8000 {
@@ -73,16 +92,25 @@ func (s *simulation) playOutage(t *world.Task) {
 	}
 	o := &outage{s: s, t: t}
 	o.serve(operator, wire.Request{Op: wire.OpOut, Tuples: jobs})
+	return o, operator
+}
 
+// playOutage asks for progress before the cluster is healed.
+func (s *simulation) playOutage(t *world.Task) {
+	o, operator := s.newOutage(t)
 	heal := o.begin()
 	o.tour()
-	finishes := o.pileUpFinishes()
+	finishes := o.pileUpFinishes(s.newClientAt(o.gateway))
 	o.requireService()
 	o.pileUpUpdates()
 	o.requireService()
 	t.Sleep(10*time.Second, 10*time.Second) // longer than the maximum age of the finished jobs
 	heal()
+	o.requireResults(operator, finishes)
+}
 
+func (o *outage) requireResults(operator *client, finishes int) {
+	s, t := o.s, o.t
 	for _, call := range o.waiting {
 		s.require(t.Await(mendTime, func() bool { return !call.open() }), "a write is stuck after an outage", s.openCalls)
 		if call.reply.Code != "" {
@@ -178,8 +206,8 @@ func (o *outage) heavy() []byte {
 }
 
 // pileUpFinishes has jobs of a healthy shard write their results to one that is down, at once and then one by one.
-func (o *outage) pileUpFinishes() (finishes int) {
-	c, job := o.s.newClientAt(o.gateway), encode("k", o.up[0], "job")
+func (o *outage) pileUpFinishes(c *client) (finishes int) {
+	job := encode("k", o.up[0], "job")
 	for _, burst := range []int{100, 1, 1, 1} {
 		o.serve(c, wire.Request{Op: wire.OpOut, Tuples: slices.Repeat(job, burst)})
 		lease := &wire.Lease{MaxAgeMillis: 8000, Tries: 1}
