@@ -151,3 +151,9 @@ def test_a_given_address_is_tried_before_all_but_one_learned_address():
     dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
     dialer._last = "balancer:1"
     assert dialer.candidates()[1] == "balancer:1"
+
+
+def test_a_copy_begins_with_a_given_address():
+    dialer = _dial.Dialer(_dial.Target(("balancer:1",), "", ""))
+    dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
+    assert {dialer.candidates()[0] for _ in range(50)} == {"balancer:1"}

@@ -2,9 +2,12 @@
 
 import json
 import multiprocessing
+import select
+import socket
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
@@ -91,6 +94,18 @@ def test_a_fork_hears_of_addresses_that_were_learned_after_it_was_made():
     learned.set()
     child.join()
     assert child.exitcode == 0
+
+
+def test_the_program_dials_no_learned_address_while_the_given_one_serves(shardline_cluster, space):
+    with ExitStack() as stack:
+        hidden = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(8)]
+        client = stack.enter_context(
+            shardline.connect(shardline_cluster.nodes[0], space=space.name)
+        )
+        client._client.book.write([f"127.0.0.1:{each.getsockname()[1]}" for each in hidden])
+        for _ in range(3):
+            client.table("nothing", int)
+        assert select.select(hidden, [], [], 0)[0] == []
 
 
 def test_the_program_follows_the_connection_file(shardline_cluster, space, tmp_path):

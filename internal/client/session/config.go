@@ -22,6 +22,9 @@ const trustVariable = "SHARDLINE_TRUST_LOCAL_USERS"
 // addrsFileVariable has the connection file in which that client looks for new addresses.
 const addrsFileVariable = "SHARDLINE_ADDR_FILE"
 
+// spareAddrsVariable has the addresses that that client has learned. A firewall may hide them.
+const spareAddrsVariable = "SHARDLINE_SPARE_ADDR"
+
 // Config says how to reach a cluster.
 type Config struct {
 	Addrs []string
@@ -43,6 +46,8 @@ type Config struct {
 	NoEnvironment bool
 	// addrsFile is the connection file that Addrs came from, if they did.
 	addrsFile string
+	// spareAddrs are tried after Addrs.
+	spareAddrs []string
 	// trustsLocalUsers is from trustVariable.
 	trustsLocalUsers bool
 	// cluster is from clusterVariable. Unless it is 0, no other cluster may serve.
@@ -70,6 +75,7 @@ func (c Config) Resolve(credentials string) (Config, error) {
 	}
 	c.Token = cmp.Or(c.Token, c.getenv("SHARDLINE_TOKEN"), file.Token)
 	c.addrsFile = cmp.Or(c.addrsFile, c.getenv(addrsFileVariable))
+	c.spareAddrs = SplitAddrs(c.getenv(spareAddrsVariable))
 	c.trustsLocalUsers = c.getenv(trustVariable) == "1"
 	if c.cluster, err = inheritedCluster(c.getenv(clusterVariable), c.Addrs); err != nil {
 		return c, err

@@ -101,6 +101,11 @@ func Dial(ctx context.Context, config Config) (*Session, error) {
 	}
 	s.cluster, s.bound = config.cluster, config.cluster != 0
 	mathrand.Shuffle(len(s.addrs), func(i, j int) { s.addrs[i], s.addrs[j] = s.addrs[j], s.addrs[i] })
+	for _, addr := range config.spareAddrs {
+		if !slices.Contains(s.addrs, addr) {
+			s.addrs = append(s.addrs, addr)
+		}
+	}
 	if _, ok := ctx.Deadline(); !ok {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, firstDialWait)

@@ -129,11 +129,13 @@ class Dialer:
     def candidates(self) -> list[str]:
         """Shuffle the nodes, so that clients spread out, and do not start with the one just left.
 
-        After the first come those that the user gave, since a firewall may hide all the others.
+        A firewall may hide all but those that the user gave. So they come next after the first,
+        and before all others until a connection has been made.
         """
-        first, *rest = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
-        rest.sort(key=lambda each: each not in self._target.addresses)
-        return [first, *rest]
+        order = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
+        free = 1 if self._last else 0
+        order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
+        return order
 
     def learn(self, addresses: Sequence[str]) -> None:
         """Replace the addresses that nodes have named."""

@@ -128,9 +128,9 @@ class Command:
     def _environment(self) -> Iterator[dict[str, str]]:
         """Give the program this client's own settings, with the token kept off the disk."""
         target = self._client.target
-        addresses = *target.addresses, *self._client.book.read()
         settings = {k: v for k, v in os.environ.items() if not k.startswith("SHARDLINE_")} | {
-            "SHARDLINE_ADDR": ",".join(dict.fromkeys(addresses)),
+            "SHARDLINE_ADDR": ",".join(target.addresses),
+            "SHARDLINE_SPARE_ADDR": ",".join(self._client.book.read()),
             "SHARDLINE_ADDR_FILE": target.address_file,
             "SHARDLINE_SPACE": self._space,
             "SHARDLINE_TOKEN": target.token,
