@@ -4,7 +4,9 @@ import asyncio
 import gc
 import itertools
 import signal
+import subprocess
 import sys
+from textwrap import dedent
 
 import pytest
 from tqdm import tqdm
@@ -165,6 +167,24 @@ def test_a_process_that_returns_hands_back_its_jobs_once_its_threads_have_ended(
         multiprocessing.get_context("fork").Process(target=work).start()
     """)
     assert worker.wait(60) == 0
+    assert space.count(*JOB) == (1, 0, 0)
+
+
+def test_a_forkserver_s_process_that_connects_on_import_hands_back_its_job(space, tmp_path):
+    space.out("job", 1)
+    (script := tmp_path / "script.py").write_text(
+        dedent(f"""
+            import multiprocessing, shardline
+            space = shardline.connect({space._client.target.addresses!r}, space={space.name!r})
+            def work():
+                global job
+                job = space.claim("job", int, lease=600)
+            if __name__ == "__main__":
+                multiprocessing.set_forkserver_preload([])
+                multiprocessing.get_context("forkserver").Process(target=work).start()
+        """)
+    )
+    subprocess.run([sys.executable, script], check=True, timeout=60)
     assert space.count(*JOB) == (1, 0, 0)
 
 

@@ -152,10 +152,18 @@ def _close_at_end_of_process(_pid: int) -> None:
         close_all()
 
     multiprocessing = sys.modules.get("multiprocessing")
-    if multiprocessing and multiprocessing.parent_process():
-        from multiprocessing.util import Finalize
+    if not multiprocessing:
+        return
+    from multiprocessing.util import Finalize, register_after_fork
 
+    def close_at_end(_: object = None) -> None:
         Finalize(None, close, exitpriority=_AFTER_CHILDREN)
+
+    if multiprocessing.parent_process():
+        close_at_end()
+    elif getattr(multiprocessing.current_process(), "_inheriting", False):
+        # It is importing the main module, and will drop all finalizers before it begins.
+        register_after_fork(close_all, close_at_end)
 
 
 _sigterm = Sigterm(close_all)
