@@ -52,6 +52,17 @@ the few attributes that skip it. The guard removes itself at the first use, so d
 has stored, as in `draw = rng.random` of a `random.Random`, cannot be watched, so its generator counts as used when a child starts.
 NumPy's global generator is only seeded anew, since libraries save and restore it.
 
+The program uses its generators too, and its copy still stands at the start of the numbers that the first child drew.
+
+| Option | Verdict |
+|---|---|
+| Never let a later child go on from a used generator | A program that seeds it again between rounds would lose its plain loop's numbers, and its own draws would still repeat the jobs'. |
+| Move every used generator of the program | A program could no longer replay a job from that job's own generator, as it can in 0.2. |
+| Move those that two jobs have used | Chosen. The first job's guard watches once more, so the cost does not grow with the jobs. |
+
+The new state is a hash of the old one, so a seeded program's own draws repeat from run to run. If one job used a generator and the program has changed it since,
+the next loop looks for its new numbers among the first 65,536 words of the old stream, to tell a draw from a seed.
+
 ## Connections
 
 What keeps answers apart is done to the descriptors: in a child, every inherited TCP connection, connection to a named Unix socket, and pipe that is read as a file looks closed, wherever it is kept.
@@ -101,6 +112,7 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 ## Not covered
 
 A file that native code opened for both reading and writing keeps one position, as do bare socket pairs, datagram sockets and pipes that no file object holds. Generators inside other native libraries are copied.
-A job that puts back the program's own state of a generator is taken to mean it.
+A job that puts back the program's own state of a generator is taken to mean it. Draws that the program makes while `work` runs may repeat the first child's, as may those after a single job.
+Native code other than SciPy's samplers that took a generator's pointer in the program is not seen. A mark of being set up that is kept apart from its connection, in a second context variable or local, is not cleared.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

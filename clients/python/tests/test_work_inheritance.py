@@ -13,6 +13,7 @@ import sqlite3
 import subprocess
 import sys
 import threading
+import time
 from contextlib import closing, suppress
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -45,6 +46,23 @@ def test_each_child_opens_its_own_thread_local_connection(space):
     expected = connect(0)
     with state.database.ends[0], state.database.ends[1]:
         assert once_in_each_child(space, connect) == [expected] * 3
+
+
+@pytest.mark.parametrize("bonus", [0, 100])
+@pytest.mark.parametrize("processes", [1, 3])
+def test_a_function_that_the_program_has_tried_sets_itself_up_again(space, processes, bonus):
+    def score(n):
+        if not hasattr(local, "model"):
+            local.model, local.database = 2, sqlite3.connect(":memory:")
+        (number,) = local.database.execute("select ?", (n,)).fetchone()
+        return local.model * number + getattr(local, "bonus", 0)
+
+    local = threading.local()
+    if bonus:
+        local.bonus = bonus
+    expected = list(map(score, range(6)))
+    with closing(local.database):
+        assert work_off(space, score, 6, processes=processes) == expected
 
 
 def test_each_child_opens_its_own_connection_in_a_context_variable(space):
@@ -174,6 +192,7 @@ def test_a_generator_for_each_job_repeats_once(space, make):
 
     streams = [make(n) for n in range(3)]
     first, second = (once_in_each_child(space, simulate) for _ in range(2))
+    streams[:] = map(make, range(3))
     assert first == list(map(simulate, range(3)))
     assert len({*first, *second}) == 6
 
@@ -204,6 +223,95 @@ def test_every_way_to_seed_from_the_job_repeats(space):
         assert once_in_each_child(space, program()) == list(map(program(), range(3)))
 
 
+class Moves(random.Random):
+    def angle(self):
+        return 360 * super().random()
+
+
+def test_a_subclass_s_generator_for_each_job_repeats(space):
+    moves = [Moves(n) for n in range(3)]
+    drawn = once_in_each_child(space, lambda n: moves[n].angle())
+    assert drawn == [Moves(n).angle() for n in range(3)]
+
+
+def test_a_job_may_seed_through_a_stored_method_with_the_program_s_seed(space):
+    shuffler = random.Random(1)
+    seed = shuffler.seed
+    drawn = once_in_each_child(space, lambda _: seed(1) or shuffler.random())
+    assert drawn == [random.Random(1).random()] * 3
+
+
+def test_samplers_that_take_no_lock_part_only_a_shared_generator(space, monkeypatch):
+    class Method:
+        """Like SciPy's, it holds its generator, and draws through a pointer."""
+
+        __slots__ = "generator", "pointer"
+
+        def __init__(self, seed):
+            self.generator = numpy.random.default_rng(seed)
+            self.pointer = self.generator.bit_generator.ctypes
+
+        def rvs(self):
+            return self.pointer.next_double(self.pointer.state)
+
+    module = type(asyncio)("scipy.stats._unuran.unuran_wrapper")
+    module.Method = Method
+    monkeypatch.setitem(sys.modules, module.__name__, module)
+    own, shared, stored = [Method(n) for n in range(3)], Method(3), Method(4).rvs
+    drawn = once_in_each_child(space, lambda n: f"{own[n].rvs()} {shared.rvs()} {stored()}")
+    assert [each.split()[0] for each in drawn] == [str(Method(n).rvs()) for n in range(3)]
+    assert len(set(" ".join(drawn).split())) == 9
+
+
+def ways_to_draw():
+    generator, legacy = numpy.random.default_rng(1), numpy.random.RandomState(2)
+    shuffler, seeds = random.Random(3), numpy.random.SeedSequence(4)
+    draws = (
+        generator.random,
+        legacy.normal,
+        lambda: shuffler.random(),
+        random.Random(5).random,
+        lambda: numpy.random.default_rng(seeds.spawn(1)[0]).random(),
+    )
+    return lambda _=0: " ".join(str(draw()) for draw in draws for _ in range(3))
+
+
+@pytest.mark.parametrize(("jobs", "processes"), [(1, 1), (4, 1), (4, 2)])
+def test_rounds_repeat_no_number_though_the_program_draws_between_them(space, jobs, processes):
+    draw, drawn = ways_to_draw(), []
+    for _ in range(3):
+        own = draw(), draw()
+        drawn += work_off(
+            space, lambda _: " ".join(draw() for _ in range(3)), jobs, processes=processes
+        )
+        drawn += own if jobs > 1 else ()  # the program may replay a single job
+    numbers = " ".join(drawn).split()
+    assert len(set(numbers)) == len(numbers)
+
+
+def test_a_seeded_program_s_own_numbers_repeat_after_work(space):
+    def program():
+        work_off(space, draw := ways_to_draw(), 4, processes=2)
+        return draw()
+
+    assert program() == program()
+
+
+@pytest.mark.parametrize("jobs", [1, 3])
+def test_a_program_may_seed_its_generators_again_between_rounds(space, jobs):
+    def seed_all(seed):
+        shuffler.seed(seed)
+        legacy.seed(seed)
+
+    shuffler, legacy = random.Random(), numpy.random.RandomState()
+    draw = lambda _: f"{shuffler.random()} {legacy.rand()}"  # noqa: E731
+    for seed in range(2):
+        seed_all(seed)
+        expected = sorted(map(draw, range(jobs)))
+        seed_all(seed)
+        assert sorted(work_off(space, draw, jobs)) == expected
+
+
 def test_no_way_to_draw_from_a_shared_generator_repeats(space):
     def native():
         interface = for_native.ctypes
@@ -213,7 +321,15 @@ def test_no_way_to_draw_from_a_shared_generator_repeats(space):
     legacy.normal(), normal.gauss(0, 1)  # each has now kept a number back
     for_native, advanced, bits = (numpy.random.PCG64(n) for n in range(3))
     spawn = numpy.random.SeedSequence(1).spawn
+    jumper = numpy.random.PCG64(3)
+
+    def jump():
+        jumper.state = jumper.jumped().state
+        return jumper.random_raw()
+
     draws = (
+        jump,
+        Moves(3).angle,
         legacy.normal,
         native,
         numpy.random.Generator(bits).random,
@@ -253,7 +369,7 @@ def test_draws_from_a_bare_bit_generator_are_never_stored_twice(space):
     load(space, 4)
     draw = lambda job: job.out("result", job.tuple[1], int(bits.random_raw()) >> 1)  # noqa: E731
     space.work(draw, *JOB, processes=2, until_done=True)
-    assert len(set(results(space))) == 4
+    assert len({*results(space), int(bits.random_raw()) >> 1}) == 5
 
 
 def test_spawned_and_frozen_generators_differ_between_children(space):
@@ -306,7 +422,9 @@ def service():
         server.join()
 
 
-@pytest.mark.parametrize("ending", ["failures", "crash", "unread reply", "crash after a reply"])
+@pytest.mark.parametrize(
+    "ending", ["failures", "crash", "time limit", "unread reply", "crash after a reply"]
+)
 def test_a_lone_child_s_successor_has_the_connection_unless_the_dead_job_used_it(
     space, service, ending
 ):
@@ -317,14 +435,19 @@ def test_a_lone_child_s_successor_has_the_connection_unless_the_dead_job_used_it
             if ending != "crash":  # the reply may have a second part to come
                 service.sendall(b"!")
                 service.recv(1, socket.MSG_PEEK if ending == "unread reply" else 0)
+            if ending == "time limit":
+                time.sleep(600)
             os._exit(1)
         with suppress(BrokenPipeError):
             service.sendall(b"a")
         job.out("result", job.tuple[1], service.recv(1))
 
     load(space, 2)
-    space.work(dock, *JOB, tries=5, time_limit=30, until_done=True)
-    assert results(space) == [b"a", b"a" if ending in ("failures", "crash") else b""]
+    limit = 2 if ending == "time limit" else 30
+    space.work(dock, *JOB, tries=5, time_limit=limit, until_done=True)
+    first, second = results(space)
+    assert first == b"a" or ending == "time limit"  # which a slow machine's first job may meet too
+    assert second == (b"a" if ending in ("failures", "crash") else b"")
 
 
 def test_a_worker_that_a_crash_has_cut_off_stops_and_parks_nothing(space, service):

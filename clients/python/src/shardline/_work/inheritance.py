@@ -56,7 +56,7 @@ class Inheritance:
             [each for each in found if isinstance(each, channels.KINDS)]
         )
         self._random_parts = [each for each in found if isinstance(each, kinds)]
-        self._offers = generators.offer(self._random_parts)
+        self.offers = generators.offer(self._random_parts)
         self.per_thread = per_thread.PerThread(
             [each for each in found if isinstance(each, per_thread.Local)]
         )
@@ -99,7 +99,7 @@ class Inheritance:
 
     def enter_template(self) -> None:
         self.channels.forget_closed()
-        generators.guard(self._offers, self._random_parts, generators.claims_file())
+        generators.guard(self.offers, self._random_parts, generators.claims_file())
 
     def enter_child(self, role: Role) -> None:
         for fd, place in self._places.items():

@@ -16,6 +16,7 @@ from .._log import warn
 from ..errors import Invalid
 from . import child, procfs
 from .child import Ends, Task
+from .generators import step_away
 from .inheritance import Role
 from .template import Forked, Template
 
@@ -72,6 +73,9 @@ class Nursery:
         self._is_closed = True
         for template in self._templates:
             template.close()
+        for template in self._templates:
+            offers, template.offers = template.offers, []
+            step_away(offers)
         if self._parcel is not None:
             self._parcel.file.close()
 

@@ -57,6 +57,8 @@ class PerThread:
             # With another default, a job would compute with that and never notice.
             if _default(variable) is None and _holds_connection(value)
         ]
+        # A local's values, while the function sets it up as on a new thread.
+        self._set_aside: list[tuple[Any, dict[str, object]]] = []
         for local, name in self._attributes:
             if type(local) is Local:
                 _announce(f"the attribute {name!r} of a threading.local")
@@ -79,6 +81,29 @@ class PerThread:
             if variable not in self._variables:
                 context.run(variable.set, value)
         return context
+
+    def must_repeat(self, error: BaseException | None) -> bool:
+        """Have a function that misses a forgotten attribute set its local up again, once.
+
+        What is left in the local may be settings, or may say that the function is set up.
+        Only this error shows which. Values that the function does not set again are settings,
+        so they come back, and the call that lacked them does not count.
+        """
+        if self._set_aside:
+            local, before = self._set_aside.pop()
+            settings = {name: before[name] for name in before.keys() - vars(local).keys()}
+            vars(local).update(settings)
+            if settings:
+                return True
+        if not isinstance(error, AttributeError) or type(local := error.obj) is not Local:
+            return False
+        if not any(each is local and name == error.name for each, name in self._attributes):
+            return False
+        self._attributes = [each for each in self._attributes if each[0] is not local]
+        self._set_aside.append((local, before := vars(local).copy()))
+        _kept_alive.append(before)
+        vars(local).clear()
+        return True
 
 
 def _announce(what: str) -> None:

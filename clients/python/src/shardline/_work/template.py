@@ -23,6 +23,7 @@ from typing import NoReturn
 
 from . import child, procfs, quiet
 from .child import Ends, Task
+from .generators import Offer
 from .inheritance import Inheritance, Role, drop_green_threads
 
 # An order is a seat and a Role, with a child's descriptors; or minus the ID of a spawned child.
@@ -52,6 +53,7 @@ class Template:
         self.is_closed = False
         # Whether the copy may wait for a thread that it lacks.
         self.lacks_threads = False
+        self.offers: list[Offer] = []
         self._process: BaseProcess | None = None
         self._socket, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket.setblocking(False)
@@ -59,6 +61,7 @@ class Template:
     def start(self, task: Task) -> None:
         """Fork, on the caller's thread. Wherever that is interrupted, `close` ends the copy."""
         inheritance, theirs = Inheritance(), self._theirs
+        self.offers = inheritance.offers
         self._process = multiprocessing.get_context("fork").Process(
             target=_serve, args=(task, inheritance, theirs, self._socket), name="shardline template"
         )
@@ -239,4 +242,5 @@ class _Server:
         self._inheritance.enter_child(role)
         context = self._inheritance.per_thread.enter_child()
         flush, is_cut_off = self._inheritance.flush, self._inheritance.channels.has_lost_any
-        context.run(child.main, self._task, ends, flush=flush, is_cut_off=is_cut_off)
+        must_repeat = self._inheritance.per_thread.must_repeat
+        context.run(child.main, self._task, ends, None, flush, is_cut_off, must_repeat)
