@@ -11,31 +11,11 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness.cluster import INT, STRING, Cluster, verdict
+from harness.cluster import Cluster, verdict
+from harness.rehearsal import census, rehearse, write
 
 RIGHT = {"job": 100, "result": 100, "rehearsed": 0}
 ORIGINAL, COPY = (0, 1, 2), (3, 4, 5)
-
-
-def write(h, kind, count):
-    for n in range(count):
-        h.must("out", tuple=[f"bag{n % 20}", kind, n], timeout_ms=8000)
-
-
-def census(h):
-    for _ in range(4):
-        answers = {
-            kind: h.post("count", pattern=[STRING, kind, INT], timeout_ms=1200) for kind in RIGHT
-        }
-        if all(status == 200 for status, _ in answers.values()):
-            return {kind: body["waiting"] for kind, (_, body) in answers.items()}
-    return "no answer"
-
-
-def rehearse(h):
-    write(h, "rehearsed", 300)
-    while h.must("inp", pattern=[STRING, "job", INT], timeout_ms=8000)["tuple"]:
-        pass
 
 
 if not os.environ.get("OWN_MOUNTS"):
@@ -77,7 +57,7 @@ def one_round(top):
             stop(COPY)
         start(ORIGINAL)
         write(c.http(), "result", 100)
-        assert census(c.http()) == RIGHT
+        assert census(c.http(), RIGHT) == RIGHT
         c.kill(2)
         time.sleep(1.5)
         c.start(5)
@@ -87,7 +67,7 @@ def one_round(top):
         time.sleep(2)
         stop((0, 1, 5))
         start(ORIGINAL)
-        return census(c.http())
+        return census(c.http(), RIGHT)
 
 
 found, end = RIGHT, time.time() + 30

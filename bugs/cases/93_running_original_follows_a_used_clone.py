@@ -14,25 +14,11 @@ import time
 from pathlib import Path
 
 from harness.cluster import INT, STRING, Cluster, say, verdict
+from harness.rehearsal import census, write
 
 RIGHT = {"job": 100, "result": 100, "rehearsed": 0}
 ORIGINAL, CLONES = (0, 1, 2), (3, 4, 5)
 CLONE_NEWNET = 0x40000000
-
-
-def write(h, kind, count):
-    for n in range(count):
-        h.must("out", tuple=[f"bag{n % 20}", kind, n], timeout_ms=8000)
-
-
-def census(h):
-    for _ in range(2):
-        answers = {
-            kind: h.post("count", pattern=[STRING, kind, INT], timeout_ms=1500) for kind in RIGHT
-        }
-        if all(status == 200 for status, _ in answers.values()):
-            return {kind: body["waiting"] for kind, (_, body) in answers.items()}
-    return "no answer"
 
 
 def sh(command, cwd=None):
@@ -95,13 +81,13 @@ with tempfile.TemporaryDirectory(dir=os.environ.get("CASE_DIR")) as top:
             assert rehearsal.exitcode == 0
             write(c.http(), "result", 100)
             time.sleep(2)
-            assert census(c.http()) == RIGHT
+            assert census(c.http(), RIGHT) == RIGHT
             stop(c, ORIGINAL)
             mixed = ORIGINAL if os.environ.get("CONTROL") else (0, 1, 5)
-            say("ready after the power cut:", start(c, mixed), census(c.http()))
+            say("ready after the power cut:", start(c, mixed), census(c.http(), RIGHT))
             stop(c, mixed, reboot=False)
             start(c, ORIGINAL)
-            found = census(c.http())
+            found = census(c.http(), RIGHT)
     finally:
         subprocess.run("umount -q a b", shell=True, cwd=top)
 verdict(found == RIGHT, f"the original, alone again, holds {found}; its own clients left {RIGHT}")

@@ -7,32 +7,12 @@ import os
 import shutil
 import time
 
-from harness.cluster import INT, STRING, Cluster, verdict
+from harness.cluster import Cluster, verdict
+from harness.rehearsal import census, rehearse, write
 from harness.release import released_program
 
 RIGHT = {"job": 100, "rehearsed": 0}
 ORIGINAL, COPY = (0, 1, 2), (3, 4, 5)
-
-
-def write(h, kind, count):
-    for n in range(count):
-        h.must("out", tuple=[f"bag{n % 20}", kind, n], timeout_ms=8000)
-
-
-def census(h):
-    for _ in range(4):
-        answers = {
-            kind: h.post("count", pattern=[STRING, kind, INT], timeout_ms=1200) for kind in RIGHT
-        }
-        if all(status == 200 for status, _ in answers.values()):
-            return {kind: body["waiting"] for kind, (_, body) in answers.items()}
-    return "no answer"
-
-
-def rehearse(h):
-    write(h, "rehearsed", 300)
-    while h.must("inp", pattern=[STRING, "job", INT], timeout_ms=8000)["tuple"]:
-        pass
 
 
 def one_round():
@@ -61,7 +41,7 @@ def one_round():
         time.sleep(2)
         stop((0, 1, 5))
         start(ORIGINAL)
-        return census(c.http())
+        return census(c.http(), RIGHT)
 
 
 found = one_round()
