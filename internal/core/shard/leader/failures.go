@@ -28,6 +28,9 @@ type failures struct {
 
 // failed sees every failed try, also one that costs its job nothing, whose reason is [machine.PassedOver].
 func (l *leader) failed(bag store.BagKey, reason string) {
+	if len(bag) > trackedKeyBytes {
+		return
+	}
 	before, known := l.failures[bag]
 	if !known && len(l.failures) >= failingBags {
 		clear(l.failures)
