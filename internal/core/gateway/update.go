@@ -24,7 +24,7 @@ func (o *update) check(p *preparer) (err error) {
 }
 
 func (o *update) start() {
-	if !o.Cancel && o.gateway.hasNoRoomFor(o.shards[0]) {
+	if !o.Cancel && o.hasNoRoomFor(o.shards[0]) {
 		o.standBy(o.shards[0], &command.Standby{})
 		return
 	}

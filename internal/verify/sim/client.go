@@ -37,6 +37,8 @@ type client struct {
 	only *server
 	// cannotResend makes it like a library of release 0.2.
 	cannotResend bool
+	// servesHTTP, with cannotResend, makes it like the session of a node's HTTP requests.
+	servesHTTP bool
 
 	stamp, lastStamp uint64
 	stampAt          time.Duration
@@ -267,6 +269,9 @@ func (c *client) reconnect() {
 	conn.toServer(func() {
 		var welcome wire.Welcome
 		conn.gateway, welcome = n.Gateway().Connect(conn, hello)
+		if c.servesHTTP && conn.gateway != nil {
+			conn.gateway.TellOfCutOff()
+		}
 		conn.life.Emit(func() { conn.toClient(func() { c.welcome(&welcome) }) })
 	})
 }

@@ -37,6 +37,9 @@ func TestAnOlderLibraryWaitsForTheShardOfItsResults(t *testing.T) {
 		c.reconnect()
 		finishes := o.pileUpFinishes(c)
 		o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("k", o.down[0], true)}, forever))
+		state := encode("k", o.down[0], 1)
+		set := wire.Update{Kind: wire.Set, Pattern: encode("k", o.down[0], tuple.Int), Operand: state, Initial: state}
+		o.waiting = append(o.waiting, c.start(wire.Request{Op: wire.OpUpdate, Space: s.space, Updates: []wire.Update{set}}, forever))
 		t.Sleep(2*time.Second, 2*time.Second)
 		backlog := o.gateway.node.Gateway().Backlog
 		s.require(backlog() >= heavyBytes, "nothing bounds the finishes past the share", s.openCalls)
@@ -230,7 +233,7 @@ func (o *outage) pileUpUpdates() {
 		return wire.Request{Op: wire.OpUpdate, Space: s.space, Updates: []wire.Update{update}}
 	}
 	library, plain := s.newClientAt(o.gateway), s.newClientAt(o.gateway)
-	plain.cannotResend = true
+	plain.cannotResend, plain.servesHTTP = true, true
 	plain.reconnect()
 	for range 30 {
 		out := wire.Request{Op: wire.OpOut, Space: s.space, Tuples: encode("k", o.down[0], true)}
