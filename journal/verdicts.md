@@ -44,6 +44,7 @@ The model found one more road. A short outage among a lone worker's last 100 job
 Those measurements had bad jobs that failed as quickly as good ones finished. A bad job that takes 40 times as long holds its slot 40 times as long, so 1% of the jobs fill a third of the slots, and a healthy campaign ends with many failures and no success (349).
 A failure is therefore no sign of a fault if it lingered, as measured against the worker's mean. The longest success would be no measure, since under a program's own time limit it is as long as a failure.
 A worker that joins when only passed-over jobs are left can never get evidence (354). It leaves them to the worker that marked them.
+The first fix of 349 passed the model, whose workers have one slot, and failed with 64 Python processes: the slow jobs were passed over, came back new, and were answered for in their second run. So an excuse now travels in the job's mark.
 
 The model bounds the tries that good jobs lose in every row. Rows with outages, or with several faults, state a bound of their own, which is near what was measured.
 In "last jobs that hang", 9 or 10 of the ten workers doubt, by the order in which they meet the jobs.

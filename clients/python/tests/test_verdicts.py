@@ -162,3 +162,15 @@ def test_a_job_that_finished_before_a_failure(seconds, timed_out, later_start, i
     evidence.note_success(later_start, 100, "good", 0, 0)
     evidence.note_failure(Failure("bad", seconds, True, False, False, 60, timed_out))
     assert bool(evidence.answered_for()) != is_cleared
+
+
+def test_nobody_answers_for_a_slow_job_that_was_overtaken_and_then_passed_over():
+    first, second = Evidence(), Evidence()
+    for evidence in first, second:
+        evidence.note_success(60, 1, "good", 0, 0)
+    failure = Failure("bad", 120, True, False, False, started_at=0)
+    first.note_failure(failure)
+    streak = first.note_passed_over("bad", 2)
+    first.note_failure(failure._replace(started_at=200))
+    second.note_failure(failure._replace(started_at=200, streak=streak, passed_over_at=120))
+    assert not first.answered_for() | second.answered_for()

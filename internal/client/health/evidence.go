@@ -22,8 +22,8 @@ type Mark struct {
 	At     time.Duration
 }
 
-// inheritedBit is added to the streak in the mark of an inherited job, so that the next worker inherits it too.
-const inheritedBit = 1
+// excusedBit is added to the streak in the mark of an excused job, so that the next worker does not answer for it either.
+const excusedBit = 1
 
 // newStreakID returns a name that is even and not 0.
 func newStreakID() uint64 { return 2 + 2*rand.Uint64N(1<<61) }
@@ -56,9 +56,8 @@ type stranger struct {
 	started     time.Duration
 	streak      uint64
 	answeredFor bool
-	// inherited is set if the worker that first passed the job over is left to answer for it. A worker that has
-	// finished nothing does that, since it may have come when only bad jobs were left.
-	inherited bool
+	// excused is set if there is evidence against the job, or another worker answers for it. That outlasts passing it over.
+	excused bool
 	// mostParked is 0, or what [Record.Witness] found that the campaign may end with.
 	mostParked int64
 	// guessed is set if the worker parked the job when it was new here, or for want of another job to try.
@@ -77,7 +76,7 @@ func (e *evidence) succeeded(s Success) {
 		clear(e.refuted)
 		clear(e.guesses)
 	}
-	e.refute(s.Streak &^ inheritedBit)
+	e.refute(s.Streak &^ excusedBit)
 	if len(e.known)+len(e.strangers) == 0 {
 		return
 	}
@@ -114,7 +113,7 @@ func (e *evidence) failed(f Failure) (known bool) {
 	if _, known := e.known[f.Job]; known {
 		return true
 	}
-	streak := f.Mark.Streak &^ inheritedBit
+	streak := f.Mark.Streak &^ excusedBit
 	isMarked := streak != 0 && !e.refuted[streak]
 	if isMarked && e.finished > 0 && f.Mark.At <= e.lastStart {
 		e.known[f.Job] = knownJob{streak: streak}
@@ -122,11 +121,14 @@ func (e *evidence) failed(f Failure) (known bool) {
 	}
 	s, seen := e.strangers[f.Job]
 	if !seen {
-		s.started, s.inherited = f.Started, isMarked && (e.finished == 0 || f.Mark.Streak&inheritedBit != 0)
+		s.started = f.Started
 	}
 	// A later job may have finished first. But a run that fails after the usual time may have met a fault since.
 	overtaken := e.lastStart > f.Started && (f.Took <= quickFailure || e.lingered(f))
-	s.answeredFor = s.answeredFor || f.New && !overtaken && !s.inherited
+	// A worker that has finished nothing may have come when only bad jobs were left.
+	inherited := isMarked && (!seen && e.finished == 0 || f.Mark.Streak&excusedBit != 0)
+	s.excused = !s.answeredFor && (overtaken || inherited || s.excused && s.streak != 0)
+	s.answeredFor = s.answeredFor || f.New && !s.excused
 	e.strangers[f.Job] = s
 	return false
 }
@@ -145,8 +147,8 @@ func (e *evidence) passedOver(job, streak uint64) uint64 {
 	}
 	s.streak = streak
 	e.strangers[job] = s
-	if s.inherited {
-		return streak | inheritedBit
+	if s.excused {
+		return streak | excusedBit
 	}
 	return streak
 }

@@ -252,6 +252,26 @@ func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
 	}
 }
 
+func TestNobodyAnswersForASlowJobThatWasOvertakenAndThenPassedOver(t *testing.T) {
+	first, second := NewRecord(64), NewRecord(64)
+	for _, r := range []*Record{first, second} {
+		r.Finished(Success{Job: func() uint64 { return 0 }, Started: time.Minute, Took: time.Second})
+	}
+	noCensus := func() *Census { return nil }
+	for job := range uint64(20) {
+		f := Failure{Job: 1 + job, New: true, Took: 2 * time.Minute}
+		if verdict := first.Failed(f, noCensus); !verdict.CostsTry {
+			f.Started = time.Hour
+			first.Failed(f, noCensus) // as before cluster version 3
+			f.Mark = Mark{verdict.Streak, time.Hour}
+			second.Failed(f, noCensus)
+		}
+	}
+	require.Equal(t, 20-trustedFailures, second.Streak())
+	require.Empty(t, first.Doubts().Jobs)
+	require.Empty(t, second.Doubts().Jobs)
+}
+
 func TestAJobThatADoubtedSlotPassesOverIsAnsweredFor(t *testing.T) {
 	r := NewRecord(2)
 	require.EqualValues(t, 7, r.FailedInSlot(Failure{Job: 1, New: true}, Verdict{Streak: 7}).Streak)

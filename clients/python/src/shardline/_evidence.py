@@ -17,8 +17,8 @@ QUICK_SECONDS = 1.0
 # The difference in length between two runs that means nothing.
 _JITTER_SECONDS = 0.01
 _MOST_KNOWN_JOBS = 100_000
-# It is added to the streak in the mark of an inherited job, so that others inherit it too.
-_INHERITED_BIT = 1
+# It is added to the streak in the mark of an excused job, so that others excuse it too.
+_EXCUSED_BIT = 1
 
 
 class Failure(NamedTuple):
@@ -55,9 +55,8 @@ class _Stranger:
     started_at: float
     streak: int = 0
     is_answered_for: bool = False
-    # The worker that first passed it over is left to answer for it. A worker that has finished
-    # nothing does that, since it may have come when only bad jobs were left.
-    is_inherited: bool = False
+    # There is evidence against it, or another worker answers for it. That outlasts passing it over.
+    is_excused: bool = False
     # How many parked jobs the campaign may end with, by a count at this job's failure.
     most_parked: float = math.inf
     is_parked: bool = False
@@ -94,7 +93,7 @@ class Evidence:
             self.known.clear()
             self._refuted.clear()
             self._guesses.clear()
-        self._refute(streak & ~_INHERITED_BIT)
+        self._refute(streak & ~_EXCUSED_BIT)
         for own in self.known.pop(job, None), self.strangers.pop(job, None):
             self._refute(own.streak if own else 0)
         for failed, other in list(self.strangers.items()):
@@ -116,7 +115,7 @@ class Evidence:
         """Return whether the job is known."""
         if failure.job in self.known:
             return True
-        streak = failure.streak & ~_INHERITED_BIT
+        streak = failure.streak & ~_EXCUSED_BIT
         is_marked = streak != 0 and streak not in self._refuted
         if is_marked and failure.passed_over_at <= self._last_start:
             self.known[failure.job] = _Known(streak)
@@ -126,11 +125,13 @@ class Evidence:
         is_overtaken = self._last_start > failure.started_at and (
             failure.seconds <= QUICK_SECONDS or self.has_lingered(failure)
         )
-        is_inherited = is_marked and (not self.finished or failure.streak != streak)
-        stranger = self.strangers.setdefault(
-            failure.job, _Stranger(failure.started_at, is_inherited=is_inherited)
-        )
-        stranger.is_answered_for |= failure.is_new and not (is_overtaken or stranger.is_inherited)
+        # A worker that has finished nothing may have come when only bad jobs were left.
+        is_newcomer = not self.finished and failure.job not in self.strangers
+        is_inherited = is_marked and (is_newcomer or failure.streak != streak)
+        job = self.strangers.setdefault(failure.job, _Stranger(failure.started_at))
+        was_excused = job.is_excused and job.streak != 0
+        job.is_excused = not job.is_answered_for and (is_overtaken or is_inherited or was_excused)
+        job.is_answered_for |= failure.is_new and not job.is_excused
         return False
 
     def has_lingered(self, failure: Failure) -> bool:
@@ -147,7 +148,7 @@ class Evidence:
         if job not in self.strangers:
             return 0
         self.strangers[job].streak = streak
-        return streak | _INHERITED_BIT if self.strangers[job].is_inherited else streak
+        return streak | _EXCUSED_BIT if self.strangers[job].is_excused else streak
 
     def note_parked(self, job: Hashable, streak: int, is_last_resort: bool) -> None:
         """It is a last resort if the worker has found no other job to try."""
