@@ -6,11 +6,11 @@
 
 **Cause.** The first field is part of a bag's key. Pebble keeps each table's first and last keys in memory, outside its cache. And each leader kept the keys of up to 1,024 written bags and 32 failing ones for display, whatever their size.
 
-**Fix.** From cluster version 3, a new tuple's first field is at most 128 KiB. Before that version a take is put back by an `out`, which must not be refused. Leaders keep no key of over 512 bytes for display, as the ledger does not.
+**Fix.** From cluster version 3, a new tuple's first field is at most 128 KiB. Before that version a take is put back by an `out`, which must not be refused. Leaders keep no key of over 512 bytes for display, where it was never shown.
 Hashing long fields in keys would need no limit, but would change the stored format and the order in which searches walk the bags.
 
 **Tests.** `gateway.TestANewTuplesFirstFieldIsBounded` and `leader.TestLongNamesAreNotKeptForDisplay`.
 
 `sim.TestTheLargestFinishFitsTheLog` now stores its jobs before the upgrade.
 
-**Cost.** A new limit. With 10,000 first fields of 130,000 bytes, a node of 256 MiB peaked at 223 MiB. The tables' keys still grow with their number, by up to 256 KiB each. Stored tuples past it stay usable, but cannot be written again. `bags` shows no writes or failed tries for a bag whose name is over about 500 bytes.
+**Cost.** A new limit. With 10,000 first fields of 130,000 bytes, a node of 256 MiB peaked at 223 MiB. The tables' keys still grow with their number, by up to 256 KiB each. Stored tuples past it stay usable, but cannot be written again.

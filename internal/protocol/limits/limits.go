@@ -131,7 +131,7 @@ const (
 	ClientMemoryBytes = 24 << 10
 	// HandshakeTime is how long a new connection may take to say what it is.
 	HandshakeTime = 10 * time.Second
-	// LargeFrameTime is how long a frame over 64 KiB may take to arrive.
+	// LargeFrameTime is how long a frame over 64 KiB may make no progress.
 	LargeFrameTime = 30 * time.Second
 )
 

@@ -28,7 +28,7 @@ type failures struct {
 
 // failed sees every failed try, also one that costs its job nothing, whose reason is [machine.PassedOver].
 func (l *leader) failed(bag store.BagKey, reason string) {
-	if len(bag) > trackedKeyBytes {
+	if len(bag) > reportedBytes {
 		return
 	}
 	before, known := l.failures[bag]

@@ -20,5 +20,6 @@ func TestLongNamesAreNotKeptForDisplay(t *testing.T) {
 	var report admin.Bags
 	require.NoError(t, json.Unmarshal(r.do(&command.Inspect{}).Body, &report))
 	require.Len(t, report.Bags, 1)
+	require.False(t, report.Cut, "the leader has a row that is too long to report")
 	require.Contains(t, string(report.Bags[0].Pattern), "short")
 }

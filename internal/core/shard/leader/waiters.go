@@ -242,9 +242,6 @@ func (w *waiters) eachSelective(class *class, batch []byte, visit matchVisitor) 
 // trackedBags bounds the bags whose writes are counted for display.
 var trackedBags = threshold.Of(1024, 2)
 
-// trackedKeyBytes bounds the keys of bags that are kept only for display.
-const trackedKeyBytes = 512
-
 // inserted sees every tuple that the machine stores.
 func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
 	l.inserts += uint64(count)
@@ -252,7 +249,7 @@ func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byt
 	if len(l.written) >= trackedBags {
 		clear(l.written)
 	}
-	if len(bag) <= trackedKeyBytes {
+	if len(bag) <= reportedBytes {
 		l.written[bag.At(0)] += uint64(count)
 	}
 	l.tellInserted(bag, first, count)
