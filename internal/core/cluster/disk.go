@@ -95,8 +95,32 @@ func (c *Cluster) DiskFull(shard uint32) bool {
 // OutOfRoom reports whether some live replica of a shard led here is in the last bytes of its disk. A follower
 // that went on past them could write no checkpoint, and so would never apply the entries that free its disk.
 func (c *Cluster) OutOfRoom(shard uint32) bool {
-	return c.engine.OutOfRoom() || c.hasFullVoter(shard, func(p *peer) bool { return c.awake < p.outOfRoomUntil })
+	return c.engine.OutOfRoom() || c.hasFullVoter(shard, c.saysOutOfRoom)
 }
+
+// MajorityOutOfRoom reports whether a shard led here has no majority without the replicas that are in the last bytes of their disks.
+func (c *Cluster) MajorityOutOfRoom(shard uint32) bool {
+	if !c.OutOfRoom(shard) {
+		return false
+	}
+	voters, withRoom := c.state.Groups[shard].Voters, 0
+	for _, id := range voters {
+		if c.isUpWithRoom(NodeID(id)) {
+			withRoom++
+		}
+	}
+	return withRoom <= len(voters)/2
+}
+
+func (c *Cluster) isUpWithRoom(node NodeID) bool {
+	if node == c.me.ID {
+		return !c.engine.OutOfRoom()
+	}
+	p := c.peers.byID[node]
+	return p != nil && !p.down && !c.saysOutOfRoom(p)
+}
+
+func (c *Cluster) saysOutOfRoom(p *peer) bool { return c.awake < p.outOfRoomUntil }
 
 func (c *Cluster) hasFullVoter(shard uint32, test func(*peer) bool) bool {
 	return c.peers.full > 0 && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {

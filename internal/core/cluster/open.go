@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/core/wal"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -71,6 +72,16 @@ func (c *Config) checkpointBytes() (log, mostLog, unsaved int64) {
 	return cmp.Or(c.LogBytes, 6*unsaved), cmp.Or(c.LogBytes, 16*unsaved), cmp.Or(c.LogBytes, unsaved)
 }
 
+// segmentBytes keeps a segment of the log and its spare, which even an empty node holds, a small part of a small disk.
+func (c *Cluster) segmentBytes() int64 {
+	const segmentsPerReserve = 8
+	bytes := cmp.Or(c.config.LogBytes/2, wal.MostSegmentBytes)
+	if usage, err := c.folder.fs.GetDiskUsage(c.folder.dir); err == nil && usage.TotalBytes > 0 {
+		bytes = min(bytes, int64(store.DiskReserve(usage.TotalBytes)/segmentsPerReserve))
+	}
+	return bytes
+}
+
 // open makes one attempt. damage is what the attempt before it found.
 func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster, error) {
 	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
@@ -114,7 +125,7 @@ func (c *Cluster) openReplicas() error {
 		OnlyCopy:  func() bool { return c.state != nil && c.state.Replicas == 1 },
 		MemoryDir: c.mirrorDir(c.me), Headroom: headroom, Log: c.log,
 		CheckpointBytes: logBytes, MostCheckpointBytes: mostLogBytes, UnsavedBytes: unsavedBytes,
-		SegmentBytes: config.LogBytes / 2, RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
+		SegmentBytes: c.segmentBytes(), RetainBytes: config.LogBytes * 4, RetainEntries: int(config.MemoryBytes / 512),
 	}, c.engine, owner{c})
 	if err != nil {
 		for _, machine := range c.replicas.opening {

@@ -35,6 +35,9 @@ func (h *Host) tickRetention() {
 	if t.cacheGrew && h.ticks%2 == 0 {
 		t.cacheGrew = !h.boundCache()
 	}
+	if h.engine.ShortOfRoom() {
+		h.log.ShedSpare()
+	}
 	if h.ticks%releaseTicks != 0 {
 		return
 	}

@@ -38,7 +38,10 @@ func Open(e env.Env, config Config) (*Node, error) {
 	f, b := &n.front, &n.back
 	f.back, b.front, f.leaders = b, f, map[uint32]cluster.NodeID{}
 	b.links = link.New(e, b)
-	b.host = leader.NewHost(e, b.links, func(shard uint32) bool { return b.DiskFull(shard) }, func(shard uint32) bool { return b.OutOfRoom(shard) })
+	b.host = leader.NewHost(e, b.links,
+		func(shard uint32) bool { return b.DiskFull(shard) },
+		func(shard uint32) bool { return b.OutOfRoom(shard) },
+		func(shard uint32) bool { return b.MajorityOutOfRoom(shard) })
 	b.host.MemoryBytes = config.MemoryBytes
 	var err error
 	if b.Cluster, err = cluster.Open(e, config, b); err != nil {

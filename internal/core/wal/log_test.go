@@ -251,6 +251,31 @@ func TestAQuietLogKeepsOneSpare(t *testing.T) {
 	require.Len(t, names, 2)
 }
 
+func TestFilesOfARunWithLargerSegmentsAreNotKeptAsSpares(t *testing.T) {
+	r := newRig(t)
+	r.write(3)
+	_, first := r.log.Segments()
+	for _, path := range []string{r.log.segmentPath(first), "log/900.spare"} {
+		file, err := r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{0}, 1<<20)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	require.NoError(t, r.open(1, false))
+	r.write(10)
+	_, last := r.log.Segments()
+	r.log.Release(last, last)
+	r.write(1)
+	names, err := r.disk.List("log")
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := r.disk.Stat("log/" + name)
+		require.NoError(t, err)
+		require.Less(t, info.Size(), int64(1<<20), name)
+	}
+}
+
 func TestAnyFailedWriteIsRepeated(t *testing.T) {
 	r := newRig(t)
 	r.before = func(errorfs.Op) error {

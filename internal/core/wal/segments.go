@@ -61,10 +61,26 @@ type spares struct {
 func (l *Log) tickSpares() {
 	s := &l.spares
 	s.pauseTicks = max(s.pauseTicks-1, 0)
-	if n := len(s.ready); n > 1 && l.env.Now()-l.current().begun > quietAfter {
+	if len(s.ready) > 1 && l.env.Now()-l.current().begun > quietAfter {
+		l.ShedSpare()
+	}
+}
+
+// ShedSpare gives the room of one spare back to the disk, unless it is the last.
+func (l *Log) ShedSpare() {
+	s := &l.spares
+	if n := len(s.ready); n > 1 {
 		l.removeFile(s.ready[n-1].path)
 		s.ready = s.ready[:n-1]
 	}
+}
+
+// fullSegmentBytes is the size of a segment under load.
+func (l *Log) fullSegmentBytes() int64 { return max(l.options.SegmentBytes, l.leastSegmentBytes()) }
+
+// isOversized reports whether a file would hold too much room as a spare. It may stem from a run with larger segments.
+func (l *Log) isOversized(bytes int64) bool {
+	return bytes > 2*max(l.fullSegmentBytes(), minSegmentBytes)
 }
 
 // removeFile ignores failure: the next Open deals with a file that is left over.
@@ -96,7 +112,7 @@ func (l *Log) rollIfFull() *opening {
 	if len(l.segments) > 0 {
 		old := l.current()
 		if !l.mustRoll {
-			if old.end < old.size || len(l.spares.ready) == 0 && old.end < max(l.options.SegmentBytes, l.leastSegmentBytes()) {
+			if old.end < old.size || len(l.spares.ready) == 0 && old.end < l.fullSegmentBytes() {
 				return nil
 			}
 			if l.env.Now()-old.begun < growWithin {
@@ -215,8 +231,8 @@ func (l *Log) releaseSegments() {
 		old := l.segments[0]
 		l.segments = l.segments[1:]
 		path := l.segmentPath(old.number)
-		if len(l.spares.ready)+l.spares.coming < l.maxSpares() && old.bytes() >= l.spares.targetSize {
-			file := l.newSpare(min(old.bytes(), max(l.options.SegmentBytes, l.leastSegmentBytes())))
+		if len(l.spares.ready)+l.spares.coming < l.maxSpares() && old.bytes() >= l.spares.targetSize && !l.isOversized(old.bytes()) {
+			file := l.newSpare(min(old.bytes(), l.fullSegmentBytes()))
 			dir := l.options.Dir
 			l.makeSpare(file, func() error {
 				if err := disk.Rename(path, file.path); err != nil {

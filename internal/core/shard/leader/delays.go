@@ -56,10 +56,11 @@ func (l *leader) shardTime() command.ShardTime {
 	return command.ShardTime{Now: now, Wall: d.leastWall + now - d.start}
 }
 
-// dueSpaces returns the spaces that need a Promote now. A Promote copies tuples, so it waits while the disk has no room for that.
+// dueSpaces returns the spaces that need a Promote now. A Promote copies tuples, so it waits while no majority has room for that.
+// It does not wait for a minority, since every retry of a failed job is a delayed tuple.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	if d.promoting > 0 || l.now() < d.lookAt || l.host.outOfRoom(l.shard) {
+	if d.promoting > 0 || l.now() < d.lookAt || l.host.majorityOutOfRoom(l.shard) {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())

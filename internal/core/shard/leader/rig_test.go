@@ -51,6 +51,8 @@ type rig struct {
 	applied  int
 	ticket   uint64
 	diskFull bool
+	// othersHaveRoom makes this node's disk a minority.
+	othersHaveRoom bool
 	// outvoted keeps read barriers from passing.
 	outvoted bool
 	seq      uint64
@@ -105,7 +107,10 @@ func (r *rig) open() {
 	require.NoError(r.t, err)
 	r.links = link.New(r, selfRouter{})
 	r.links.OpenServer(farShard, &r.far)
-	r.host = leader.NewHost(r, r.links, func(uint32) bool { return r.diskFull }, func(uint32) bool { return r.engine.OutOfRoom() })
+	r.host = leader.NewHost(r, r.links,
+		func(uint32) bool { return r.diskFull },
+		func(uint32) bool { return r.engine.OutOfRoom() },
+		func(uint32) bool { return r.engine.OutOfRoom() && !r.othersHaveRoom })
 	r.replica = r.host.Open(0, r.shard, r)
 	for _, entry := range r.log {
 		r.replica.Apply(0, entry)

@@ -82,6 +82,17 @@ func TestDueTuplesWaitForRoomToBeCopiedIn(t *testing.T) {
 	require.EqualValues(t, 1, r.waitingJobs())
 }
 
+func TestDueTuplesDoNotWaitForAFullMinority(t *testing.T) {
+	r := newRig(t, 1)
+	out := outOf(jobNumber(1)).(*command.Out)
+	out.Parcel.Runs[0].Schedule.DelayMillis = 100
+	r.othersHaveRoom = true
+	r.leaveFree(10)
+	r.do(r.request(out))
+	r.pass(2*time.Second, env.TickInterval)
+	require.EqualValues(t, 1, r.waitingJobs())
+}
+
 func TestTheLastOfADiskIsKeptForTakesThatFreeSome(t *testing.T) {
 	r := newRig(t, 1)
 	for range 50 {

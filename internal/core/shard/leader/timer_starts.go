@@ -43,7 +43,7 @@ func (l *leader) startDelays() {
 	}
 	s.held, s.covered, s.needed = nil, s.held, false
 	for _, space := range l.machine.TimedSpaces() {
-		if budget := l.machine.BudgetToStart(space); budget > 0 && !l.host.outOfRoom(l.shard) {
+		if budget := l.machine.BudgetToStart(space); budget > 0 && !l.host.majorityOutOfRoom(l.shard) {
 			c := l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})
 			s.promotes, s.needed = append(s.promotes, c), true
 			l.propose(c)

@@ -27,6 +27,8 @@ type Disk struct {
 	Stuck, NearlyFull, Full int
 	// LastBytes has the disk report only 20 MiB.
 	LastBytes bool
+	// TotalBytes, if set, is the size that the disk reports.
+	TotalBytes uint64
 
 	world *World
 	fs    *vfs.MemFS

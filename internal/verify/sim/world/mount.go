@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"io/fs"
 	"slices"
 	"strings"
@@ -116,14 +117,15 @@ func (m *mount) List(dir string) ([]string, error) {
 }
 
 func (m *mount) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	free := uint64(diskBytes / 2)
+	total := cmp.Or(m.disk.TotalBytes, diskBytes)
+	free := total / 2
 	if !isPebbles(path) && (m.disk.NearlyFull > 0 || m.disk.Full > 0) {
 		free = 64 << 20
 	}
 	if !isPebbles(path) && m.disk.LastBytes {
 		free = 20 << 20
 	}
-	return vfs.DiskUsage{AvailBytes: free, TotalBytes: diskBytes, UsedBytes: diskBytes - free}, nil
+	return vfs.DiskUsage{AvailBytes: free, TotalBytes: total, UsedBytes: total - free}, nil
 }
 
 type file struct {
