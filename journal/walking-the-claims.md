@@ -17,9 +17,21 @@ Going newest first gives a wait the claim that is likely to last longest, which 
 
 Only reading was used to compare the options. The figures of the chosen one are in the files of bugs [81](bugs/81-range-waits-search-all-claims.md) and [82](bugs/82-many-claims-cause-elections.md).
 
+## Finishes that wait for a shard
+
+Each check used to pause the leases of all such finishes in one turn. It now begins a round over them, which goes on in steps (`leader/pauses.go`).
+
+Steps alone would end a claim that a slow round has yet to reach: without the next rule, the test loses all its 99,998. So while rounds outlast their checks,
+only claims that were over when the last whole round began may end. Other claims then come back up to two rounds late.
+
+Marking each timer once, and asking at its expiry whether the finish still waits, would need no rounds. It was rejected on paper, since the leader also stands in
+for the gateway's reports, and those count by when they were made.
+
+The tests are in `leader/pauses_test.go`.
+
 ## What still takes one turn
 
 - Dropping a space ends all its claims in one entry, though their timers go later, and a checkpoint collects a pointer to each claim. Both are bounded by a shard's limit of claims.
-- While finishes wait for another shard, each check renews the leases of their next jobs.
+- A round of pauses begins by collecting a pointer to each waiting finish, and a check that is over half a second late adds to every timer's deadline.
 - A checkpoint copies one number for each pair of shards that have exchanged messages.
 - `status` may cross the deleted keys of drained bags once after a restart.

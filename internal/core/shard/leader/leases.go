@@ -44,6 +44,9 @@ type leases struct {
 	queue  timerQueue
 
 	lastCheck, nextCheck time.Duration
+	// Only claims whose time was over at the horizon may end. It is the last check, unless a round of pauses is behind.
+	horizon time.Duration
+	round   pauseRound
 	// searching are Settles that have had to wait for a search. Some may have been logged since.
 	searching []*call
 }
@@ -99,7 +102,7 @@ func (q *timerQueue) Pop() any {
 
 // startLeases times the claims that a new leader finds.
 func (l *leader) startLeases() {
-	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, lastCheck: -1, nextCheck: l.now()}
+	l.leases = leases{machine: l.machine, timers: map[uint64]*timer{}, lastCheck: -1, horizon: -1, nextCheck: l.now()}
 	l.leases.inherited = l.machine.WalkClaims(func(store.BagKey) bool { return true }, func(claim *machine.Claim) {
 		fresh := l.leases.fresh
 		switch last := len(fresh) - 1; {
@@ -275,21 +278,22 @@ func (l *leader) checkLeases() {
 		}
 	}
 	s.lastCheck, s.nextCheck = now, now+leaseCheckEvery
+	s.advanceHorizon()
 	l.expireClaims(&budget)
-	l.pauseLeasesOfFinishes()
+	l.pauseLeasesOfFinishes(&budget)
 	l.queueLeaseWork()
 }
 
 // queueLeaseWork has what the last check left over done in steps.
 func (l *leader) queueLeaseWork() {
 	s := &l.leases
-	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.mayLookAtTimer() {
+	if s.isQueued || s.inherited == nil && len(s.untimed) == 0 && !s.round.isUnderWay() && !s.mayLookAtTimer() {
 		return
 	}
 	s.isQueued = true
 	l.queueSearch(func() {
 		// Each kind gets a part, so that no flood of new claims keeps old ones from ending.
-		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.expireClaims} {
+		for _, work := range [...]func(*int){l.findInherited, l.startTimers, l.expireClaims, l.continuePauses} {
 			budget := stepBudget
 			work(&budget)
 			l.spend(stepBudget - budget)
@@ -300,7 +304,7 @@ func (l *leader) queueLeaseWork() {
 }
 
 func (s *leases) mayLookAtTimer() bool {
-	return len(s.queue) > 0 && s.queue[0].due <= s.lastCheck && s.unapplied < leaseCommandsAhead
+	return len(s.queue) > 0 && s.queue[0].due <= s.horizon && s.unapplied < leaseCommandsAhead
 }
 
 func (l *leader) proposeForLeases(c command.Command) {
@@ -332,7 +336,7 @@ func (l *leader) startTimers(budget *int) {
 	}
 }
 
-// expireClaims ends only claims whose time was over at the last check, since only a check allows for a pause of the leader.
+// expireClaims ends only claims whose time was over at the horizon, since only a check allows for a pause of the leader.
 func (l *leader) expireClaims(budget *int) {
 	var charged, orphans []uint64
 	var used command.Elapse
@@ -347,7 +351,7 @@ func (l *leader) expireClaims(budget *int) {
 		if !t.running {
 			l.restartTimer(t, now)
 		}
-		if t.end() > l.leases.lastCheck {
+		if t.end() > l.leases.horizon {
 			l.noteUsage(t, &used)
 			t.due = min(t.end(), t.nextNote(now))
 			heap.Fix(queue, t.place)
@@ -355,7 +359,7 @@ func (l *leader) expireClaims(budget *int) {
 		}
 		t.expiring, *budget = true, *budget-expiryCost-len(t.claim.Tuple)/bytesPerCost
 		heap.Remove(queue, t.place)
-		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.lastCheck < at) {
+		if at, ok := t.tooOldAt(); t.claim.Lease().Shared && (!ok || l.leases.horizon < at) {
 			orphans = append(orphans, t.claim.Secret())
 		} else {
 			charged = append(charged, t.claim.Secret())

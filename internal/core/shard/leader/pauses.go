@@ -1,11 +1,48 @@
 package leader
 
 import (
+	"container/heap"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 )
+
+// pauseRound goes through the claims of the finishes that waited at one check. While a shard is
+// down those may be a million, so a round goes on in steps, and the next begins only after it.
+type pauseRound struct {
+	startedAt time.Duration
+	// overran says that the round was still under way at a later check.
+	overran bool
+	// spans are paused next, and then those of the finishes.
+	spans    []pausedSpan
+	finishes []*pendingFinish
+}
+
+func (r *pauseRound) isUnderWay() bool { return len(r.spans)+len(r.finishes) > 0 }
+
+// pausedSpan is some claims, either listed or made by one request.
+type pausedSpan struct {
+	listed []uint64
+	made   secrets
+	// While finish waits, its gateway counts as connected to the claims' worker. It may be nil.
+	finish *pendingFinish
+}
+
+func (s *pausedSpan) next() (secret uint64, ok bool) {
+	switch {
+	case len(s.listed) > 0:
+		secret, s.listed = s.listed[0], s.listed[1:]
+	case s.made.count > 0:
+		secret, s.made = s.made.first, secrets{s.made.first + 1, s.made.count - 1}
+	default:
+		return 0, false
+	}
+	return secret, true
+}
+
+func (f *pendingFinish) isWaiting() bool { return len(f.receipts) > 0 }
 
 // pauseForSearch keeps a Settle's claims from running out while the leader searches for that Settle.
 func (l *leader) pauseForSearch(c *call) {
@@ -16,27 +53,74 @@ func (l *leader) pauseForSearch(c *call) {
 // pauseLeases has the claims' leases and maximum ages start again at the next check.
 func (l *leader) pauseLeases(secrets ...uint64) {
 	for _, secret := range secrets {
-		if t := l.timerOf(secret); t != nil {
+		switch t := l.timerOf(secret); {
+		case t == nil:
+		case t.noted == (command.Usage{}) && !t.expiring:
+			t.running, t.due = false, l.leases.nextCheck
+			heap.Fix(&l.leases.queue, t.place)
+		default: // rounds must not keep putting off the look that takes its logged usage back
 			t.running = false
 			l.lookAgainBy(t, l.leases.nextCheck)
 		}
 	}
 }
 
+// advanceHorizon is the part of a check that decides which claims may end. A round that outlasts
+// its check vouches for the claims of waiting finishes only up to its own start.
+func (s *leases) advanceHorizon() {
+	switch round := &s.round; {
+	case round.isUnderWay():
+		round.overran = true
+	case round.overran:
+		s.horizon, round.overran = round.startedAt, false
+	default:
+		s.horizon = s.lastCheck
+	}
+}
+
 // pauseLeasesOfFinishes charges no worker for the time that its finish waits here: neither on
 // the job that it has done, nor on the next one, which it has not seen yet.
-func (l *leader) pauseLeasesOfFinishes() {
+func (l *leader) pauseLeasesOfFinishes(budget *int) {
+	round := &l.leases.round
+	if round.isUnderWay() {
+		return
+	}
+	*round = pauseRound{startedAt: l.leases.lastCheck}
 	l.leases.searching = slices.DeleteFunc(l.leases.searching, func(c *call) bool { return c.preSearches == 0 && c.place == nil })
 	for _, c := range l.leases.searching {
-		l.pauseLeases(c.settle().Claims...)
+		round.spans = append(round.spans, pausedSpan{listed: c.settle().Claims})
 	}
 	for _, sender := range l.senders.active {
-		l.pauseStandbys(sender)
-		for _, finish := range sender.finishes {
-			if finish.call.Kind == command.KindSettle {
+		sender.dropWithdrawnStandbys()
+		round.finishes = append(round.finishes, sender.finishes...)
+	}
+	l.continuePauses(budget)
+}
+
+func (l *leader) continuePauses(budget *int) {
+	for round := &l.leases.round; *budget > 0 && round.isUnderWay(); *budget -= timerCost {
+		if len(round.spans) == 0 {
+			finish := round.finishes[0]
+			round.finishes = dropFirst(round.finishes)
+			switch asked := finish.call.Command.(type) {
+			case *command.Standby:
+				round.spans = append(round.spans, pausedSpan{listed: asked.Claims, finish: finish})
+			case *command.Settle:
+				*budget -= len(finish.answer.Others)
 				l.holdNextJobs(finish)
 			}
+			continue
 		}
+		span := &round.spans[0]
+		secret, ok := span.next()
+		if !ok {
+			round.spans = dropFirst(round.spans)
+			continue
+		}
+		if f := span.finish; f != nil && f.isWaiting() && !f.call.withdrawn {
+			l.noteConnected(secret, f.call.ticket.Caller())
+		}
+		l.pauseLeases(secret)
 	}
 }
 
@@ -46,12 +130,11 @@ func (l *leader) holdNextJobs(finish *pendingFinish) {
 	for i := range 1 + len(answer.Others) {
 		next := answer.OutcomeOf(i)
 		claims = claims || next.Count > 0
-		for n := uint64(0); n < next.Count && !c.withdrawn; n++ {
-			l.noteConnected(next.Secret+n, c.ticket.Caller())
-			l.pauseLeases(next.Secret + n)
+		if next.Count > 0 && !c.withdrawn {
+			l.leases.round.spans = append(l.leases.round.spans, pausedSpan{made: secrets{next.Secret, next.Count}, finish: finish})
 		}
 	}
-	if !c.withdrawn || !claims {
+	if !c.withdrawn || !claims || !finish.isWaiting() {
 		return
 	}
 	// Only the gateway knows whether its workers have gone, so it gets the claims now. The

@@ -132,22 +132,14 @@ func (l *leader) standBy(ticket link.Ticket, standby *command.Standby) {
 	l.awaitDelivery(c, &command.Outcome{Receipts: receipts}, nil, 0)
 }
 
-// pauseStandbys keeps the claims of a sender's standbys, and drops those whose callers have given up.
-func (l *leader) pauseStandbys(s *sender) {
+func (s *sender) dropWithdrawnStandbys() {
 	s.finishes = slices.DeleteFunc(s.finishes, func(finish *pendingFinish) bool {
 		c := finish.call
-		standby, ok := c.Command.(*command.Standby)
-		switch {
-		case ok && c.withdrawn:
-			c.answer(command.Outcome{Status: command.Cancelled})
-			return true
-		case ok:
-			for _, secret := range standby.Claims {
-				l.noteConnected(secret, c.ticket.Caller())
-			}
-			l.pauseLeases(standby.Claims...)
+		if _, ok := c.Command.(*command.Standby); !ok || !c.withdrawn {
+			return false
 		}
-		return false
+		c.answer(command.Outcome{Status: command.Cancelled})
+		return true
 	})
 }
 
