@@ -15,7 +15,11 @@ Only a descendant of a session's leader can join its groups, so something must r
 function `module`. So the worker runs its own executable. A start as far as `main` took 16 ms on a busy machine, so the launcher is the `init` of a package that comes early, and takes 9 ms with both of its
 program starts. It makes the witness the worker's child, since a program may wait for all of its own.
 
+A witness for every program did not scale: 256 slots ran out of 1,024 descriptors, and 1,024 launches took seconds. So only up to 64 slots have them, if the limit of open files allows. Other workers
+always wait in full, which is as safe. Undoing the witnesses would have brought back a wrong answer, so their cost stays: 520 empty jobs a second with `-j 8`, against 2,100.
+
 A signal to the program's ID alone reaches no witness. Such a job is covered by the wait, which is as long as recent jobs take, up to 0.25 s.
 
 Python does not choose how a function starts programs, but its finishes are in the background. So it holds the finish of every job that had a program for the whole 0.25 s, and runs the next job meanwhile.
+With `ahead=0` it claims that job only with the finish, since earlier reads would miss it. A process that is merely still there may be an idle helper, so it makes a job wait only as long as jobs take.
 A failure is judged at once, since the order of failures and successes tells a broken worker from bad jobs. Only its charge waits.

@@ -12,4 +12,4 @@ if the loop is stopped meanwhile. The child goes on with the next job. See [late
 **Test.** Python's `test_work_late_stops.py`.
 
 **Cost.** Two system calls for each job. Jobs with programs are stored 0.25 s later, and their successors are claimed in a request of their own.
-A child that waits for its finishes, by `ahead=0` or its own calls, idles for that time, or for as long as its jobs take if that is less.
+A child that waits for its finishes, by `ahead=0` or its own calls, idles for that time, or for as long as its jobs take if that is less. Bugs 366 and 368 came of this fix.

@@ -10,4 +10,4 @@
 
 **Tests.** `worker.TestASignalToAProgramsGroupIsSeenAlthoughTheProgramHidesIt`, `TestAWitnessedProgramGetsWhatAnyOtherWould` and `cli.TestAProgramInheritsItsWorkersDescriptors`.
 
-**Cost.** Two more program starts for each job, about 7 ms on a busy machine where one plain start took 2 ms. One idle process and two descriptors for each running job.
+**Cost.** Two more program starts for each job, about 7 ms on a busy machine where one plain start took 2 ms. One idle process and three descriptors for each running job. Bugs 367 and 372 came of this fix.

@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 
+import shardline
 from shardline._work import late_stops
 from support import eventually
 
@@ -60,6 +61,35 @@ def test_only_jobs_with_programs_are_noticed(space):
 
 def test_a_child_that_idles_meanwhile_waits_no_longer_than_its_jobs_take():
     waits = late_stops.Waits()
-    assert waits.after(0.01, idles_child=True) == late_stops.SIGNAL_SKEW
-    assert waits.after(0.001, idles_child=True) == 0.01
-    assert waits.after(0.001, idles_child=False) == late_stops.SIGNAL_SKEW
+    assert waits.after(0.01, is_brief=True) == late_stops.SIGNAL_SKEW
+    assert waits.after(0.001, is_brief=True) == 0.01
+    assert waits.after(0.001, is_brief=False) == late_stops.SIGNAL_SKEW
+
+
+def test_without_work_ahead_reads_see_the_finish_of_a_job_with_a_program(space):
+    def step(job):
+        subprocess.run(["sleep", "0.02"], check=True)
+        job.update(shardline.set(("state", int), ("state", job.reads[0][1] + 1)))
+
+    space.out_many([("state", 0), *(("step", n) for n in range(6))])
+    space.work(step, "step", int, reads=[("state", int)], processes=1, ahead=0, until_done=True)
+    assert space.read("state", int) == ("state", 6)
+
+
+def test_jobs_beside_an_idle_helper_wait_only_briefly(space, monkeypatch):
+    helpers, were_brief = [], []
+
+    def after(self, seconds, is_brief):
+        were_brief.append(is_brief)
+        return 0
+
+    def step(job):
+        if not helpers:
+            helpers.append(subprocess.Popen(["sleep", "600"]))
+        if job.tuple[1]:
+            job.out("step", job.tuple[1] - 1)
+
+    monkeypatch.setattr(late_stops.Waits, "after", after)
+    space.out("step", 3)
+    space.work(step, "step", int, processes=1, until_done=True)
+    assert were_brief[1:] == [True] * 3

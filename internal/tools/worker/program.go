@@ -61,10 +61,6 @@ func (f *jobFailure) Error() string {
 func (w *worker) run(working context.Context, job shardline.Tuple) (results []shardline.Tuple, err error) {
 	ctx, cancel := context.WithCancelCause(working)
 	defer cancel(nil)
-	if w.TimeLimit > 0 {
-		timer := time.AfterFunc(w.TimeLimit, func() { cancel(timeLimit(w.TimeLimit)) })
-		defer timer.Stop()
-	}
 	claim, fields := shardline.ClaimOf(ctx), fieldsOf(job)
 	for _, read := range claim.Reads {
 		fields = append(fields, fieldsOf(read)...)
@@ -91,7 +87,12 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	})
 	cmd.Cancel = func() error { terminate(); return nil }
 	awaitLateStop := w.stops.begin()
-	witness, err := startWitnessed(cmd, w.guard.start)
+	witness, isWitnessed := new(witness), affordsWitnesses(w.Slots, openFileLimit())
+	if isWitnessed {
+		witness, err = startWitnessed(cmd, w.guard.start)
+	} else {
+		err = w.guard.start(cmd)
+	}
 	defer witness.stop()
 	_ = stderr.pipe.Close() // the program has its own copy
 	if err != nil && cmd.Process != nil {
@@ -105,11 +106,15 @@ func (w *worker) run(working context.Context, job shardline.Tuple) (results []sh
 	case err != nil:
 		return nil, shardline.Abort(err)
 	}
+	if w.TimeLimit > 0 { // a burst of starts can take seconds, which are not the program's
+		timer := time.AfterFunc(w.TimeLimit, func() { cancel(timeLimit(w.TimeLimit)) })
+		defer timer.Stop()
+	}
 	err = cmd.Wait()
 	// A program that traps the signal may exit with any code, so what it printed counts only if nobody has stopped it.
 	stop := context.Cause(ctx)
 	if stop == nil {
-		awaitLateStop(working, func() bool { return stoppedBySignal(cmd) || witness.hasDied() })
+		awaitLateStop(working, func() bool { return !isWitnessed || stoppedBySignal(cmd) || witness.hasDied() })
 		stop = context.Cause(working)
 	}
 	if err != nil || stop != nil { // the next try must not meet this one's processes

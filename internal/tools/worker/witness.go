@@ -31,7 +31,24 @@ var catPath = sync.OnceValue(func() string {
 	return path
 })
 
-const firstExtraFile = 3
+const (
+	firstExtraFile = 3
+	// mostWitnessedSlots bounds a burst of launches. More slots than this do hundreds of jobs a second even if each waits in full.
+	mostWitnessedSlots = 64
+	// A witnessed start has up to filesPerLaunch descriptors open, and the worker keeps ownFiles for its connections.
+	filesPerLaunch, ownFiles = 16, 128
+)
+
+// affordsWitnesses reports whether each program gets a witness. If not, every job's end waits for the whole signalSkew.
+func affordsWitnesses(slots int, openFiles uint64) bool {
+	return slots <= mostWitnessedSlots && uint64(slots*filesPerLaunch+ownFiles) <= openFiles
+}
+
+var openFileLimit = sync.OnceValue(func() uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // 0 is the safe answer
+	return limit.Cur
+})
 
 // inheritedFiles are the descriptors that programs get from whoever started the worker, as by 3>log, up to
 // the first gap that has room for the launcher's. Others among them are nil.

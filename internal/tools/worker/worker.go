@@ -34,6 +34,8 @@ type Config struct {
 	Pattern shardline.Pattern
 	// Options are passed to [shardline.Client.Work].
 	Options []shardline.Option
+	// Slots is how many programs those options let run at once.
+	Slots int
 	// Command is the program and the arguments that come before the job's fields.
 	Command []string
 	Env     []string

@@ -30,6 +30,7 @@ class Held:
     seat = 0
     timed_out = False
     had_program = False
+    had_only_helpers = False
     tuples = b""
     updates: Sequence[Message] = ()
     child: Child | None = None

@@ -25,7 +25,8 @@ import msgpack
     LEAVING,  # The child takes no more jobs.
     CUT_OFF,  # Its jobs keep failing on a connection that a crash has closed.
     HAD_PROGRAM,  # The job of the next report did.
-) = range(11)
+    HAD_HELPER,  # That job only ran beside a process that its child has not collected.
+) = range(12)
 
 
 class Reporter:

@@ -249,7 +249,9 @@ class Supervisor:
     @property
     def _stock(self) -> int:
         """The jobs beyond those that the children can run now, or minus the idle children."""
-        return self._unstarted_or_running + self._failures.resting - self._ready
+        # Without work ahead, the next job comes with a held-up finish, so its reads see that.
+        held_up = 0 if self._settings.most_ahead else len(self._held_up)
+        return self._unstarted_or_running + held_up + self._failures.resting - self._ready
 
     @property
     def _is_halted(self) -> bool:
@@ -436,8 +438,9 @@ class Supervisor:
             if kind == reports.LEAVING:
                 self._pool.see_off(child)
                 continue
-            if kind == reports.HAD_PROGRAM:
+            if kind in (reports.HAD_PROGRAM, reports.HAD_HELPER):
                 self._active[serial].had_program = True
+                self._active[serial].had_only_helpers = kind == reports.HAD_HELPER
                 continue
             child.reported_at = self._last_start = now
             if kind == reports.READY:
@@ -477,7 +480,7 @@ class Supervisor:
 
         idles_child = not self._settings.most_ahead or job.seat in self._waiting_seats
         self._held_up.add(job)
-        self._tasks.spawn(end(self._waits.after(job.seconds, idles_child)))
+        self._tasks.spawn(end(self._waits.after(job.seconds, idles_child or job.had_only_helpers)))
 
     def _note_finish(self, job: Held, child: Child, tuples: bytes, updates: Any) -> None:
         size = endings.results_size(tuples, updates)
