@@ -1,0 +1,44 @@
+# The bound of 5 s with five replicas
+
+This check has still not passed. [The final check](final-check.md#five-replicas-on-128-mib) has its first failures, on 26 cores.
+
+```sh
+faultcheck --python PYTHON --replicas 5 --small-thresholds --deep 5000 --duration 8m --seed 19649732
+```
+
+## Runs on eight cores
+
+Each was run once, on a shared machine. Only the first is the check as it stands, and the others were to run for 60 to 200 s.
+With `--max-stall 90s` a run goes on past its stalls, so its pass says only that no answer was wrong.
+
+| Run | Cores busy | Median `out` after 5 s | Longest stall | Result |
+|---|--:|--:|--:|---|
+| 944944c, unchanged | 93% | 0.10 to 0.24 s | 8.6 s | Failed in its first fault, after 21 s |
+| With `--memory=1GiB` | Not read | 0.12 to 0.20 s | 8.7 s | The same |
+| Release 0.2, with its own check | Not read | Not read | 19.7 s | The same, after 17 s |
+| `--max-stall 90s`, beside some builds | 93% | 0.11 to 0.49 s | 33.3 s | No wrong answer |
+| 288e1f2 with that and `--jobs 50 --ops 200 --open-takers 8` | 66 to 86% | Mostly 0.01 to 0.12 s | 6.6 s | One stall past the bound in 29 faults |
+
+An earlier try at the last run ended in [a false alarm](bugs/377-fault-check-took-a-lost-claim-for-a-finish.md).
+
+**On eight cores the check is starved.** It asks for 1,000 jobs a second and gets about 150, and its first fault brings the nodes to nine. More memory does not help there, and this is not new since 0.2.
+No one function is to blame. In two profiles of all nodes, the loops took 26 to 33%, the collector 10 to 17%, cold reads 10 to 13%, the store's writes 10 to 11%, and the rig's undo of file names 6 to 12%. These overlap a little.
+Heaps stayed under 40 MiB after 100 s. Whether the heap still fills at the full rate could not be seen.
+
+## Causes in the product
+
+None of these is mended. Each is worse with small thresholds, and changing those would change the check.
+
+| Request | Seen | Cause | What might mend it |
+|---|---|---|---|
+| A move to another space | With the light load, 449 tuples took 139 s. The check allows 250 ms for each, so that rate fails on a shipment of 600. | A batch had one to three tuples, as in 0.2. Each batch now first asks all its shards for their turn, and then all its targets for room. That took about 70 ms on an idle cluster. | Keep the turn and the answer about room for some time across a move's batches. Find out why batches end so early. |
+| A directed `top` or `rdp` by a range | The light load's one stall was such a `top`, just after four stores were damaged. Under the full load they took up to 40 s, mostly while replicas were being rebuilt. | Not traced. A guess is a search of cold blocks of four tuples, by a replica without the bag's index. | Trace that first. It may also be the `rdp` that once failed on an idle machine. |
+| An open `top` | Up to 15 s, starved | By reading: a large one asks four shards at a time and never widens, so 64 shards take 16 round trips. Small thresholds make any of two or more tuples large. | Widen while the answers still fit. |
+| An open `wait` | A median of 8 to 11 s, starved | By reading: three probes in a row, each of two rounds that begin with four shards and gain four in 100 ms. | Run the rounds wider. |
+
+An open count took 3 to 10 times as long as a directed one. The check's HTTP callers start again after 2 s, so once such a request needs longer than that, it ends only by luck.
+
+## What misleads
+
+- Reading `/metrics` measures the spaces. Its garbage then tops a heap profile that is taken just afterwards, with 9%.
+- The check names only the oldest late request, and stops soon after. To see what else is late, use `--max-stall` and `requests.tsv.gz`.
