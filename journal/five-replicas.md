@@ -19,7 +19,7 @@ With `--max-stall 90s` a run goes on past its stalls, so its pass says only that
 | `--max-stall 90s`, beside some builds | 93% | 0.11 to 0.49 s | 33.3 s | No wrong answer |
 | 288e1f2 with that and `--jobs 50 --ops 200 --open-takers 8` | 66 to 86% | Mostly 0.01 to 0.12 s | 6.6 s | One stall past the bound in 29 faults |
 
-An earlier try at the last run ended in [a false alarm](bugs/377-fault-check-took-a-lost-claim-for-a-finish.md).
+An earlier try at the last run ended in [bug 377](bugs/377-lost-claim-looked-like-a-finish.md).
 
 **On eight cores the check is starved.** It asks for 1,000 jobs a second and gets about 150, and its first fault brings the nodes to nine. More memory does not help there, and this is not new since 0.2.
 No one function is to blame. In two profiles of all nodes, the loops took 26 to 33%, the collector 10 to 17%, cold reads 10 to 13%, the store's writes 10 to 11%, and the rig's undo of file names 6 to 12%. These overlap a little.

@@ -3,6 +3,7 @@
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import pytest
 
@@ -114,10 +115,11 @@ def test_a_loop_that_keeps_going_does_so_after_the_clusters_trouble(space):
     assert_done_once(space, 1)
 
 
-def test_a_loop_goes_on_after_a_claim_has_run_out(space):
+@pytest.mark.parametrize("keep_going", [False, True])
+def test_only_a_loop_that_keeps_going_passes_over_a_claim_that_ran_out(space, keep_going):
     space.out("job", 0)
-    for job in space.jobs(*JOB, limit=1, max_age=1):
-        with job:
+    for job in space.jobs(*JOB, limit=1, max_age=1, keep_going=keep_going):
+        with nullcontext() if keep_going else pytest.raises(shardline.ClaimLost), job:
             note(job)
             assert space.read(*JOB, timeout=30) == ("job", 0)
     assert space.count("result", int).waiting == 0

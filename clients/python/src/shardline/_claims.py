@@ -493,7 +493,9 @@ class BaseJob(Results):
         try:
             yield from self._finish_patiently(None)
         except ShardlineError as failure:
-            if self._loop is not None and isinstance(failure, ClaimLost):
+            # What follows the block may rely on the finish, unless the program chose to keep going.
+            loop = self._loop
+            if loop and isinstance(failure, ClaimLost) and (failure.taken_back or loop.keep_going):
                 fate = "was taken back" if failure.taken_back else "has lost its claim"
                 warn(f"job {self.tuple!r:.200} {fate}, so its results were dropped")
                 return

@@ -55,15 +55,13 @@ def loop(space: shardline.Space) -> None:
         done = job.reads[0][1]
         if done < least:
             say("a claim read", job.reads[0], "after its worker had made that at least", least)
-        with job:
-            token = do(job)
-            try:
-                job.finish()  # in a loop, the block's own finish would only log a lost claim
-            except shardline.ClaimLost:
-                say("lost", job.tuple[1], token)
-            else:
-                say("finished", job.tuple[1], token)
-                least = done + 1
+        try:
+            with job:
+                token = do(job)
+            say("finished", job.tuple[1], token)
+            least = done + 1
+        except shardline.ClaimLost:
+            say("lost", job.tuple[1], token)
 
 
 def supervise(space: shardline.Space) -> None:
