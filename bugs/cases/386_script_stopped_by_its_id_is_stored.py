@@ -1,0 +1,35 @@
+"""A job that is stopped with its worker stores nothing (bugs 122, 251 and 326). The script has a
+trap and takes 60 ms. Each script gets SIGTERM by its process ID, as from `pkill`, and the worker
+0.2 s later. CONTROL=1 signals the scripts' process groups."""
+
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+from harness.cluster import INT, Cluster, verdict
+
+SCRIPT = r"""trap : TERM; sleep 0.06 & wait $!; printf 'docked\t%s\t%s\n' $2 $?"""
+kill = os.killpg if os.environ.get("CONTROL") else os.kill
+
+
+def stop_scripts(worker):
+    for task in Path(f"/proc/{worker}/task").iterdir():
+        for pid in (task / "children").read_text().split():
+            with contextlib.suppress(OSError):
+                if Path(f"/proc/{pid}/comm").read_text() == "bash\n":
+                    kill(int(pid), signal.SIGTERM)
+
+
+with Cluster(nodes=1, shards=4) as c:
+    c.http().must("out", tuples=[["job", n] for n in range(5000)])
+    for _ in range(3):
+        worker = c.spawn("work", '("job", ?int)', "--jobs", 8, "--", "bash", "-c", SCRIPT, "bash")
+        time.sleep(2)
+        stop_scripts(worker.pid)
+        time.sleep(0.2)
+        worker.terminate()
+        worker.wait()
+    cut = c.http().must("count", pattern=["docked", INT, 128 + signal.SIGTERM])["waiting"]
+    verdict(not cut, f"{cut} interrupted jobs are stored as done, in three stops")
