@@ -39,6 +39,17 @@ def assert_done_once(space, jobs):
     assert space.count(*JOB) == (0, 0, 0)
 
 
+@pytest.mark.parametrize("loop", [by_jobs, by_finish])
+def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy, loop):
+    def answer(request):
+        return {"code": next(codes)} if request.get("op") == _wire.FINISH else None
+
+    space.out("job", 0)
+    proxy.answer, codes = answer, iter(["outcome_unknown", "claim_lost"])
+    with pytest.raises(shardline.OutcomeUnknown):
+        loop(behind_proxy, limit=1)
+
+
 def test_errors_are_sorted_as_the_shared_table_says():
     reactions = {
         "waits": _patience.WAITS,

@@ -355,23 +355,25 @@ class BaseJob(Results):
 
     def _finish_patiently(self, name: str | None, timeout: float | None = None) -> Steps[None]:
         """A loop's job keeps its results for as long as the cluster cannot take them."""
-        may_have_run = False
+        unknown: OutcomeUnknown | None = None
 
         def attempt() -> Steps[None]:
-            nonlocal may_have_run
+            nonlocal unknown
             call = self._finish(name)
             call.timeout = None if timeout is None else seconds("timeout", timeout)
             try:
                 yield call
-            except OutcomeUnknown:
-                may_have_run = True
+            except OutcomeUnknown as error:
+                unknown = error
                 raise
-            except ClaimLost:
-                if not may_have_run:
-                    raise
-                self._note_end({})  # its results are stored, or it will run again
 
-        return attempt() if self._loop is None or timeout is not None else insist(attempt)
+        try:
+            yield from attempt() if self._loop is None or timeout is not None else insist(attempt)
+        except ClaimLost:
+            if unknown is None:
+                raise
+            self._note_end({})
+            raise unknown from None  # its results are stored, or it will run again
 
     def _release(self, name: str | None, delay: float = 0) -> Call[bool]:
         return self._give_back(self._request(_wire.RELEASE), name, delay)
