@@ -59,7 +59,7 @@ _offered: dict[int, _Offered] = {}
 _guards: dict[int, _Guard] = {}
 # Those that `end_job` must look at.
 _in_use: list[_Guard] = []
-# The threads that are reading a state, for which later releases of NumPy take the lock too.
+# The threads that are reading or setting a state, for which later NumPy takes the lock too.
 _looking: list[int] = []
 _lock = threading.RLock()
 os.register_at_fork(after_in_child=_lock._at_fork_reinit)  # type: ignore[attr-defined]

@@ -21,7 +21,7 @@ def watch(
     """Call a hook with each instance just before this method or property is got, or set.
 
     If on_get returns another instance, that one's attribute is got. wrap decorates the method,
-    or the property's getter.
+    or the property's getter and setter.
     """
     original = inspect.getattr_static(kind, name, None)
     if original is None:
@@ -38,7 +38,8 @@ def watch(
     def put(instance: object, value: object) -> None:
         if on_set is not None:
             on_set(instance)
-        original.__set__(instance, value)
+        setter = original.__set__ if wrap is None else wrap(original.__set__)
+        setter(instance, value)
 
     class Watched(property):
         def __get__(self, instance: object, owner: type | None = None) -> object:  # type: ignore[override]
