@@ -16,9 +16,10 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/sys/durable"
+	"github.com/shardline/shardline/internal/tools/localcluster"
 )
 
-const flagsName, sumsName = "flags.json", "flags.sum"
+const flagsName, sumsName = localcluster.FlagsName, "flags.sum"
 
 // savedFlags keeps the flags that a node was given in its data folder.
 type savedFlags struct {

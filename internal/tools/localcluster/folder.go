@@ -110,12 +110,8 @@ func (o *Options) separate(here, original place) error {
 
 // suspectCopy deals with a folder that may be a copy or the original. addrs are where its nodes are to start.
 func (o *Options) suspectCopy(addrs []string) error {
-	nextAddrs := map[string]string{}
-	for i, addr := range addrs {
-		nextAddrs[o.DataDir(i)] = addr
-	}
 	err := o.markNodes(func(disk vfs.FS, dirs []string, nonce uint64) error {
-		return cluster.SuspectCopies(disk, dirs, nonce, nextAddrs)
+		return cluster.SuspectCopies(disk, dirs, nonce, o.changedAddrs(addrs))
 	})
 	if errors.Is(err, cluster.ErrInseparable) {
 		return fmt.Errorf("%s was last run by an earlier release, and if it is a copy it would take its original's place, since %w. "+
