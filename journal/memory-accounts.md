@@ -6,10 +6,10 @@ A refusal must lose no take that has won, and must spare 6,000 workers and 5,000
 | What | Share of `--memory` | Past it |
 |---|---|---|
 | Reads, takes and updates at a gateway | 1/8 | Connections with over 24 KiB of them are refused. The limit of connections covers the rest. |
-| Pools and probes | 1/8 | Patterns take turns of at least 0.4 s. Past a queue of seven times the share, heavy connections get no new pattern. |
+| Pools and probes | 1/8, or [up to 832 MiB](bugs/376-patterns-take-turns-by-default.md) | Patterns take turns of at least 0.4 s. Past a queue of 7/8, heavy connections get no new pattern. |
 | The calls of counts, tops, pages and listings | 1/16 | Further ones wait. |
 | Stock tables | 1/32 | Claims of further patterns go through pools alone. |
-| Groups and parked calls at leaders | 1/4 | Costly waiters are refused, and all at twice that. |
+| Groups and parked calls at leaders | That of pools, and 1/8 | Costly waiters are refused, and all at a further 1/4. |
 | Unused groups | 1/32 | They are dropped at the next tick. |
 
 **Refusing safely.** A gateway cannot tell a retry from a first copy. A directed take or update is therefore refused by a logged `Close`, which gives a retry its recorded answer, and
@@ -17,7 +17,7 @@ its frame is dropped meanwhile. An open take is refused only while it has no und
 
 **Options that were not taken.** These were reasoned about, not measured.
 
-- Refusing every pattern past the share would refuse the 1,700th open pattern on a default node. Holding them back instead would leave a match untaken for ever.
+- Refusing every pattern past the share would refuse the 410th open pattern on a node of 512 MiB. Holding them back instead would leave a match untaken for ever.
 - Turns with no bound on the queue keep memory, but the time to find a match then grows without limit.
 - Having a full leader answer a `Reserve` without keeping it needs a new command. A plain refusal is understood by the gateways of 0.2 too.
 

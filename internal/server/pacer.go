@@ -102,6 +102,9 @@ func (cs *clients) hasRoom() bool {
 // read at once, so for them it is the callers who must have.
 func (c *client) isReady() bool {
 	cs := c.clients
+	if !c.resends { // It loses what the pacer has for it at a hang-up, so only client.send limits its socket.
+		return true
+	}
 	return c.conn.Unsent() < min(unreadToHold, cs.unsent.Limit/32) && (!c.conn.inProcess || cs.webReplies.HasRoom())
 }
 

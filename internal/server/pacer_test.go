@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The callers read in an order of their own, so the node must hold all the replies at once.
@@ -56,4 +58,19 @@ func TestDifferentLargeRepliesThatDoNotFitAreEachDeliveredOnce(t *testing.T) {
 	}
 	require.NoError(t, takers.Wait())
 	require.Zero(t, f.metric(0, "shardline_slow_readers_total"))
+}
+
+// Such a client loses what waits in the pacer when it is hung up on, but not what its socket has.
+func TestAClientThatCannotRepeatRequestsIsSentItsLargeRepliesAhead(t *testing.T) {
+	t.Parallel()
+	f := start(t, 1, "--memory", "2GiB")
+	c := f.open(0)
+	read := wire.Request{Op: wire.OpRd, Space: c.defaultSpace(), Pattern: encoded(t, `("big", ?bytes)`)}
+	for slot := range uint32(48) {
+		read.Slot = slot + 1
+		c.write(c.frame(read))
+	}
+	require.Empty(t, c.call(wire.Request{Op: wire.OpSpace, Seq: 2, Name: admin.DefaultSpace}).Code)
+	require.NoError(t, f.connect().Out(f.ctx, shardline.Tuple{"big", largePayload()}))
+	f.eventually(func() bool { return f.metric(0, "shardline_unsent_bytes") > 16<<20 })
 }

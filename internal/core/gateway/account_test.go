@@ -164,3 +164,12 @@ func TestSlowCountsAndListingsKeepWithinTheirShare(t *testing.T) {
 		require.LessOrEqual(t, (len(r.calls)-int(r.placement.Shards))*shardBytesHeld, r.gateway.fanned.limit)
 	}
 }
+
+func TestADefaultNodeHasPlacesForFiveThousandPatterns(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	const patterns = 5000
+	for i := range patterns {
+		p := r.gateway.places.newPlace(nil, fannedBytes(int(r.placement.Shards), len(encode(tuple.String, i, tuple.String))))
+		require.True(t, r.gateway.places.enter(&p, 0), "pattern %d has to take turns", i)
+	}
+}

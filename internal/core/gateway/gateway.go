@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/topology"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -101,7 +102,7 @@ type Stats struct {
 }
 
 // New returns a gateway with no clients. Of memoryBytes, which is 1 GiB if it is zero, writes that
-// wait for silent shards may use a quarter, and so may waiting requests, and their pools and probes.
+// wait for silent shards may use a quarter, and so may waiting requests. Their pools and probes get limits.OpenPatternBytes.
 // The calls of costly requests may use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
@@ -111,7 +112,8 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 	}
-	g.requests.limit, g.places.limit, g.fanned.limit, g.stocked.limit = memory/4, memory/4, memory/8, memory/16
+	g.requests.limit, g.fanned.limit, g.stocked.limit = memory/4, memory/8, memory/16
+	g.places.limit, g.places.queueLimit = limits.OpenPatternBytes(memory), queuedTurns*(memory/4)
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
 	return g
 }

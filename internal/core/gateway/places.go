@@ -50,7 +50,7 @@ type places struct {
 	account
 	// held is in the order of their turns' starts. Newcomers and returning tenants are served alternately.
 	held, newcomers, returning list.List
-	queuedBytes                int
+	queuedBytes, queueLimit    int
 	newcomersTurn              bool
 }
 
@@ -58,7 +58,7 @@ func (ps *places) newPlace(t tenant, bytes int) place {
 	return place{tenant: t, bytes: min(bytes, ps.limit/2)}
 }
 
-func (ps *places) isQueueFull() bool { return ps.queuedBytes >= queuedTurns*ps.limit }
+func (ps *places) isQueueFull() bool { return ps.queuedBytes >= ps.queueLimit }
 
 func (ps *places) holds(p *place) bool { return p.list == &ps.held }
 

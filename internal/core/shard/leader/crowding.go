@@ -3,19 +3,16 @@ package leader
 import (
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Each gateway bounds what its own clients wait for, but many gateways may send their waiters to one node. So
 // leaders count their groups and parked calls too. Past that share they turn away the waiters that cost most, which
-// are large or have a selective pattern of their own. Past twice the share they turn away all.
+// are large or have a selective pattern of their own. Half of Host.MemoryBytes later they turn away all.
 
-const (
-	// waitersShare is a divisor of Host.MemoryBytes.
-	waitersShare = 2
-	// parkedBytes is about the size of a call, apart from its command, and of its place in the link.
-	parkedBytes, smallCallBytes = 512, 1024
-)
+// parkedBytes is about the size of a call, apart from its command, and of its place in the link.
+const parkedBytes, smallCallBytes = 512, 1024
 
 // WaiterBytes is the memory of the patterns and calls that wait at this node's leaders.
 func (h *Host) WaiterBytes() int { return h.memory.waiterBytes }
@@ -29,11 +26,12 @@ func (g *group) bytes() int { return groupBytes + 2*(len(g.key)+len(g.class.fami
 
 // turnsAway refuses a call that is about to be parked, if it might wait for long and there is no room for that.
 func (l *leader) turnsAway(c *call) bool {
-	used, share := l.host.memory.waiterBytes, l.host.memoryBytes()/waitersShare
+	used, memory := l.host.memory.waiterBytes, l.host.memoryBytes()
+	share := limits.OpenPatternBytes(memory) + memory/4
 	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle || l.logVersion() < wire.Version2 {
 		return false
 	}
-	if g := c.group; used <= 2*share && len(c.encoded) <= smallCallBytes && (g.users > 0 || !g.pattern.Selective()) {
+	if g := c.group; used <= share+memory/2 && len(c.encoded) <= smallCallBytes && (g.users > 0 || !g.pattern.Selective()) {
 		return false
 	}
 	if r := c.request(); r != nil { // Only the log can tell that no other copy has won.

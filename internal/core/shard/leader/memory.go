@@ -40,6 +40,9 @@ type memoryWatch struct {
 	// claimBytes, and spaceClaims while claimsFull is set, are measured at each tick, and grow with each grant.
 	claimBytes  int
 	spaceClaims map[uint64]int
+	// excessBytes is how far a single space was past the whole share at the last tick. A burst of claims can get
+	// it there between two ticks, and that must not use up the reserve of the others.
+	excessBytes int
 	// waiterBytes is kept up by the leaders; see crowding.go.
 	waiterBytes int
 	spills      uint32
@@ -61,12 +64,26 @@ func (h *Host) watchMemory() {
 	h.memory.recordBytes, h.memory.takenBytes = records, 0
 	h.memory.claimBytes, h.memory.spaceClaims = claims, nil
 	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
+	if h.memory.claimsFull {
+		h.measureSpaces()
+	}
 	switch share := h.memoryBytes() / recordsShare; {
 	case len(h.leaders) == 0:
 	case records > share+share/2:
 		h.spillRecords(records/len(h.memory.replicas), 0)
 	case records > threshold.Of(share, 0):
 		h.spillRecords(records/len(h.memory.replicas), spillAfter)
+	}
+}
+
+func (h *Host) measureSpaces() {
+	m := &h.memory
+	m.spaceClaims, m.excessBytes = map[uint64]int{}, 0
+	for _, r := range m.replicas {
+		r.machine.AddClaimedBytes(m.spaceClaims)
+	}
+	for _, held := range m.spaceClaims {
+		m.excessBytes = max(m.excessBytes, held-h.memoryBytes()/claimsShare)
 	}
 }
 
@@ -116,21 +133,12 @@ func (l *leader) keepRoomForRecord(bytes int) {
 // useReserve reports whether a space may claim more although the share is full, and then counts that.
 func (h *Host) useReserve(space uint64, bytes int) bool {
 	m, share := &h.memory, h.memoryBytes()/claimsShare
-	held, known := m.spaceClaims[space]
-	if !known {
-		for _, r := range m.replicas {
-			held += r.machine.ClaimedBytesIn(space)
-		}
-	}
-	reserve := (share + share/reservesShare - m.claimBytes) / spaceReserve
+	held := m.spaceClaims[space]
+	reserve := (share + share/reservesShare + m.excessBytes - m.claimBytes) / spaceReserve
 	fits := held+bytes <= reserve || held == 0 && reserve > 0
 	if fits {
-		held, m.claimBytes = held+bytes, m.claimBytes+bytes
+		m.spaceClaims[space], m.claimBytes = held+bytes, m.claimBytes+bytes
 	}
-	if m.spaceClaims == nil {
-		m.spaceClaims = map[uint64]int{}
-	}
-	m.spaceClaims[space] = held
 	return fits
 }
 

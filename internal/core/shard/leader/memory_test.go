@@ -127,3 +127,28 @@ func TestTheReservesOfManySpacesAreBounded(t *testing.T) {
 	}
 	require.LessOrEqual(t, r.host.ClaimBytes(), share+share/4+2*largeJobBytes)
 }
+
+func TestABurstOfClaimsLeavesOtherSpacesTheirReserve(t *testing.T) {
+	r := newRig(t, 1)
+	const share = 5 * largeJobBytes
+	r.host.MemoryBytes = 3 * share
+	r.raiseVersion()
+	r.putLargeJobs(10)
+	for range 10 {
+		r.send(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true, Millis: 3_600_000}}))
+	}
+	r.settle()
+	r.pass(env.TickInterval, env.TickInterval)
+	require.Greater(t, r.host.ClaimBytes(), share+share/4)
+
+	out := r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("job", 0, make([]byte, largeJobBytes))}}}})
+	take := r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true}})
+	var outcome command.Outcome
+	for _, c := range []command.Command{out, take} {
+		command.RequestOf(c).Space = space + 1
+		r.links.Call(0, c, func(a *command.Answer) { outcome = a.Outcome })
+		r.pass(env.TickInterval, env.TickInterval)
+		r.settle()
+	}
+	require.EqualValues(t, 1, outcome.Count)
+}

@@ -270,3 +270,10 @@ func (t *claimTable) values() iter.Seq[*Claim] {
 		}
 	}
 }
+
+// AddClaimedBytes adds each space's part of ClaimedBytes to its sum.
+func (m *Machine) AddClaimedBytes(sums map[uint64]int) {
+	for space, total := range m.claims.spaces {
+		sums[space] += total.bytes
+	}
+}

@@ -1,0 +1,8 @@
+package limits
+
+// OpenPatternBytes is how much of a core's memory, which is half of its node's, the open patterns of one
+// gateway may hold. That is a quarter. Where enough is left for other uses, it is room for 5,000 patterns on 64 shards.
+func OpenPatternBytes(memory int) int {
+	const usualPatterns, otherUses = 832 << 20, 192 << 20
+	return max(memory/4, min(usualPatterns, memory-otherUses))
+}
