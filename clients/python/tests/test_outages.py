@@ -9,6 +9,7 @@ import pytest
 
 import shardline
 from shardline import _patience, _wire, errors
+from shardline._work.finisher import Finisher
 from support import ROOT, eventually
 
 JOB = ("job", int)
@@ -48,6 +49,30 @@ def test_a_finish_that_may_not_have_run_is_no_success(space, proxy, behind_proxy
     proxy.answer, codes = answer, iter(["outcome_unknown", "claim_lost"])
     with pytest.raises(shardline.OutcomeUnknown):
         loop(behind_proxy, limit=1)
+
+
+@pytest.mark.parametrize("op", [_wire.FINISH, _wire.SETTLE], ids=["alone", "in a batch"])
+def test_on_finish_is_not_told_that_stored_results_were_lost(
+    space, proxy, behind_proxy, op, monkeypatch
+):
+    def note_request(request):
+        if request.get("op") == op and request.get("tuples"):
+            finishes.append((request["slot"], request["seq"]))
+
+    def hide_first_outcome(reply):
+        if (reply.get("slot"), reply.get("seq")) in finishes[:1]:
+            reply["code"] = "outcome_unknown"
+        return True
+
+    if op == _wire.SETTLE:
+        finish = Finisher.finish
+        monkeypatch.setattr(Finisher, "finish", lambda self, jobs, *_, **__: finish(self, jobs, 0))
+    space.out("job", 0)
+    finishes, heard = [], []
+    proxy.answer, proxy.on_reply = note_request, hide_first_outcome
+    by_work(behind_proxy, until_done=True, on_finish=heard.append)
+    assert_done_once(space, 1)
+    assert [type(each.error) for each in heard] == [shardline.OutcomeUnknown]
 
 
 def test_errors_are_sorted_as_the_shared_table_says():

@@ -451,9 +451,9 @@ def test_with_nothing_ahead_a_job_starts_after_its_process_s_last_finish(space, 
         earlier.append(job.tuple[1])
         note(job)
 
-    async def send_some_late(finisher, request):
+    async def send_some_late(finisher, request, *doubt):
         await asyncio.sleep(next(delays))
-        return await send(finisher, request)
+        return await send(finisher, request, *doubt)
 
     earlier, delays, send = [], itertools.cycle((0, 0, 0.05)), Finisher._send
     monkeypatch.setattr(Finisher, "_send", send_some_late)
@@ -466,15 +466,15 @@ def test_with_nothing_ahead_a_job_starts_after_its_process_s_last_finish(space, 
 def events(monkeypatch):
     """Release one claim just before its batch is finished, and record what the loop then does."""
 
-    async def lose_a_claim(finisher, request):
+    async def lose_a_claim(finisher, request, *doubt):
         groups = request.get("groups")
         if lost and request.get("claim") == lost[0]:
             seen.append("asked why")
         if lost or not groups or groups[0]["end"] != _wire.END_FINISH:
-            return await send(finisher, request)
+            return await send(finisher, request, *doubt)
         lost.append((request["shard"], groups[0]["claims"][0]))
         await send(finisher, {"op": _wire.RELEASE, "space": request["space"], "claim": lost[0]})
-        reply = await send(finisher, request)
+        reply = await send(finisher, request, *doubt)
         seen.append("refused")
         return reply
 

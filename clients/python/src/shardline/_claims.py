@@ -21,7 +21,7 @@ from ._health import Verdict
 from ._log import warn
 from ._neighbours import neighbours
 from ._operations import Fields, new_call
-from ._patience import LONGEST_PAUSE, insist, insist_on
+from ._patience import LONGEST_PAUSE, Doubt, insist, insist_on
 from ._reads import Answer, Reads
 from ._results import Results
 from ._wire import ClaimID, Message
@@ -355,25 +355,20 @@ class BaseJob(Results):
 
     def _finish_patiently(self, name: str | None, timeout: float | None = None) -> Steps[None]:
         """A loop's job keeps its results for as long as the cluster cannot take them."""
-        unknown: OutcomeUnknown | None = None
 
         def attempt() -> Steps[None]:
-            nonlocal unknown
             call = self._finish(name)
             call.timeout = None if timeout is None else seconds("timeout", timeout)
-            try:
-                yield call
-            except OutcomeUnknown as error:
-                unknown = error
-                raise
+            yield call
 
+        is_patient, doubt = self._loop is not None and timeout is None, Doubt()
         try:
-            yield from attempt() if self._loop is None or timeout is not None else insist(attempt)
-        except ClaimLost:
-            if unknown is None:
+            yield from insist(attempt, doubt=doubt) if is_patient else attempt()
+        except ClaimLost as lost:
+            if (error := doubt.explain(lost)) is lost:
                 raise
             self._note_end({})
-            raise unknown from None  # its results are stored, or it will run again
+            raise error from None  # its results are stored, or it will run again
 
     def _release(self, name: str | None, delay: float = 0) -> Call[bool]:
         return self._give_back(self._request(_wire.RELEASE), name, delay)

@@ -21,6 +21,7 @@ from .errors import (
     Overflow,
     Overloaded,
     ScanLost,
+    ShardlineError,
     Timeout,
     TooLarge,
     Unauthorized,
@@ -36,29 +37,42 @@ FAILS_JOB = (Invalid, Overflow, TooLarge)
 _FIRST_PAUSE, LONGEST_PAUSE = 0.05, 1.0
 
 
-def insist(attempt: Callable[[], Steps[T]], deadline: float = math.inf) -> Steps[T]:
+class Doubt:
+    """Remembers that an attempt may have run, for callers to whom a later refusal is no proof."""
+
+    unknown: OutcomeUnknown | None = None
+
+    def explain(self, error: ShardlineError) -> ShardlineError:
+        """Return what to report of a finish, which may itself have ended the claim that is gone."""
+        return self.unknown if self.unknown and isinstance(error, ClaimLost) else error
+
+
+def insist(
+    attempt: Callable[[], Steps[T]], deadline: float = math.inf, doubt: Doubt | None = None
+) -> Steps[T]:
     """Repeat steps for as long as their errors will pass. Raise Timeout at the deadline."""
-    pause, unknown = _FIRST_PAUSE, None
+    pause, doubt = _FIRST_PAUSE, doubt or Doubt()
     while True:
         try:
             return (yield from attempt())
         except WAITS as error:
-            unknown = error if isinstance(error, OutcomeUnknown) else unknown
+            if isinstance(error, OutcomeUnknown):
+                doubt.unknown = error
             if time.monotonic() >= deadline:
                 raise Timeout(f"timed out: {error}") from error
         except (Closed, Unauthorized):
-            if unknown is not None:  # a refusal would promise that nothing changed
-                raise unknown from None
+            if doubt.unknown is not None:  # a refusal would promise that nothing changed
+                raise doubt.unknown from None
             raise
         yield max(0.0, min(pause, deadline - time.monotonic()))
         pause = min(2 * pause, LONGEST_PAUSE)
 
 
-def insist_on(new_call: Callable[[], Call[T]]) -> Steps[T]:
+def insist_on(new_call: Callable[[], Call[T]], doubt: Doubt | None = None) -> Steps[T]:
     """Insist on one request."""
 
     def attempt() -> Steps[T]:
         result: T = yield new_call()
         return result
 
-    return insist(attempt)
+    return insist(attempt, doubt=doubt)

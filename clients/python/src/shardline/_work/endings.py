@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from .. import _wire
 from .._call import Call, Steps
 from .._claims import Claimed
-from .._patience import insist_on
+from .._patience import Doubt, insist_on
 from .._wire import Message
 from .held import Held, Place
 
@@ -64,9 +64,9 @@ def end_one(op: int, claimed: Claimed) -> Message:
     return {"op": op, "space": claimed.space, "claim": claimed.claim}
 
 
-def send(request: Message) -> Steps[Message]:
+def send(request: Message, doubt: Doubt | None = None) -> Steps[Message]:
     """Make a request, and repeat it for as long as its errors will pass."""
-    return insist_on(lambda: Call(dict(request), dict))
+    return insist_on(lambda: Call(dict(request), dict), doubt)
 
 
 def _settle(place: Place, groups: Sequence[Message]) -> Message:

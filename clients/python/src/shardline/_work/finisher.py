@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import time
 from contextlib import suppress
+from copy import copy
 from typing import Protocol
 
 from .. import _claims, _wire
 from .._campaign import Options
 from .._claims import Claimed
 from .._link import Link
-from .._patience import DROPS_JOB, FAILS_JOB
+from .._patience import DROPS_JOB, FAILS_JOB, Doubt
 from .._wire import Message
 from ..errors import ShardlineError
 from . import endings
@@ -23,7 +24,6 @@ from .tasks import Tasks
 _GATHER_SECONDS = 0.01
 # From this depth a claim is worth its own request, which does not wait for results to be stored.
 _OWN_REQUEST_DEPTH = 64
-LOST = DROPS_JOB
 
 
 class Listener(Protocol):
@@ -81,7 +81,7 @@ class Finisher:
     async def end(self, job: Held, op: int, **keys: object) -> None:
         try:
             await self._send(endings.end_one(op, job.claimed) | keys)
-        except LOST:
+        except DROPS_JOB:
             self._listener.on_claim_lost()
         self.forget(job)
 
@@ -104,7 +104,7 @@ class Finisher:
             self.unstored_bytes += job.size
             if index < claiming_next or not self.has_settle:
                 ask = self.asks.add(int(index < claiming_next))
-                self._tasks.spawn(self._finish_alone(job, ask))
+                self._tasks.spawn(self._finish_alone(job, ask, Doubt()))
             else:
                 self._gathered.setdefault(job.place, []).append(job)
 
@@ -142,11 +142,11 @@ class Finisher:
 
     async def _finish_batch(self, place: Place, jobs: list[Held], ask: Ask) -> None:
         request = endings.finish_each(place, jobs) | self._claim_keys(ask.jobs, ahead=True)
-        sent_at = time.monotonic()
+        sent_at, doubt = time.monotonic(), Doubt()
         try:
-            reply = await self._send(request)
+            reply = await self._send(request, doubt)
             refused = {each.get("index", 0): each["code"] for each in reply.get("refusals", ())}
-        except (*FAILS_JOB, *LOST) as error:
+        except (*FAILS_JOB, *DROPS_JOB) as error:
             reply, refused = {}, dict.fromkeys(range(len(jobs)), error.code)
         finally:
             self.asks.end(ask)
@@ -156,23 +156,23 @@ class Finisher:
         self._depth.note_grant(now - sent_at, len(claims))
         if ask.jobs and not claims:
             self._depth.note_nothing_granted(now)
-        if any(lost.code in refused.values() for lost in LOST):
+        if any(lost.code in refused.values() for lost in DROPS_JOB):
             self._listener.on_claim_lost()
         for index in refused:  # alone, each gets an error of its own
-            self._tasks.spawn(self._finish_alone(jobs[index], self.asks.add(0)))
+            self._tasks.spawn(self._finish_alone(jobs[index], self.asks.add(0), copy(doubt)))
         self._note_stored([job for index, job in enumerate(jobs) if index not in refused])
         self._listener.on_granted(claims, sent_at, is_ahead=True)
         if "hint" in reply:
             self._source = place[0], reply["hint"][1]
 
-    async def _finish_alone(self, job: Held, ask: Ask) -> None:
+    async def _finish_alone(self, job: Held, ask: Ask, doubt: Doubt) -> None:
         request = endings.finish_one(job) | self._claim_keys(ask.jobs)
         sent_at = time.monotonic()
         try:
-            reply = await self._send(request)
-        except (*FAILS_JOB, *LOST) as error:
+            reply = await self._send(request, doubt)
+        except (*FAILS_JOB, *DROPS_JOB) as error:
             self._settle([job])
-            self._listener.on_not_stored(job, error)
+            self._listener.on_not_stored(job, doubt.explain(error))
             return
         finally:
             self.asks.end(ask)
@@ -186,7 +186,7 @@ class Finisher:
             if not self.has_settle:
                 await asyncio.gather(*(self.end(job, _wire.RELEASE) for job in jobs))
                 return
-            with suppress(*LOST):
+            with suppress(*DROPS_JOB):
                 await self._send(endings.return_each(jobs))
             for job in jobs:
                 self.forget(job)
@@ -199,8 +199,8 @@ class Finisher:
             return {}
         return _claims.wanted(options.pattern, most, options.terms | terms, options.reads)
 
-    async def _send(self, request: Message) -> Message:
-        return await self._tasks.drive(endings.send(request))
+    async def _send(self, request: Message, doubt: Doubt | None = None) -> Message:
+        return await self._tasks.drive(endings.send(request, doubt))
 
     def _note_stored(self, jobs: list[Held]) -> None:
         self._settle(jobs)

@@ -23,6 +23,7 @@ from .._health import Slots
 from .._judge import Judge
 from .._log import warn
 from .._loop import TURN_SECONDS
+from .._patience import DROPS_JOB, FAILS_JOB
 from .._schedule import tuples_of
 from ..aio import Space
 from ..errors import (
@@ -38,7 +39,7 @@ from . import endings, pool, reports
 from .child import MUST_NOT_YIELD, WorkJob
 from .depth import Depth
 from .failures import Failures
-from .finisher import LOST, Finisher
+from .finisher import Finisher
 from .held import Held
 from .late_stops import Waits
 from .nursery import Nursery
@@ -77,7 +78,7 @@ class Finish(NamedTuple):
     tuple: Tuple
     results: list[Tuple]
     error: ShardlineError | None
-    """Why the results were not stored, or None if they were."""
+    """None if the results were stored, OutcomeUnknown if they may be, or why they were not."""
 
 
 class Settings(NamedTuple):
@@ -375,7 +376,7 @@ class Supervisor:
     async def _renew(self, job: Held, **keys: bool) -> bool:
         """Return whether the job's shard has confirmed its claim."""
         request = endings.end_one(_wire.RENEW, job.claimed) | keys
-        with suppress(Timeout, *LOST):
+        with suppress(Timeout, *DROPS_JOB):
             await self._tasks.unless_stopping(endings.send(request), self._starts_within)
             return True
         return False
@@ -499,8 +500,9 @@ class Supervisor:
 
     def on_not_stored(self, job: Held, error: ShardlineError) -> None:
         self._announce([job], error)
-        if isinstance(error, LOST):
-            self._warn(job, f"was not finished: {error}")
+        if not isinstance(error, FAILS_JOB):
+            verdict = "was not finished" if isinstance(error, DROPS_JOB) else "may not be finished"
+            self._warn(job, f"{verdict}: {error}")
             self._finisher.forget(job)
             self.on_claim_lost()
         else:
