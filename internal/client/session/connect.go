@@ -253,7 +253,7 @@ func (s *Session) adopt(conn *connection, welcome *wire.Welcome, mayRedirect boo
 	}
 	at := now()
 	s.conn, s.cluster, s.knownAs, s.unreachable = conn, welcome.Cluster, welcome.Client, nil
-	s.version = max(s.version, welcome.ClusterVersion)
+	s.version, s.shards = max(s.version, welcome.ClusterVersion), max(s.shards, welcome.Shards)
 	s.stamps.hear(welcome.Stamp, at)
 	if !s.config.FixedAddrs {
 		s.learn(welcome.Addrs)

@@ -46,6 +46,8 @@ type Session struct {
 	conn    *connection // nil while reconnecting
 	addrs   []string    // in the order to try them; the current node is last
 	cluster uint64
+	// shards is Welcome.Shards, or 0 while no node has told it.
+	shards uint32
 	// knownAs is the last Welcome.Client.
 	knownAs uint64
 	// bound is set once the cluster has answered a request or may have been changed by one. Until

@@ -44,6 +44,8 @@ type Welcome struct {
 	Cluster uint64 `msg:"cluster,omitempty"`
 	// ClusterVersion says which requests the cluster follows. Absent, it is 1.
 	ClusterVersion uint32 `msg:"cluster_version,omitempty"`
+	// Shards is how many the cluster has. Nodes before release 0.3 leave it out.
+	Shards uint32 `msg:"shards,omitempty"`
 	// Client is what shards know the client as, which depends on its token. Package undoid needs it.
 	Client uint64 `msg:"client,omitempty"`
 	// Stamp is the cluster's clock, in milliseconds. See Request.Stamp.
@@ -164,6 +166,9 @@ type Request struct {
 	// ToSpace and ToPriority are where an OpMove puts its matches. One that is absent stays as it is.
 	ToSpace    uint64 `msg:"to_space,omitempty"`
 	ToPriority *uint8 `msg:"to_priority,omitempty"`
+	// StopAtLoads has an OpMove to another space answered with FromLoad, in place of a batch that may hold
+	// a load's numbered jobs. It is no argument of a named request. Versions below 3 ignore it.
+	StopAtLoads bool `msg:"stop_at_loads,omitempty"`
 	// Interrupted makes an OpRelease an EndInterrupt, with Error. Version 1 ignores it.
 	Interrupted bool `msg:"interrupted,omitempty"`
 	// Streak makes an OpRelease an EndPassOver, unless it is Interrupted. Versions below 3 ignore it.
@@ -350,6 +355,8 @@ type Reply struct {
 	Later [][]byte `msg:"later,omitempty"`
 	// Walked ends a requeue that has Walk.
 	Walked bool `msg:"walked,omitempty"`
+	// FromLoad says that a move has changed nothing because of its StopAtLoads.
+	FromLoad bool `msg:"from_load,omitempty"`
 	// TakenBack may come with the code "claim_lost". See EndTakeBack.
 	TakenBack bool `msg:"taken_back,omitempty"`
 	// Held has the claim on each tuple of an OpHeld.

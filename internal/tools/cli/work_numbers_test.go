@@ -3,11 +3,14 @@ package cli_test
 import (
 	"context"
 	"net"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/claimid"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/localcluster"
 	"github.com/shardline/shardline/internal/tools/localcluster/clustertest"
@@ -17,16 +20,20 @@ import (
 func TestNoSilentWrongAnswers(t *testing.T) {
 	runAll(t, map[string]func(*shell){
 		"first float": func(s *shell) {
-			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", int64(-11), 0.0})
+			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", int64(-11), 0.0}, false)
+		},
+		"first float of a finish": func(s *shell) {
+			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)}, true)
 		},
 		"first float in another field": func(s *shell) {
-			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)})
+			firstFloatWaitsForAnIntOnItsWay(s, shardline.Tuple{"best", -11.0, int64(0)}, false)
 		},
 		"two readings": twoReadingsCostNoTry, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
+		"notices' shard": noticesNeedNoOtherShard, "repeated finish": repeatedFinishGetsItsAnswer,
 	})
 }
 
-func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple) {
+func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple, byHand bool) {
 	client, err := shardline.Connect(s.Context(), s.cluster.Addrs())
 	require.NoError(s, err)
 	defer client.Close()
@@ -37,15 +44,71 @@ func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple) {
 	require.NoError(s, err)
 	done := worker.NewMerger(client, rules).Widen(s.Context(), whole)
 
-	other := s.start("work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5, 0.5)'`))
-	defer other.kill()
-	s.untilPrints(`"claimed":3`, "count", `("`+wire.MergeNotice+`", ?string, true)`, "--json") // one for each float of the two
+	args := []string{"work", jobs, "--keep-min", "best:1", "--", s.script(`echo '("best", -7.5, 0.5)'`)}
+	if byHand {
+		args = []string{"finish", s.claimID(jobs), `("best", -7.5, 0.5)`, "--keep-min", "best:1"}
+	}
+	other := s.start(args...)
+	if byHand {
+		defer other.exits(0)
+	} else {
+		defer other.kill()
+	}
+	s.untilPrints(`"claimed":3`, "count", `(?string, ?string, true)`, "--json") // one for each float of the two
 	require.NoError(s, claim.Finish(s.Context(), rules.Effects(whole)))
 	s.counts(jobs, 0, 1, 0)
 	done()
 	s.ok("wait", jobs)
 	s.prints(`("best", -11.0, 0.0)`, "scan", `("best", ?, ?)`)
 	require.NotContains(s, s.ok("status"), wire.MergeNotice)
+}
+
+func (s *shell) claimID(pattern string) string {
+	return strings.Fields(s.ok("claim", pattern, "--lease", "1h"))[0]
+}
+
+func noticesNeedNoOtherShard(s *shell) {
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithSpace(s.space))
+	require.NoError(s, err)
+	defer client.Close()
+	shardOf := func(t shardline.Tuple) uint32 {
+		require.NoError(s, client.Out(s.Context(), t))
+		claim, err := client.Claim(s.Context(), shardline.Pattern(t))
+		require.NoError(s, err)
+		handle, err := claimid.Parse(claim.ID())
+		require.NoError(s, err)
+		require.NoError(s, claim.Finish(s.Context(), shardline.Effects{}))
+		return handle.Claim.Shard
+	}
+	for _, name := range strings.Fields("a b c d e f g h") {
+		sum, notices := shardline.Tuple{name, int64(1)}, 0
+		merger := worker.NewMerger(client, worker.Rules{Add: map[string]int{name: 1}})
+		done := merger.Widen(s.Context(), []shardline.Tuple{sum})
+		for notice, err := range client.Held(s.Context(), shardline.Pattern{shardline.String, shardline.String, false}) {
+			require.NoError(s, err)
+			require.Equal(s, shardOf(sum), shardOf(notice.Tuple))
+			notices++
+		}
+		require.Equal(s, 1, notices)
+		done()
+		require.NoError(s, merger.Settle(s.Context()))
+	}
+}
+
+func repeatedFinishGetsItsAnswer(s *shell) {
+	s.ok("out", `("job", 1, "a")`, `("job", 2, "b")`, `("job", 3, "c")`)
+	var finishes [][]string
+	for i, result := range []string{`("total", 1, 0)`, `("total", 0.5, 0)`, `("total", 2, 0)`} {
+		finishes = append(finishes, []string{"finish", "--add", "total:1", "--id", strconv.Itoa(i), s.claimID(jobs), result})
+		s.ok(finishes[i]...)
+	}
+	for _, finish := range finishes {
+		s.ok(finish...)
+	}
+	s.prints(`("total", 3.5, 0)`, "scan", `("total", ?, ?)`)
+	other := s.start(append(finishes[2][:6], `("total", 3, 0)`)...)
+	other.exits(2)
+	require.Contains(s, other.stderr.String(), "other arguments")
 }
 
 func twoReadingsCostNoTry(s *shell) {
@@ -62,7 +125,7 @@ func twoReadingsCostNoTry(s *shell) {
 }
 
 func lostNoticeIsNoTuple(s *shell) {
-	const notices = `("` + wire.MergeNotice + `", ?string, ?bool)`
+	const notices = `(?string, ?string, ?bool)`
 	alive, die := context.WithCancel(s.Context())
 	defer die()
 	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithDialer(func(_ context.Context, addr string) (net.Conn, error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -66,11 +67,15 @@ func NewMerger(client *shardline.Client, rules Rules) *Merger {
 	return &Merger{client: client, rules: rules, families: map[string]*family{}}
 }
 
-// Note makes the families of results known to [Merger.Settle].
-func (m *Merger) Note(results []shardline.Tuple) { m.note(results) }
+// placement is that of the client's space, without its keys. A worker that cannot learn it has had no job.
+func (m *Merger) placement(ctx context.Context) tuple.Placement {
+	s, space := session.Of(m.client)
+	id, _ := s.SpaceID(ctx, space)
+	return tuple.Placement{Space: id, Shards: max(s.Shards(), 1)}
+}
 
 // note returns the family of each result, or nil.
-func (m *Merger) note(results []shardline.Tuple) []*family {
+func (m *Merger) note(ctx context.Context, results []shardline.Tuple) []*family {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	families := make([]*family, len(results))
@@ -83,7 +88,7 @@ func (m *Merger) note(results []shardline.Tuple) []*family {
 		f, known := m.families[shape]
 		if !known {
 			f = &family{shape: shape, bag: bagOf(result), field: field}
-			f.makeNotices()
+			f.makeNotices(m.placement(ctx))
 			m.families[shape] = f
 		}
 		f.widen(floatsOf(result))
@@ -95,7 +100,7 @@ func (m *Merger) note(results []shardline.Tuple) []*family {
 // Widen changes ints to floats in results that are about to be written, where others have floats.
 // The caller must call done once the job's claim has ended.
 func (m *Merger) Widen(ctx context.Context, results []shardline.Tuple) (done func()) {
-	families := m.note(results)
+	families := m.note(ctx, results)
 	// With one order for all, no two workers wait for each other's notices.
 	inOrder := slices.DeleteFunc(slices.Clone(families), func(f *family) bool { return f == nil })
 	slices.SortFunc(inOrder, func(a, b *family) int { return strings.Compare(a.shape, b.shape) })
@@ -128,13 +133,8 @@ func (m *Merger) Follow(ctx context.Context) {
 func (m *Merger) Settle(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
+	m.removeNotices(ctx)
 	for _, f := range m.known() {
-		for _, field := range f.notices {
-			for _, n := range []*notices{field.ints, field.floats} {
-				n.retire(ctx, nil)
-				n.sweep(ctx, m.client)
-			}
-		}
 		err := m.mergeAll(ctx, f)
 		if err == nil {
 			err = m.settlePinned(ctx, f)
@@ -147,6 +147,17 @@ func (m *Merger) Settle(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (m *Merger) removeNotices(ctx context.Context) {
+	for _, f := range m.known() {
+		for _, field := range f.notices {
+			for _, n := range []*notices{field.ints, field.floats} {
+				n.retire(ctx, nil)
+				n.sweep(ctx, m.client)
+			}
+		}
+	}
 }
 
 func (m *Merger) isSum(f *family) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/pace"
 )
@@ -17,6 +18,8 @@ import (
 // for the field, which is a claimed tuple, from before it looks for the other kind until its finish is stored. Of two that
 // collide, at least one sees the other's. An int then becomes a float, and a float waits for the ints'
 // notices to go and merges. That job is still claimed meanwhile, so the campaign is not over.
+//
+// A family's notices lie on the shard of its bag of ints, which a merge needs anyway.
 //
 // A dead worker's notice is parked when its lease runs out, where no take or wait meets it, and the next
 // worker to end removes it. If a notice cannot be had, the merge comes after the finish.
@@ -50,12 +53,23 @@ type fieldNotices struct {
 
 func (n fieldNotices) isIn(floats uint64) bool { return floats>>n.field&1 == 1 }
 
-func (f *family) makeNotices() {
+func (f *family) makeNotices(placement tuple.Placement) {
+	name := noticeName(placement, placement.Home(tuple.AppendSignature(nil, fieldsOf(shardline.Tuple(f.pattern(0))))))
 	for _, field := range f.numberFields() {
 		subject := fmt.Sprintf("%x/%d", f.shape, field)
 		f.notices = append(f.notices, fieldNotices{
-			field, &notices{tuple: shardline.Tuple{wire.MergeNotice, subject, false}}, &notices{tuple: shardline.Tuple{wire.MergeNotice, subject, true}},
+			field, &notices{tuple: shardline.Tuple{name, subject, false}}, &notices{tuple: shardline.Tuple{name, subject, true}},
 		})
+	}
+}
+
+// noticeName returns the first of the names that place a notice on this shard.
+func noticeName(placement tuple.Placement, shard uint32) string {
+	for n := 0; ; n++ {
+		name := fmt.Sprintf("%s/%d", wire.MergeNotice, n)
+		if placement.Home(tuple.AppendSignature(nil, fieldsOf(shardline.Tuple{name, "", false}))) == shard {
+			return name
+		}
 	}
 }
 
@@ -83,12 +97,18 @@ func (n *notices) hold(ctx context.Context, client *shardline.Client) (drop func
 
 func (n *notices) post(ctx context.Context, client *shardline.Client) (*shardline.Claim, error) {
 	for wait := noticeReuse; ; wait *= 2 {
-		if err := client.Out(ctx, n.tuple); err != nil {
-			return nil, err
-		}
 		brief, cancel := context.WithTimeout(ctx, wait) // another worker may have swept the tuple away
+		written := make(chan error)
+		go func() { // A claim that is there first gets the tuple as it is stored, before any sweep can.
+			err := client.Out(ctx, n.tuple)
+			if err != nil {
+				cancel()
+			}
+			written <- err
+		}()
 		claim, err := client.Claim(brief, shardline.Pattern(n.tuple), shardline.WithMaxAge(noticeMaxAge), shardline.WithTries(1))
 		isLate := err != nil && brief.Err() != nil
+		isLate = <-written == nil && isLate
 		cancel()
 		if !isLate || wait > noticeMaxAge {
 			return claim, err
@@ -116,6 +136,8 @@ func (n *notices) retire(ctx context.Context, which *notice) {
 }
 
 func (n *notice) leave(ctx context.Context) {
+	ctx, cancel := pace.Outlive(ctx, noticeReuse)
+	defer cancel()
 	n.users--
 	if n.users == 0 && n.claim.Finish(ctx, shardline.Effects{}) != nil {
 		_ = n.claim.Release(ctx) // its maximum age ends it otherwise

@@ -152,7 +152,7 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 			row(bag).Removed = removed
 		}
 	}
-	maps.DeleteFunc(rows, func(bag store.BagKey, _ *admin.Bag) bool { return bag.Is(bag.Space(), wire.Waiting, mergeNotices) })
+	maps.DeleteFunc(rows, func(bag store.BagKey, _ *admin.Bag) bool { return holdsMergeNotices(bag) })
 	l.spend(stepCost * len(rows))
 	return rows, cut
 }
@@ -220,7 +220,10 @@ func (l *leader) isKeyed(bag store.BagKey) bool {
 	return len(space.Keys) > 0 && placement.KeyField(tuple.Fields(bag.Signature().Pattern(), nil)) > 0
 }
 
-var mergeNotices = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte(wire.MergeNotice)}, {Kind: tuple.String}, {Kind: tuple.Bool}})
+func holdsMergeNotices(bag store.BagKey) bool {
+	fields := tuple.Fields(bag.Signature().Pattern(), nil)
+	return len(fields) == 3 && fields[2].Kind == tuple.Bool && strings.HasPrefix(string(fields[0].Data), wire.MergeNotice+"/")
+}
 
 // loadMarkers is the signature of the tuples that mark unfinished loads. See wire.Loading.
 var loadMarkers = tuple.AppendSignature(nil, []tuple.Field{{Kind: tuple.String, Data: []byte("loading")}, {Kind: tuple.String}, {Kind: tuple.String}})
