@@ -170,7 +170,7 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	case isBackupCommand(command):
 		c.backupCommand(command, body, done)
 	case command == admin.VouchNode:
-		reply(struct{}{}, c.vouch(body))
+		c.vouch(body, func(err error) { reply(struct{}{}, err) })
 	case command == admin.RebuildCatalog:
 		c.rebuildCatalog(body, func(err error) { reply(struct{}{}, err) })
 	default:
@@ -197,12 +197,19 @@ func (c *Cluster) Admin(command string, body []byte, done func(reply []byte, err
 	}
 }
 
-// vouch takes the operator's word for this node's disk, unless the node knows better.
-func (c *Cluster) vouch(body []byte) error {
-	consent, err := parseConsent(admin.VouchNode, body)
-	if err != nil {
-		return err
+func (c *Cluster) vouch(body []byte, done func(error)) {
+	switch consent, err := parseConsent(admin.VouchNode, body); {
+	case err != nil:
+		done(err)
+	case consent.AcceptLoss:
+		c.survey(func(conditions map[NodeID]*condition) { done(c.acceptLoss(conditions)) })
+	default:
+		done(c.takeOperatorsWord(consent))
 	}
+}
+
+// takeOperatorsWord vouches for this node's disk, unless the node knows better.
+func (c *Cluster) takeOperatorsWord(consent admin.Consent) error {
 	older := c.host.KnownOlder()
 	if older > 0 && !consent.AcceptLoss {
 		return errcode.New(errcode.Invalid, "this node's data folder is known to be damaged or out of date, so %d of its replicas may lack "+
@@ -216,7 +223,7 @@ func (c *Cluster) vouch(body []byte) error {
 	c.log.Warn("an operator vouched for this node's disk", "replicas_known_to_be_older", older)
 	if consent.AcceptLoss {
 		c.host.ReviveLost()
-		c.host.SkipLostTerms()
+		c.host.SkipLostTerms(c.termAfterLoss)
 	}
 	c.host.Vouch()
 	if c.settler != nil {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/cluster/placement"
@@ -31,11 +32,7 @@ func (c *Cluster) rebuildCatalog(body []byte, done func(error)) {
 			done(err)
 			return
 		}
-		c.log.Warn("an operator has the catalog rebuilt from this node's copy", "version", c.state.Version)
-		c.advance(c.state.Rebuilt(founders, uint16(c.env.Random()), wire.Version3), nil)
-		for _, member := range c.state.Members {
-			c.offerNews(NodeID(member.ID), 0)
-		}
+		c.beginGeneration(c.nextGeneration(founders, conditions))
 		c.Sync(func(err error) {
 			if err != nil {
 				err = errcode.New(errcode.OutcomeUnknown, "the new catalog has no leader yet; see `shardline status`")
@@ -45,21 +42,67 @@ func (c *Cluster) rebuildCatalog(body []byte, done func(error)) {
 	})
 }
 
+// nextGeneration returns the first version that would follow from this node's copy. The founders have all answered the survey.
+func (c *Cluster) nextGeneration(founders []uint64, conditions map[NodeID]*condition) *catalog.State {
+	c.log.Warn("an operator has the catalog rebuilt from this node's copy", "version", c.state.Version)
+	var boots []uint64
+	for _, id := range founders {
+		boots = append(boots, conditions[NodeID(id)].Boot)
+	}
+	next := c.state.Rebuilt(founders, boots, uint16(c.env.Random()), wire.Version3)
+	if amend := c.config.AmendSetting; amend != nil && c.version() < wire.Version3 {
+		next.Settings = nil
+		for _, setting := range c.View().Settings() {
+			next.Settings = append(next.Settings, catalog.Setting(amend(setting)))
+		}
+	}
+	return next
+}
+
+func (c *Cluster) beginGeneration(first *catalog.State) {
+	c.advance(first, nil)
+	for _, member := range c.state.Members {
+		c.offerNews(NodeID(member.ID), 0)
+	}
+}
+
+func (c *Cluster) listSurveyed(conditions map[NodeID]*condition) (members []surveyed) {
+	for _, member := range c.state.Members {
+		members = append(members, surveyed{member, conditions[NodeID(member.ID)]})
+	}
+	return members
+}
+
+// refuseOlderPrograms returns an error if a member that has answered could not follow a new generation.
+func (c *Cluster) refuseOlderPrograms(conditions map[NodeID]*condition) error {
+	for _, m := range c.listSurveyed(conditions) {
+		if m.condition != nil && m.Supports < wire.Version3 {
+			return errcode.New(errcode.Version, "%s runs an older program; upgrade it first", m.Addr)
+		}
+	}
+	return nil
+}
+
+// refuseOlderCopy returns an error unless this node's copy is the newest of those that have answered.
+func (c *Cluster) refuseOlderCopy(conditions map[NodeID]*condition) error {
+	for _, m := range c.listSurveyed(conditions) {
+		if m.condition != nil && m.Version > c.state.Version {
+			return errcode.New(errcode.Overloaded, "this node has yet to get the newer copy of the catalog that %s has; try again", m.Addr)
+		}
+	}
+	return nil
+}
+
 // planRebuild returns the new group's founders, or why there must be no rebuild.
 func (c *Cluster) planRebuild(conditions map[NodeID]*condition, consent admin.Consent) ([]uint64, error) {
-	var members []surveyed
+	if err := cmp.Or(c.refuseOlderPrograms(conditions), c.refuseOlderCopy(conditions)); err != nil {
+		return nil, err
+	}
+	members := c.listSurveyed(conditions)
 	var able []catalog.Member
-	for _, member := range c.state.Members {
-		m := surveyed{member, conditions[NodeID(member.ID)]}
-		members = append(members, m)
-		switch {
-		case m.condition == nil:
-		case m.Supports < wire.Version3:
-			return nil, errcode.New(errcode.Version, "%s runs an older program; upgrade it first", m.Addr)
-		case m.Version > c.state.Version:
-			return nil, errcode.New(errcode.Overloaded, "this node has yet to get the newer copy of the catalog that %s has; try again", m.Addr)
-		case member.Stores() && m.Older == 0:
-			able = append(able, member)
+	for _, m := range members {
+		if m.condition != nil && m.Stores() && m.Older == 0 {
+			able = append(able, m.Member)
 		}
 	}
 	switch {
@@ -96,13 +139,17 @@ func catalogIsLost(state *catalog.State, members []surveyed) bool {
 }
 
 // catalogVoters returns condition.CatalogVoters.
-func (c *Cluster) catalogVoters() (voters int) {
+func (c *Cluster) catalogVoters() int {
 	status, _ := c.host.Status(c.state.OwnGroup())
 	self, ok := status.On(c.me.ID)
 	if !ok || self.Learner || status.Unvouched && c.host.KnownOlder() > 0 || slices.Contains(c.host.Damaged(), c.state.OwnGroup()) {
 		return 0
 	}
-	for _, member := range status.Members {
+	return countVoters(status.Members)
+}
+
+func countVoters(members []consensus.Member) (voters int) {
+	for _, member := range members {
 		if !member.Learner {
 			voters++
 		}

@@ -20,6 +20,8 @@ type catalogReplica struct {
 	state             *catalog.State
 	unsaved           bool
 	catalogLeadership *catalogLeadership
+	// renewal takes the place of catalogLeadership after an accepted loss.
+	renewal *renewal
 }
 
 func openCatalogReplica(c *Cluster, shard *store.Shard, group consensus.Group) *catalogReplica {
@@ -44,12 +46,16 @@ func (c *Cluster) catalogLeadership() *catalogLeadership {
 	return c.catalogReplica.catalogLeadership
 }
 
-func (k *catalogReplica) Apply(_ uint64, data []byte) {
+func (k *catalogReplica) Apply(index uint64, data []byte) {
 	var entry catalog.Entry
 	if _, err := entry.UnmarshalMsg(data); err != nil {
 		k.c.condemn(fmt.Errorf("reading the catalog's log: %w", err))
 	}
 	if k.c.err != nil {
+		return
+	}
+	if entry.Successor != nil {
+		k.succeed(index, entry.Successor)
 		return
 	}
 	if k.state == nil {
@@ -84,8 +90,15 @@ func (k *catalogReplica) Save() {
 	}
 }
 
-func (k *catalogReplica) Lead(term uint64)        { k.catalogLeadership = newCatalogLeadership(k, term) }
-func (k *catalogReplica) Follow()                 { k.catalogLeadership = nil }
+func (k *catalogReplica) Lead(term uint64) {
+	if followsLoss(term) {
+		k.renewal = &renewal{}
+	} else {
+		k.catalogLeadership = newCatalogLeadership(k, term)
+	}
+}
+
+func (k *catalogReplica) Follow()                 { k.catalogLeadership, k.renewal = nil, nil }
 func (k *catalogReplica) Confirmed(ticket uint64) { k.catalogLeadership.confirmed(ticket) }
 
 func (k *catalogReplica) Close() {

@@ -260,6 +260,7 @@ func (c *Cluster) Tick() {
 	c.tickAsks()
 	c.tickSurvey()
 	c.tickBackups()
+	c.tickRenewal()
 	if catalogLeadership := c.catalogLeadership(); catalogLeadership != nil {
 		catalogLeadership.tick()
 		catalogLeadership.tickVersion()

@@ -249,4 +249,6 @@ type condition struct {
 	Version uint64
 	// CatalogVoters counts the catalog's voters, if the node is one and is not known to have lost anything of it.
 	CatalogVoters int
+	// Boot is as in heartbeat.
+	Boot uint64
 }

@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 15
+	// map header, size 16
 	// string "ID"
-	o = append(o, 0x8f, 0xa2, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x10, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -272,6 +272,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "CatalogVoters"
 	o = append(o, 0xad, 0x43, 0x61, 0x74, 0x61, 0x6c, 0x6f, 0x67, 0x56, 0x6f, 0x74, 0x65, 0x72, 0x73)
 	o = msgp.AppendInt(o, z.CatalogVoters)
+	// string "Boot"
+	o = append(o, 0xa4, 0x42, 0x6f, 0x6f, 0x74)
+	o = msgp.AppendUint64(o, z.Boot)
 	return
 }
 
@@ -396,6 +399,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "CatalogVoters")
 				return
 			}
+		case "Boot":
+			z.Boot, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Boot")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -410,11 +419,11 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *condition) Msgsize() (s int) {
-	s = 1 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 6 + msgp.IntSize + 8 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
+	s = 3 + 3 + msgp.Uint64Size + 4 + msgp.IntSize + 9 + msgp.BoolSize + 6 + msgp.BoolSize + 10 + msgp.IntSize + 6 + msgp.IntSize + 8 + msgp.IntSize + 10 + msgp.ArrayHeaderSize
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize
+	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

@@ -164,7 +164,11 @@ func (c *Cluster) foundGroup(number uint32, base uint64) {
 	for i, founder := range first.Replicas {
 		founders[i] = NodeID(founder.Node)
 	}
-	c.err = c.host.Bootstrap(number, base, founders)
+	if base != 0 && slices.Contains(c.state.FounderBoots, c.boot) {
+		c.err = c.host.BootstrapFresh(number, base, founders)
+	} else {
+		c.err = c.host.Bootstrap(number, base, founders)
+	}
 }
 
 func membership(settled catalog.Configuration) consensus.Membership {

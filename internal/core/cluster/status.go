@@ -94,7 +94,7 @@ func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
 		Damaged: len(c.host.Damaged()), Unstored: c.host.Unstored(), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
-		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(),
+		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(), Boot: c.boot,
 	}
 	if c.settler != nil {
 		m.Unsettled = c.settler.staysObstacle()

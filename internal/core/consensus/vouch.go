@@ -57,8 +57,6 @@ const (
 	fenceTicks = 50
 	// oneBadDiskVoters is the most voters among which no second disk may go back in time.
 	oneBadDiskVoters = 3
-	// mostLostTerms is far more elections than an old disk can have missed.
-	mostLostTerms = 1 << 20
 )
 
 type vouching struct {
@@ -115,15 +113,12 @@ func (h *Host) Vouch() {
 	}
 }
 
-// SkipLostTerms moves each replica in doubt past any term that the missing ones can have reached. It is for an
-// operator who gives those up, and Vouch follows it. Nodes that kept running believe in the leader of the latest
-// term that they have heard of, so they would never find one of an earlier term. The clock only serves to
-// pass an earlier skip that the disk has forgotten too.
-func (h *Host) SkipLostTerms() {
-	clock := uint64(max(h.env.Wall().Unix(), 0))
+// SkipLostTerms moves each replica in doubt on to the term that past returns for its present one. It is for an
+// operator who gives up the missing replicas, and Vouch follows it.
+func (h *Host) SkipLostTerms(past func(group uint32, term uint64) uint64) {
 	for _, r := range h.inOrder() {
 		if r.takesOperatorsWord() {
-			r.raiseTerm(max(r.state.Term+mostLostTerms, clock))
+			r.raiseTerm(past(r.group, r.state.Term))
 		}
 	}
 }

@@ -551,8 +551,8 @@ func (z *Configuration) Msgsize() (s int) {
 func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(2)
-	var zb0001Mask uint8 /* 2 bits */
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
 	_ = zb0001Mask
 	if z.Genesis == nil {
 		zb0001Len--
@@ -561,6 +561,10 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Changes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2
+	}
+	if z.Successor == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -588,6 +592,19 @@ func (z *Entry) MarshalMsg(b []byte) (o []byte, err error) {
 				o, err = z.Changes[za0001].MarshalMsg(o)
 				if err != nil {
 					err = msgp.WrapError(err, "Changes", za0001)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "successor"
+			o = append(o, 0xa9, 0x73, 0x75, 0x63, 0x63, 0x65, 0x73, 0x73, 0x6f, 0x72)
+			if z.Successor == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Successor.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Successor")
 					return
 				}
 			}
@@ -650,6 +667,23 @@ func (z *Entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "successor":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Successor = nil
+			} else {
+				if z.Successor == nil {
+					z.Successor = new(State)
+				}
+				bts, err = z.Successor.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Successor")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -673,6 +707,12 @@ func (z *Entry) Msgsize() (s int) {
 	s += 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Changes {
 		s += z.Changes[za0001].Msgsize()
+	}
+	s += 10
+	if z.Successor == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Successor.Msgsize()
 	}
 	return
 }
@@ -1144,8 +1184,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(14)
-	var zb0001Mask uint16 /* 14 bits */
+	zb0001Len := uint32(15)
+	var zb0001Mask uint16 /* 15 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1162,6 +1202,10 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Vacant == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000
+	}
+	if z.FounderBoots == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1262,6 +1306,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Vacant)))
 			for za0008 := range z.Vacant {
 				o = msgp.AppendUint64(o, z.Vacant[za0008])
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "FounderBoots"
+			o = append(o, 0xac, 0x46, 0x6f, 0x75, 0x6e, 0x64, 0x65, 0x72, 0x42, 0x6f, 0x6f, 0x74, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.FounderBoots)))
+			for za0009 := range z.FounderBoots {
+				o = msgp.AppendUint64(o, z.FounderBoots[za0009])
 			}
 		}
 	}
@@ -1503,6 +1555,25 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FounderBoots":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FounderBoots")
+				return
+			}
+			if cap(z.FounderBoots) >= int(zb0011) {
+				z.FounderBoots = (z.FounderBoots)[:zb0011]
+			} else {
+				z.FounderBoots = make([]uint64, zb0011)
+			}
+			for za0009 := range z.FounderBoots {
+				z.FounderBoots[za0009], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FounderBoots", za0009)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1537,6 +1608,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size))
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size))
 	return
 }

@@ -54,4 +54,6 @@ type Entry struct {
 	// Genesis is the first version, which the founder gave out before the group had a log.
 	Genesis *State   `msg:"genesis,omitempty"`
 	Changes []Change `msg:"changes,omitempty"`
+	// Successor is the first version of the next generation. It ends this log, and needs version 3.
+	Successor *State `msg:"successor,omitempty"`
 }

@@ -19,12 +19,12 @@ const (
 func Base(version uint64) uint64 { return version >> generationShift << generationShift }
 
 // Rebuilt returns the first version of the next generation, whose own group these nodes must found.
-func (s *State) Rebuilt(founders []uint64, chance uint16, clusterVersion uint32) *State {
+func (s *State) Rebuilt(founders, boots []uint64, chance uint16, clusterVersion uint32) *State {
 	const countShift = generationShift + generationChanceBits
 	next := *s
 	next.Version = (s.Version>>countShift+1)<<countShift | uint64(chance)<<generationShift | 1
 	next.LastSpace, next.ClusterVersion = s.LastSpace+skippedSpaces, max(s.ClusterVersion, clusterVersion)
-	next.Groups = slices.Clone(s.Groups)
+	next.Groups, next.FounderBoots = slices.Clone(s.Groups), boots
 	own := &next.Groups[s.OwnGroup()]
 	*own = Group{Voters: founders, Epoch: own.Epoch, Settled: foundedBy(founders)}
 	for i := range next.Groups {

@@ -126,6 +126,8 @@ type State struct {
 	// that have since said that they hold no replica. See rebuild.go.
 	Unconfirmed []uint32 `msg:",omitempty"`
 	Vacant      []uint64 `msg:",omitempty"`
+	// FounderBoots name the processes that the founders of this generation's own group ran when they were chosen.
+	FounderBoots []uint64 `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard

@@ -1,0 +1,20 @@
+# Accepted losses
+
+**Problem.** `node vouch --accept-loss` takes a group back in time. Other nodes and shards remember the lost time, by numbers that the group would use again.
+
+## The catalog
+
+| Option | Outcome |
+|---|---|
+| Rebuild from the newest copy, in place of vouching | A confirmed change may be in a remaining log and in no copy. The command promises to keep that. |
+| Skip versions within the same group | The group's indexes and replica IDs would still repeat, and the copies know those too. |
+| Elect a leader, and have it rebuild from its copy | A deposed leader and its successor could begin two generations, and one would later undo the other's changes. |
+| **Elect a leader, and have it log the next generation** | Chosen. The old log decides on one successor. |
+
+The leader must know that it follows a loss, also after restarts, and whichever node was vouched for. Its term says so: the command moves the group to the upper half of its generation's terms.
+Such a leader confirms no read and takes no change. It asks every member for its copy, so it loses only what no running node has heard of.
+
+I had not seen that a snapshot from before a generation has no replica of it. The case of bug 374 showed that. The command then founds the next generation directly, if most of the catalog's voters answer.
+
+**Limits,** which `rebuild-catalog` shares. If every node that answers has forgotten a generation, the next one has the same count, and chance decides between them when a node that knows the first returns.
+And the newest copy is the one with the highest version, even if a remaining log ends in entries that were never confirmed.
