@@ -38,6 +38,7 @@ func tuneRuntime(ctx context.Context, memoryBytes int64) {
 	if !storeCacheIsInHeap {
 		uncounted += memoryBytes / storeCacheShare
 	}
+	tuneMalloc()
 	debug.SetMemoryLimit(memoryBytes - max(memoryBytes/6, uncounted))
 	runtime.MemProfileRate = 8 << 20 // the default costs a busy node 1.5% of its time
 	if os.Getenv("GOGC") == "" {

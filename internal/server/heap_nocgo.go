@@ -3,3 +3,5 @@
 package server
 
 const storeCacheIsInHeap = true
+
+func tuneMalloc() {}

@@ -83,7 +83,7 @@ func TestBadFramesGetAClearErrorAndHurtNobody(t *testing.T) {
 		}
 		c := f.open(0)
 		require.NotEmpty(t, c.call(wire.Request{Op: 99}).Code)
-		require.NotEmpty(t, c.call(wire.Request{Op: wire.OpRd, Slot: limits.Slots}).Code)
+		require.NotEmpty(t, c.call(wire.Request{Op: wire.OpRd, Slot: limits.Slots + limits.SpareSlots}).Code)
 		require.Empty(t, c.call(wire.Request{Op: wire.OpPing}).Code, "a bad request in a good frame leaves the connection open")
 
 		c = f.dial(0, f.tls).greet(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: 99, Client: 1, Token: f.token}))

@@ -6,11 +6,13 @@
 
 **Cause.** Blocked calls could fill all of a client's slots.
 
-**Fix.** In both libraries, and so over HTTP, calls that may block leave the last 256 slots to others. Go refuses the next one, and names the limit.
+**A first fix** kept the last 256 slots from blocked calls, and had Python cancel its oldest ones in turns. That lowered a documented limit and broke the order of takers, and was undone.
 
-Python queues it, because programs that gather 100,000 takes rely on that. But a queued take could then wait for ever beside its match. So each second, the longest blocked calls are cancelled
-to make way, and are queued anew once the cluster has confirmed that they took nothing.
+**Fix.** From cluster version 3 a client has 4,096 spare slots beyond its 16,384. Go and HTTP give them only to calls that cannot block.
 
-**Tests.** `session.TestBlockedCallsLeaveSlotsForOthers`, `test_many_calls.py` and `test_engine.py`. Two older tests filled every slot with blocked calls, and now fill them with probes.
+Python queues further blocked calls, because programs that gather 100,000 takes rely on that. Its oldest 16,384 are never cancelled, and the others follow them in order, as in 0.2.
+A queued take could wait for ever beside its match, so queued calls visit the cluster for a second each in spare slots (`_slot_queue.py`). None does so ahead of an earlier take of its pattern.
 
-**Cost.** Go's limit for blocked calls falls from 16,384 to 16,128. A Python client past it sends up to 4,096 cancels a second, and those calls lose their place in line.
+**Tests.** `session.TestBlockedCallsLeaveSlotsForOthers`, `test_many_calls.py` and four in `test_engine.py`.
+
+**Cost.** A Python client past the limit goes through its blocked calls once a second, and sends up to 3,072 cancels. A visit earns no place in line against other clients. Until the cluster has version 3, the libraries act as in 0.2.

@@ -6,11 +6,13 @@
 
 **Cause.** The first field is part of a bag's key. Pebble keeps each table's first and last keys in memory, outside its cache. And each leader kept the keys of up to 1,024 written bags and 32 failing ones for display, whatever their size.
 
-**Fix.** From cluster version 3, a new tuple's first field is at most 128 KiB. Before that version a take is put back by an `out`, which must not be refused. Leaders keep no key of over 512 bytes for display, where it was never shown.
-Hashing long fields in keys would need no limit, but would change the stored format and the order in which searches walk the bags.
+**A first fix** refused first fields over 128 KiB. That lowered a documented limit, and was undone.
 
-**Tests.** `gateway.TestANewTuplesFirstFieldIsBounded` and `leader.TestLongNamesAreNotKeptForDisplay`.
+**Fix.** The store gives Pebble [a short key that sorts alike](../long-keys.md), and keeps the whole one in the value. Leaders keep no key of over 512 bytes for display, where it was never shown.
+In a build with cgo, glibc then still kept about 110 MiB of freed cache blocks, so blocks from 128 KiB on are now mapped by themselves.
 
-`sim.TestTheLargestFinishFitsTheLog` now stores its jobs before the upgrade.
+**Tests.** `store.TestLongFirstFieldsStayOutOfPebblesKeys`, `TestLongKeysAreFoundAndKeepTheirOrder`, `TestLongKeysAreStoredWholeWhileAnEarlierReleaseMayReturn` and `leader.TestLongNamesAreNotKeptForDisplay`.
+`sim.FuzzRequestsNearTheLimits` has first fields of 1 MiB again. No test covers the setting of glibc.
 
-**Cost.** A new limit. With 10,000 first fields of 130,000 bytes, a node of 256 MiB peaked at 223 MiB. The tables' keys still grow with their number, by up to 256 KiB each. Stored tuples past it stay usable, but cannot be written again.
+**Cost.** A stored format of version 3. With 500 first fields of 1 MB, a node of 256 MiB peaks at 229 MiB. Keys that were stored before the upgrade stay whole until their bags are empty,
+and so do new ones that share their first 1 KiB meanwhile.

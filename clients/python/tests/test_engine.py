@@ -492,29 +492,67 @@ def test_claims_that_do_not_fit_a_hello_are_listed_after_it(script):
     assert set(listed) == claims
 
 
-def test_blocked_takes_leave_slots_for_other_calls(script):
+def allow_spare_slots(script):
+    script.reply({"slot": 0, "seq": 0}, cluster_version=_wire.SPARE_SLOTS_VERSION)
+
+
+def take_named(script, name, number):
+    return script.submit(_operations.match("default", _wire.IN, ("job", number), name))
+
+
+def sent_in_a_turn(script):
+    for _ in range(11):
+        script.run_for(0.1)
+        script.pong()
+    return script.sent()
+
+
+def test_as_many_takes_block_as_the_limit_says_and_hold_up_no_other_call(script):
+    allow_spare_slots(script)
     for _ in range(_wire.MAX_SLOTS + 1):
         script.take()
-    script.sent()
+    assert len(script.sent()) == _wire.MAX_SLOTS
     script.submit(Call({"op": _wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
     assert script.sent_one()["op"] == _wire.OUT
 
 
-@pytest.mark.parametrize("has_won", [False, True])
-def test_more_blocked_takes_than_slots_take_turns(script, monkeypatch, has_won):
+def test_no_spare_slot_is_used_before_the_cluster_has_them(script, monkeypatch):
     monkeypatch.setattr(_wire, "MAX_SLOTS", 2)
-    monkeypatch.setattr("shardline._engine._SPARE_SLOT_IN", 2)
-    first, second = script.take("first"), script.take("second")
-    request = script.sent_one()
-    for _ in range(11):
-        script.run_for(0.1)
-        script.pong()
-    assert script.sent_one() == {**request, "cancel": True}
+    for number in range(3):
+        take_named(script, str(number), number)
+    script.submit(Call({"op": _wire.OUT, "space": SPACE, "tuples": JOB}, ignore))
+    assert [request["slot"] for request in sent_in_a_turn(script)] == [0, 1]
+
+
+def test_takes_of_one_pattern_keep_their_order_past_the_limit(script, monkeypatch):
+    monkeypatch.setattr(_wire, "MAX_SLOTS", 2)
+    allow_spare_slots(script)
+    for number in range(6):
+        script.take(str(number))
+    blocked = script.sent()
+    for number in range(6):
+        assert sent_in_a_turn(script) == []
+        assert blocked[0]["name"] == str(number)
+        script.reply(blocked.pop(0), tuples=JOB, count=1)
+        blocked += script.sent()
+
+
+@pytest.mark.parametrize("has_won", [False, True])
+def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
+    monkeypatch.setattr(_wire, "MAX_SLOTS", 1)
+    monkeypatch.setattr(_wire, "SPARE_SLOTS", 2)
+    allow_spare_slots(script)
+    take_named(script, "seated", 0)
+    first, second = take_named(script, "first", 2), take_named(script, "second", 1)
+    assert script.sent_one()["name"] == "seated"
+    (request,) = sent_in_a_turn(script)
+    assert request["name"] == "first"
+    assert sent_in_a_turn(script) == [{**request, "cancel": True}]
     script.reply(request, **({"tuples": JOB, "count": 1} if has_won else {"code": "timeout"}))
     assert first.ended == has_won
     request = script.sent_one()
     assert request["name"] == "second"
     script.reply(request, tuples=JOB, count=1)
     assert second.collect() == ("job", 1)
-    again = [(request["name"], "cancel" in request) for request in script.sent()]
+    again = [(request["name"], "cancel" in request) for request in sent_in_a_turn(script)]
     assert again == ([] if has_won else [("first", False)])

@@ -12,6 +12,7 @@ def test_each_gets_its_match_while_the_others_stay_blocked(
     kind, space, shardline_cluster, monkeypatch
 ):
     monkeypatch.setattr(_wire, "MAX_SLOTS", 64)
+    monkeypatch.setattr(_wire, "SPARE_SLOTS", 64)
     count = 100
 
     async def wait_for(client, n):

@@ -68,6 +68,7 @@ def test_a_won_take_keeps_its_slot_while_it_could_be_undone(script):
 
 def test_a_request_gets_the_slot_that_a_won_take_lets_go(script, monkeypatch):
     monkeypatch.setattr(_wire, "MAX_SLOTS", 1)
+    monkeypatch.setattr(_wire, "SPARE_SLOTS", 0)
     call = script.take()
     script.reply(script.sent_one(), tuples=JOB, count=1)
     script.take()

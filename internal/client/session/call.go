@@ -168,17 +168,27 @@ func checkSize(r *wire.Request) error {
 	return wire.CheckFrameSize(len(wire.Append(nil, r)) + laterBytes)
 }
 
-// blockingSlots leaves some slots to the requests that would wake the blocked ones, or end their claims.
-const blockingSlots = limits.Slots - limits.Slots/64
+// mostSlots is how many slots the cluster allows.
+func (s *Session) mostSlots() int {
+	if s.version < wire.Version3 {
+		return limits.Slots
+	}
+	return limits.Slots + limits.SpareSlots
+}
 
+// admit keeps the spare slots for the requests that would wake blocked ones, or end their claims.
 func (s *Session) admit(request *wire.Request) error {
-	switch inUse := len(s.slots) - len(s.free); {
-	case s.err != nil:
+	if s.err != nil {
 		return s.err
-	case inUse >= limits.Slots:
-		return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, which is the limit", limits.Slots)
-	case inUse >= blockingSlots && mayBlock(request):
-		return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, and the limit for one that may block is %d", inUse, blockingSlots)
+	}
+	if inUse := len(s.slots) - len(s.free); inUse >= limits.Slots {
+		limit := s.mostSlots()
+		if mayBlock(request) {
+			limit = limits.Slots
+		}
+		if inUse >= limit {
+			return errcode.New(errcode.Overloaded, "this client has %d requests outstanding, and the limit for this one is %d", inUse, limit)
+		}
 	}
 	return nil
 }

@@ -296,7 +296,7 @@ func TestLimitsAreRefusedBeforeSending(t *testing.T) {
 		requireCode(t, errcode.TooLarge, (<-begin(t.Context(), s, wire.Request{Op: wire.OpOut, Tuples: make([]byte, limits.FrameBytes)})).err)
 		n.expectNothing()
 		for range limits.Slots {
-			begin(context.Background(), s, wire.Request{Op: wire.OpRdp})
+			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
 		}
 		synctest.Wait()
 		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, out)).err)
@@ -304,12 +304,13 @@ func TestLimitsAreRefusedBeforeSending(t *testing.T) {
 }
 
 func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
-	script(t, twoNodes, func(t *testing.T, _ *nodes, s *Session, n *node) {
+	scriptInVersion3(t, func(t *testing.T, _ *nodes, s *Session, n *node) {
 		for range limits.Slots {
 			begin(context.Background(), s, wire.Request{Op: wire.OpRd})
 		}
 		synctest.Wait()
-		for len(n.requests) > 0 {
+		require.Len(t, n.requests, limits.Slots)
+		for range limits.Slots {
 			n.expect(wire.OpRd)
 		}
 		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, wire.Request{Op: wire.OpIn})).err)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/wal"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/sys/durable"
 )
 
@@ -68,6 +69,7 @@ func (c *Cluster) openStore() (*store.Engine, error) {
 	f := c.folder
 	options := store.Options{
 		Dir: f.path(dataName, storeName), MemoryBytes: c.config.MemoryBytes, Cores: c.config.Cores, OpenTables: c.config.OpenTables, Log: c.log,
+		ShortensKeys: func() bool { return c.me.Marked >= wire.Version3 },
 	}
 	damaged, err := f.exists(dataName, storeName, damageName)
 	if damaged {

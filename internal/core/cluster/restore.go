@@ -91,7 +91,7 @@ func (f *folder) fill(e *offline, seed Seed) error {
 	if err := f.makeData(); err != nil {
 		return err
 	}
-	engine, err := store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: restoreMemoryBytes})
+	engine, err := store.Open(e, store.Options{Dir: f.path(dataName, storeName), MemoryBytes: restoreMemoryBytes, ShortensKeys: func() bool { return true }})
 	if err != nil {
 		return err
 	}

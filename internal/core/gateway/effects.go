@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -77,7 +76,7 @@ func (r *router) routeTuples(batch []byte) error {
 		start := len(batch) - len(rest)
 		fields, rest, err = tuple.ReadInput(rest, fields)
 		if err == nil {
-			err = cmp.Or(tuple.CheckValues(fields), r.preparer.checkFirstField(&fields[0]))
+			err = tuple.CheckValues(fields)
 		}
 		if err != nil {
 			return errcode.New(errcode.From(err).Code, "tuple %d: %v", index, err)
@@ -105,15 +104,6 @@ func (r *router) routeTuples(batch []byte) error {
 	}
 	r.addRun(runShard, last, run)
 	return nil
-}
-
-// checkFirstField bounds the keys of bags, some of which the store must keep in memory. Before cluster
-// version 3, a tuple that nobody received is put back by an out, so none may be refused.
-func (p *preparer) checkFirstField(first *tuple.Field) error {
-	if len(first.Data) <= limits.FirstFieldBytes || p.view.ClusterVersion < wire.Version3 {
-		return nil
-	}
-	return errcode.New(errcode.TooLarge, "a first field of %d bytes is over the limit of %d; put a short name first", len(first.Data), limits.FirstFieldBytes)
 }
 
 // addRun joins a run to the last one of its shard if they have the same signature, as in a batch of keyed tuples.

@@ -20,8 +20,8 @@ func Prepare(r *wire.Request, view *topology.View) *Request {
 		return bind(new(ping), r)
 	case r.Op == 0 || r.Op > wire.LastOp:
 		return bind(&refusal{cause: errcode.New(errcode.Invalid, "unknown operation %d", r.Op)}, r)
-	case r.Slot >= limits.Slots:
-		return bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots)}, r)
+	case r.Slot >= limits.Slots+limits.SpareSlots:
+		return bind(&refusal{cause: errcode.New(errcode.TooLarge, "slot %d is past the limit of %d open requests", r.Slot, limits.Slots+limits.SpareSlots)}, r)
 	case r.Op == wire.OpSpace:
 		return bind(new(spaceLookup), r)
 	case r.Op == wire.OpAdmin:

@@ -68,11 +68,6 @@ func (p *preparer) checkUpdate(u *wire.Update, placement *tuple.Placement) (*rou
 		return nil, errcode.New(errcode.Invalid,
 			"an update needs a directed pattern: a value first, and for the space's key if it has one, and a type for every other field")
 	}
-	if len(u.Initial) > 0 {
-		if err := p.checkFirstField(&to.pattern.Fields[0]); err != nil {
-			return nil, err
-		}
-	}
 	pattern, signature, key := to.pattern, to.signature, to.keyField
 	fits := func(role string, encoded []byte) error {
 		var scratch [8]tuple.Field

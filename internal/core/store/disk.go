@@ -298,10 +298,15 @@ func (v *view) close() {
 
 // get returns a value that is valid until the next get.
 func (v *view) get(key []byte) (value []byte, found bool, err error) {
+	if key, err = v.storedKey(key); err != nil {
+		return nil, false, err
+	}
 	if !v.points.SeekPrefixGE(key) {
 		return nil, false, v.points.Error()
 	}
-	value, err = v.points.ValueAndErr()
+	if value, err = v.points.ValueAndErr(); err == nil {
+		_, value, err = wholePair(key, value)
+	}
 	return value, err == nil, err
 }
 
@@ -317,6 +322,20 @@ func (v *view) groups() (groups []uint32, err error) {
 // scan visits the keys of [lower, upper) until visit returns false. visit may
 // call get, but not scan.
 func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	lower, lowerErr := v.storedKey(lower)
+	upper, err := v.storedKey(upper)
+	if err = cmp.Or(lowerErr, err); err != nil || bytes.Compare(lower, upper) >= 0 {
+		return err
+	}
+	scanErr := v.scanStored(lower, upper, func(key, value []byte) bool {
+		key, value, err = wholePair(key, value)
+		return err == nil && visit(key, value)
+	})
+	return cmp.Or(err, scanErr)
+}
+
+// scanStored is scan for the keys and values as Pebble has them.
+func (v *view) scanStored(lower, upper []byte, visit func(key, value []byte) bool) error {
 	v.ranges.SetBounds(lower, upper)
 	for valid := v.ranges.SeekGE(lower); valid; valid = v.ranges.Next() {
 		value, err := v.ranges.ValueAndErr()

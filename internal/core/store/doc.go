@@ -39,6 +39,9 @@
 //	                                         of a block, the 4-byte hash of each field but the first
 //	8 home space bagID end                   a block
 //
+// A key of kind 2 that is over 1 KiB may be stored as its first 1 KiB and a label (long_keys.go). Its
+// value then begins with a zero byte, the key's size and the key. Snapshots have only whole keys.
+//
 // A block holds the tuples with numbers in [first, end), up to 1,024 of them and
 // 16 KiB unless it is a single tuple. Its value is end less first, the count of
 // tuples, the steps between their numbers if some are missing, and the tuples as

@@ -83,7 +83,7 @@ func (d *disk) emptySpans(spans []pebble.KeyRange) (empty []pebble.KeyRange) {
 	for _, span := range spans {
 		if bytes.Compare(span.Start, nextKey) > 0 {
 			nextKey, joins = allKeys.End, false
-			err := v.scan(span.Start, allKeys.End, func(key, _ []byte) bool {
+			err := v.scanStored(span.Start, allKeys.End, func(key, _ []byte) bool {
 				nextKey = slices.Clone(key)
 				return false
 			})

@@ -111,6 +111,7 @@ func (x *Exporter) Close() { x.view.close() }
 type Importer struct {
 	home   home
 	tables *tables
+	labels labeller
 	chunks uint64
 	kind   kind // of the last key written
 	key    []byte
@@ -124,7 +125,7 @@ var errBadChunk = errors.New("store: a snapshot chunk is damaged or out of order
 
 // Import starts to receive a snapshot. Nothing changes before Install.
 func (e *Engine) Import(group uint32) (*Importer, error) {
-	return &Importer{home: e.newHome(group), tables: e.disk.newTables(&e.tuning), kind: kindShard}, e.Err()
+	return &Importer{home: e.newHome(group), tables: e.disk.newTables(&e.tuning), labels: labeller{shortens: e.shortensKeys()}, kind: kindShard}, e.Err()
 }
 
 // Write takes the exporter's next chunk. After an error, call Abort.
@@ -166,7 +167,7 @@ func (im *Importer) write(chunk []byte) error {
 		}
 		im.advance(k)
 		im.key = append(im.key[:homeBytes], key...)
-		im.tables.add(edit{key: im.key, value: value})
+		im.tables.add(im.labels.shorten(edit{key: im.key, value: value}))
 	}
 	if last && im.pieces != nil {
 		return errBadChunk

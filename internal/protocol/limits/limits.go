@@ -6,19 +6,18 @@ import "time"
 
 // Sizes of what a request may carry.
 const (
-	Fields          = 64        // fields in a tuple or pattern
-	TupleBytes      = 1 << 20   // one encoded tuple or pattern
-	RequestBytes    = 4 << 20   // the tuples and updates of one out, update or finish
-	RequestTuples   = 1 << 18   // the tuples of one out or finish
-	FirstFieldBytes = 128 << 10 // the first field of a new tuple, which is part of its bag's key
-	FrameBytes      = RequestBytes + 2<<20
-	NameBytes       = 256   // a named request ID
-	HostBytes       = 255   // what is kept of the name of a worker's host
-	ErrorBytes      = 4096  // the text kept with a failed try
-	Updates         = 64    // updates in one finish
-	Reads           = 16    // reads that one job brings
-	Stages          = 16    // earlier stages that one wait names
-	SettledClaims   = 65536 // claims that one request ends
+	Fields        = 64      // fields in a tuple or pattern
+	TupleBytes    = 1 << 20 // one encoded tuple or pattern
+	RequestBytes  = 4 << 20 // the tuples and updates of one out, update or finish
+	RequestTuples = 1 << 18 // the tuples of one out or finish
+	FrameBytes    = RequestBytes + 2<<20
+	NameBytes     = 256   // a named request ID
+	HostBytes     = 255   // what is kept of the name of a worker's host
+	ErrorBytes    = 4096  // the text kept with a failed try
+	Updates       = 64    // updates in one finish
+	Reads         = 16    // reads that one job brings
+	Stages        = 16    // earlier stages that one wait names
+	SettledClaims = 65536 // claims that one request ends
 )
 
 // Sizes of an answer. A batch ends at whichever bound comes first, and holds at
@@ -42,8 +41,12 @@ const (
 	Delay    = 366 * 24 * time.Hour
 )
 
-// Slots is how many requests one client may have outstanding.
-const Slots = 16384
+// The requests that one client may have outstanding.
+const (
+	Slots = 16384
+	// SpareSlots come on top from cluster version 3, so that blocked calls cannot hold up those that would wake them.
+	SpareSlots = 4096
+)
 
 // The shape of a cluster.
 const (

@@ -27,17 +27,13 @@ const largeBag = 40_000
 func playOnSmallCluster(t *testing.T, seed uint64, replicas, shards int, script func(*simulation, *world.Task, *client)) {
 	t.Helper()
 	_, err := perform(seed, nil, func(s *simulation, task *world.Task) {
-		s.startSmallCluster(task, replicas, shards)
+		s.shape = shape{nodes: replicas, replicas: replicas, shards: shards, logBytes: 64 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(task)
+		s.space = 1
 		script(s, task, s.newClient())
 	})
 	require.NoError(t, err)
-}
-
-func (s *simulation) startSmallCluster(task *world.Task, replicas, shards int) {
-	s.shape = shape{nodes: replicas, replicas: replicas, shards: shards, logBytes: 64 << 20, rebuildAfter: time.Hour}
-	s.startServers()
-	s.mend(task)
-	s.space = 1
 }
 
 func (c *client) storeCounters(task *world.Task) {
@@ -62,18 +58,12 @@ func updateBytes(updates []wire.Update) (size int) {
 }
 
 // The leader adds to this finish a search hint for each update, and the next job's signature.
-// The longest signatures are those of jobs from before cluster version 3.
 func TestTheLargestFinishFitsTheLog(t *testing.T) {
 	t.Parallel()
-	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
-		u := newUpgrade(s, wire.Version2)
-		s.startSmallCluster(task, 3, 1)
-		c := s.newClient()
+	playOnSmallCluster(t, 1, 3, 1, func(s *simulation, task *world.Task, c *client) {
 		c.storeCounters(task)
 		name := strings.Repeat("j", limits.TupleBytes-16)
 		c.must(task, wire.Request{Op: wire.OpOut, Tuples: append(encode(name, 1), encode(name, 2)...)})
-		u.finish()
-		u.await(task)
 		finish := wire.Request{Op: wire.OpFinish, Pattern: encode(name, tuple.Int)}
 		finish.Claim = &c.must(task, wire.Request{Op: wire.OpClaim, Pattern: finish.Pattern}).Claims[0]
 		for i := range limits.Updates {
@@ -85,7 +75,6 @@ func TestTheLargestFinishFitsTheLog(t *testing.T) {
 			s.Failf("the finish claimed %d jobs and added to %d counters", len(next.Claims), added.Count)
 		}
 	})
-	require.NoError(t, err)
 }
 
 // FuzzRequestsNearTheLimits sends whole requests through gateway, leader, log and machine, with
@@ -143,13 +132,10 @@ func (e *extremist) send(request wire.Request) *wire.Reply {
 	return call.reply
 }
 
-// job returns a tuple of the given size whose bulk is in its last field, or as far as it may be in its first, and patterns for it.
+// job returns a tuple of the given size whose bulk is in its first field or its last, and patterns for it.
 func (e *extremist) job(size int) (job []byte, patterns [][]byte) {
 	values := slices.Repeat([]any{"job"}, world.Pick(e.s.World, 2, limits.Fields))
 	bulk := world.Pick(e.s.World, 0, len(values)-1)
-	if bulk == 0 && size > limits.FirstFieldBytes {
-		values[0], bulk = strings.Repeat("j", limits.FirstFieldBytes), len(values)-1
-	}
 	values[bulk] = strings.Repeat("j", size/2)
 	values[bulk] = strings.Repeat("j", size/2+size-len(encode(values...)))
 	directed := append([]any{values[0]}, slices.Repeat([]any{tuple.String}, len(values)-1)...)

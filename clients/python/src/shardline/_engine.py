@@ -10,7 +10,6 @@ says which side won, and a take whose caller has left is undone.
 from __future__ import annotations
 
 import math
-from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
@@ -21,6 +20,7 @@ from ._clock import Clock
 from ._fields import needs_ranges
 from ._holdings import PUT_BACK_AGAIN_AFTER, Holdings, Then
 from ._log import warn
+from ._slot_queue import SlotQueue
 from ._stream import Stream
 from ._watchdog import PongTimeout
 from ._wire import Message
@@ -35,10 +35,6 @@ _ASK_IF_DONE_AFTER = 0.05
 _STAY_AT_LEAST = 1.0
 # Nothing wakes the engine when a caller lets go of a won take's slot.
 _LOOK_FOR_SLOTS_AFTER = 0.01
-# Calls that may block leave one slot in this many to those that would wake them.
-_SPARE_SLOT_IN = 64
-# While they outnumber their slots, this many make way for others at each turn.
-_SLOTS_PER_TURN, _TURN_SECONDS = 4096, 1.0
 _MAX_HINTS = 256
 # Room for the keys that a request gains when it is offered a match or cancelled.
 _LATER_BYTES = 128
@@ -86,10 +82,7 @@ class Engine:
         self._last_stamp = 0
         self._calls: dict[Call[Any], None] = {}  # all that have not ended, oldest first
         self._next_deadline = math.inf
-        self._unsent: OrderedDict[Call[Any], None] = OrderedDict()
-        # Unsent calls that may block, and found no slot for that.
-        self._crowded_out: OrderedDict[Call[Any], None] = OrderedDict()
-        self._is_turn_due = False
+        self._queue = SlotQueue(clock, self._pong_timeout, self._send, self._free_slot)
         self._slots: dict[int, Call[Any]] = {}
         self._free_slots: list[int] = []
         self._won = _undo.WonTakes()
@@ -270,7 +263,7 @@ class Engine:
         self._send_unsent()
         due = min(self._next_deadline, self._close_by)
         if self.stream is not None:
-            if (self._unsent or self._crowded_out) and self._won:
+            if self._queue and self._won:
                 due = min(due, self.clock.now + _LOOK_FOR_SLOTS_AFTER)
             due = min(due, self.stream.check(bool(self._slots), bool(self.holdings.claims)))
         return self.clock.sleep_until(due)
@@ -301,7 +294,7 @@ class Engine:
         if name is None or name in self._space_ids:
             if name is not None:
                 call.request["space"], call.cached_space = self._space_ids[name], True
-            self._unsent[call] = None
+            self._queue.add(call)
             self._send_unsent()
         else:
             # The answer to a lookup that began before this call is as old as a cached one.
@@ -323,7 +316,7 @@ class Engine:
                 continue
             if lookup.error is None:
                 call.request["space"] = self._space_ids[name]
-                self._unsent[call] = None
+                self._queue.add(call)
             elif call.cached_space and lookup.error.code == "no_space":
                 call.cached_space = False
                 self._resolve(name)
@@ -334,7 +327,9 @@ class Engine:
         if self.is_paused:
             return
         self._won.move_unused(self._free_slots)
-        while self.stream is not None and (call := self._next_unsent()):
+        while self.stream is not None and (
+            call := self._queue.pop(self._slots_in_use, self.cluster_version)
+        ):
             request = call.request
             if request["op"] == _wire.PING and call.space is not None:
                 # A greeting: reaching this point is its answer.
@@ -358,49 +353,6 @@ class Engine:
             self._send_first(call, self.stream)
             request.pop("fresh", None)
 
-    def _next_unsent(self) -> Call[Any] | None:
-        while self._unsent or self._crowded_out:
-            free = _wire.MAX_SLOTS - self._slots_in_use
-            has_room_to_block = free > _wire.MAX_SLOTS // _SPARE_SLOT_IN
-            if self._crowded_out and has_room_to_block:
-                return self._crowded_out.popitem(last=False)[0]
-            if not self._unsent or free <= 0:
-                break
-            call, _ = self._unsent.popitem(last=False)
-            if has_room_to_block or not _wire.may_block(call.request):
-                return call
-            self._crowded_out[call] = None
-        if self._crowded_out and not self._is_turn_due:
-            self._is_turn_due = True
-            self.clock.after(_TURN_SECONDS, partial(self._take_turns, self._seq))
-        return None
-
-    def _take_turns(self, last_seq: int) -> None:
-        """Have the longest blocked calls make way, since a match may await one that has no slot."""
-        self._is_turn_due = False
-        if self.stream is None:
-            return
-        blocked = [
-            call
-            for call in self._slots.values()
-            if call.request["seq"] <= last_seq and _wire.may_block(call.request)
-        ]
-        # On a slow link turns then last several round trips, which an open take needs.
-        yielding = sum(call.yields_slot for call in self._slots.values())
-        for call in blocked[: max(min(len(self._crowded_out), _SLOTS_PER_TURN) - yielding, 0)]:
-            call.yields_slot = call.request["cancel"] = True
-            self._send(call)
-            if call.request["op"] in _wire.READS:
-                self._make_way(call)
-
-    def _make_way(self, call: Call[Any]) -> None:
-        """Queue a call anew, once its cancelled request is sure to change nothing."""
-        self._free_slot(call)
-        call.yields_slot = call.resent = False
-        del call.request["cancel"]
-        call.request.pop("attempt", None)
-        self._crowded_out[call] = None
-
     def _send_first(self, call: Call[Any], stream: Stream) -> None:
         """Refuse a request that no node would read, since it would be sent again for ever."""
         frame = _wire.frame(call.request)
@@ -416,11 +368,12 @@ class Engine:
             self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
         else:
             call.knows_version = True
+            self._queue.remove(call)
             self._start_own({"op": _wire.PING}, partial(self._version_heard, call))
 
     def _version_heard(self, call: Call[Any], _ping: Call[None]) -> None:
         if not call.ended:
-            self._unsent[call] = None
+            self._queue.add(call)
 
     @property
     def _slots_in_use(self) -> int:
@@ -450,7 +403,7 @@ class Engine:
             self.clock.after(PUT_BACK_AGAIN_AFTER, partial(self._send_again, call))
             return
         if code == "timeout" and call.yields_slot and not call.given_up:
-            self._make_way(call)
+            self._queue.make_way(call)
             return
         self.holdings.note(call, reply)
         if "claims" in reply and self.cluster_version >= _lists.VERSION:
@@ -469,6 +422,7 @@ class Engine:
             # The name may now stand for a new space, and nothing can have run in the old one.
             if call.cached_space and not (call.resent or call.given_up or "cursor" in request):
                 self._free_slot(call)
+                self._queue.remove(call)
                 if call.yields_slot:
                     call.yields_slot = False
                     del request["cancel"]
@@ -504,8 +458,7 @@ class Engine:
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True
         del self._calls[call]
-        self._unsent.pop(call, None)
-        self._crowded_out.pop(call, None)
+        self._queue.remove(call)
         if isinstance(outcome, dict) and "tuples" in outcome and _undo.returns_tuples(call):
             call.sent, call.prize = False, [True]
             del self._slots[call.request["slot"]]

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+func (r *rig) shortenKeys() { r.engine.mayShorten = func() bool { return true } }
+
+func (r *rig) longestStoredKey() (longest int) {
+	require.NoError(r.tb, r.engine.view.scanStored(allKeys.Start, allKeys.End, func(key, _ []byte) bool {
+		longest = max(longest, len(key))
+		return true
+	}))
+	return longest
+}
+
+// Keys of a few symbols part at every offset, end within each other, and lose the keys that went straight on.
+func TestLongKeysAreFoundAndKeepTheirOrder(t *testing.T) {
+	for seed := range uint64(18) {
+		r, random := memoryRig(t, 64<<20), rand.New(rand.NewPCG(seed, 0))
+		d, model := r.engine.disk, map[string]string{}
+		anyKey := func() string {
+			key := append(bytes.Repeat([]byte{byte(kindBag)}, stemBytes-1), byte(random.IntN(2)))
+			for range random.IntN(2 + int(seed%6)) {
+				key = append(key, []byte{0, 1, 2, 0xff}[random.IntN(4)])
+			}
+			return string(key)
+		}
+		for round := range 40 {
+			changes := map[string][]byte{}
+			for range random.IntN(12) {
+				changes[anyKey()] = fmt.Append(nil, round)
+				changes[anyKey()] = nil
+			}
+			for _, key := range slices.Sorted(maps.Keys(model)) {
+				if random.IntN(4) == 0 || round == 20 {
+					changes[key] = nil
+				}
+			}
+			var edits []edit
+			for key, value := range changes {
+				edits = append(edits, edit{key: []byte(key), value: value})
+				if model[key] = string(value); value == nil {
+					delete(model, key)
+				}
+			}
+			require.NoError(t, d.shortenKeys(edits, round >= int(seed%3)))
+			require.NoError(t, d.apply(edits, &r.tuning))
+
+			r.engine.refreshView()
+			for range 20 {
+				lower, upper := anyKey(), anyKey()
+				value, found := r.engine.get([]byte(lower))
+				require.Equal(t, model[lower] != "", found)
+				require.Equal(t, model[lower], string(value))
+				var want, got []string
+				for _, key := range slices.Sorted(maps.Keys(model)) {
+					if lower <= key && key < upper {
+						want = append(want, key[stemBytes-1:], model[key])
+					}
+				}
+				r.engine.scan([]byte(lower), []byte(upper), func(key, value []byte) bool {
+					got = append(got, string(key[stemBytes-1:]), string(value))
+					return true
+				})
+				require.Equal(t, want, got, "seed %d, round %d", seed, round)
+			}
+			require.NoError(t, r.engine.Err())
+		}
+	}
+}
+
+func TestLongFirstFieldsStayOutOfPebblesKeys(t *testing.T) {
+	const fieldBytes, count = 50_000, 60
+	r := memoryRig(t, 64<<20)
+	r.shortenKeys()
+	tuples := map[BagKey][]byte{}
+	for _, n := range rand.New(rand.NewPCG(1, 1)).Perm(count) {
+		parts := []string{fmt.Sprintf("%03d", n), strings.Repeat("x", fieldBytes)}
+		stored := encode(parts[n%2]+parts[1-n%2], n)
+		tuples[keyOf(1, stored)] = stored
+		r.shard.Append(keyOf(1, stored), 1, stored)
+		if n%7 == 0 {
+			r.checkpoint()
+		}
+	}
+	r.checkpoint()
+	r.reopen()
+	r.shortenKeys()
+	copied := r.copyTo(2)
+	require.Less(t, r.longestStoredKey(), 2*stemBytes)
+
+	for _, s := range []*Shard{r.shard, copied} {
+		var after BagKey
+		for _, want := range slices.Sorted(maps.Keys(tuples)) {
+			after, _ = s.NextBag(1, wire.Waiting, nil, after)
+			require.True(t, after == want)
+			taken, _ := s.Remove(after, 0, s.Bag(after).Tail, nil)
+			require.True(t, bytes.Equal(tuples[want], taken))
+		}
+	}
+	r.engine.Checkpoint([]*Shard{r.shard, copied}, [][]byte{nil, nil}, func(err error) { require.NoError(t, err) })
+	r.settle()
+	require.Less(t, r.longestStoredKey(), stemBytes, "no bag is left")
+}
+
+func TestLongKeysAreStoredWholeWhileAnEarlierReleaseMayReturn(t *testing.T) {
+	r := memoryRig(t, 64<<20)
+	stored := encode(strings.Repeat("x", 4*stemBytes), 1)
+	r.shard.Append(keyOf(1, stored), 1, stored)
+	r.checkpoint()
+	require.Greater(t, r.longestStoredKey(), 4*stemBytes)
+	r.reopen()
+	r.shortenKeys()
+	require.EqualValues(t, 1, r.shard.Bag(keyOf(1, stored)).Live)
+}
