@@ -16,7 +16,7 @@ Every request leaves a record, and a name's stays for good with its answer. The 
 A plain `in` has no name from version 3 on, so it is never refused for room. Every refusal is logged. A refusal of an open take's first attempt was at first answered at once, but a replaced leader could then have refused the retry of a take that had won.
 
 A leader goes by the fullest live voter also for the last 32 MiB. Before, a follower with a smaller disk went on to 0 bytes, and then never applied the drop that would have freed it.
-The price is that one such disk holds back named takes on its shards, where it already stops new tuples. It also held back due tuples at first, which [stopped every retry](bugs/364-one-full-disk-stops-retries.md).
+The price is that one such disk holds back named takes on its shards, where it already stops new tuples. It also held back due tuples at first, which [stopped every retry](bugs/364-one-full-disk-stops-retries.md). They now [keep pace with takes](bugs/391-delays-stop-on-a-full-disk.md).
 
 | Rejected on paper | Why |
 |---|---|

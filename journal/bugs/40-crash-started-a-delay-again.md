@@ -12,7 +12,7 @@
 - Log a `Promote` in the same entry. The leader would have to open every finish's compressed effects to know when.
 
 **Fix.** While a shard has an unstarted timer, the answers to its `out`s, finishes and deliveries wait for a `Promote`, which is logged at once (`leader/timer_starts.go`). That covers a retry at the next leader too.
-In a disk's last 32 MiB no `Promote` is logged, so no answer waits, and a delay starts only once there is room.
+In a disk's last 32 MiB that `Promote` [moves nothing](391-delays-stop-on-a-full-disk.md).
 
 **Test.** `leader.TestADelayHasStartedOnceItsWriteIsAnswered`.
 

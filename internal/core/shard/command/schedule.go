@@ -7,7 +7,7 @@ package command
 type Promote struct {
 	Space uint64
 	At    ShardTime
-	// Budget is about how many small tuples it may move.
+	// Budget is about how many small tuples it may move. From version 3 on it may be 0, which starts all new timers and moves nothing.
 	Budget uint32
 }
 

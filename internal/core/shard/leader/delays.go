@@ -35,6 +35,9 @@ type delays struct {
 	lookAt    time.Duration
 	promoting int
 	starts    timerStarts
+	// copiedBytes is what has fallen due in each space, less what was taken, while there is no room; see due_room.go.
+	copiedBytes   map[uint64]int
+	insertedBytes int
 }
 
 func (l *leader) wallMillis() uint64 { return uint64(max(l.host.env.Wall().UnixMilli(), 0)) }
@@ -56,17 +59,16 @@ func (l *leader) shardTime() command.ShardTime {
 	return command.ShardTime{Now: now, Wall: d.leastWall + now - d.start}
 }
 
-// dueSpaces returns the spaces that need a Promote now. A Promote copies tuples, so it waits while no majority has room for that.
-// It does not wait for a minority, since every retry of a failed job is a delayed tuple.
+// dueSpaces returns the spaces that need a Promote now.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	if d.promoting > 0 || l.now() < d.lookAt || l.host.majorityOutOfRoom(l.shard) {
+	if d.promoting > 0 || l.now() < d.lookAt {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())
 	timed := l.machine.TimedSpaces()
 	if len(timed) == 0 {
-		d.leastWall = 0
+		d.leastWall, d.copiedBytes = 0, nil
 	}
 	spaces := slices.DeleteFunc(timed, func(space uint64) bool {
 		due := max(l.machine.NextDue(space), now)
@@ -80,9 +82,15 @@ func (l *leader) dueSpaces() []uint64 {
 // promoteDue shares one tick's budget among all that is due on this node.
 func (h *Host) promoteDue() {
 	var calls []*call
+	var room dueRoom
 	for _, l := range h.leaders {
 		for _, space := range l.dueSpaces() {
-			calls = append(calls, l.newCall(&command.Promote{Space: space, At: l.shardTime()}))
+			if room.admits(l, space) {
+				calls = append(calls, l.newCall(&command.Promote{Space: space, At: l.shardTime()}))
+			} else if start := l.timerStart(space); start != nil {
+				l.delays.promoting++
+				l.propose(start)
+			}
 		}
 	}
 	for _, c := range calls {

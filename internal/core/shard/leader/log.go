@@ -179,12 +179,13 @@ func (l *leader) apply(data []byte) {
 	l.machine.Enter(data)
 	l.prefetchSettles(calls)
 	for _, c := range calls {
-		notice := l.takeNotice(c)
+		notice, insertedBefore := l.takeNotice(c), l.delays.insertedBytes
 		outcome, others := l.machine.Execute(&c.Logged)
 		if l.machine.Failed() {
 			return
 		}
 		l.host.lent.noteOutcome(c, &outcome)
+		l.delays.countCopies(c, l.delays.insertedBytes-insertedBefore, &outcome, others)
 		l.applied(c, &outcome, others)
 		l.releaseReads(notice)
 	}

@@ -2,6 +2,7 @@ package leader
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -40,8 +41,10 @@ type memoryWatch struct {
 	// claimBytes, and spaceClaims while claimsFull is set, are measured at each tick, and grow with each grant.
 	claimBytes  int
 	spaceClaims map[uint64]int
-	// excessBytes is how far a single space was past the whole share at the last tick. A burst of claims can get
-	// it there between two ticks, and that must not use up the reserve of the others.
+	// heldBefore is the least that each space has held since the share became full.
+	heldBefore map[uint64]int
+	// excessBytes is what was past the share at the last tick, and had not come out of the reserve. A burst
+	// of claims can get there between two ticks, and that must not use up the reserve of the others.
 	excessBytes int
 	// waiterBytes is kept up by the leaders; see crowding.go.
 	waiterBytes int
@@ -66,6 +69,8 @@ func (h *Host) watchMemory() {
 	h.memory.claimsFull = claims >= h.memoryBytes()/claimsShare
 	if h.memory.claimsFull {
 		h.measureSpaces()
+	} else {
+		h.memory.heldBefore = nil
 	}
 	switch share := h.memoryBytes() / recordsShare; {
 	case len(h.leaders) == 0:
@@ -78,13 +83,25 @@ func (h *Host) watchMemory() {
 
 func (h *Host) measureSpaces() {
 	m := &h.memory
-	m.spaceClaims, m.excessBytes = map[uint64]int{}, 0
+	m.spaceClaims = map[uint64]int{}
 	for _, r := range m.replicas {
 		r.machine.AddClaimedBytes(m.spaceClaims)
 	}
-	for _, held := range m.spaceClaims {
-		m.excessBytes = max(m.excessBytes, held-h.memoryBytes()/claimsShare)
+	if m.heldBefore == nil {
+		m.heldBefore = maps.Clone(m.spaceClaims)
 	}
+	for space, before := range m.heldBefore {
+		m.heldBefore[space] = min(before, m.spaceClaims[space])
+	}
+	grown, most := 0, 0
+	for space, held := range m.spaceClaims {
+		grown, most = grown+held-m.heldBefore[space], max(most, held-m.heldBefore[space])
+	}
+	// A burst may still have been on its way through the log when the share became full. So the
+	// space that has grown most counts only with what the reserve gives to one space.
+	share := h.memoryBytes() / claimsShare
+	fromReserve := grown - most + min(most, share/reservesShare/spaceReserve)
+	m.excessBytes = max(m.claimBytes-share-fromReserve, 0)
 }
 
 // spillRecords picks the fullest shard that may spill now, unless that holds much less than the average.

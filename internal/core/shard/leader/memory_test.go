@@ -129,26 +129,38 @@ func TestTheReservesOfManySpacesAreBounded(t *testing.T) {
 }
 
 func TestABurstOfClaimsLeavesOtherSpacesTheirReserve(t *testing.T) {
-	r := newRig(t, 1)
-	const share = 5 * largeJobBytes
-	r.host.MemoryBytes = 3 * share
-	r.raiseVersion()
-	r.putLargeJobs(10)
-	for range 10 {
-		r.send(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true, Millis: 3_600_000}}))
-	}
-	r.settle()
-	r.pass(env.TickInterval, env.TickInterval)
-	require.Greater(t, r.host.ClaimBytes(), share+share/4)
-
-	out := r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("job", 0, make([]byte, largeJobBytes))}}}})
-	take := r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true}})
-	var outcome command.Outcome
-	for _, c := range []command.Command{out, take} {
-		command.RequestOf(c).Space = space + 1
-		r.links.Call(0, c, func(a *command.Answer) { outcome = a.Outcome })
-		r.pass(env.TickInterval, env.TickInterval)
+	for _, earlierClaims := range []int{0, 2, 4} {
+		r := newRig(t, 1)
+		const share = 5 * largeJobBytes
+		r.host.MemoryBytes = 3 * share
+		r.raiseVersion()
+		claimIn := func(other uint64) (outcome command.Outcome) {
+			out := r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: 1, Tuples: encode("job", 0, make([]byte, largeJobBytes))}}}})
+			take := r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true, Millis: 3_600_000}})
+			for _, c := range []command.Command{out, take} {
+				command.RequestOf(c).Space = other
+				r.links.Call(0, c, func(a *command.Answer) { outcome = a.Outcome })
+				r.pass(env.TickInterval, env.TickInterval)
+				r.settle()
+			}
+			return outcome
+		}
+		for range earlierClaims {
+			require.EqualValues(t, 1, claimIn(space+1).Count)
+		}
+		r.putLargeJobs(10)
+		for range 10 {
+			r.send(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Shared: true, Millis: 3_600_000}}))
+		}
 		r.settle()
+		r.pass(env.TickInterval, env.TickInterval)
+		require.Greater(t, r.host.ClaimBytes(), share+share/4)
+
+		require.EqualValues(t, 1, claimIn(space+2).Count, "beside %d earlier claims", earlierClaims)
+		granted := 0
+		for other := range uint64(10) {
+			granted += int(claimIn(space + 3 + other).Count)
+		}
+		require.LessOrEqual(t, granted, 2, "the reserve has an end")
 	}
-	require.EqualValues(t, 1, outcome.Count)
 }

@@ -69,16 +69,61 @@ func TestAFullDiskParksAJobWithAShortError(t *testing.T) {
 	require.True(t, strings.HasPrefix(kept, "bad: é") && utf8.ValidString(kept) && len(kept) < 100, kept)
 }
 
+// delayLargeJobs stores three times as much as a node lends to due tuples, and fills the disk before any is due.
+func (r *rig) delayLargeJobs() (count uint64) {
+	const jobs = 120
+	for i := range jobs {
+		r.do(r.request(delayedOut(time.Minute, 1, encode("job", i, make([]byte, largeJobBytes)))))
+	}
+	r.leaveFree(10)
+	r.pass(time.Minute, env.TickInterval)
+	return jobs
+}
+
+func (r *rig) waitingLargeJobs() uint64 {
+	return r.do(&command.Count{Query: queryOf(anyLargeJob)}).Outcome.Count
+}
+
 func TestDueTuplesWaitForRoomToBeCopiedIn(t *testing.T) {
 	r := newRig(t, 1)
-	out := outOf(jobNumber(1)).(*command.Out)
-	out.Parcel.Runs[0].Schedule.DelayMillis = 100
-	r.leaveFree(10)
-	r.do(r.request(out))
-	r.pass(2*time.Second, env.TickInterval)
-	require.Zero(t, r.waitingJobs())
+	jobs := r.delayLargeJobs()
+	require.InDelta(t, 4<<20, r.waitingLargeJobs()*largeJobBytes, 1<<20)
 	r.leaveFree(100)
-	r.pass(2*time.Second, env.TickInterval)
+	require.Equal(t, jobs, r.waitingLargeJobs())
+}
+
+func TestTuplesFallDueOnAFullDiskAsFastAsTheyAreTaken(t *testing.T) {
+	r := newRig(t, 1)
+	for range r.delayLargeJobs() {
+		require.EqualValues(t, 1, r.do(r.request(&command.Take{Pattern: anyLargeJob})).Outcome.Count)
+		r.pass(2*env.TickInterval, env.TickInterval)
+	}
+}
+
+func TestAFailedJobComesBackOnAFullDiskAgainAndAgain(t *testing.T) {
+	r := newRig(t, 1)
+	r.putLargeJobs(1)
+	r.leaveFree(10)
+	for range 100 {
+		claimed := r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Tries: 1000}})).Outcome
+		require.EqualValues(t, 1, claimed.Count)
+		fail := settleOne(wire.EndFail, claimed.Secret)
+		fail.Groups[0].DelayMillis = 100
+		r.do(r.request(fail))
+		require.Zero(t, r.waitingLargeJobs())
+		r.pass(200*time.Millisecond, env.TickInterval)
+	}
+}
+
+func TestADelayStartsAlthoughNothingMayFallDue(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	r.delayLargeJobs()
+	copied := r.waitingLargeJobs()
+	r.do(r.request(delayedOut(time.Minute, 1, encode("job", 1, 1))))
+	r.pass(time.Minute, env.TickInterval)
+	require.Equal(t, copied, r.waitingLargeJobs())
+	r.leaveFree(100)
 	require.EqualValues(t, 1, r.waitingJobs())
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // A new timer has no time until a Promote starts it (machine/delays.go). If a crash came in between, the
@@ -35,7 +36,7 @@ func (l *leader) answerWrite(c *call, a *command.Answer) {
 	l.markDirty()
 }
 
-// startDelays proposes the Promotes that held answers wait for. Without room for what a Promote may copy, no answer waits.
+// startDelays proposes the Promotes that held answers wait for.
 func (l *leader) startDelays() {
 	s := &l.delays.starts
 	if len(s.held) == 0 || len(s.promotes) > 0 {
@@ -43,13 +44,27 @@ func (l *leader) startDelays() {
 	}
 	s.held, s.covered, s.needed = nil, s.held, false
 	for _, space := range l.machine.TimedSpaces() {
-		if budget := l.machine.BudgetToStart(space); budget > 0 && !l.host.majorityOutOfRoom(l.shard) {
-			c := l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})
+		if c := l.timerStart(space); c != nil {
 			s.promotes, s.needed = append(s.promotes, c), true
 			l.propose(c)
 		}
 	}
 	s.release()
+}
+
+// timerStart returns the Promote that starts a space's new timers, or nil. Without room it must move nothing, which needs version 3.
+func (l *leader) timerStart(space uint64) *call {
+	budget := l.machine.BudgetToStart(space)
+	if budget == 0 {
+		return nil
+	}
+	if l.host.majorityOutOfRoom(l.shard) {
+		if l.logVersion() < wire.Version3 {
+			return nil
+		}
+		budget = 0
+	}
+	return l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: budget})
 }
 
 func (l *leader) promoted(c *call) {

@@ -245,6 +245,7 @@ var trackedBags = threshold.Of(1024, 2)
 // inserted sees every tuple that the machine stores.
 func (l *leader) inserted(bag store.BagKey, first uint64, count int, batch []byte) {
 	l.inserts += uint64(count)
+	l.delays.insertedBytes += len(batch)
 	l.host.Stats.Inserts += uint64(count)
 	if len(l.written) >= trackedBags {
 		clear(l.written)

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -130,7 +131,7 @@ func (m *Machine) promote(c *command.Promote) {
 func (m *Machine) startTimers(c *command.Promote) {
 	var joined timer
 	unstarted := timersAt(c.Space, 0)
-	for budget := int(c.Budget); budget > 0; budget -= timerCost {
+	for budget := int(cmp.Or(c.Budget, m.BudgetToStart(c.Space))); budget > 0; budget -= timerCost {
 		t, seq, ok := m.firstTimer(unstarted)
 		if !ok {
 			break
