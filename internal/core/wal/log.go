@@ -189,7 +189,7 @@ func (l *Log) takePending() {
 	b := l.pending
 	l.writing, l.pending = b, nil
 	b.segment.end = b.offset + alignUp(b.size)
-	b.needsReceipt = l.options.OnlyCopy != nil && l.options.OnlyCopy()
+	b.needsReceipt = l.isOnlyCopy()
 }
 
 // write may be repeated after any failure. It writes the whole batch again, so it

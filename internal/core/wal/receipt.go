@@ -14,20 +14,24 @@ import (
 // syncs that batch's mark to a file of its own, and only then reports the batch durable. So a batch
 // that the receipt covers was written whole, and nobody has heard of one that it does not cover.
 //
+// That holds only for a segment that the receipt names, since earlier releases keep none.
+//
 // The receipt is restored and copied with the log, so unlike the mirror it never shows that a log is current.
 
 const receiptName = "receipt"
 
-// readReceipt returns the sequence up to which the log's batches are known to have been synced. A
+func (l *Log) isOnlyCopy() bool { return l.options.OnlyCopy != nil && l.options.OnlyCopy() }
+
+// readReceipt returns the last batch that is known to have been synced. A
 // receipt that is torn or damaged shows nothing, and the next batch replaces it.
-func readReceipt(disk vfs.FS, dir string) (uint64, error) {
+func readReceipt(disk vfs.FS, dir string) (mark, error) {
 	b := make([]byte, markBytes)
 	err := readAt(disk, disk.PathJoin(dir, receiptName), b, 0)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
-		return 0, err
+		return mark{}, err
 	}
 	synced, _ := parseMark(b)
-	return synced.sequence, nil
+	return synced, nil
 }
 
 func (w *writer) writeReceipt(synced mark) error {
@@ -46,7 +50,9 @@ func (w *writer) writeReceipt(synced mark) error {
 	if _, err := w.receipt.WriteAt(b[:], 0); err != nil {
 		return err
 	}
-	return w.receipt.SyncData()
+	err := w.receipt.SyncData()
+	w.hasReceipt = w.hasReceipt || err == nil
+	return err
 }
 
 func (w *writer) closeReceipt() error {

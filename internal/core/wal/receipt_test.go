@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -90,7 +91,7 @@ func TestAReceiptCoversWhatWasReportedAndNoMoreAtAnyPowerCut(t *testing.T) {
 		disk := r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: r.random.IntN(101), RNG: r.random})
 		synced, err := readReceipt(disk, "log")
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, synced, r.log.Durable())
+		require.GreaterOrEqual(t, synced.sequence, r.log.Durable())
 		crashed := r.on(disk)
 		log, err := Open(crashed, Options{Dir: "log", Owner: 1, Log: slog.New(slog.DiscardHandler)}, crashed)
 		require.NoError(t, err)
@@ -113,4 +114,64 @@ func TestADamagedReceiptDoesNotStopASoundLog(t *testing.T) {
 		require.NoError(t, r.open(1, false))
 		require.Equal(t, Current, r.log.Trust())
 	}
+}
+
+// openOnlyCopy opens the log as a lone node does, and writes nothing.
+func (r *rig) openOnlyCopy() error {
+	log, err := Open(r, Options{Dir: "log", MirrorDir: "mirror", Owner: 1, OnlyCopy: func() bool { return true }, Log: slog.New(slog.DiscardHandler)}, r)
+	if err != nil {
+		return err
+	}
+	r.log = log
+	return nil
+}
+
+func TestTheOnlyCopyDoesNotGuessAtALastBatchThatAnEarlierReleaseWrote(t *testing.T) {
+	// After a downgrade, the receipt is that of an earlier segment.
+	downgraded := newOnlyCopy(t)
+	downgraded.write(1)
+	downgraded = downgraded.copy()
+	require.NoError(t, downgraded.open(1, false))
+	for _, earlier := range []*rig{newRig(t), downgraded} {
+		earlier.write(1)
+		require.NoError(t, earlier.rebooted().openOnlyCopy())
+		confirmed, killed := earlier.last(), earlier.copy()
+		earlier.write(1)
+		at := earlier.positions[confirmed]
+		earlier.flipBit(at.Segment, int64(at.Offset+at.Size-1), 0)
+
+		killed.disk = earlier.copy().disk
+		require.NoError(t, killed.openOnlyCopy(), "the mirror shows that it was torn")
+
+		r, path, end := earlier.rebooted(), "log/"+fmt.Sprintf(segmentPattern, at.Segment), at.Offset-batchHeaderBytes
+		err := r.openOnlyCopy()
+		require.ErrorIs(t, err, ErrDamaged)
+		require.ErrorContains(t, err, fmt.Sprintf("truncate -s %d %s", end, path))
+
+		r, kept := earlier.rebooted(), make([]byte, end)
+		require.NoError(t, readAt(r.disk, path, kept, 0))
+		file, err := r.disk.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(kept)
+		require.NoError(t, err)
+		require.NoError(t, r.openOnlyCopy())
+		require.Equal(t, confirmed, r.last())
+	}
+}
+
+func TestTheFirstBatchOfANewOnlyCopyMayBeTorn(t *testing.T) {
+	r := newOnlyCopy(t)
+	var torn *rig
+	r.before = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && op.Path != "log/"+receiptName {
+			torn = r.on(r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r.random}))
+		}
+		return nil
+	}
+	r.write(1)
+	at := r.positions[0]
+	torn.memory = vfs.NewMem()
+	torn.flipBit(at.Segment, int64(at.Offset+at.Size-1), 0)
+	require.NoError(t, torn.openOnlyCopy())
+	require.Zero(t, torn.last())
 }

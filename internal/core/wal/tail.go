@@ -15,10 +15,19 @@ func (r *replay) badTail(s *segment) (goesOn bool, err error) {
 		r.remains = r.gatherRemains(s)
 		return false, nil
 	}
-	if (r.receipt >= next.sequence || r.log.writer.mirror.names(next)) && r.hasTraceOfBatch(s) {
+	switch confirmed := r.receipt.sequence >= next.sequence || r.log.writer.mirror.names(next); {
+	case confirmed && r.hasTraceOfBatch(s):
 		return false, damaged("bad batch at byte %d", s.end)
+	case r.lacksWitness(s) && r.hasTraceOfBatch(s):
+		return false, damaged("its last write is incomplete, and has no receipt, as after an earlier release. If a power cut tore it, "+
+			"nobody was told of it; otherwise it was confirmed. To give it up, run `truncate -s %d %s`", s.end, r.log.segmentPath(s.number))
 	}
 	return false, nil
+}
+
+// lacksWitness reports whether the only copy has neither a receipt nor a mirror that would know of a batch after the last.
+func (r *replay) lacksWitness(s *segment) bool {
+	return r.log.isOnlyCopy() && r.receipt.salt != s.salt && r.log.writer.mirror.judge(r.last, r.last) != Current
 }
 
 // hasTraceOfBatch tells a damaged batch at s.end from one that an older copy of the file never had.
