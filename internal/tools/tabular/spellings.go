@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"iter"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -91,6 +92,12 @@ func trimToMixtures(choices [][]string) int {
 	}
 }
 
+// styles turn 0.50 into +0.50 and .50, and 5.0E-01 and 5.0E+01 into 5.0E-1 and 5.0E1.
+var styles = []struct {
+	part    *regexp.Regexp
+	becomes string
+}{{regexp.MustCompile(`^\d`), "+$0"}, {regexp.MustCompile(`^(-?)0\.`), "$1."}, {regexp.MustCompile(`([eE]-?)\+?0?`), "$1"}}
+
 var missingSpellings = []string{"", "NaN", "nan", "NA", "N/A", "#N/A", "null", "NULL", "None"}
 
 func isFinite(f tuple.Field) bool {
@@ -125,6 +132,12 @@ func spellings(f tuple.Field) (texts []string) {
 		for _, format := range []byte("feE") {
 			for decimals := -1; decimals <= mostDecimals; decimals++ {
 				texts = append(texts, strconv.FormatFloat(value, format, decimals, 64))
+			}
+		}
+		plain := texts
+		for _, style := range styles {
+			for _, text := range plain {
+				texts = append(texts, style.part.ReplaceAllString(text, style.becomes))
 			}
 		}
 		return texts

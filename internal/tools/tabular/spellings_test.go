@@ -17,6 +17,7 @@ func TestSpelledHashesHaveTheUsualSpellings(t *testing.T) {
 	for row, isSame := range map[string]bool{
 		"mol 7 0.50 120.0 -3.2500 TRUE": true, "mol 7 0,5 120 -3,25 True": true,
 		"mol 7 5.000000000000000000e-01 1.200000000000000000e+02 -3.250000000000000000e+00 true": true,
+		"mol 7 +0.50 +120.00 -3.25 true": true, "mol 7 .5 120 -3.25 true": true, "mol 7 5.00E-1 1.20E2 -3.25E0 true": true,
 		"mol 7 0.5 120 -3.2 true": false, "mol 8 0.5 120 -3.25 true": false,
 	} {
 		var hasher rowHasher
