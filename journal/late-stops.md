@@ -6,7 +6,8 @@ Always waiting that long would hold a slot to four jobs a second, so the worker 
 | Evidence | Outcome |
 |---|---|
 | The exit code, or the zombie's entry in `/proc` | A signal that was handled leaves no mark there. Linux does not keep `ru_nsignals`. |
-| Tracing the program | Exact, but not tried: a traced program cannot be debugged, and does not gain its set-user-ID, which container tools rely on. |
+| The zombie's list of the signals that it catches | It shows a shell's trap. But Python and Perl remove their handlers as they exit, and every Go program and every `trap … EXIT` of bash has one. |
+| Tracing the program | Exact. But a traced program that is built with AddressSanitizer exited with 1 in place of 0. Nor can it be debugged, or gain its set-user-ID, which container tools rely on. |
 | One idle `cat` for the worker | Kept. It misses a stop that goes job by job. |
 | A `cat` in each program's process group | Used by `shardline work` on Linux. It dies of a signal to the group, the session or the cgroup. |
 | The process that runs the function | In Python it is in the programs' group already, and dies of the signal. |
@@ -18,7 +19,7 @@ program starts. It makes the witness the worker's child, since a program may wai
 A witness for every program did not scale: 256 slots ran out of 1,024 descriptors, and 1,024 launches took seconds. So only up to 64 slots have them, if the limit of open files allows. Other workers
 always wait in full, which is as safe. Undoing the witnesses would have brought back a wrong answer, so their cost stays: 520 empty jobs a second with `-j 8`, against 2,100.
 
-A signal to the program's ID alone reaches no witness. Such a job is covered by the wait, which is as long as recent jobs take, up to 0.25 s.
+A signal to the program's ID alone reaches no witness. Such a job is covered by the wait, which is as long as recent jobs take, up to 0.25 s. [No rule does better](open/386-late-signals.md) without another loss.
 
 Python does not choose how a function starts programs, but its finishes are in the background. So it holds the finish of every job that had a program for the whole 0.25 s, and runs the next job meanwhile.
 With `ahead=0` it claims that job only with the finish, since earlier reads would miss it. A process that is merely still there may be an idle helper, so it makes a job wait only as long as jobs take.
