@@ -130,7 +130,19 @@ func (l *loop) tally(unlessWaiting bool) *health.Tally {
 	if err != nil {
 		return nil
 	}
-	return &health.Tally{Left: int64(counts.Count + counts.Claimed), Parked: int64(counts.Parked)}
+	t := &health.Tally{Left: int64(counts.Count + counts.Claimed), Fresh: int64(counts.Count), Parked: int64(counts.Parked)}
+	if t.Left < health.ManyJobs || t.Fresh >= health.ManyJobs {
+		return t
+	}
+	for job, err := range l.client.Held(ctx, l.pattern) {
+		if err == nil && job.Tries == 1 {
+			t.Fresh++
+		}
+		if t.Fresh >= health.ManyJobs {
+			break
+		}
+	}
+	return t
 }
 
 // othersWait reports whether more claims are blocked on the loop's pattern than its own.

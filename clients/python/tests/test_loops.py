@@ -79,6 +79,29 @@ def test_a_loop_stops_when_it_feeds_a_broken_pool_and_never_checks(space, monkey
     assert space.count("job", int) == (30, 0, 0)
 
 
+def failing_negatives(job):
+    with job:
+        if job.tuple[1] < 0:
+            raise RuntimeError("no licence")
+
+
+@pytest.mark.parametrize(
+    ("bad", "good_after", "is_error"), [(8, 0, True), (7, 0, False), (8, 1, False)]
+)
+def test_a_loop_answers_for_the_last_jobs_that_its_pool_parks(space, bad, good_after, is_error):
+    space.out_many(("job", n) for n in [1, 2, *range(-bad, 0), *range(good_after)])
+    ending = pytest.raises(shardline.WorkerFailing, match="passed to other processes are parked")
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+    with pool, ending if is_error else nullcontext():
+        for_each(
+            space,
+            lambda job: pool.submit(failing_negatives, job).result(),
+            tries=1,
+            keep_going=True,
+        )
+    assert space.count("job", int) == (0, 0, bad)
+
+
 def writing_itself_again(job):
     with job:
         job.out(*job.tuple)

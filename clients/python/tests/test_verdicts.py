@@ -1,8 +1,9 @@
 """Plays the campaigns of verdicts.json against the rules of a loop, on a simulated clock."""
 
 import json
+import math
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
@@ -26,14 +27,20 @@ class Job:
 @dataclass
 class Worker:
     terms: dict
-    free_at: float
-    health: Health = field(default_factory=lambda: Health(1))
+    health: Health
     ran: int = 0
     finished: int = 0
+    held: int = 0
+    ending: str = ""
+
+
+@dataclass
+class Slot:
+    worker: Worker
+    free_at: float
     holding: Job | None = None
     fails: bool = False
     started_at: float = 0
-    ending: str = ""
 
 
 class Campaign:
@@ -47,23 +54,28 @@ class Campaign:
         self.tries = scenario.get("tries", 5)
         self.has_urgent = any(job.is_urgent for job in self.bag)
         self.workers = [
-            Worker(terms, terms.get("starts_ms", 0) / 1000)
+            Worker(terms, Health(terms.get("slots", 1)))
             for terms in scenario["workers"]
             for _ in range(terms["count"])
+        ]
+        self.slots = [
+            Slot(worker, (worker.terms.get("starts_ms", 0) + n) / 1000)
+            for worker in self.workers
+            for n in range(worker.terms.get("slots", 1))
         ]
         self.parked, self.delayed, self.claimed, self.healthy_charged = [], set(), 0, 0
 
     def play(self):
         for _ in range(1_000_000):
-            alive = [worker for worker in self.workers if not worker.ending]
+            alive = [slot for slot in self.slots if slot.holding or not slot.worker.ending]
             if not (alive and (self.bag or self.claimed)):
                 return
-            worker = min(alive, key=lambda each: each.free_at)
-            (self.end if worker.holding else self.claim)(worker)
+            slot = min(alive, key=lambda each: each.free_at)
+            (self.end if slot.holding else self.claim)(slot)
         pytest.fail("the campaign never ends")
 
-    def claim(self, worker):
-        scenario, now = self.scenario, worker.free_at
+    def claim(self, slot):
+        scenario, worker, now = self.scenario, slot.worker, slot.free_at
         urgent = (job for job in self.bag if job.is_urgent and job.due_at <= now)
         job = next(urgent, None) if self.has_urgent else None
         job = job or next((job for job in self.bag if job.due_at <= now), None)
@@ -71,42 +83,48 @@ class Campaign:
         if job is not None:
             self.bag.remove(job)
             self.claimed += 1
+            worker.held += 1
             begins, ends = scenario.get("outage_ms", (0, 0))
-            is_broken = worker.finished == worker.terms.get("breaks_after")
-            worker.holding, worker.started_at = job, now
-            worker.fails = job.is_bad or is_broken or begins <= 1000 * now < ends
-            millis = millis if worker.fails else scenario.get("job_ms", 1000)
-            millis *= 1 if "same_lengths" in scenario else self.random.uniform(0.5, 1)
-        worker.free_at += millis / 1000
+            is_broken = worker.finished >= worker.terms.get("breaks_after", math.inf)
+            slot.holding, slot.started_at = job, now
+            slot.fails = job.is_bad or is_broken or begins <= 1000 * now < ends
+            millis = millis if slot.fails else scenario.get("job_ms", 1000)
+            is_whole = "same_lengths" in scenario or (slot.fails and "gives_up" in scenario)
+            millis *= 1 if is_whole else self.random.uniform(0.5, 1)
+            slot.fails |= 1000 * now + millis > scenario.get("crash_ms", math.inf)
+        slot.free_at += millis / 1000
 
-    def end(self, worker):
-        job, seconds = worker.holding, worker.free_at - worker.started_at
-        if worker.fails:
+    def end(self, slot):
+        worker, job, seconds = slot.worker, slot.holding, slot.free_at - slot.started_at
+        if slot.fails:
             facts = job.failures == 0, job.failures == self.tries - 1, job.is_urgent
-            run = worker.started_at, "times_out" in self.scenario
-            self.fail(worker, job, Failure(job, seconds, *facts, *run, *job.mark))
+            run = slot.started_at, "times_out" in self.scenario
+            self.fail(slot, job, Failure(job, seconds, *facts, *run, *job.mark))
         else:
-            worker.health.note_finish(worker.started_at, seconds, job, job.mark[0], job.failures)
+            worker.health.note_finish(slot.started_at, seconds, job, job.mark[0], job.failures)
             worker.finished += 1
-        worker.holding = None
+        slot.holding = None
+        worker.held -= 1
         worker.ran += 1
         self.claimed -= 1
         if worker.ran == worker.terms.get("killed_after_runs"):
             worker.ending = "killed"
 
-    def fail(self, worker, job, failure):
-        health, now, verdict = worker.health, worker.free_at, Verdict.CHARGE
+    def fail(self, slot, job, failure):
+        worker = slot.worker
+        health, now, verdict = worker.health, slot.free_at, Verdict.CHARGE
         if doubt := health.note_failure(failure):
             counts = self.count(now)
-            verdict = health.judge(doubt, counts, 1 + len(self.delayed), False, now)
+            verdict = health.judge(doubt, counts, worker.held + len(self.delayed), False, now)
         spares = health.spares_a_full_bag
         if health.needs_tally(failure) and not (spares and self.count(now).waiting):
-            health.note_tally(job, self.count(now))
+            first_tries = sum(not each.holding.failures for each in self.slots if each.holding)
+            health.note_tally(job, self.count(now), self.count(now).waiting + first_tries)
         job.due_at = now + (health.delay_seconds(job) if job.is_urgent else 0)
         if verdict is not Verdict.CHARGE:
             if streak := health.evidence.note_passed_over(job, health.streak_id):
                 job.mark = streak, now
-            worker.free_at += health.pause_seconds(doubt, counts)
+            slot.free_at += health.pause_seconds(doubt, counts)
             worker.ending = "stopped" if verdict is Verdict.STOP else ""
             self.bag.append(job)
         else:
@@ -154,14 +172,15 @@ def test_verdicts(scenario, seed):
 
 
 @pytest.mark.parametrize(
-    ("seconds", "timed_out", "later_start", "is_cleared"),
-    [(0, False, 50, False), (0, False, 70, True), (99, False, 70, False), (99, True, 70, True)],
+    ("seconds", "timed_out", "later_start", "answered"),
+    [(0, False, 50, 2), (0, False, 70, 1), (99, False, 70, 1), (99, True, 70, 0)],
 )
-def test_a_job_that_finished_before_a_failure(seconds, timed_out, later_start, is_cleared):
+def test_a_job_that_finished_before_two_failures(seconds, timed_out, later_start, answered):
     evidence = Evidence()
     evidence.note_success(later_start, 100, "good", 0, 0)
-    evidence.note_failure(Failure("bad", seconds, True, False, False, 60, timed_out))
-    assert bool(evidence.answered_for()) != is_cleared
+    for job in "bad", "worse":
+        evidence.note_failure(Failure(job, seconds, True, False, False, 60, timed_out))
+    assert len(evidence.answered_for()) == answered
 
 
 def test_nobody_answers_for_a_slow_job_that_was_overtaken_and_then_passed_over():

@@ -18,8 +18,11 @@ func (r *Record) Doubts() Doubts {
 		if s.answeredFor {
 			d.Jobs[job] = true
 		}
-		if s.mostParked > 0 && (d.MostParked < 0 || s.mostParked < d.MostParked) {
-			d.MostParked = s.mostParked
+	}
+	for _, s := range r.strangers {
+		d.limit(s.mostParked)
+		if len(d.Jobs) >= trustedFailures {
+			d.limit(s.mostParkedIfDoubted)
 		}
 	}
 	for job, streak := range r.guesses {
@@ -30,12 +33,22 @@ func (r *Record) Doubts() Doubts {
 	return d
 }
 
-// Tally counts a campaign. Left is the jobs that are waiting or claimed.
-type Tally struct{ Left, Parked int64 }
+func (d *Doubts) limit(mostParked int64) {
+	if mostParked > 0 && (d.MostParked < 0 || mostParked < d.MostParked) {
+		d.MostParked = mostParked
+	}
+}
+
+// ManyJobs is the fewest that are more than a campaign's few bad last jobs.
+const ManyJobs = unprovenAllowance + 1
+
+// Tally counts a campaign. Left is the jobs that are waiting or claimed. Fresh leaves out those
+// that are delayed or claimed for a later try, and need not be counted past [ManyJobs].
+type Tally struct{ Left, Fresh, Parked int64 }
 
 // Witness notes how a campaign stood at a failure that has been judged, and whose job is still held. That finds
-// a fault which costs each worker only a few jobs. It is one if many jobs were left and all end parked, or if this
-// worker doubts itself and many are parked from now on.
+// a fault which costs each worker only a few jobs. It is one if many jobs were fresh and nobody finishes
+// another, or if this worker doubts itself and many are parked from now on.
 //
 // Witness calls tally only if the worker answers for the job. Tally returns nil if the cluster did not answer,
 // or if it is told to spare a full bag the count and a job is waiting.
@@ -44,8 +57,8 @@ func (r *Record) Witness(f Failure, tally func(unlessWaiting bool) *Tally) {
 	s := &r.streak
 	doubtsItself, jobs := s.newJobs-s.excused >= trustedFailures, len(s.jobs)
 	// A worker that has finished nothing cannot tell whether a run lingered. But it parks no job while many are left.
-	isTelling := doubtsItself || r.finished > 0 && !r.lingered(f)
-	needed := f.New && isTelling && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs-s.excused <= unprovenAllowance
+	isTelling := doubtsItself || r.finished > 0 && r.lastEnd <= f.Started && !r.lingered(f)
+	needed := f.New && isTelling && r.strangers[f.Job].answeredFor && s.jobs[f.Job] == 1 && s.newJobs-s.excused < ManyJobs
 	r.mu.Unlock()
 	if !needed {
 		return
@@ -53,11 +66,14 @@ func (r *Record) Witness(f Failure, tally func(unlessWaiting bool) *Tally) {
 	t := tally(jobs < trustedFailures)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if job, ok := r.strangers[f.Job]; ok && t != nil && t.Left > unprovenAllowance {
-		job.mostParked = t.Parked + t.Left - 1
-		if doubtsItself {
-			job.mostParked = t.Parked + unprovenAllowance
-		}
-		r.strangers[f.Job] = job
+	job, ok := r.strangers[f.Job]
+	if !ok || t == nil || t.Left < ManyJobs {
+		return
 	}
+	if doubtsItself {
+		job.mostParkedIfDoubted = t.Parked + unprovenAllowance
+	} else if t.Fresh >= ManyJobs {
+		job.mostParked = t.Parked + t.Left - 1
+	}
+	r.strangers[f.Job] = job
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // The only evidence against a job is that it failed, and that a worker then started another and finished it.
-// Whoever fails a new job answers for it until it has such evidence. A few last jobs that are bad never get any.
+// Whoever first fails a job answers for it until it has such evidence. A few last jobs that are bad never get any.
 // So a campaign's end is in doubt only if it looks as a fault does, in which everything fails: see [Doubts].
 //
 // A job that is passed over stays new, and whoever meets it next must know that it has failed before. It
@@ -22,17 +22,14 @@ type Mark struct {
 	At     time.Duration
 }
 
-// excusedBit is added to the streak in the mark of an excused job, so that the next worker does not answer for it either.
-const excusedBit = 1
-
-// newStreakID returns a name that is even and not 0.
-func newStreakID() uint64 { return 2 + 2*rand.Uint64N(1<<61) }
+// newStreakID returns a name that is not 0.
+func newStreakID() uint64 { return 1 + rand.Uint64N(1<<62) }
 
 // evidence is what a worker knows about the jobs that have failed.
 type evidence struct {
-	// finished counts the jobs that have, worked is the time that they took, and lastStart is the latest start of one.
-	finished          int
-	worked, lastStart time.Duration
+	// finished counts the jobs that have, worked is the time that they took, and lastStart and lastEnd are the latest of any.
+	finished                   int
+	worked, lastStart, lastEnd time.Duration
 	// known has the jobs that failed before the worker started and finished another.
 	known map[uint64]knownJob
 	// strangers has the other failed jobs.
@@ -58,8 +55,9 @@ type stranger struct {
 	answeredFor bool
 	// excused is set if there is evidence against the job, or another worker answers for it. That outlasts passing it over.
 	excused bool
-	// mostParked is 0, or what [Record.Witness] found that the campaign may end with.
-	mostParked int64
+	// Each of these is 0, or what [Record.Witness] found that the campaign may end with.
+	// The second counts only while the worker answers for several jobs.
+	mostParked, mostParkedIfDoubted int64
 	// guessed is set if the worker parked the job when it was new here, or for want of another job to try.
 	parked, guessed bool
 }
@@ -70,13 +68,14 @@ func newEvidence() evidence {
 
 // succeeded notes what a success says about the jobs that have failed.
 func (e *evidence) succeeded(s Success) {
-	e.finished, e.worked, e.lastStart = e.finished+1, e.worked+s.Took, max(e.lastStart, s.Started)
+	e.finished, e.worked = e.finished+1, e.worked+s.Took
+	e.lastStart, e.lastEnd = max(e.lastStart, s.Started), max(e.lastEnd, s.Started+s.Took)
 	if len(e.known)+len(e.refuted)+len(e.guesses) > mostKnownJobs {
 		clear(e.known)
 		clear(e.refuted)
 		clear(e.guesses)
 	}
-	e.refute(s.Streak &^ excusedBit)
+	e.refute(s.Streak)
 	if len(e.known)+len(e.strangers) == 0 {
 		return
 	}
@@ -113,7 +112,7 @@ func (e *evidence) failed(f Failure) (known bool) {
 	if _, known := e.known[f.Job]; known {
 		return true
 	}
-	streak := f.Mark.Streak &^ excusedBit
+	streak := f.Mark.Streak
 	isMarked := streak != 0 && !e.refuted[streak]
 	if isMarked && e.finished > 0 && f.Mark.At <= e.lastStart {
 		e.known[f.Job] = knownJob{streak: streak}
@@ -123,11 +122,9 @@ func (e *evidence) failed(f Failure) (known bool) {
 	if !seen {
 		s.started = f.Started
 	}
-	// A later job may have finished first. But a run that fails after the usual time may have met a fault since.
-	overtaken := e.lastStart > f.Started && (f.Took <= quickFailure || e.lingered(f))
-	// A worker that has finished nothing may have come when only bad jobs were left.
-	inherited := isMarked && (!seen && e.finished == 0 || f.Mark.Streak&excusedBit != 0)
-	s.excused = !s.answeredFor && (overtaken || inherited || s.excused && s.streak != 0)
+	// A later job may have finished first. But a fault also ends the jobs under way, so successes must not be outnumbered.
+	overtaken := e.lastStart > f.Started && (len(e.strangers) < e.finished || e.lingered(f))
+	s.excused = !s.answeredFor && (overtaken || isMarked || s.excused && s.streak != 0)
 	s.answeredFor = s.answeredFor || f.New && !s.excused
 	e.strangers[f.Job] = s
 	return false
@@ -147,9 +144,6 @@ func (e *evidence) passedOver(job, streak uint64) uint64 {
 	}
 	s.streak = streak
 	e.strangers[job] = s
-	if s.excused {
-		return streak | excusedBit
-	}
 	return streak
 }
 

@@ -25,6 +25,8 @@ type scenario struct {
 	FailMillis     int    `json:"fail_ms"`
 	OutageMillis   [2]int `json:"outage_ms"`
 	SameLengths    bool   `json:"same_lengths"`
+	GivesUp        bool   `json:"gives_up"`
+	CrashMillis    int    `json:"crash_ms"`
 	TimesOut       bool   `json:"times_out"`
 	ParkedBefore   int64  `json:"parked_before"`
 	MostCharged    int    `json:"most_charged"`
@@ -32,7 +34,7 @@ type scenario struct {
 }
 
 type hiring struct {
-	Count           int
+	Count, Slots    int
 	StartsMillis    int  `json:"starts_ms"`
 	BreaksAfter     *int `json:"breaks_after"`
 	KilledAfterRuns int  `json:"killed_after_runs"`
@@ -49,11 +51,15 @@ type job struct {
 type worker struct {
 	*Record
 	hiring
-	ran, finished     int
+	ran, finished, held int
+	stopped, killed     bool
+}
+
+type slot struct {
+	*worker
 	holding           *job
 	fails             bool
 	startedAt, freeAt time.Duration
-	stopped, killed   bool
 }
 
 // campaign plays workers against one bag on a simulated clock.
@@ -62,6 +68,7 @@ type campaign struct {
 	random            *rand.Rand
 	bag, parked       []*job
 	workers           []*worker
+	slots             []*slot
 	claimed, finished int
 	healthyCharged    int
 }
@@ -78,7 +85,11 @@ func newCampaign(s scenario, seed uint64) *campaign {
 	}
 	for _, h := range s.Workers {
 		for range h.Count {
-			c.workers = append(c.workers, &worker{Record: NewRecord(1), hiring: h, freeAt: millis(h.StartsMillis)})
+			w := &worker{Record: NewRecord(max(h.Slots, 1)), hiring: h}
+			c.workers = append(c.workers, w)
+			for i := range max(h.Slots, 1) {
+				c.slots = append(c.slots, &slot{worker: w, freeAt: millis(h.StartsMillis + i)})
+			}
 		}
 	}
 	return c
@@ -89,9 +100,9 @@ func (c *campaign) play(t *testing.T) {
 		if steps == 1_000_000 {
 			t.Fatal("the campaign never ends")
 		}
-		var w *worker
-		for _, other := range c.workers {
-			if !other.stopped && !other.killed && (w == nil || other.freeAt < w.freeAt) {
+		var w *slot
+		for _, other := range c.slots {
+			if (other.holding != nil || !other.stopped && !other.killed) && (w == nil || other.freeAt < w.freeAt) {
 				w = other
 			}
 		}
@@ -106,7 +117,7 @@ func (c *campaign) play(t *testing.T) {
 	}
 }
 
-func (c *campaign) claim(w *worker) {
+func (c *campaign) claim(w *slot) {
 	now, failLength := w.freeAt, millis(cmp.Or(c.FailMillis, 10))
 	next := slices.IndexFunc(c.bag, func(j *job) bool { return j.urgent && j.dueAt <= now })
 	if next < 0 {
@@ -119,28 +130,30 @@ func (c *campaign) claim(w *worker) {
 	w.holding, w.startedAt = c.bag[next], now
 	c.bag = slices.Delete(c.bag, next, next+1)
 	c.claimed++
+	w.held++
 	inOutage := now >= millis(c.OutageMillis[0]) && now < millis(c.OutageMillis[1])
-	w.fails = w.holding.bad || inOutage || w.BreaksAfter != nil && w.finished == *w.BreaksAfter
+	w.fails = w.holding.bad || inOutage || w.BreaksAfter != nil && w.finished >= *w.BreaksAfter
 	length := millis(cmp.Or(c.JobMillis, 1000))
 	if w.fails {
 		length = failLength
 	}
-	if !c.SameLengths {
+	if !c.SameLengths && (!c.GivesUp || !w.fails) {
 		length -= time.Duration(c.random.Int64N(int64(length / 2)))
 	}
 	w.freeAt += length
+	w.fails = w.fails || c.CrashMillis > 0 && w.freeAt > millis(c.CrashMillis)
 }
 
-func (c *campaign) end(w *worker) {
+func (c *campaign) end(w *slot) {
 	j, now := w.holding, w.freeAt
-	defer func() { w.holding, c.claimed = nil, c.claimed-1 }()
+	defer func() { w.holding, w.held, c.claimed = nil, w.held-1, c.claimed-1 }()
 	w.ran++
 	w.killed = w.ran == w.KilledAfterRuns
 	if !w.fails {
 		w.Finished(Success{
 			Job: func() uint64 { return j.id }, Retried: j.failures > 0 || j.mark.Streak != 0, Streak: j.mark.Streak, Started: w.startedAt, Took: now - w.startedAt,
 		})
-		w.finished++
+		w.finished, w.stopped = w.finished+1, false
 		c.finished++
 		return
 	}
@@ -148,14 +161,14 @@ func (c *campaign) end(w *worker) {
 		Job: j.id, New: j.failures == 0, LastTry: j.failures == c.Tries-1, Urgent: j.urgent, TimedOut: c.TimesOut, Mark: j.mark,
 		Started: w.startedAt, Took: now - w.startedAt,
 	}
-	verdict := w.Failed(failure, func() *Census { return c.census(now) })
+	verdict := w.Failed(failure, func() *Census { return c.census(now, w.held) })
 	w.Witness(failure, func(unlessWaiting bool) *Tally {
-		if census := c.census(now); census.Waiting == 0 || !unlessWaiting {
-			return &Tally{census.Waiting + census.Claimed, census.Parked}
+		if census := c.census(now, w.held); census.Waiting == 0 || !unlessWaiting {
+			return &Tally{census.Waiting + census.Claimed, census.Waiting + c.firstTries(), census.Parked}
 		}
 		return nil
 	})
-	w.stopped, w.freeAt, j.dueAt = verdict.Broken, now+verdict.Pause, now+verdict.Delay
+	w.stopped, w.freeAt, j.dueAt = w.Broken(), now+verdict.Pause, now+verdict.Delay
 	if verdict.Streak != 0 {
 		j.mark = Mark{verdict.Streak, now}
 	}
@@ -177,7 +190,16 @@ func (c *campaign) end(w *worker) {
 	}
 }
 
-func (c *campaign) census(now time.Duration) *Census {
+func (c *campaign) firstTries() (running int64) {
+	for _, s := range c.slots {
+		if s.holding != nil && s.holding.failures == 0 {
+			running++
+		}
+	}
+	return running
+}
+
+func (c *campaign) census(now time.Duration, held int) *Census {
 	var delayed int64
 	for _, j := range c.bag {
 		if j.dueAt > now {
@@ -186,7 +208,7 @@ func (c *campaign) census(now time.Duration) *Census {
 	}
 	return &Census{
 		Waiting: int64(len(c.bag)) - delayed, Claimed: int64(c.claimed) + delayed, Parked: c.ParkedBefore + int64(len(c.parked)),
-		Own: 1 + delayed, At: time.Unix(0, 0).Add(now),
+		Own: int64(held) + delayed, At: time.Unix(0, 0).Add(now),
 	}
 }
 
@@ -234,7 +256,7 @@ func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
 		r.Finished(Success{Job: func() uint64 { return 0 }, Started: started, Took: time.Hour})
 	}
 	fail := func(r *Record, f Failure) {
-		f.Job, f.New, f.Started = 1, true, time.Minute
+		f.Job, f.New, f.Started = 1+f.Job, true, time.Minute
 		r.Failed(f, func() *Census { return nil })
 	}
 	r := NewRecord(2)
@@ -244,11 +266,14 @@ func TestOnlyAJobThatStartedLaterClearsAWorker(t *testing.T) {
 	finish(r, time.Hour)
 	require.Empty(t, r.Doubts().Jobs)
 
-	for f, clears := range map[Failure]bool{{}: true, {Took: time.Hour}: false, {Took: 2 * time.Hour}: true, {Took: time.Hour, TimedOut: true}: true} {
-		r := NewRecord(2)
+	for f, answered := range map[Failure]int{{}: 1, {Took: time.Hour}: 1, {Took: 2 * time.Hour}: 0, {Took: time.Hour, TimedOut: true}: 0} {
+		r := NewRecord(3)
 		finish(r, 2*time.Minute)
 		fail(r, f)
-		require.Equal(t, clears, len(r.Doubts().Jobs) == 0, "the later job finished first, and then came %+v", f)
+		require.Empty(t, r.Doubts().Jobs, "the later job finished first, and then came %+v", f)
+		f.Job++
+		fail(r, f)
+		require.Len(t, r.Doubts().Jobs, answered, "one success was followed by %+v twice", f)
 	}
 }
 

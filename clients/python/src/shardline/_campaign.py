@@ -5,13 +5,15 @@ from __future__ import annotations
 import math
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
 from . import _claims, _operations, _survey, _wire
 from ._call import Steps, ignore, seconds
 from ._claims import Claimed
-from ._fields import as_fields, encode_pattern
+from ._fields import as_fields, decode_pattern, encode_pattern
+from ._held import Listing
 from ._log import warn
 from ._operations import Counts, Fields, new_call
 from ._patience import LONGEST_PAUSE, WAITS, insist, insist_on
@@ -184,6 +186,18 @@ class Campaign:
         except ShardlineError:
             return None
         return None if found.get("count") else (yield from self.count())
+
+    def count_fresh(self, counts: Counts, enough: int) -> Steps[int]:
+        """Count the jobs that wait or are claimed for a first try, until there are enough."""
+        fresh = counts.waiting
+        listing = Listing(self.options.space, decode_pattern(self.options.pattern))
+        with suppress(ShardlineError):
+            while fresh < enough <= counts.waiting + counts.claimed and not listing.done:
+                call = listing.next_page()
+                call.timeout = COUNT_SECONDS
+                page = yield call
+                fresh += sum(job.tries == 1 for job in page)
+        return fresh
 
     def _await_first_jobs(self) -> Steps[None]:
         """Note which stages have begun. If one has not, pause."""

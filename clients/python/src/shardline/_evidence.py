@@ -1,8 +1,8 @@
 """What a worker knows about the jobs that have failed.
 
 The only evidence against a job is that it failed, and that a worker then started another and
-finished it. Whoever fails a new job answers for it until it has such evidence. A job that is passed
-over stays new, so it carries the streak that did that, and the time.
+finished it. Whoever first fails a job answers for it until it has such evidence. A job that is
+passed over stays new, so it carries the streak that did that, and the time.
 """
 
 from __future__ import annotations
@@ -13,12 +13,9 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 from typing import NamedTuple
 
-QUICK_SECONDS = 1.0
 # The difference in length between two runs that means nothing.
 _JITTER_SECONDS = 0.01
 _MOST_KNOWN_JOBS = 100_000
-# It is added to the streak in the mark of an excused job, so that others excuse it too.
-_EXCUSED_BIT = 1
 
 
 class Failure(NamedTuple):
@@ -39,7 +36,7 @@ class Failure(NamedTuple):
 
 
 def new_streak_id() -> int:
-    return 2 + 2 * secrets.randbits(61)
+    return 1 + secrets.randbits(62)
 
 
 @dataclass
@@ -59,6 +56,8 @@ class _Stranger:
     is_excused: bool = False
     # How many parked jobs the campaign may end with, by a count at this job's failure.
     most_parked: float = math.inf
+    # The same, but it counts only while the worker answers for several jobs.
+    most_parked_if_doubted: float = math.inf
     is_parked: bool = False
     # The worker parked it when it was new here, or for want of another job to try.
     is_guessed: bool = False
@@ -69,10 +68,10 @@ class Evidence:
         # The jobs that failed before the worker started and finished another, and the others.
         self.known: dict[Hashable, _Known] = {}
         self.strangers: dict[Hashable, _Stranger] = {}
-        # How many jobs have finished, the time that they took, and the latest start of one.
+        # How many jobs have finished, the time that they took, and the latest start and end.
         self.finished = 0
         self._worked_seconds = 0.0
-        self._last_start = -math.inf
+        self._last_start = self.last_end = -math.inf
         # The streaks that passed over a job which this worker has finished. They were faults of
         # a machine, and so say nothing about their other jobs.
         self._refuted: set[int] = set()
@@ -87,13 +86,14 @@ class Evidence:
         self.finished += 1
         self._worked_seconds += seconds
         self._last_start = max(self._last_start, started_at)
+        self.last_end = max(self.last_end, started_at + seconds)
         if not (streak or self.known or self.strangers):
             return
         if len(self.known) + len(self._refuted) + len(self._guesses) > _MOST_KNOWN_JOBS:
             self.known.clear()
             self._refuted.clear()
             self._guesses.clear()
-        self._refute(streak & ~_EXCUSED_BIT)
+        self._refute(streak)
         for own in self.known.pop(job, None), self.strangers.pop(job, None):
             self._refute(own.streak if own else 0)
         for failed, other in list(self.strangers.items()):
@@ -115,22 +115,19 @@ class Evidence:
         """Return whether the job is known."""
         if failure.job in self.known:
             return True
-        streak = failure.streak & ~_EXCUSED_BIT
+        streak = failure.streak
         is_marked = streak != 0 and streak not in self._refuted
         if is_marked and failure.passed_over_at <= self._last_start:
             self.known[failure.job] = _Known(streak)
             return True
-        # A later job may have finished first. But a run that fails after the usual time may have
-        # met a fault since.
+        # A later job may have finished first. But a fault also ends the jobs under way, so
+        # successes must not be outnumbered.
         is_overtaken = self._last_start > failure.started_at and (
-            failure.seconds <= QUICK_SECONDS or self.has_lingered(failure)
+            len(self.strangers) < self.finished or self.has_lingered(failure)
         )
-        # A worker that has finished nothing may have come when only bad jobs were left.
-        is_newcomer = not self.finished and failure.job not in self.strangers
-        is_inherited = is_marked and (is_newcomer or failure.streak != streak)
         job = self.strangers.setdefault(failure.job, _Stranger(failure.started_at))
         was_excused = job.is_excused and job.streak != 0
-        job.is_excused = not job.is_answered_for and (is_overtaken or is_inherited or was_excused)
+        job.is_excused = not job.is_answered_for and (is_overtaken or is_marked or was_excused)
         job.is_answered_for |= failure.is_new and not job.is_excused
         return False
 
@@ -148,7 +145,7 @@ class Evidence:
         if job not in self.strangers:
             return 0
         self.strangers[job].streak = streak
-        return streak | _EXCUSED_BIT if self.strangers[job].is_excused else streak
+        return streak
 
     def note_parked(self, job: Hashable, streak: int, is_last_resort: bool) -> None:
         """It is a last resort if the worker has found no other job to try."""

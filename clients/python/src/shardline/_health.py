@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import NamedTuple
 
-from ._evidence import QUICK_SECONDS, Evidence, Failure, new_streak_id
+from ._evidence import Evidence, Failure, new_streak_id
 from ._operations import Counts
 
 # A worker is believed until it has failed this many new jobs in a row.
@@ -23,6 +23,9 @@ _SHORTEST_DELAY_SECONDS, _LONGEST_DOUBLING_SECONDS = 1.0, 60.0
 _MOST_PASSED_OVER = 1000
 _FIRST_STALL_SECONDS, _STALL_SECONDS = 60.0, 5.0
 _PAUSE_SECONDS, _REPEAT_PAUSE_SECONDS = 0.025, 1.0
+_QUICK_SECONDS = 1.0
+# The fewest jobs that are more than a campaign's few bad last ones.
+MANY_JOBS = _FIRST_ALLOWANCE + 1
 
 
 class Verdict(enum.Enum):
@@ -46,8 +49,9 @@ class Doubt(NamedTuple):
 class Health:
     """One worker's record. Its streak is the jobs that it has failed since it last finished one."""
 
-    def __init__(self, jobs_at_once: int) -> None:
-        self._jobs_at_once = jobs_at_once
+    def __init__(self, jobs_at_once: int, is_serial: bool = False) -> None:
+        """A serial worker's jobs never overlap, though the times given for their starts may."""
+        self._jobs_at_once, self._is_serial = jobs_at_once, is_serial
         self._runs = 0
         self._runs_at_last_finish = 0
         self._longest_run = 0.0
@@ -170,11 +174,12 @@ class Health:
         stranger = self.evidence.strangers.get(failure.job)
         # A worker that has finished nothing cannot tell whether a run lingered. But it parks no job
         # while many are left.
-        is_usual = self._has_finished and not self.evidence.has_lingered(failure)
+        ran_alone = self._is_serial or self.evidence.last_end <= failure.started_at
+        is_usual = self._has_finished and ran_alone and not self.evidence.has_lingered(failure)
         is_telling = is_usual or self._unexcused >= _TRUSTED_FAILURES
         is_first = failure.is_new and self.streak[failure.job] == 1
         is_answered_for = stranger is not None and stranger.is_answered_for
-        return is_first and is_telling and is_answered_for and self._unexcused <= _FIRST_ALLOWANCE
+        return is_first and is_telling and is_answered_for and self._unexcused < MANY_JOBS
 
     @property
     def _unexcused(self) -> int:
@@ -184,17 +189,19 @@ class Health:
     def spares_a_full_bag(self) -> bool:
         return len(self.streak) < _TRUSTED_FAILURES
 
-    def note_tally(self, job: Hashable, counts: Counts) -> None:
+    def note_tally(self, job: Hashable, counts: Counts, fresh: int) -> None:
         """Prepare to find a fault that costs each worker only a few jobs.
 
-        It is one if many jobs are left and all end parked, or if this worker doubts itself and
-        many are parked from now on.
+        It is one if many jobs are fresh and nobody finishes another, or if this worker doubts
+        itself and many are parked from now on. Fresh jobs wait, or are claimed for a first try.
         """
         stranger = self.evidence.strangers.get(job)
-        if stranger is not None and counts.waiting + counts.claimed > _FIRST_ALLOWANCE:
-            doubts_itself = self._unexcused >= _TRUSTED_FAILURES
-            most = counts.parked + _FIRST_ALLOWANCE if doubts_itself else sum(counts) - 1
-            stranger.most_parked = most
+        if stranger is None or counts.waiting + counts.claimed < MANY_JOBS:
+            return
+        if self._unexcused >= _TRUSTED_FAILURES:
+            stranger.most_parked_if_doubted = counts.parked + _FIRST_ALLOWANCE
+        elif fresh >= MANY_JOBS:
+            stranger.most_parked = sum(counts) - 1
 
     @property
     def tolerated(self) -> int:
@@ -206,7 +213,10 @@ class Health:
     def most_parked(self) -> float:
         """How many jobs may be parked in all at the campaign's end."""
         strangers = self.evidence.strangers.values()
-        return min((stranger.most_parked for stranger in strangers), default=math.inf)
+        limits = [stranger.most_parked for stranger in strangers]
+        if sum(stranger.is_answered_for for stranger in strangers) >= _TRUSTED_FAILURES:
+            limits += [stranger.most_parked_if_doubted for stranger in strangers]
+        return min(limits, default=math.inf)
 
     def is_disproved(self, counts: Counts, uncounted: int = 0) -> bool:
         """Rule 3: other workers have finished jobs that this one failed."""
@@ -288,7 +298,7 @@ class Slots:
         for streak in self.streaks.values():
             if len(streak.jobs) >= _TRUSTED_FAILURES:
                 streak.is_outdone = True
-                streak.quick_seconds = max(streak.quick_seconds, QUICK_SECONDS, 2 * seconds)
+                streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
                 if streak.jobs.get(job):
                     streak.jobs[job] = False
                     streak.disproofs += 1

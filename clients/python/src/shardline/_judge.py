@@ -5,7 +5,8 @@ from __future__ import annotations
 import itertools
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
+from functools import partial
 
 from . import _survey, _wire
 from ._call import Steps
@@ -13,7 +14,7 @@ from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed, identity_of
 from ._evidence import Failure
 from ._fields import Tuple
-from ._health import Doubt, Health, Verdict
+from ._health import MANY_JOBS, Doubt, Health, Verdict
 from ._operations import Counts
 from ._patience import insist
 from .errors import WorkerFailing
@@ -22,10 +23,11 @@ _FIRST_BACK_OFF_MILLIS, _LONGEST_BACK_OFF_MILLIS = 200, 2000
 
 
 class Judge:
-    def __init__(self, campaign: Campaign, jobs_at_once: int = 1) -> None:
+    def __init__(self, campaign: Campaign, processes: int | None = None) -> None:
+        """A `jobs` loop has no processes, and cannot tell how many jobs run at once."""
         # The worker must end with `failing`, unless a job that is still running finishes.
         self.must_stop = False
-        self._health = Health(jobs_at_once)
+        self._health = Health(processes or 1, is_serial=processes == 1)
         self._campaign = campaign
         self._tries = campaign.options.terms.get("tries", _wire.DEFAULT_TRIES)
         self._last_reason = ""
@@ -68,7 +70,8 @@ class Judge:
             campaign, spares = self._campaign, self._health.spares_a_full_bag
             counts = yield from (campaign.count_unless_waiting() if spares else campaign.count())
             if counts is not None:
-                self._health.note_tally(failure.job, counts)
+                fresh = yield from campaign.count_fresh(counts, MANY_JOBS)
+                self._health.note_tally(failure.job, counts, fresh)
 
     def note_failure_of_slot(self, failure: Failure) -> None:
         """Note a failure that costs nothing, because its slot is doubted."""
@@ -119,6 +122,24 @@ class Judge:
             raise WorkerFailing(
                 "the last jobs failed one after another and are parked, so either they are bad or "
                 f"this machine or program is broken; the last failure was {self._last_reason}"
+            )
+
+    def check_passed_on(self, last_jobs: Collection[Claimed]) -> Steps[None]:
+        """Raise if the last new jobs that went to other processes are many, and all parked."""
+        options, unseen = self._campaign.options, {job.identity for job in last_jobs}
+        if len(unseen) <= self._health.tolerated:
+            return
+        spaces = {job.space for job in last_jobs}
+
+        def is_last_of_them(job: Tuple) -> bool:
+            unseen.difference_update(identity_of(space, job) for space in spaces)
+            return not unseen
+
+        find = partial(_survey.find_parked, options.space, options.pattern, is_last_of_them)
+        if (yield from insist(find)) is not None:
+            raise WorkerFailing(
+                "the last jobs that this loop passed to other processes are parked, so either they "
+                "are bad or their machine or program is broken; `space.parked` gives their errors"
             )
 
     def _ends_in_doubt(self) -> Steps[bool]:

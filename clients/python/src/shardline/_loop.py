@@ -77,6 +77,7 @@ class JobLoop:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
                 yield from self._judge.check_end()
+                yield from self._judge.check_passed_on(self._comebacks.last_new)
                 break
             job = new_job(granted[0], self)
             if not self._start_at_once(job):
