@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -17,15 +18,21 @@ import (
 
 // A space records which numbers its loads have given out. A move keeps its jobs' numbers, so it brings
 // those records along, and is refused if the new space has given the same numbers to other rows.
-// The Python client does the same in _numbers.py.
+// It looks at them only once a shard has said that its batch may be a load's. The Python client does the same in _numbers.py.
 
-// The records are (tag, name, JSON) tuples of the loading area.
+// The records are (LoadedTag, name, JSON) tuples of the loading area, and so on one shard. All that give out numbers
+// of a name take turns in one sequence of request IDs there, so of two that are made at once, one is refused and looks again.
 const (
-	// LoadedTag starts the plans of a space's own loads.
+	// LoadedTag starts the plans of a space's own loads, and the numbers of other spaces' loads.
 	LoadedTag = "loaded"
-	// MovedInTag starts the numbers of other spaces' loads.
-	MovedInTag = "moved in"
+	// MovedIn comes before the name in the latter, so that loaders do not take them for plans.
+	MovedIn = "\x00"
 )
+
+// TurnID is the request ID of the record that follows this many others of its name.
+func TurnID(name string, turn int) string {
+	return fmt.Sprintf("numbers/%.8x/%d", sha256.Sum256([]byte(name)), turn)
+}
 
 // mostExactRecords is how many records a space gets before moves record all the free numbers of their loads.
 // Otherwise a program that moves its jobs one by one would leave a record for each.
@@ -77,73 +84,96 @@ func (n Numbers) isOfSameLoad(other Numbers) bool {
 // End is the number after the last of the whole load.
 func (n Numbers) End() int64 { return int64(n.Offset + n.Rows) }
 
-// ReadNumbers returns what a space's records with these tags have, for a name or a wildcard.
-func (s *Session) ReadNumbers(ctx context.Context, space uint64, name any, tags ...string) (all []Numbers, err error) {
-	for _, tag := range tags {
-		pattern, err := tuple.Append(nil, tag, name, tuple.String)
+// Records are what a space knows of the numbers of some names.
+type Records struct {
+	Numbers []Numbers
+	// Turns counts each name's moved-in records and plans that write rows, and MovedIn all the former.
+	Turns   map[string]int
+	MovedIn int
+}
+
+// ReadNumbers returns a space's records that have these second fields, which may be wildcards.
+func (s *Session) ReadNumbers(ctx context.Context, space uint64, names ...any) (Records, error) {
+	all, plans := Records{Turns: map[string]int{}}, map[[2]string]bool{}
+	add := func(fields []tuple.Field) error {
+		var record struct {
+			Numbers
+			ID string `json:"id"`
+		}
+		name, isMovedIn := strings.CutPrefix(string(fields[1].Data), MovedIn)
+		record.Name = name
+		if err := json.Unmarshal(fields[2].Data, &record); err != nil || record.From >= record.Rows || plans[[2]string{name, record.ID}] {
+			return err
+		}
+		if all.Turns[name]++; isMovedIn {
+			all.MovedIn++
+		} else {
+			plans[[2]string{name, record.ID}] = true // it is stored again when it is done
+		}
+		if record.Shape.Numbered && !slices.Contains(all.Numbers, record.Numbers) {
+			all.Numbers = append(all.Numbers, record.Numbers)
+		}
+		return nil
+	}
+	for _, name := range names {
+		pattern, err := tuple.Append(nil, LoadedTag, name, tuple.String)
 		if err != nil {
-			return nil, nil //nolint:nilerr // no record has a name that long
+			continue // no record has a name that long
 		}
 		for page, err := range Pages(ctx, wire.Request{Space: space, Area: wire.Loading, Pattern: pattern}, s.Start) {
 			for batch := page.Tuples; err == nil && len(batch) > 0; {
 				var fields []tuple.Field
 				if fields, batch, err = tuple.Read(batch, nil); err == nil {
-					n := Numbers{Name: string(fields[1].Data)}
-					if err = json.Unmarshal(fields[2].Data, &n); n.Shape.Numbered && n.From < n.Rows && !slices.Contains(all, n) {
-						all = append(all, n)
-					}
+					err = add(fields)
 				}
 			}
 			if err != nil {
-				return nil, err
+				return all, err
 			}
 		}
 	}
 	return all, nil
 }
 
-// BringNumbers comes before a request. It refuses a move that would give two rows of the new space one number.
-func (s *Session) BringNumbers(ctx context.Context, move *wire.Request) error {
-	if move.Op != wire.OpMove || move.ToSpace == 0 || move.ToSpace == move.Space {
-		return nil
+// mayMoveNumbered reports whether a request moves to another space tuples that have the fields of numbered jobs.
+func mayMoveNumbered(r *wire.Request) bool {
+	if r.Op != wire.OpMove || r.ToSpace == 0 || r.ToSpace == r.Space {
+		return false
 	}
-	p, err := tuple.ParsePattern(move.Pattern)
-	if err != nil || len(p.Fields) < 3 || !mayBe(p.Fields[0], tuple.String) || !mayBe(p.Fields[1], tuple.Int) {
-		return nil //nolint:nilerr // the node refuses a bad pattern
+	p, err := tuple.ParsePattern(r.Pattern) // the node refuses a bad one
+	return err == nil && len(p.Fields) >= 3 && mayBe(p.Fields[0], tuple.String) && mayBe(p.Fields[1], tuple.Int)
+}
+
+// bringNumbers refuses such a move if it would give two rows of the new space one number.
+func (s *Session) bringNumbers(ctx context.Context, move *wire.Request) error {
+	p, names := tuple.MustParsePattern(move.Pattern), []any{tuple.String}
+	if name := &p.Fields[0]; !name.Wild {
+		names = []any{string(name.Data), MovedIn + string(name.Data)}
 	}
-	var name any = tuple.String
-	if !p.Fields[0].Wild {
-		name = p.Fields[0].Value()
-	}
-	here, err := s.ReadNumbers(ctx, move.Space, name, LoadedTag, MovedInTag)
-	if err != nil || len(here) == 0 {
+	here, err := s.ReadNumbers(ctx, move.Space, names...)
+	if err != nil || len(here.Numbers) == 0 {
 		return err
 	}
 	for {
-		if err := s.recordNumbers(ctx, move, p, name, here); !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) {
+		if err := s.recordNumbers(ctx, move, p, names, here.Numbers); !errors.Is(err, &errcode.Error{Code: errcode.IDMismatch}) {
 			return err
 		}
 	}
 }
 
-// recordNumbers fails with IDMismatch if another move has recorded its own meanwhile, since each record's ID counts those before it.
-func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tuple.Pattern, name any, here []Numbers) error {
-	movedIn, err := s.ReadNumbers(ctx, move.ToSpace, name, MovedInTag)
+// recordNumbers fails with IDMismatch if a load or another move has recorded its own meanwhile.
+func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tuple.Pattern, names []any, here []Numbers) error {
+	there, err := s.ReadNumbers(ctx, move.ToSpace, names...)
 	if err != nil {
 		return err
 	}
-	there, err := s.ReadNumbers(ctx, move.ToSpace, name, LoadedTag)
-	if err != nil {
-		return err
-	}
-	there = append(there, movedIn...)
 	var moving []Numbers
 	for _, n := range here {
 		free := []span{n.span()}
-		if len(movedIn) < mostExactRecords {
+		if there.MovedIn < mostExactRecords {
 			free[0] = picked(p, n.span())
 		}
-		for _, other := range there {
+		for _, other := range there.Numbers {
 			shared := n.span().within(other.span())
 			if other.Name != n.Name || shared.isEmpty() {
 				continue
@@ -167,18 +197,14 @@ func (s *Session) recordNumbers(ctx context.Context, move *wire.Request, p *tupl
 			}
 		}
 	}
-	turns := map[string]int{}
-	for _, n := range movedIn {
-		turns[n.Name]++
-	}
 	for _, n := range moving {
-		text, _ := json.Marshal(n)                                       // a plain struct
-		record, _ := tuple.Append(nil, MovedInTag, n.Name, string(text)) // shorter than the plan
-		id := fmt.Sprintf("moved-in/%.8x/%d", sha256.Sum256([]byte(n.Name)), turns[n.Name])
+		text, _ := json.Marshal(n)                                              // a plain struct
+		record, _ := tuple.Append(nil, LoadedTag, MovedIn+n.Name, string(text)) // shorter than the plan
+		id := TurnID(n.Name, there.Turns[n.Name])
 		if _, err := s.Call(ctx, &wire.Request{Op: wire.OpOut, Space: move.ToSpace, Area: wire.Loading, Tuples: record, Name: id}); err != nil {
 			return err
 		}
-		turns[n.Name]++
+		there.Turns[n.Name]++
 	}
 	return nil
 }

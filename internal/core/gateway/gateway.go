@@ -72,6 +72,8 @@ type Gateway struct {
 	acceptTime   acceptTime
 	cutOff       cutOffWatch
 	carriers     []*carrier
+	// turns are those of the running moves, by their encoded command.Turn.
+	turns map[string]*grantedTurn
 	// standbys are in the order in which their clients are sent elsewhere, as one was at standbyMovedAt.
 	standbys       []*standby
 	standbyMovedAt time.Duration
@@ -111,6 +113,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		pools: map[queryKey]*reservationPool{}, probes: map[queryKey]*probeQueue{}, stockTables: map[queryKey]*stockTable{},
 		merger: merger{open: map[mergeKey]*settleCall{}}, timers: map[uint64][]func(){},
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
+		turns: map[string]*grantedTurn{},
 	}
 	g.requests.limit, g.fanned.limit, g.stocked.limit = memory/4, memory/8, memory/16
 	g.places.limit, g.places.queueLimit = limits.OpenPatternBytes(memory), queuedTurns*(memory/4)

@@ -10,7 +10,7 @@ import (
 // From cluster version 3 on, a move's take stands between further steps:
 //
 //  1. It waits for its turn among rival moves. See moveturns.go.
-//  2. If it goes to another space, the shards there must show a majority and room, since nobody can take a tuple that is on its way.
+//  2. If it goes to another space, the take is sent as a shipment. See machine/shipments.go.
 //  3. After the take, "none" waits for the batches that earlier requests have left on their way to that space.
 
 // moveSteps stands in for its request's operation until the take starts, and from when that has found none.
@@ -22,8 +22,9 @@ type moveSteps struct {
 	shardCount, turnShard uint32
 	// isTaking is set once the take has started, and foundNone once it has ended without a match.
 	isTaking, foundNone bool
-	// refusal is that of a target. It replaces the time-out of the take, which is cancelled to learn whether an earlier copy has won.
-	refusal *wire.Reply
+	// turnKey is the move's among the gateway's turns. hasAskedOnce is set while a new move asks for the second time.
+	turnKey      string
+	hasAskedOnce bool
 }
 
 // addMoveSteps is for a request whose move, if it has one, has been checked.
@@ -59,38 +60,32 @@ func (s *moveSteps) needs(func(uint32) bool) bool { return false }
 
 func (s *moveSteps) isWaiting() bool { return !s.isTaking && !s.request().ended }
 
-func (s *moveSteps) checkTargets() {
-	r := s.request()
-	if r.Attempt != nil { // an earlier copy has checked them
-		s.take()
-		return
+// ships reports whether the request's take is sent as a shipment.
+func (r *Request) ships() bool { return r.steps != nil && len(r.steps.targets) > 0 }
+
+// sendable returns the command that carries the request's take.
+func (r *Request) sendable(take *command.Take) command.Command {
+	if r.ships() {
+		return &command.Ship{Take: *take, StopsAtLoads: r.StopAtLoads}
 	}
-	s.askAll(s.targets, &command.Room{Space: r.move.Space}, s.isWaiting, func(outcome *command.Outcome) {
-		if outcome.Code == string(errcode.DiskFull) {
-			s.refusal, r.Cancel = r.replyFor(0, outcome, &wire.Reply{}), true
-		}
-		s.take()
-	})
+	return take
 }
 
-// askAll calls then with the first outcome that is not Done, or else with the last, while the answer is wanted.
-func (s *moveSteps) askAll(shards []uint32, c command.Command, isWanted func() bool, then func(*command.Outcome)) {
-	r, pending := s.request(), len(shards)
-	if pending == 0 {
-		then(&command.Outcome{Status: command.Done})
-		return
-	}
+// awaitArrivals ends the request once its shards have delivered all that they have moved to its target.
+func (s *moveSteps) awaitArrivals() {
+	r := s.request()
 	var fan *fanOut
+	pending := len(r.shards)
 	answered := func(a *command.Answer) {
 		if pending--; pending == 0 || a.Outcome.Status != command.Done {
-			then(&a.Outcome)
+			r.conclude(0, &a.Outcome)
 		} else {
 			fan.advance()
 		}
 	}
-	fan = r.gateway.fanOut(len(shards), func(i int) {
-		if isWanted() {
-			r.call(shards[i], c, answered)
+	fan = r.gateway.fanOut(len(r.shards), func(i int) {
+		if !r.ended {
+			r.call(r.shards[i], &command.Arrivals{Space: r.move.Space}, answered)
 		}
 	})
 }
@@ -105,14 +100,10 @@ func (s *moveSteps) take() {
 // holdsBack sees the request's reply, which it may change, and reports whether it will reply itself later.
 func (s *moveSteps) holdsBack(reply *wire.Reply) bool {
 	r := s.request()
-	if s.refusal != nil && (reply.Code == string(errcode.Timeout) || reply.Code == s.refusal.Code) {
-		*reply = *s.refusal
-	}
-	if s.foundNone || reply.Count > 0 {
+	if s.foundNone || reply.Count > 0 || reply.FromLoad {
 		return false
 	}
-	s.askTurn(s.turnShard, true, nil)
-	s.endOwnTurns()
+	s.endTurn()
 	switch {
 	case reply.Code != "" || len(s.targets) == 0:
 		return false
@@ -122,6 +113,6 @@ func (s *moveSteps) holdsBack(reply *wire.Reply) bool {
 	}
 	r.withdrawCalls()
 	s.foundNone, r.operation = true, s
-	s.askAll(r.shards, &command.Arrivals{Space: r.move.Space}, func() bool { return !r.ended }, func(outcome *command.Outcome) { r.conclude(0, outcome) })
+	s.awaitArrivals()
 	return true
 }

@@ -38,8 +38,7 @@ func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
 		r, w := startMove(t)
 		answerNext[*command.Turn](r, doneOutcome)
 		answerOwnTurns(r, doneOutcome, doneOutcome)
-		answerNext[*command.Room](r, doneOutcome)
-		answerNext[*command.Take](r, command.Outcome{Status: command.None})
+		answerNext[*command.Ship](r, command.Outcome{Status: command.None})
 		r.endTurn()
 		require.Len(t, r.calls, 4)
 		w.expectNoReply()
@@ -57,17 +56,79 @@ func TestAMoveFindsNoneOnlyOnceEarlierBatchesHaveArrived(t *testing.T) {
 	}
 }
 
-func TestAMoveToAFullShardIsRefusedUnlessAnEarlierCopyHasWon(t *testing.T) {
-	for code, closed := range map[errcode.Code]command.Outcome{errcode.DiskFull: {Status: command.Cancelled}, "": {Status: command.Done, Count: 5}} {
-		r, w := startMove(t)
+func TestAMoveWithoutNeighboursAsksForItsTurnOnceASecond(t *testing.T) {
+	r, w := startMove(t)
+	for range 2 {
 		answerNext[*command.Turn](r, doneOutcome)
 		answerOwnTurns(r, doneOutcome, doneOutcome)
-		answerNext[*command.Room](r, command.Refuse(errcode.New(errcode.DiskFull, "full")))
-		require.Equal(t, command.TargetFull, answerNext[*command.Close](r, closed).Ending)
-		reply := w.expectReply()
-		require.EqualValues(t, code, reply.Code)
-		require.Equal(t, closed.Count, reply.Count)
+		for batch := range 3 {
+			answerNext[*command.Ship](r, command.Outcome{Status: command.Done, Count: 5})
+			require.EqualValues(t, 5, w.expectReply().Count)
+			if batch == 2 {
+				r.pass(turnTrust)
+			}
+			w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
+		}
 	}
+}
+
+func TestACancelEndsAnOpenMoveThatWaitsForItsTarget(t *testing.T) {
+	r, _ := startMove(t)
+	answerNext[*command.Turn](r, doneOutcome)
+	answerOwnTurns(r, doneOutcome, doneOutcome)
+	expectCall[*command.Ship](r)
+	w := r.connect(2)
+	w.send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToSpace: 2, Attempt: &wire.Attempt{Number: 1, Shard: 7}})
+	answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, 64)...)
+	expectCall[*command.Ship](r)
+	w.cancel()
+	closing := answerNext[*command.Close](r, command.Outcome{Status: command.Missed})
+	require.EqualValues(t, 1, closing.Attempt)
+	require.EqualValues(t, errcode.Timeout, w.expectReply().Code)
+}
+
+// answerRound answers the turns of startMove. Its own two shards name one neighbour each.
+func answerRound(r *rig, neighbours ...*command.Turn) (asked *command.Turn) {
+	r.t.Helper()
+	asked = answerNext[*command.Turn](r, doneOutcome)
+	for _, neighbour := range neighbours {
+		_, call := expectCall[*command.Turn](r)
+		call.answer(command.Answer{Outcome: doneOutcome, Body: wire.Append(nil, &command.Turns{neighbour})})
+	}
+	return asked
+}
+
+func TestAMoveWaitsForACircleThatNoOneShardSees(t *testing.T) {
+	move := func(from, to uint64, isRunning bool, upstream ...*command.Turn) *command.Turn {
+		return &command.Turn{From: from, To: to, Pattern: encode("job", tuple.Int), IsRunning: isRunning, Upstream: upstream}
+	}
+	r, w := startMove(t)
+	stepsBack := func() {
+		_, ends := answerOwnTurns(r, doneOutcome, doneOutcome, doneOutcome)
+		require.True(t, ends)
+		r.expectNoCall()
+		r.pass(6 * turnPoll)
+	}
+	goes := func() {
+		answerNext[*command.Ship](r, command.Outcome{Status: command.Done, Count: 1})
+		w.expectReply()
+		w.send(wire.Request{Op: wire.OpMove, Pattern: encode("job", tuple.Int), ToSpace: 2})
+	}
+	answerRound(r, move(3, 1, false), move(2, 3, false))
+	stepsBack()
+	answerRound(r, move(3, 1, false), move(2, 9, false))
+	answerRound(r, move(3, 1, false), move(2, 3, false)) // which had not been listed the first time
+	stepsBack()
+
+	answerRound(r, move(4, 1, true), move(2, 3, true))
+	answerRound(r, move(4, 1, true), move(2, 3, true))
+	goes()
+	asked := answerRound(r, move(4, 1, true), move(2, 4, false))
+	require.True(t, asked.IsRunning)
+	require.Len(t, asked.Upstream, 1)
+	goes() // a new move does not displace it
+	answerRound(r, move(4, 1, true, move(3, 4, true)), move(2, 3, true))
+	stepsBack()
 }
 
 func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
@@ -81,7 +142,7 @@ func TestAMoveWaitsForItsTurnButNotForASilentLeader(t *testing.T) {
 		r.pass(turnTimeout)
 	}
 	answerOwnTurns(r, doneOutcome, doneOutcome)
-	expectCall[*command.Room](r)
+	expectCall[*command.Ship](r)
 }
 
 func TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent(t *testing.T) {
@@ -92,7 +153,7 @@ func TestAMoveWaitsForItsTurnAtTheNextShardWhileTheFirstIsSilent(t *testing.T) {
 	r.pass(2 * turnPoll)
 	answerNext[*command.Turn](r, doneOutcome)
 	answerOwnTurns(r, doneOutcome, doneOutcome)
-	expectCall[*command.Room](r)
+	expectCall[*command.Ship](r)
 }
 
 // answerOwnTurns answers the calls to a move's source and target, and returns them.
@@ -112,7 +173,7 @@ func TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows(t *testing.T) {
 	shards, _ := answerOwnTurns(r, doneOutcome, command.Outcome{Status: command.Missed})
 	source, _ := (&tuple.Placement{Space: 1, Shards: 64}).Candidates(tuple.MustParsePattern(encode("job", tuple.Int)))
 	require.Contains(t, shards, source[0])
-	_, ends := answerOwnTurns(r, doneOutcome, doneOutcome)
+	_, ends := answerOwnTurns(r, doneOutcome, doneOutcome, doneOutcome)
 	require.True(t, ends, "two moves that each have one turn would wait for ever")
 	r.expectNoCall()
 
@@ -122,7 +183,7 @@ func TestAMoveWaitsForARivalThatOnlyItsOwnShardKnows(t *testing.T) {
 	expectCall[*command.Turn](r)
 	r.expectNoCall()
 	r.pass(turnTimeout + turnPoll)
-	expectCall[*command.Room](r)
+	expectCall[*command.Ship](r)
 }
 
 func TestARequeueWalksEveryCandidateShard(t *testing.T) {
@@ -167,12 +228,8 @@ func TestTopIsNotRefusedForAShardWhoseLargeTuplesAreNotTheBest(t *testing.T) {
 func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 	r := newRig(t, wire.Version3)
 	r.connect(1).send(wire.Request{Op: wire.OpMove, Pattern: encode(tuple.Int), ToPriority: new(uint8(3)), Name: "steer"})
-	grantTurns := func() {
-		answerNext[*command.Turn](r, doneOutcome)
-		answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, int(r.placement.Shards)-1)...)
-	}
-	grantTurns()
+	answerNext[*command.Turn](r, doneOutcome)
+	answerOwnTurns(r, slices.Repeat([]command.Outcome{doneOutcome}, int(r.placement.Shards)-1)...)
 	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
-	grantTurns()
 	require.NotEqual(t, first.Digest, answerNext[*command.Home](r, doneOutcome).Digest)
 }

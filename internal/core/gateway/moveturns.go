@@ -6,32 +6,89 @@ import (
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // Rival moves line up at the first shard that answers. See leader/moves.go. Across a partition that may be a
-// different one for each, so a move also needs the turn at its own shards, which a rival must reach to do harm.
+// different one for each, so a move also needs the turn at its own shards, which its neighbours in a circle must
+// reach to do harm. No one of those sees a circle of three spaces or more. So each names the move's neighbours, and
+// what feeds them, and the gateway looks for a circle among all that it has heard of.
 
 const (
 	// A move that must wait asks for its turn every turnPoll. It asks the next shard if a leader is silent for turnTimeout.
 	turnPoll, turnTimeout = 50 * time.Millisecond, time.Second
 	// After this many silent leaders it goes on to its own shards.
 	mostSilentLeaders = 3
+	// A move that has no neighbours asks again only after turnTrust, which is well before its turn lapses.
+	turnTrust = time.Second
+	// turnMemory is how long a gateway remembers a move that has had its turn.
+	turnMemory = 3 * time.Second
 )
 
-// askTurn reports whether there may be an answer. The call outlives its request, so that a shard which is down comes to count as stuck.
-func (s *moveSteps) askTurn(shard uint32, ends bool, handler link.Handler) bool {
+// grantedTurn is what a gateway remembers of a move between its batches.
+type grantedTurn struct {
+	// shard is the first that was asked.
+	shard        uint32
+	trustedUntil time.Duration
+	upstream     command.Turns
+}
+
+// turn returns what the move's shards are told of it.
+func (s *moveSteps) turn() *command.Turn {
 	r := s.request()
-	if r.gateway.links.IsStuck(shard) {
+	turn := &command.Turn{From: r.Space, To: r.move.Space, Pattern: r.Pattern, Priority: r.move.Priority}
+	if s.turnKey == "" {
+		s.turnKey = string(wire.Append(nil, turn))
+	}
+	if granted := r.gateway.turns[s.turnKey]; granted != nil {
+		turn.IsRunning, turn.Upstream = true, granted.upstream
+	}
+	return turn
+}
+
+// askTurn reports whether there may be an answer. The call outlives its request, so that a shard which is down comes to count as stuck.
+func (s *moveSteps) askTurn(shard uint32, turn *command.Turn, handler link.Handler) bool {
+	g := s.request().gateway
+	if g.links.IsStuck(shard) {
 		return false
 	}
-	r.gateway.call(shard, &command.Turn{From: r.Space, To: r.move.Space, Pattern: r.Pattern, Priority: r.move.Priority, Ends: ends}, handler)
+	g.call(shard, turn, handler)
 	return true
 }
 
-func (s *moveSteps) awaitTurn() { s.awaitTurnFrom(command.TurnShard, 0) }
+func (s *moveSteps) awaitTurn() {
+	g, turn := s.request().gateway, s.turn()
+	if granted := g.turns[s.turnKey]; granted != nil && g.env.Now() < granted.trustedUntil && s.isWaiting() {
+		s.turnShard = granted.shard
+		s.take()
+		return
+	}
+	s.awaitTurnFrom(&turnRound{turn: turn}, command.TurnShard, 0)
+}
+
+// turnRound is one question to each of a move's shards.
+type turnRound struct {
+	turn *command.Turn
+	// heard are the other moves that the answers have named.
+	heard command.Turns
+}
+
+func (round *turnRound) hear(a *command.Answer) {
+	var neighbours command.Turns
+	_, _ = neighbours.UnmarshalMsg(a.Body) // an empty body has none
+	for _, neighbour := range neighbours {
+		for _, move := range append(command.Turns{neighbour.Bare()}, neighbour.Upstream...) {
+			if known := slices.IndexFunc(round.heard, move.IsSameMove); known >= 0 {
+				round.heard[known].IsRunning = round.heard[known].IsRunning || move.IsRunning
+			} else if !move.IsSameMove(round.turn) && len(round.heard) < command.MostTurns {
+				round.heard = append(round.heard, move)
+			}
+		}
+	}
+}
 
 // awaitTurnFrom asks the first shard from this one on that is not stuck. silent counts the earlier ones that gave no answer.
-func (s *moveSteps) awaitTurnFrom(shard uint32, silent int) {
+func (s *moveSteps) awaitTurnFrom(round *turnRound, shard uint32, silent int) {
 	if !s.isWaiting() {
 		return
 	}
@@ -46,16 +103,16 @@ func (s *moveSteps) awaitTurnFrom(shard uint32, silent int) {
 		if a.Outcome.Status == command.Missed {
 			decide(func() { r.after(turnPoll, s.awaitTurn) })
 		} else {
-			decide(s.awaitOwnTurns)
+			decide(func() { round.hear(a); s.awaitOwnTurns(round) })
 		}
 	}
 	for ; shard < s.shardCount && silent < mostSilentLeaders; shard++ {
-		if s.turnShard = shard; s.askTurn(shard, false, answered) {
-			r.after(turnTimeout, func() { decide(func() { s.awaitTurnFrom(shard+1, silent+1) }) })
+		if s.turnShard = shard; s.askTurn(shard, round.turn, answered) {
+			r.after(turnTimeout, func() { decide(func() { s.awaitTurnFrom(round, shard+1, silent+1) }) })
 			return
 		}
 	}
-	s.awaitOwnTurns()
+	s.awaitOwnTurns(round)
 }
 
 // ownShards are those that the tuples may come from or go to, apart from the one that has been asked already.
@@ -65,10 +122,11 @@ func (s *moveSteps) ownShards() []uint32 {
 }
 
 // awaitOwnTurns goes on unless one of the move's own shards says in time that a rival has the turn.
-func (s *moveSteps) awaitOwnTurns() {
+func (s *moveSteps) awaitOwnTurns(round *turnRound) {
 	r, shards := s.request(), s.ownShards()
+	conclude := func() { s.concludeRound(round) }
 	if shards = slices.DeleteFunc(shards, r.gateway.links.IsStuck); len(shards) == 0 {
-		s.checkTargets()
+		conclude()
 		return
 	}
 	var fan *fanOut
@@ -80,32 +138,63 @@ func (s *moveSteps) awaitOwnTurns() {
 		}
 	}
 	answered := func(a *command.Answer) {
+		round.hear(a)
 		switch pending--; {
 		case a.Outcome.Status == command.Missed:
 			decide(s.stepBack)
 		case pending == 0:
-			decide(s.checkTargets)
+			decide(conclude)
 		default:
 			fan.advance()
 		}
 	}
 	fan = r.gateway.fanOut(len(shards), func(i int) {
 		if s.isWaiting() {
-			s.askTurn(shards[i], false, answered)
+			s.askTurn(shards[i], round.turn, answered)
 		}
 	})
-	r.after(turnTimeout, func() { decide(s.checkTargets) })
+	r.after(turnTimeout, func() { decide(conclude) })
 }
 
-// stepBack frees the move's own shards for a while of random length, since a rival may have the turn at only some of them.
+// concludeRound follows a round in which no shard has refused the turn. A running move gives way only to others that are.
+// A new one with neighbours asks twice: of those that start at once, the last to be listed everywhere then sees all the others.
+func (s *moveSteps) concludeRound(round *turnRound) {
+	g, turn := s.request().gateway, round.turn
+	running := slices.DeleteFunc(slices.Clone(round.heard), func(move *command.Turn) bool { return !move.IsRunning })
+	switch {
+	case turn.ClosesCircle(running) || !turn.IsRunning && turn.ClosesCircle(round.heard):
+		s.stepBack()
+	case !turn.IsRunning && len(round.heard) > 0 && !s.hasAskedOnce:
+		s.hasAskedOnce = true
+		s.awaitTurn()
+	default:
+		key, granted := s.turnKey, &grantedTurn{shard: s.turnShard, upstream: turn.Feeders(running).Bounded()}
+		if len(round.heard) == 0 {
+			granted.trustedUntil = g.env.Now() + turnTrust
+		}
+		g.turns[key] = granted
+		g.after(turnMemory, func() {
+			if g.turns[key] == granted {
+				delete(g.turns, key)
+			}
+		})
+		s.take()
+	}
+}
+
+// stepBack gives up the turn for a while of random length, since a rival may have it at only some of their shards.
 func (s *moveSteps) stepBack() {
 	r := s.request()
-	s.endOwnTurns()
+	s.endTurn()
+	s.hasAskedOnce = false
 	r.after(turnPoll+time.Duration(r.gateway.env.Random()%uint64(4*turnPoll)), s.awaitTurn)
 }
 
-func (s *moveSteps) endOwnTurns() {
-	for _, shard := range s.ownShards() {
-		s.askTurn(shard, true, nil)
+func (s *moveSteps) endTurn() {
+	end := s.turn().Bare()
+	end.Ends = true
+	delete(s.request().gateway.turns, s.turnKey)
+	for _, shard := range append(s.ownShards(), s.turnShard) {
+		s.askTurn(shard, end, nil)
 	}
 }

@@ -52,6 +52,8 @@ type openTake struct {
 	// attempt is the number of the last attempt, and next is the one that is offered.
 	attempt uint32
 	next    wire.Attempt
+	// shard is that of the last attempt.
+	shard uint32
 	// offeredAt is when it was last offered a reservation.
 	offeredAt time.Duration
 	// While it is listening, it has a place in a pool, and perhaps a seat in a probe.
@@ -84,10 +86,15 @@ func (t *openTake) start() {
 	}
 }
 
-// cancel ends a take that has no undecided attempt. Any other ends when it would listen again.
+// cancel ends a take that has no undecided attempt. Any other ends when it would listen again, but
+// a shipment may wait for another shard until then.
 func (t *openTake) cancel() {
-	if t.state == listening || t.state == offered {
+	switch {
+	case t.state == listening || t.state == offered:
 		t.timeOut()
+	case t.state == undecided && t.ships():
+		t.withdrawCalls()
+		t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
 	}
 }
 
@@ -182,13 +189,17 @@ func (t *openTake) foundNone() {
 
 // commit makes an attempt, or learns how it ended.
 func (t *openTake) commit(attempt wire.Attempt) {
-	t.state, t.attempt = undecided, attempt.Number
+	t.state, t.attempt, t.shard = undecided, attempt.Number, attempt.Shard
 	take := t.takeCommand()
 	take.IfNone, take.Attempt, take.Token = command.Once, attempt.Number, attempt.Reservation
 	if t.Name != "" {
 		take.Client = 0
 	}
-	t.callWrite(attempt.Shard, take, func(a *command.Answer) {
+	asked := t.sendable(take)
+	if t.Cancel && t.ships() {
+		asked = &command.Close{Request: take.Request, Ending: command.Missed}
+	}
+	t.callWrite(attempt.Shard, asked, func(a *command.Answer) {
 		if t.stock != nil {
 			t.stock.hear(attempt.Shard, a.Stock)
 		}
@@ -214,7 +225,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 		}
 	}
 	filled := a.Outcome.Count >= uint64(t.Max) || len(a.Outcome.Tuples) >= limits.BatchBytes/2
-	if a.Stock == 0 || !filled || t.Name != "" || targetOf(t.Request.Request) != t.Space { // each such batch needs a check of its targets
+	if a.Stock == 0 || !filled || t.Name != "" {
 		return nil
 	}
 	return &wire.Attempt{Number: 1, Shard: shard}

@@ -25,6 +25,8 @@ func (r *Request) replyFor(shard uint32, outcome *command.Outcome, reply *wire.R
 			reply.Claims = r.hold(shard, outcome)
 		}
 	case command.None:
+	case command.FromLoad:
+		reply.FromLoad = true
 	case command.Refused:
 		reply.Code, reply.Message, reply.TakenBack = outcome.Code, outcome.Message, outcome.Changed
 	case command.Cancelled:

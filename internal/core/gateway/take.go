@@ -22,10 +22,6 @@ func (o *blocking) send(c command.Command) {
 func (o *blocking) cancel() {
 	o.withdrawCalls()
 	o.inTurn(cancellation, func() {
-		if o.steps != nil && o.steps.refusal != nil { // a retry must learn the reason too
-			o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.TargetFull}, o.answered)
-			return
-		}
 		o.callWrite(o.shards[0], &command.Close{Request: o.identity(), Ending: command.Cancelled}, o.answered)
 	})
 }
@@ -50,7 +46,7 @@ type directedTake struct {
 
 func (o *directedTake) start() {
 	o.startPatience()
-	o.send(o.takeCommand())
+	o.send(o.sendable(o.takeCommand()))
 }
 
 func (r *Request) takeCommand() *command.Take {

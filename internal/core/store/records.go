@@ -93,6 +93,34 @@ func (sp *space) setRecord(key string, value []byte) {
 	sp.shard.recharge(&sp.recordCharge, size, true)
 }
 
+// HasRecord reports whether some record has a key from `from` up to end.
+func (s *Shard) HasRecord(space uint64, from, end string) (found bool) {
+	sp := s.spaces[space]
+	if sp == nil {
+		return false
+	}
+	exists := func(key string) bool {
+		value, changed := sp.changedRecord(key)
+		return !changed || value != nil
+	}
+	for _, layer := range []map[string][]byte{sp.savingRecords, sp.records} {
+		for key := range layer {
+			if from <= key && key < end && exists(key) {
+				return true
+			}
+		}
+	}
+	if sp.recordsStored {
+		v := s.engine.view.clone()
+		defer v.close()
+		s.engine.fail(v.scan(s.home.recordKey(space, from), s.home.recordKey(space, end), func(diskKey, _ []byte) bool {
+			found = exists(string(diskKey[homeBytes+spaceBytes:]))
+			return !found
+		}))
+	}
+	return found
+}
+
 // Records visits, in key order, the records whose key starts with prefix. Each
 // value is the caller's, and visit may use the shard.
 func (s *Shard) Records(space uint64, prefix string, visit func(key string, value []byte)) {

@@ -173,9 +173,7 @@ func (x *exchange) callInSpace(ctx context.Context, request *wire.Request) (*ses
 		case request.Op == wire.OpOut && len(request.Tuples) == 0:
 			return &session.Delivery{}, nil
 		default:
-			if err = x.session.BringNumbers(ctx, request); err == nil {
-				reply, err = x.session.Take(ctx, request)
-			}
+			reply, err = x.session.TakeOrMove(ctx, request)
 			if !errors.Is(err, &errcode.Error{Code: errcode.NoSpace}) || len(request.Cursor) > 0 {
 				return reply, err
 			}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/protocol/notation"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // history compares a file with the earlier plans for one name. It refers to plans by their IDs,
@@ -179,7 +180,9 @@ func (h *history) decide(o Options, run string, next uint64) ([]*plan, error) {
 	} else if o.Number {
 		p.Offset = next - p.From
 	}
-	p.identify()
+	if p.identify(); !o.Number {
+		p.ID = wire.UnnumberedPlan + p.ID
+	}
 	return h.unfinished(p), nil
 }
 

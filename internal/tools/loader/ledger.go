@@ -8,8 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/shardline/shardline/internal/client/session"
 	"github.com/shardline/shardline/internal/sys/pace"
 	"github.com/shardline/shardline/internal/tools/bulk"
@@ -26,8 +24,8 @@ type ledger struct {
 	sorted []*plan // by Rows; replaced, and never changed, since surveys walk it
 	// remembered holds the plans that keep each hash of a row.
 	remembered map[uint64][]*plan
-	// turns counts the plans that write rows.
-	turns int
+	// turns counts the plans that write rows, and moves the records of numbers that were moved in. Both take turns.
+	turns, moves int
 	// marked holds the runs that have a marker, which are those that no loader has seen to their end.
 	marked map[string]bool
 }
@@ -96,12 +94,12 @@ func (l *ledger) add(p *plan) {
 	l.plans[p.ID], l.sorted = p, slices.Insert(slices.Clip(l.sorted), at, p)
 }
 
-// record stores a plan. It fails with IDMismatch if another plan has taken its turn.
+// record stores a plan. It fails with IDMismatch if another plan or a move has taken its turn.
 func (l *ledger) record(ctx context.Context, space bulk.Space, p *plan) error {
 	text, _ := json.Marshal(p) // a plain struct
 	id := ""
 	if !p.Done {
-		id = fmt.Sprintf("load/%x/place/%d", xxhash.Sum64String(l.name), p.turn)
+		id = session.TurnID(l.name, p.turn+l.moves)
 	}
 	return putNamedNote(ctx, space, id, planTag, l.name, string(text))
 }

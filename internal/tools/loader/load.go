@@ -213,7 +213,7 @@ func (l *load) prepare(ctx context.Context) error {
 const racePause = 20 * time.Millisecond
 
 // plan decides what each file has left to write, and records that. It starts over if a concurrent
-// load has recorded a plan in the meantime, so every plan knows all that precede it.
+// load or move has recorded its own in the meantime, so every plan knows all that precede it.
 func (l *load) plan(ctx context.Context) error {
 	if _, err := l.noteMovedIn(ctx); err != nil {
 		return err
@@ -223,8 +223,7 @@ func (l *load) plan(ctx context.Context) error {
 		if err := l.ledger.read(ctx, l.space); err != nil {
 			return err
 		}
-		progress := l.ledger.turns > turns
-		turns = l.ledger.turns
+		plans := l.ledger.turns
 		fresh, err := l.decide(ctx, run)
 		if err != nil {
 			return err
@@ -236,8 +235,8 @@ func (l *load) plan(ctx context.Context) error {
 			turns = -1
 			continue
 		}
-		if progress {
-			deadline = time.Now().Add(l.space.MaxWait)
+		if plans+l.ledger.moves > turns {
+			turns, deadline = plans+l.ledger.moves, time.Now().Add(l.space.MaxWait)
 		}
 		for _, p := range fresh {
 			if err == nil {

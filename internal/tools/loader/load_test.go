@@ -264,7 +264,7 @@ func numbersFollowOtherJobs(l lab) {
 
 func numbersFollowAMoveDuringTheLoad(l lab) {
 	o := after("comparing", func() {
-		require.NoError(l, putNote(l.Context(), l.space, session.MovedInTag, l.name, `{"rows":10,"shape":{"numbered":true}}`))
+		require.NoError(l, putNamedNote(l.Context(), l.space, session.TurnID(l.name, 0), planTag, session.MovedIn+l.name, `{"rows":10,"shape":{"numbered":true}}`))
 	})
 	o.Header = new(true)
 	l.mustLoad(l.save("a.csv", "name\nmol0\n"), o)

@@ -51,17 +51,15 @@ func (l *load) firstFreeNumber(ctx context.Context) (uint64, error) {
 
 // noteMovedIn reads which numbers moves have brought into the space, and reports whether there are higher ones than it knew.
 func (l *load) noteMovedIn(ctx context.Context) (rose bool, err error) {
-	if !l.Number {
-		return false, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, l.space.MaxWait)
 	defer cancel()
 	known := l.movedIn
-	all, err := l.space.Session.ReadNumbers(ctx, l.space.ID, l.name, session.MovedInTag)
-	for _, numbers := range all {
+	all, err := l.space.Session.ReadNumbers(ctx, l.space.ID, session.MovedIn+l.name)
+	l.ledger.moves = all.MovedIn
+	for _, numbers := range all.Numbers {
 		l.movedIn = max(l.movedIn, uint64(numbers.End()))
 	}
-	return l.movedIn > known, err
+	return l.Number && l.movedIn > known, err
 }
 
 // hasNumberFrom asks by a count, since only that covers claimed, delayed and parked jobs too.

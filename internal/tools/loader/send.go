@@ -43,7 +43,7 @@ func (l *load) send(ctx context.Context, f *file) error {
 			parts = parts[1:]
 		}
 		if seen.rows == part.Rows || len(batch) >= batchBytes {
-			unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("load/%s/%d", part.ID, first), Tuples: part.schedule().Before(batch)})
+			unproven = append(unproven, wire.Request{Op: wire.OpOut, Name: fmt.Sprintf("%s%s/%d", wire.LoadBatch, part.ID, first), Tuples: part.schedule().Before(batch)})
 			batch, first = make([]byte, 0, batchBytes+batchBytes/8), seen.rows
 		}
 		if !endsStretch {

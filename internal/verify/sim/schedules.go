@@ -98,11 +98,28 @@ func (s *simulation) serveInOrder(t *world.Task, c *client) { s.expectOrder(t, c
 func (s *simulation) moveAwayAndBack(t *world.Task, c *client) {
 	priorities := s.writeUrgent(t, c)
 	for _, way := range [][2]uint64{{s.space, s.schedules.elsewhere}, {s.schedules.elsewhere, s.space}} {
+		s.followMovedTuple(t, c, way[0], way[1])
 		for s.move(t, c, wire.Request{Space: way[0], ToSpace: way[1], Pattern: anyUrgent}) > 0 {
 			t.Sleep(0, s.Net.Latency)
 		}
 	}
 	s.expectOrder(t, c, priorities)
+}
+
+// followMovedTuple looks for a tuple in its old space and then in its new one, while a batch is moved.
+func (s *simulation) followMovedTuple(t *world.Task, c *client, from, to uint64) {
+	followed := c.do(t, wire.Request{Op: wire.OpRdp, Space: from, Pattern: anyUrgent}).Tuples
+	if len(followed) == 0 {
+		return
+	}
+	move := c.start(wire.Request{Op: wire.OpMove, Space: from, ToSpace: to, Pattern: anyUrgent, Max: 3}, s.someTimeout())
+	for isFound := true; isFound && move.open(); {
+		isFound = c.do(t, wire.Request{Op: wire.OpRdp, Space: from, Pattern: followed}).Count > 0
+		s.require(isFound || c.do(t, wire.Request{Op: wire.OpRdp, Space: to, Pattern: followed}).Count > 0,
+			"a moved tuple was in neither space", func() string { return fmt.Sprint(decodeAll(followed)) })
+		t.Sleep(0, s.Net.Latency)
+	}
+	move.wait(t)
 }
 
 func (s *simulation) awaitDelayed(t *world.Task, c *client) {

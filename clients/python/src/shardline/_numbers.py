@@ -23,7 +23,7 @@ from .errors import IDMismatch, Invalid
 # It makes the call for a request to a space.
 Ask = Callable[[str, Message], Any]
 
-_LOADED, _MOVED_IN = "loaded", "moved in"
+_LOADED, _MOVED_IN = "loaded", "\0"
 _MOST_EXACT_RECORDS = 64
 
 
@@ -48,27 +48,36 @@ class _Numbers(NamedTuple):
     def record(self) -> bytes:
         plan = {"from": self.start, "rows": self.rows, "offset": self.offset, "digest": self.digest}
         text = json.dumps(plan | {"to": self.to, "shape": {"numbered": True}})
-        return encode_tuple((_MOVED_IN, self.name, text))
+        return encode_tuple((_LOADED, _MOVED_IN + self.name, text))
+
+
+class _Records(NamedTuple):
+    numbers: set[_Numbers]
+    # These count each name's records that took a turn, and those of them that were moved in.
+    turns: Counter[str]
+    moved_in: Counter[str]
+
+
+def may_match(encoded: bytes) -> bool:
+    """Return whether a pattern has the fields of numbered jobs."""
+    pattern = decode_pattern(encoded)
+    return len(pattern) >= 3 and _may_be(pattern[0], str) and _may_be(pattern[1], int)
 
 
 def bring(ask: Ask, space: str, to_space: str, encoded: bytes) -> Steps[None]:
-    """Refuse a move that would give two rows of the new space one number."""
+    """Refuse a move of such a pattern that would give two rows of the new space one number."""
     pattern = decode_pattern(encoded)
-    if len(pattern) < 3 or not _may_be(pattern[0], str) or not _may_be(pattern[1], int):
-        return
-    name = pattern[0] if isinstance(pattern[0], str) else str
-    if not (here := (yield from _read(ask, space, name, _LOADED, _MOVED_IN))):
+    names = (pattern[0], _MOVED_IN + pattern[0]) if isinstance(pattern[0], str) else (str,)
+    if not (here := (yield from _read(ask, space, *names)).numbers):
         return
     while True:
-        with suppress(IDMismatch):  # another move has recorded its numbers meanwhile
-            moved_in = yield from _read(ask, to_space, name, _MOVED_IN)
-            there = moved_in | (yield from _read(ask, to_space, name, _LOADED))
-            turns = Counter(numbers.name for numbers in moved_in)
-            is_exact = len(moved_in) < _MOST_EXACT_RECORDS
+        with suppress(IDMismatch):  # a load or another move has recorded its numbers meanwhile
+            there, turns, moved_in = yield from _read(ask, to_space, *names)
+            is_exact = moved_in.total() < _MOST_EXACT_RECORDS
             for numbers in (yield from _moving(ask, space, pattern, here, there, is_exact)):
                 digest = sha256(numbers.name.encode()).hexdigest()[:16]
                 request = {"op": _wire.OUT, "area": _wire.LOADING, "tuples": numbers.record()}
-                yield ask(to_space, request | {"name": f"moved-in/{digest}/{turns[numbers.name]}"})
+                yield ask(to_space, request | {"name": f"numbers/{digest}/{turns[numbers.name]}"})
                 turns[numbers.name] += 1
             return
 
@@ -133,18 +142,25 @@ def _picked(given: range, field: object) -> range:
     return given
 
 
-def _read(ask: Ask, space: str, name: object, *tags: str) -> Steps[set[_Numbers]]:
-    found = set()
-    for tag in tags:
-        pattern = encode_pattern((tag, name, str))
+def _read(ask: Ask, space: str, *names: object) -> Steps[_Records]:
+    found, plans = _Records(set(), Counter(), Counter()), set()
+    for asked in names:
+        pattern = encode_pattern((_LOADED, asked, str))
         request: Message = {"op": _wire.SCAN, "area": _wire.LOADING, "pattern": pattern}
         page = yield ask(space, dict(request))
         while True:
-            for _, named, text in decode_tuples(page, page.get("count", 0)):
-                plan = json.loads(text)
-                if plan.get("shape", {}).get("numbered") and plan.get("from", 0) < plan["rows"]:
+            for _, stored, text in decode_tuples(page, page.get("count", 0)):
+                name, plan = stored.removeprefix(_MOVED_IN), json.loads(text)
+                if plan.get("from", 0) >= plan["rows"] or (name, plan.get("id")) in plans:
+                    continue
+                found.turns[name] += 1
+                if name == stored:
+                    plans.add((name, plan["id"]))  # it is stored again when it is done
+                else:
+                    found.moved_in[name] += 1
+                if plan.get("shape", {}).get("numbered"):
                     keys = "from", "to", "rows", "offset", "digest"
-                    found.add(_Numbers(named, *(plan.get(key, 0) for key in keys)))
+                    found.numbers.add(_Numbers(name, *(plan.get(key, 0) for key in keys)))
             if not page.get("cursor"):
                 break
             page = yield ask(space, request | {"cursor": page["cursor"]})

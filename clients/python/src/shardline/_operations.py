@@ -286,21 +286,23 @@ def move(
     request: Message = {"op": _wire.MOVE, "pattern": encode_pattern(pattern), "max": _MOVED_AT_ONCE}
     if priority is not None:
         request["to_priority"] = _schedule.check_priority(priority)
-    if to_space is not None:
-        finding = lookup(to_space)
-        finding.timeout = None if timeout is None else seconds("timeout", timeout)
-        request["to_space"] = yield finding
-
-        def ask(where: str, message: Message) -> Call[Message]:
-            call = new_call(where, message, dict)
-            call.timeout = finding.timeout
-            return call
-
-        if to_space != space:
+    with Progress("tuples were moved") as moved:
+        if to_space is not None:
+            finding = lookup(to_space)
+            finding.timeout = None if timeout is None else seconds("timeout", timeout)
+            request["to_space"] = yield finding
             from . import _numbers
 
-            yield from _numbers.bring(ask, space, to_space, request["pattern"])
-    with Progress("tuples were moved") as moved:
+            def ask(where: str, message: Message) -> Call[Message]:
+                call = new_call(where, message, dict)
+                call.timeout = finding.timeout
+                return call
+
+            if to_space != space and _numbers.may_match(request["pattern"]):
+                last = yield from _repeat(space, request | {"stop_at_loads": True}, timeout, moved)
+                if not last.get("from_load"):
+                    return moved.count
+                yield from _numbers.bring(ask, space, to_space, request["pattern"])
         yield from _repeat(space, request, timeout, moved)
     return moved.count
 
@@ -315,18 +317,18 @@ def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     return removed.count
 
 
-def _repeat(space: str, request: Message, timeout: float | None, done: Progress) -> Steps[None]:
-    """Make a request again and again, until it finds no tuple."""
+def _repeat(space: str, request: Message, timeout: float | None, done: Progress) -> Steps[Message]:
+    """Make a request again and again, and return the first reply that has no tuple."""
     while True:
-        call = new_call(space, dict(request), lambda reply: int(reply.get("count", 0)))
+        call = new_call(space, dict(request), lambda reply: reply)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         call.discards = True
         if request.get("area") == _wire.DELAYED:
             call.needs_version = _wire.SETTLE_VERSION
-        batch: int = yield call
-        if batch == 0:
-            return
-        done.count += batch
+        reply: Message = yield call
+        if not reply.get("count"):
+            return reply
+        done.count += reply["count"]
 
 
 def scan(space: str, pattern: Fields, area: int) -> Call[Message]:

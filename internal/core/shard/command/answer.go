@@ -28,6 +28,8 @@ const (
 	Dry
 	// TargetFull is only the Ending of a Close, from version 3 on. It refuses a move whose target has no room.
 	TargetFull
+	// FromLoad ends a Ship that StopsAtLoads, and leaves its name open.
+	FromLoad
 )
 
 // Outcome is the part of an answer that a shard records for retries.
@@ -43,7 +45,7 @@ type Outcome struct {
 	Notes    []wire.Note `msg:"o,omitempty"`
 	Code     string      `msg:"e,omitempty"`
 	Message  string      `msg:"m,omitempty"`
-	// Receipts are the messages that must arrive before a Settle is answered.
+	// Receipts are the messages that must arrive before a Settle or a move is answered, or before an undecided shipment can go on.
 	Receipts []Receipt `msg:"r,omitempty"`
 	// Attempt and Shard are the attempt in force, for Advance and Home.
 	Attempt uint32 `msg:"a,omitempty"`

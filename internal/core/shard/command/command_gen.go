@@ -8,6 +8,75 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Abandon) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Shipment)
+	if z.Expecter == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint32(o, *z.Expecter)
+	}
+	o = msgp.AppendUint64(o, z.Space)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Abandon) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shipment")
+		return
+	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Expecter = nil
+	} else {
+		if z.Expecter == nil {
+			z.Expecter = new(uint32)
+		}
+		*z.Expecter, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expecter")
+			return
+		}
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Abandon) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size
+	if z.Expecter == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint32Size
+	}
+	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Acknowledge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
@@ -273,6 +342,64 @@ func (z *Advance) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Advance) Msgsize() (s int) {
 	s = 1 + z.Request.Msgsize() + msgp.Uint32Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Announcement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Stage))
+	o = msgp.AppendUint64(o, z.Shipment)
+	o = msgp.AppendBytes(o, z.Pattern)
+	o = msgp.AppendBool(o, z.FromLoad)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Announcement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint8
+		zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stage")
+			return
+		}
+		z.Stage = Stage(zb0002)
+	}
+	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shipment")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	z.FromLoad, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FromLoad")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Announcement) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern) + msgp.BoolSize
 	return
 }
 
@@ -3819,42 +3946,6 @@ func (z *Reserve) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Room) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint64(o, z.Space)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Room) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Space")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Room) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Scan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -4343,6 +4434,52 @@ func (z ShardTime) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ship) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Take.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Take")
+		return
+	}
+	o = msgp.AppendBool(o, z.StopsAtLoads)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ship) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Take.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Take")
+		return
+	}
+	z.StopsAtLoads, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "StopsAtLoads")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ship) Msgsize() (s int) {
+	s = 1 + z.Take.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Shown) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -4584,6 +4721,34 @@ func (z *Spill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Spill) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Stage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stage) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 
@@ -4929,8 +5094,8 @@ func (z *Top) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendBytes(o, z.Pattern)
@@ -4940,6 +5105,19 @@ func (z *Turn) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint8(o, *z.Priority)
 	}
 	o = msgp.AppendBool(o, z.Ends)
+	o = msgp.AppendBool(o, z.IsRunning)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Upstream)))
+	for za0001 := range z.Upstream {
+		if z.Upstream[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Upstream[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Upstream", za0001)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -4951,8 +5129,8 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.From, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4991,6 +5169,40 @@ func (z *Turn) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ends")
 		return
 	}
+	z.IsRunning, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IsRunning")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Upstream")
+		return
+	}
+	if cap(z.Upstream) >= int(zb0002) {
+		z.Upstream = (z.Upstream)[:zb0002]
+	} else {
+		z.Upstream = make(Turns, zb0002)
+	}
+	for za0001 := range z.Upstream {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Upstream[za0001] = nil
+		} else {
+			if z.Upstream[za0001] == nil {
+				z.Upstream[za0001] = new(Turn)
+			}
+			bts, err = z.Upstream[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upstream", za0001)
+				return
+			}
+		}
+	}
 	o = bts
 	return
 }
@@ -5003,7 +5215,80 @@ func (z *Turn) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint8Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Upstream {
+		if z.Upstream[za0001] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Upstream[za0001].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Turns) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendArrayHeader(o, uint32(len(z)))
+	for za0001 := range z {
+		if z[za0001] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, za0001)
+				return
+			}
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Turns) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if cap((*z)) >= int(zb0002) {
+		(*z) = (*z)[:zb0002]
+	} else {
+		(*z) = make(Turns, zb0002)
+	}
+	for zb0001 := range *z {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			(*z)[zb0001] = nil
+		} else {
+			if (*z)[zb0001] == nil {
+				(*z)[zb0001] = new(Turn)
+			}
+			bts, err = (*z)[zb0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, zb0001)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Turns) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize
+	for zb0003 := range z {
+		if z[zb0003] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z[zb0003].Msgsize()
+		}
+	}
 	return
 }
 

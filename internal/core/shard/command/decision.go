@@ -30,7 +30,7 @@ type Pick struct {
 	From      uint64
 	// Bytes is the size of the tuples.
 	Bytes uint32
-	// Secret is that of the first claim. The others count up from it.
+	// Secret is that of the first claim. The others count up from it. In a move, it is the number of the shipment, or 0 if it is none.
 	Secret uint64
 	// Priority is that of the tuples' bag.
 	Priority uint8

@@ -26,6 +26,7 @@ const (
 	KindSpill       Kind = 31
 	KindPromote     Kind = 32
 	KindUndo        Kind = 33
+	KindAbandon     Kind = 40
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -41,7 +42,7 @@ const (
 	KindTop         Kind = 75
 	KindHeld        Kind = 76
 	KindUrgency     Kind = 80
-	KindRoom        Kind = 90
+	KindShip        Kind = 90
 	KindArrivals    Kind = 91
 	KindTurn        Kind = 92
 	KindRequeue     Kind = 93
@@ -86,7 +87,8 @@ var makers = [128]func() Command{
 	KindInspect:     func() Command { return new(Inspect) },
 	KindBagVersions: func() Command { return new(BagVersions) },
 	KindHeld:        func() Command { return new(Held) },
-	KindRoom:        func() Command { return new(Room) },
+	KindShip:        func() Command { return new(Ship) },
+	KindAbandon:     func() Command { return new(Abandon) },
 	KindArrivals:    func() Command { return new(Arrivals) },
 	KindTurn:        func() Command { return new(Turn) },
 	KindRequeue:     func() Command { return new(Requeue) },
@@ -117,7 +119,6 @@ func (*Version) Kind() Kind     { return KindVersion }
 func (*Settle) Kind() Kind      { return KindSettle }
 func (*Elapse) Kind() Kind      { return KindElapse }
 func (*Spill) Kind() Kind       { return KindSpill }
-func (*Room) Kind() Kind        { return KindRoom }
 func (*Arrivals) Kind() Kind    { return KindArrivals }
 func (*Turn) Kind() Kind        { return KindTurn }
 func (*Requeue) Kind() Kind     { return KindRequeue }

@@ -17,7 +17,7 @@ import (
 func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
-	case *Standby, *Carry, *Room, *Arrivals, *Turn, *Readers, *Requeue, *Undo:
+	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Undo:
 		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
@@ -26,6 +26,10 @@ func Needs(command Command) uint32 {
 			return wire.Version3
 		}
 		later = c.Lease.Shared || c.Lease.Ahead || !c.fitsV1()
+	case *Deliver:
+		if slices.ContainsFunc(c.Messages, func(message Message) bool { return message.IsAnnouncement() }) {
+			return wire.Version3
+		}
 	case *Renew:
 		later = c.Alone
 	case *Expire:
@@ -35,7 +39,7 @@ func Needs(command Command) uint32 {
 	case *Acknowledge:
 		later = c.Name == ""
 	case *Close:
-		if c.Ending == TargetFull {
+		if c.Ending == TargetFull || c.Ending == FromLoad {
 			return wire.Version3
 		}
 		later = c.Ending == Refused

@@ -28,10 +28,6 @@ func TestArrivalsWaitsForTheBatchesOfEarlierMoves(t *testing.T) {
 	r.far.down = false
 	r.pass(time.Second, env.TickInterval)
 	require.Equal(t, command.Done, arrivals.Outcome.Status)
-
-	require.Equal(t, command.Done, r.do(&command.Room{Space: 9}).Outcome.Status)
-	r.diskFull = true
-	require.EqualValues(t, errcode.DiskFull, r.do(&command.Room{Space: 9}).Outcome.Code)
 }
 
 func TestTheRetryOfAMoveThatAFullTargetRefusedLearnsWhy(t *testing.T) {

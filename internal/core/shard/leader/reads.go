@@ -52,8 +52,6 @@ func (l *leader) serveUnlogged(c *call) {
 		l.scan(c, asked)
 	case *command.Top:
 		l.top(c, asked)
-	case *command.Room:
-		l.answerRoom(c)
 	case *command.Arrivals:
 		l.awaitArrivals(c)
 	case *command.Held:
@@ -64,7 +62,9 @@ func (l *leader) serveUnlogged(c *call) {
 func (l *leader) answerVersions(c *call, patterns [][]byte) {
 	versions := make([]command.BagVersion, len(patterns))
 	for i, pattern := range patterns {
-		versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
+		if !l.expectsMatch(c.Space, pattern) { // otherwise a copy of "none" must not be confirmed
+			versions[i] = l.machine.BagVersion(l.machine.OnlyBag(c.Space, pattern))
+		}
 	}
 	status := command.Done
 	if c.needsAttester {
@@ -169,7 +169,7 @@ func (l *leader) serveUndecided(g *group, budget *int) (unfinished *store.Reader
 	}
 	unfinished = l.answerWaitsWithDelayed(g, budget)
 	g.undecided = slices.DeleteFunc(g.undecided, func(c *call) bool {
-		stays := c.inProgress && unfinished != nil
+		stays := c.inProgress && unfinished != nil || c.place != nil && l.awaitsShipment(c)
 		if c.place != nil && !stays {
 			l.noMatch(c, budget)
 		}

@@ -20,18 +20,28 @@ const farShard = 1
 
 // far is the shard that the rig's messages go to. It stores each message once, unless it is down.
 type far struct {
-	down bool
+	down, full bool
 	// discards is for benchmarks.
-	discards bool
-	received uint64
-	items    []item
-	updates  []wire.Update
+	discards  bool
+	received  uint64
+	items     []item
+	updates   []wire.Update
+	stages    []command.Stage
+	reminders []*command.Abandon
 }
 
 func (f *far) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []byte) ([]byte, error) {
 	c, rest, err := command.Decode(encoded)
 	if err != nil {
 		return nil, err
+	}
+	if reminder, ok := c.(*command.Abandon); ok {
+		f.reminders = append(f.reminders, reminder)
+		return rest, nil
+	}
+	if f.full {
+		ticket.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Missed}})
+		return rest, nil
 	}
 	delivery := c.(*command.Deliver)
 	for i := range delivery.Messages {
@@ -41,6 +51,9 @@ func (f *far) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []b
 		f.received++
 		if f.discards {
 			continue
+		}
+		if announcement, _ := delivery.Messages[i].Announcement(); announcement.Stage != 0 {
+			f.stages = append(f.stages, announcement.Stage)
 		}
 		parcel, err := new(command.Opener).Open(&delivery.Messages[i])
 		if err != nil {

@@ -5,6 +5,7 @@ package machine
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -29,6 +30,8 @@ type Machine struct {
 	OnFail func(bag store.BagKey, reason string)
 	// OnTime, if set, is called when a Promote is applied.
 	OnTime func()
+	// OnAnnounce, if set, is called when the end of a shipment has been posted to a shard.
+	OnAnnounce func(shard uint32)
 	// OnTimedEnd, if set, sees the end of a claim after its MarkTimed.
 	OnTimedEnd func(secret uint64)
 	// Opener may be replaced by one that a node's machines share, so that its memory stays in the processor's cache.
@@ -149,6 +152,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		outcome.Count = m.deliver(c)
 	case *command.Delivered:
 		m.trimOutbox(c.To, c.Through)
+	case *command.Abandon:
+		m.abandon(c)
 	case *command.Expire:
 		m.expire(c.Charged, c.Orphans)
 	case *command.Spill:
@@ -299,6 +304,7 @@ func (m *Machine) drop(space uint64) {
 	m.dropNotes(space)
 	m.dropPriorities(space)
 	m.dropDelays(space)
+	m.ledger.expected = slices.DeleteFunc(m.ledger.expected, func(e Expected) bool { return e.Space == space })
 	m.dropReplacements(space)
 	m.returned.dropSpace(space)
 	m.store.DropSpace(space)

@@ -39,12 +39,17 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 	return outcome
 }
 
-// place splits a haul, whose tuples have one signature, by their shards in another space.
-func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
+func placementOf(to *command.Move) tuple.Placement {
 	placement := tuple.Placement{Space: to.Space, Shards: to.Shards, Keys: map[string]int{}}
 	for _, key := range to.Keys {
 		placement.Keys[key.Name] = key.Field
 	}
+	return placement
+}
+
+// place splits a haul, whose tuples have one signature, by their shards in another space.
+func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
+	placement := placementOf(to)
 	fields := tuple.Fields(haul.Tuples, nil)
 	if placement.KeyField(fields) == 0 {
 		return map[uint32]*command.Run{placement.Shard(fields, signature): {Count: uint32(haul.Count), Tuples: haul.Tuples}}
@@ -70,7 +75,9 @@ func (m *Machine) MovedTo(space uint64) (receipts []command.Receipt) {
 		box := m.outboxes[shard]
 		for i := range slices.Backward(box.messages) {
 			// The message of a finish has its jobs.
-			if posted := &box.messages[i]; posted.Message.Space == space && len(posted.Jobs) == 0 && len(posted.Bags) == 0 {
+			posted := &box.messages[i]
+			isBatch := !posted.Message.IsAnnouncement() || stageOf(&posted.Message) == command.Complete
+			if posted.Message.Space == space && isBatch && len(posted.Jobs) == 0 && len(posted.Bags) == 0 {
 				receipts = append(receipts, command.Receipt{Shard: shard, Position: box.delivered + uint64(i) + 1})
 				break
 			}

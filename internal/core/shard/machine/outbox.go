@@ -47,7 +47,11 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 			continue
 		}
 		received++
-		if message := &c.Messages[i]; !m.Dropped(message.Space) {
+		switch message := &c.Messages[i]; {
+		case m.Dropped(message.Space):
+		case message.IsAnnouncement():
+			m.hear(c.From, message)
+		default:
 			m.storeMessage(message.Space, message)
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	namePrefix    = "n"
 	homePrefix    = "h"
 	notePrefix    = "f"
+	// loadsKey is in a space to which a move may have brought numbered jobs.
+	loadsKey = "M"
 	// These are followed by the space whose buckets they hold.
 	notedPrefix, prioritiesPrefix, replacementsPrefix = "Bn", "Bp", "Br"
 )
@@ -52,6 +54,10 @@ type ledger struct {
 	// delayed and timers count each space's delayed tuples and their timers.
 	delayed, timers map[uint64]uint64
 	time            command.ShardTime
+	// announced are the shipments from this shard, and expected those to it. heard is the last Serial of those.
+	announced []announcedRecord
+	expected  []Expected
+	heard     uint64
 }
 
 // Save puts all that is only in memory into the store. Every shard is saved in the same turn, so it only takes copies,
@@ -66,6 +72,7 @@ func (m *Machine) Save() {
 		Spilled:  slices.Clone(m.ledger.spilled),
 	}
 	m.ledger.past.save(&record)
+	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
 	record.Replacers = m.ledger.replacers.records()
 	record.Untallied = m.untalliedSpaces()
 	for _, space := range m.TimedSpaces() {
@@ -158,6 +165,10 @@ func (m *Machine) loadLedger() {
 	m.ledger.past.load(&record)
 	m.loadUntallied(record.Untallied)
 	m.loadMarks(record.Marks)
+	m.ledger.announced = record.Announced
+	for _, expected := range record.Expected {
+		m.expect(expected)
+	}
 	m.returned.load(record.Returned)
 	for _, delays := range record.Delays {
 		m.ledger.delayed[delays.Space], m.ledger.timers[delays.Space] = delays.Tuples, delays.Timers

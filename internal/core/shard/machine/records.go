@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID
+//msgp:tuple generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -110,6 +110,22 @@ type ledgerRecord struct {
 	FinishedValues   []bagValues `msg:"fv,omitempty"`
 	// Untallied is empty before version 3.
 	Untallied []uint64 `msg:"ut,omitempty"`
+	// Announced and Expected are empty before version 3.
+	Announced []announcedRecord `msg:"an,omitempty"`
+	Expected  []expectedRecord  `msg:"ex,omitempty"`
+}
+
+// announcedRecord is the message that has announced a shipment, which has not ended, to one shard of Space.
+type announcedRecord struct {
+	Shipment, Space uint64
+	To              command.Receipt
+}
+
+// expectedRecord is an Expected.
+type expectedRecord struct {
+	From            uint32
+	Shipment, Space uint64
+	Pattern         []byte
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.

@@ -8,6 +8,58 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *announcedRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Shipment)
+	o = msgp.AppendUint64(o, z.Space)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *announcedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shipment")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	bts, err = z.To.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *announcedRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.To.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z bagCounter) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -611,6 +663,60 @@ func (z *endedRecords) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *expectedRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, z.From)
+	o = msgp.AppendUint64(o, z.Shipment)
+	o = msgp.AppendUint64(o, z.Space)
+	o = msgp.AppendBytes(o, z.Pattern)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *expectedRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	z.From, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	z.Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Shipment")
+		return
+	}
+	z.Space, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Space")
+		return
+	}
+	z.Pattern, bts, err = msgp.ReadBytesBytes(bts, z.Pattern)
+	if err != nil {
+		err = msgp.WrapError(err, "Pattern")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *expectedRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Pattern)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *generation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -674,8 +780,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -724,6 +830,14 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Untallied == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Announced == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.Expected == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -914,6 +1028,34 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
 			for za0018 := range z.Untallied {
 				o = msgp.AppendUint64(o, z.Untallied[za0018])
+			}
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "an"
+			o = append(o, 0xa2, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
+			for za0019 := range z.Announced {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Announced[za0019].Shipment)
+				o = msgp.AppendUint64(o, z.Announced[za0019].Space)
+				o, err = z.Announced[za0019].To.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0019, "To")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "ex"
+			o = append(o, 0xa2, 0x65, 0x78)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
+			for za0020 := range z.Expected {
+				o, err = z.Expected[za0020].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Expected", za0020)
+					return
+				}
 			}
 		}
 	}
@@ -1481,6 +1623,64 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "an":
+			var zb0031 uint32
+			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Announced")
+				return
+			}
+			if cap(z.Announced) >= int(zb0031) {
+				z.Announced = (z.Announced)[:zb0031]
+			} else {
+				z.Announced = make([]announcedRecord, zb0031)
+			}
+			for za0019 := range z.Announced {
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0019)
+					return
+				}
+				if zb0032 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0032}
+					return
+				}
+				z.Announced[za0019].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0019, "Shipment")
+					return
+				}
+				z.Announced[za0019].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0019, "Space")
+					return
+				}
+				bts, err = z.Announced[za0019].To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0019, "To")
+					return
+				}
+			}
+		case "ex":
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expected")
+				return
+			}
+			if cap(z.Expected) >= int(zb0033) {
+				z.Expected = (z.Expected)[:zb0033]
+			} else {
+				z.Expected = make([]expectedRecord, zb0033)
+			}
+			for za0020 := range z.Expected {
+				bts, err = z.Expected[za0020].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Expected", za0020)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1532,7 +1732,14 @@ func (z *ledgerRecord) Msgsize() (s int) {
 			s += msgp.ArrayHeaderSize + (len(z.FinishedValues[za0015].Fields[za0016]) * (msgp.Uint32Size))
 		}
 	}
-	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size))
+	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
+	for za0019 := range z.Announced {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0019].To.Msgsize()
+	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0020 := range z.Expected {
+		s += z.Expected[za0020].Msgsize()
+	}
 	return
 }
 

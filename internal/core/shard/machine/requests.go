@@ -104,7 +104,7 @@ func (m *Machine) record(c *command.Request, slot *slotRecord, outcome *command.
 
 func closesName(outcome *command.Outcome) bool {
 	code := errcode.Code(outcome.Code)
-	return outcome.Status != command.Cancelled && outcome.Status != command.Undecided &&
+	return outcome.Status != command.Cancelled && outcome.Status != command.Undecided && outcome.Status != command.FromLoad &&
 		code != errcode.DiskFull && code != errcode.Overloaded
 }
 

@@ -22,6 +22,9 @@ func (m *Machine) take(c *command.Take, pick *command.Pick) command.Outcome {
 	if c.Move != nil && m.Dropped(c.Move.Space) {
 		return command.SpaceDropped()
 	}
+	if c.Move != nil && pick.Secret != 0 {
+		return m.ship(c, *pick)
+	}
 	if c.Lease == nil && !c.Requeue && c.Move == nil && pick.Bytes >= largeHaulBytes {
 		m.hauls.current = new(store.Haul)
 	}

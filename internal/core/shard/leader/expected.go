@@ -1,0 +1,95 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/core/link"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// This is a target's part in a shipment (machine/shipments.go). A probe that has no match waits for the shipments
+// that may bring one. It waits only for those that were announced when it first found none, or a long move would starve it.
+// The tuples of later ones had not left their space when the probe began.
+
+// remindEvery is how often the sources of overdue shipments are asked whether they still know of them.
+const remindEvery = 5 * time.Second
+
+type expecting struct {
+	// groups have probes that wait, and were listed when the leader had counted this many inserts.
+	groups   []*group
+	isListed map[*group]bool
+	inserts  uint64
+	// At remindAt, the shipments up to the serial `overdue` get reminders.
+	remindAt  time.Duration
+	overdue   uint64
+	reminders []*link.Call
+}
+
+// awaitsShipment reports whether a call that has no match must not be told so yet.
+func (l *leader) awaitsShipment(c *call) bool {
+	expected := l.machine.ExpectedShipments()
+	if len(expected) == 0 || c.Kind == command.KindUpdate || c.Area.Whole() != wire.Waiting {
+		return false
+	}
+	if c.lastAwaited == 0 {
+		c.lastAwaited = expected[len(expected)-1].Serial
+	}
+	g := c.group
+	awaits := slices.ContainsFunc(expected, func(e machine.Expected) bool { return e.Serial <= c.lastAwaited && e.MayBring(g.space, g.pattern) })
+	if x := &l.expecting; awaits && !x.isListed[g] {
+		if len(x.groups) == 0 {
+			x.isListed, x.inserts = map[*group]bool{}, l.inserts
+		}
+		x.isListed[g], x.groups = true, append(x.groups, g)
+	}
+	return awaits
+}
+
+// expectsMatch reports whether a shipment may bring a match.
+func (l *leader) expectsMatch(space uint64, pattern []byte) bool {
+	return slices.ContainsFunc(l.machine.ExpectedShipments(), func(e machine.Expected) bool {
+		return e.Space == space && e.MayBring(space, tuple.MustParsePattern(pattern))
+	})
+}
+
+// wakeExpecting follows each delivery, which may have ended a shipment.
+func (l *leader) wakeExpecting() {
+	for _, g := range l.expecting.groups {
+		l.wake(g)
+	}
+	l.expecting.groups, l.expecting.isListed = nil, nil
+}
+
+// wakeExpectingIfStored lets the probes find a match that has come in another way.
+func (l *leader) wakeExpectingIfStored() {
+	if l.expecting.inserts != l.inserts {
+		l.wakeExpecting()
+	}
+}
+
+func (l *leader) tickExpecting() {
+	x := &l.expecting
+	if l.now() < x.remindAt {
+		return
+	}
+	l.wakeExpecting() // which forgets the groups whose probes have left
+	l.withdrawReminders()
+	overdue := x.overdue
+	for _, e := range l.machine.ExpectedShipments() {
+		if x.overdue = e.Serial; e.Serial <= overdue {
+			x.reminders = append(x.reminders, l.host.links.Call(e.From, &command.Abandon{Shipment: e.Shipment, Expecter: &l.shard, Space: e.Space}, func(*command.Answer) {}))
+		}
+	}
+	x.remindAt = l.now() + remindEvery
+}
+
+func (l *leader) withdrawReminders() {
+	for _, reminder := range l.expecting.reminders {
+		l.host.links.Withdraw(reminder, nil)
+	}
+	l.expecting.reminders = nil
+}

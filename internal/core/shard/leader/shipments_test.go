@@ -1,0 +1,141 @@
+package leader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/tuple"
+	"github.com/shardline/shardline/internal/protocol/wire"
+)
+
+// shipAll moves all items to a space that spreads them over both shards.
+func shipAll(r *rig, stopsAtLoads bool) command.Command {
+	to := &command.Move{Space: 9, Shards: 2, Keys: []command.SpaceKey{{Name: "a", Field: 1}}}
+	return r.request(&command.Ship{Take: command.Take{Pattern: anyItem, Max: 100, IfNone: command.Probe, Move: to}, StopsAtLoads: stopsAtLoads})
+}
+
+func someItems() command.Command {
+	out := outOf().(*command.Out)
+	for key := range int64(20) {
+		out.Parcel.Runs = append(out.Parcel.Runs, parcels(item{"a", key, 0})[0].Runs...)
+	}
+	return out
+}
+
+func (r *rig) countItems() uint64 { return r.do(&command.Count{Query: queryOf(anyItem)}).Outcome.Count }
+
+func TestAShipmentLeavesOnlyOnceItsTargetExpectsIt(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.down = true
+	for range 3 {
+		r.do(shipAll(r, false))
+		r.pass(2*time.Second, env.TickInterval)
+		require.EqualValues(t, 20, r.countItems())
+		r.checkpoint()
+		r.restart()
+	}
+	move := r.do(shipAll(r, false))
+	require.Equal(t, command.Done, r.do(&command.Arrivals{Space: 9}).Outcome.Status, "no tuple is on its way")
+	r.far.down = false
+	r.pass(time.Second, env.TickInterval)
+	require.EqualValues(t, 20, move.Outcome.Count)
+	require.NotEmpty(t, r.far.items)
+	require.Equal(t, []command.Stage{command.Coming, command.Withdrawn, command.Coming, command.Complete}, r.far.stages)
+}
+
+func TestANewLeaderWithdrawsAShipment(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.down = true
+	r.do(shipAll(r, false))
+	r.checkpoint()
+	r.restart()
+	r.far.down = false
+	r.pass(3*env.TickInterval, env.TickInterval)
+	require.Equal(t, []command.Stage{command.Coming, command.Withdrawn}, r.far.stages)
+	require.EqualValues(t, 20, r.countItems())
+}
+
+func TestAShipmentToAFullShardIsRefused(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.full = true
+	for range 2 {
+		move := r.do(shipAll(r, false))
+		r.pass(3*env.TickInterval, env.TickInterval)
+		require.EqualValues(t, errcode.DiskFull, move.Outcome.Code)
+	}
+	require.EqualValues(t, 20, r.countItems())
+}
+
+// announce delivers the far shard's message with this number.
+func (r *rig) announce(number uint64, a command.Announcement) {
+	r.do(&command.Deliver{From: farShard, First: number, Messages: []command.Message{a.Message(0, space)}})
+}
+
+func TestProbesWaitForTheShipmentsThatWereAnnounced(t *testing.T) {
+	r := newRig(t, 1)
+	mine := encode("a", tuple.Int, tuple.Int)
+	probe := func(pattern []byte) *command.Answer {
+		return r.do(&command.Read{Query: queryOf(pattern), IfNone: command.Probe})
+	}
+	r.do(r.request(outOf(item{"a", 1, 0})))
+	r.do(r.request(&command.Take{Pattern: mine}))
+	r.announce(1, command.Announcement{Stage: command.Coming, Shipment: 7, Pattern: mine})
+	r.checkpoint()
+	r.restart()
+	require.Equal(t, command.None, probe(encode("b", tuple.Int, tuple.Int)).Outcome.Status)
+	require.Zero(t, r.do(&command.BagVersions{Space: space, Patterns: [][]byte{mine}}).Versions[0])
+	absent, written := encode("a", 2, tuple.Int), probe(encode("a", 3, tuple.Int))
+	read, take := probe(absent), r.do(r.request(&command.Take{Pattern: absent, IfNone: command.Probe}))
+	wait := r.do(&command.Watch{Query: queryOf(absent), InProgress: true})
+	r.do(r.request(outOf(item{"a", 3, 0})))
+	require.Equal(t, command.Done, written.Outcome.Status)
+
+	r.announce(2, command.Announcement{Stage: command.Coming, Shipment: 8, Pattern: mine})
+	r.pass(11*time.Second, 10*env.TickInterval)
+	require.NotEmpty(t, r.far.reminders)
+	for _, answer := range []*command.Answer{read, take, wait} {
+		require.Equal(t, command.Undecided, answer.Outcome.Status)
+	}
+	r.announce(3, command.Announcement{Stage: command.Complete, Shipment: 7})
+	require.Equal(t, []command.Status{command.None, command.None, command.Dry}, []command.Status{read.Outcome.Status, take.Outcome.Status, wait.Outcome.Status})
+	require.Equal(t, command.Undecided, probe(absent).Outcome.Status)
+}
+
+func TestASourceWithdrawsAShipmentThatItHasForgotten(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(&command.Abandon{Shipment: 7, Expecter: new(uint32(farShard)), Space: 9})
+	require.Equal(t, []command.Stage{command.Withdrawn}, r.far.stages)
+}
+
+func TestAShipmentStopsOnlyWhereNumberedJobsMayHaveCome(t *testing.T) {
+	for name, test := range map[string]struct {
+		id                string
+		movedIn, fromLoad bool
+	}{
+		"no load":    {id: "mine"},
+		"unnumbered": {id: wire.LoadBatch + wire.UnnumberedPlan + "0a/0"},
+		"numbered":   {id: "load/fa/0", fromLoad: true},
+		"moved in":   {id: "mine", movedIn: true, fromLoad: true},
+	} {
+		for _, isSaved := range []bool{false, true} {
+			r := newRig(t, 1)
+			r.do(withName(test.id, r.request(someItems())))
+			r.announce(1, command.Announcement{Stage: command.Coming, Shipment: 7, Pattern: anyItem, FromLoad: test.movedIn})
+			if isSaved {
+				r.checkpoint()
+				r.restart()
+			}
+			first := r.do(withName("move", shipAll(r, true)))
+			require.Equal(t, test.fromLoad, first.Outcome.Status == command.FromLoad, name)
+			require.EqualValues(t, 20, r.do(withName("move", shipAll(r, false))).Outcome.Count, name)
+		}
+	}
+}
