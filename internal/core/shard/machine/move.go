@@ -39,14 +39,6 @@ func (m *Machine) move(from store.BagKey, to *command.Move, haul *command.Outcom
 	return outcome
 }
 
-func placementOf(to *command.Move) tuple.Placement {
-	placement := tuple.Placement{Space: to.Space, Shards: to.Shards, Keys: map[string]int{}}
-	for _, key := range to.Keys {
-		placement.Keys[key.Name] = key.Field
-	}
-	return placement
-}
-
 // place splits a haul, whose tuples have one signature, by their shards in another space.
 func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) map[uint32]*command.Run {
 	placement := placementOf(to)
@@ -67,6 +59,14 @@ func place(to *command.Move, signature tuple.Signature, haul *command.Outcome) m
 		run.Count, run.Tuples = run.Count+1, append(run.Tuples, next...)
 	}
 	return runs
+}
+
+func placementOf(to *command.Move) tuple.Placement {
+	placement := tuple.Placement{Space: to.Space, Shards: to.Shards, Keys: map[string]int{}}
+	for _, key := range to.Keys {
+		placement.Keys[key.Name] = key.Field
+	}
+	return placement
 }
 
 // MovedTo returns, for each shard, the last batch in its outbox that a move has sent to a space.

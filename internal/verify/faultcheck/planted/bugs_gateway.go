@@ -20,14 +20,14 @@ var gatewayBugs = []Bug{
 	},
 	{
 		Name: "new-attempt-after-time-out",
-		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.callWrite(attempt.Shard, take, ", `
+		edits: []edit{{"internal/core/gateway/opentake.go", "\tt.callWrite(attempt.Shard, asked, ", `
 			t.after(300*time.Millisecond, func() {
 				if t.attempt == attempt.Number && t.state == undecided && t.Name == "" {
 					t.withdrawCalls()
 					t.listen()
 				}
 			})
-			t.callWrite(attempt.Shard, take, `}},
+			t.callWrite(attempt.Shard, asked, `}},
 		faults: "failovers,late-requests,slow-disk", breaks: lost,
 	},
 	{

@@ -59,6 +59,7 @@ var steeringBugs = []Bug{
 		edits: []edit{
 			{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
 			{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
+			{"internal/core/shard/leader/expected.go", "if len(expected) == 0 ||", "if true ||"},
 		},
 		faults: "slow-node,failovers", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
 	},
