@@ -15,6 +15,11 @@ A refusal must lose no take that has won, and must spare 6,000 workers and 5,000
 **Refusing safely.** A gateway cannot tell a retry from a first copy. A directed take or update is therefore refused by a logged `Close`, which gives a retry its recorded answer, and
 its frame is dropped meanwhile. An open take is refused only while it has no undecided attempt, where a cancel ends it too.
 
+**Large open patterns.** One whose copies for all its shards passed the share was at first refused with `too_large`, which lowered the limit of 1 MiB on small nodes and with many shards.
+Now a gateway's calls share one copy, and so do a node's leaders (`leader/large_patterns.go`), and at most 8 MiB of copies are sent at a time. With a pattern of 1 MB and 512 shards, a node of 256 MiB
+peaked at 1,119 MiB with only the leaders' sharing, at 639 with the bound on sending too, and at 209 with all three. Six such patterns at once on 64 shards peaked at 275 MiB before the last.
+The gateway's account still counts three copies for each shard, so such patterns take turns.
+
 **Options that were not taken.** These were reasoned about, not measured.
 
 - Refusing every pattern past the share would refuse the 410th open pattern on a node of 512 MiB. Holding them back instead would leave a match untaken for ever.

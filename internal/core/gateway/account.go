@@ -21,12 +21,8 @@ const (
 	shardBytesHeld, shardCopies = 2560, 3
 )
 
-var (
-	errCrowded = errcode.New(errcode.Overloaded,
-		"waiting requests fill their share of a node's memory; try again later, wait on fewer patterns, or raise --memory")
-	errWidePattern = errcode.New(errcode.TooLarge,
-		"a copy of this pattern for each shard that it must search does not fit this node's memory; shorten it, make it directed, or raise --memory")
-)
+var errCrowded = errcode.New(errcode.Overloaded,
+	"waiting requests fill their share of a node's memory; try again later, wait on fewer patterns, or raise --memory")
 
 // account is some of a gateway's memory.
 type account struct{ used, limit int }
@@ -90,8 +86,6 @@ func (r *Request) refund() {
 func (r *Request) lackOfRoom() error {
 	g := r.gateway
 	switch {
-	case !r.directed && shardCopies*len(r.Pattern)*len(r.shards) > max(g.places.limit, shardCopies*limits.TupleBytes):
-		return errWidePattern
 	case r.client.charged <= limits.ClientMemoryBytes:
 		return nil
 	case g.requests.used-r.charge >= g.requests.limit:

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -172,4 +173,14 @@ func TestADefaultNodeHasPlacesForFiveThousandPatterns(t *testing.T) {
 		p := r.gateway.places.newPlace(nil, fannedBytes(int(r.placement.Shards), len(encode(tuple.String, i, tuple.String))))
 		require.True(t, r.gateway.places.enter(&p, 0), "pattern %d has to take turns", i)
 	}
+}
+
+func TestASmallNodeAcceptsTheLargestOpenPattern(t *testing.T) {
+	r := smallRig(t)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpIn, Pattern: encode(tuple.String, make([]byte, limits.TupleBytes-16))})
+	r.endTurn()
+	w.expectNoReply()
+	require.NotEmpty(t, r.calls)
+	require.LessOrEqual(t, len(r.calls)*limits.TupleBytes, fannedPatternBytes)
 }

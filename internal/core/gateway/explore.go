@@ -23,6 +23,8 @@ type unexplored struct {
 	shards []uint32
 	// misses counts the asks since the last match that found none, or took too long.
 	misses int
+	// widest is how many may be asked at once.
+	widest int
 	// headStart is set until the first ask is answered or has taken too long. If asksAll is set, all the others follow at once.
 	headStart, asksAll bool
 }
@@ -50,11 +52,12 @@ func (g *Gateway) nextHeadStart(key queryKey, shards []uint32) (index int, ok bo
 }
 
 // width is how many asks should be on their way while some shards are left.
-func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, fanWidth) }
+func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, u.widest) }
 
 func (p *reservationPool) startExploring(shards []uint32) {
 	u := &p.unexplored
-	u.asksAll = len(shards) <= fanWidth
+	u.widest = widthFor(len(p.key.pattern))
+	u.asksAll = len(shards) <= u.widest
 	if i, ok := p.gateway.nextHeadStart(p.key, shards); ok {
 		p.askFirst(shards[i : i+1])
 		u.headStart, shards = true, slices.Concat(shards[:i], shards[i+1:])

@@ -10,6 +10,12 @@ import (
 // the messages would overflow the network's queues and delay the heartbeats.
 var fanWidth = threshold.Of(64, 4)
 
+// fannedPatternBytes bounds the copies of a pattern that are sent at once.
+const fannedPatternBytes = 8 << 20
+
+// widthFor is fanWidth for calls that carry a pattern of this size.
+func widthFor(patternBytes int) int { return min(fannedPatternBytes/max(patternBytes, 1), fanWidth) }
+
 // fanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
 const fanTimeout = 100 * time.Millisecond
 
@@ -24,12 +30,19 @@ type fanOut struct {
 	count, left, next int
 	// spare is how many more may be asked at once than are now.
 	spare int
+	// width is how many it asks at a time.
+	width int
 }
 
 // fanOut calls ask with each index below count, unless the fan-out is stopped first.
 func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count}
-	if count > fanWidth {
+	return g.fanOutPattern(0, count, ask)
+}
+
+// fanOutPattern is fanOut for calls that each carry a pattern of this size.
+func (g *Gateway) fanOutPattern(patternBytes, count int, ask func(index int)) *fanOut {
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, width: widthFor(patternBytes)}
+	if count > f.width {
 		f.next = int(g.env.Random() % uint64(count))
 	}
 	f.widen()
@@ -47,15 +60,16 @@ func (g *Gateway) fanOutBy(width, count int, ask func(index int)) *fanOut {
 
 // fanOutFrom is fanOut for a search that will probably end at the index first. It asks
 // that shard alone, and widens with each answer.
-func (g *Gateway) fanOutFrom(first, count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, spare: fanWidth - 1}
+func (g *Gateway) fanOutFrom(first, patternBytes, count int, ask func(index int)) *fanOut {
+	width := widthFor(patternBytes)
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, spare: width - 1, width: width}
 	f.askNext()
 	g.after(fanTimeout, f.widen)
 	return f
 }
 
 func (f *fanOut) widen() {
-	for range fanWidth {
+	for range f.width {
 		f.askNext()
 	}
 	if f.left > 0 {

@@ -49,7 +49,7 @@ func (o *count) askShards() {
 			}
 		})
 	}
-	shards = o.gateway.fanOut(len(o.shards), func(i int) {
+	shards = o.gateway.fanOutPattern(len(o.Pattern), len(o.shards), func(i int) {
 		if !o.ended {
 			page(o.shards[i], nil)
 		}

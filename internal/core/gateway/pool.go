@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
@@ -43,8 +44,9 @@ func (r *Request) queryKey() queryKey {
 
 func (r *Request) probeScope() probeScope { return probeScope{key: r.queryKey(), shards: r.shards} }
 
+// query shares the pattern with the key, since each shard's call keeps it. Nothing may change it.
 func (k queryKey) query() command.Query {
-	return command.Query{Space: k.space, Area: k.area, Pattern: []byte(k.pattern)}
+	return command.Query{Space: k.space, Area: k.area, Pattern: unsafe.Slice(unsafe.StringData(k.pattern), len(k.pattern))}
 }
 
 type reservationPool struct {

@@ -234,9 +234,9 @@ func (p *probe) roundOne() {
 // fanOut begins with the shard that last had work, since a wait asks again and again while there is some.
 func (p *probe) fanOut(ask func(index int)) *fanOut {
 	if p.queue.foundWork {
-		return p.gateway.fanOutFrom(p.queue.workAt, len(p.shards), ask)
+		return p.gateway.fanOutFrom(p.queue.workAt, len(p.key.pattern), len(p.shards), ask)
 	}
-	return p.gateway.fanOut(len(p.shards), ask)
+	return p.gateway.fanOutPattern(len(p.key.pattern), len(p.shards), ask)
 }
 
 func (p *probe) roundTwo() {

@@ -55,7 +55,7 @@ func (s *stockTable) moveWatch() {
 	width, count := max(fanWidth, watchersPerShard*len(s.shards)/gateways), 1
 	switch {
 	case width >= len(s.shards):
-		count = len(s.unwatched)
+		count = min(len(s.unwatched), fannedPatternBytes/len(s.key.pattern))
 	case len(s.watched) >= width && s.gateway.env.Random()%uint64(gateways) >= windowMoves:
 		return
 	}

@@ -1,8 +1,9 @@
 """Which call gets a client's next free slot.
 
-The oldest MAX_SLOTS calls that may block are seated: they keep their slots, and so their places in
-line, until they end. Later ones get seats in order. A match may await one of those meanwhile, so they
-take turns as guests in the spare slots, but never ahead of an earlier take of the same pattern.
+The oldest MAX_SLOTS calls that may block are seated: they keep their slots, and so their places
+in line, until they end. Later ones get seats in order. A match may await one of those meanwhile,
+so they take turns as guests in the spare slots, but never ahead of an earlier take of the same
+pattern.
 """
 
 from __future__ import annotations

@@ -22,7 +22,13 @@ func (l *leader) countWaiters(bytes int) {
 	l.host.memory.waiterBytes += bytes
 }
 
-func (g *group) bytes() int { return groupBytes + 2*(len(g.key)+len(g.class.family)) }
+// bytes leaves out a large pattern, which the node counts once.
+func (g *group) bytes() int {
+	if isLarge(g.text.encoded) {
+		return groupBytes
+	}
+	return groupBytes + g.text.bytes()
+}
 
 // turnsAway refuses a call that is about to be parked, if it might wait for long and there is no room for that.
 func (l *leader) turnsAway(c *call) bool {

@@ -47,8 +47,9 @@ type memoryWatch struct {
 	// of claims can get there between two ticks, and that must not use up the reserve of the others.
 	excessBytes int
 	// waiterBytes is kept up by the leaders; see crowding.go.
-	waiterBytes int
-	spills      uint32
+	waiterBytes   int
+	largePatterns map[patternID]*patternText
+	spills        uint32
 }
 
 func (h *Host) memoryBytes() int { return int(cmp.Or(h.MemoryBytes, 1<<30)) }

@@ -11,6 +11,7 @@ import (
 // park adds c to one of its group's queues, in order of arrival.
 func (c *call) park(queue *list.List) {
 	c.group.users++
+	c.useGroupsPattern()
 	c.parkedBytes = parkedBytes + len(c.encoded)
 	c.leader.countWaiters(c.parkedBytes)
 	if back := queue.Back(); back == nil || back.Value.(*call).arrival < c.arrival {

@@ -22,6 +22,7 @@ func (l *leader) serveUrgency(c *call) {
 	c.ticket.Await(c)
 	c.group = l.groupOf(c.Space, c.Area, c.Pattern)
 	c.group.users++
+	c.useGroupsPattern()
 	l.urgencies.calls = append(l.urgencies.calls, c)
 }
 

@@ -24,6 +24,7 @@ import (
 type group struct {
 	query
 	class *class
+	text  *patternText
 	key   string
 	place *list.Element // in waiters.all
 	// set is nil unless the pattern has a range, and inSet is the group's place in it.
@@ -106,6 +107,9 @@ func appendFamily(dst []byte, space uint64, area wire.Area, arity int) []byte {
 // groupOf returns the group of a pattern, making it if need be.
 func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 	w := &l.waiters
+	if isLarge(encoded) {
+		defer func() { w.key, w.fields = nil, nil }()
+	}
 	w.fields = tuple.Fields(encoded, w.fields)
 	fields, bound, ranged := w.fields, uint64(0), uint64(0)
 	for i := range fields {
@@ -134,11 +138,12 @@ func (l *leader) groupOf(space uint64, area wire.Area, encoded []byte) *group {
 			return g
 		}
 	}
-	g := &group{query: l.newQuery(space, area, slices.Clone(encoded)), key: string(key)}
+	text := l.host.holdText(encoded, fields, patternID{family: string(family), key: string(key), bound: bound, ranged: ranged})
+	g := &group{query: l.newQuery(space, area, text.encoded), text: text, key: text.id.key}
 	if i >= 0 {
 		g.class = classes[i]
 	} else {
-		g.class = &class{family: string(family), area: area, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
+		g.class = &class{family: text.id.family, area: area, pattern: g.pattern, groups: map[string]*group{}, sets: map[string]*rangeSet{}}
 		w.families[g.class.family] = append(classes, g.class)
 	}
 	g.class.groups[g.key] = g
@@ -161,7 +166,7 @@ func (l *leader) leave(g *group) {
 	if g.users == 0 && !g.isIdle {
 		g.isIdle = true
 		l.waiters.idle = append(l.waiters.idle, g)
-		l.waiters.idleBytes += g.bytes()
+		l.waiters.idleBytes += groupBytes + g.text.bytes()
 	}
 }
 
@@ -184,6 +189,7 @@ func (l *leader) dropIdleGroups() {
 		}
 		w.all.Remove(g.place)
 		l.countWaiters(-g.bytes())
+		l.host.dropText(g.text)
 		if g.set != nil {
 			g.class.removeRanged(g)
 			w.rangedGroups--
