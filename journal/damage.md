@@ -47,13 +47,28 @@ The run with random bits was not repeated.
 
 ## A sound store behind the kept log
 
-This is open as bug 242, because of what a fix costs. Let one node be away while the others take writes, and then let both their stores be destroyed. What is left is the old store and two logs.
-With tuples that are put and taken, a log that holds all those writes grows without bound. So the nodes release log, [late](../docs/cluster.md#catching-up), and rebuild the replica if
-another node can take it. A higher bound would only move the case. The shard then stops, and gives no wrong answer.
+Let one node be away while the others take writes, and then let both their stores be destroyed. What is left is the old store and two logs.
+With tuples that are put and taken, a log that holds all those writes grows without bound, so the nodes release it. This is bug 242.
 
 I first wrote that no bounded disk can close it, since the net change would be a second store, which the same fault destroys. A tester who wrote none of it refuted that: the promise assumes sound logs.
-Before it releases log that a voter lacks, a replica could write a snapshot of the shard into the log's folder, and renew it whenever the log behind it outgrows it. That takes a fixed multiple
-of the live data. It costs up to a second copy on disk while a voter is away, and the writes to keep it up. It has not been built or measured.
+So a replica now writes its checkpoint into the log's folder once half of the log's bound is used, and renews it as the log turns over (`consensus/kept.go`, tested in `kept_test.go`).
+
+| Choice | Why |
+|---|---|
+| A stateless leader sends the file to the sound replica | Restoring its own store from it would need a second path through a start, and a crash in between would leave a checkpoint before the replayed log. |
+| Start at half of the bound, and hold back no log | Waiting for the file would break the promised bounds on the log. |
+| Give up the files when the disk gets full | Otherwise one dead node would stop writes sooner than it did. |
+
+The first case of 242 passes, and so do 12 seeds of the simulation's "the only sound store lags" with an absence of ten times `--log-size`.
+
+**Cost.** None until a replica lags by half of the log's bound, which is 1 GiB by default. With one node down, `--log-size 8MiB` and 76 MiB stored, 400 MB of tuples that were put and taken
+made a node write 1,669 MiB in place of 471, and took 29.9 s in place of 23.7. That is one run each, on a busy machine.
+
+**What stays open.** The shard still stops, with no wrong answer, if there is no snapshot from which the log goes on:
+
+- The disk has no room for one. Only refusing writes could help there, and that would break the promise that a majority serves.
+- The stored data is over four times the log's bound, which the limit of 2 million entries can cause. Keeping up would mean rewriting the store without pause.
+- The writes have used the other half of the log before the snapshot is whole. That ends with the next one.
 
 ## Still weak
 

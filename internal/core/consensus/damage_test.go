@@ -263,6 +263,7 @@ func TestAStatelessLeaderWhoseLogIsTooShortGivesWay(t *testing.T) {
 			w.checkpoint()
 		}
 		for _, n := range w.nodes[:2] {
+			require.NoError(t, n.disk.RemoveAll(keptOfGroup0))
 			n.restartWithoutStore()
 		}
 		w.run(5 * time.Second)

@@ -62,6 +62,7 @@ type Host struct {
 	headerCopies  headerCopies
 	cut           *Cut
 	retention     retention
+	kept          keptSnapshots
 	catchups      []*catchup
 	sending       []*snapshotSend
 	waitingSend   []*snapshotSend
@@ -361,6 +362,9 @@ func (h *Host) Close() error {
 	}
 	for _, s := range h.receiving {
 		s.importer.Abort()
+	}
+	if d := h.kept.draft; d != nil {
+		d.close()
 	}
 	h.sending, h.receiving = nil, nil
 	h.fail(errors.New("the consensus host is closed"))

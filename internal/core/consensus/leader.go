@@ -290,7 +290,11 @@ func (l *leadership) quiet() bool {
 func (l *leadership) allHave() uint64 {
 	index := l.r.stable
 	for _, f := range l.followers {
-		if known := max(f.match, f.snapshotIndex); known > 0 {
+		known := f.match
+		if f.Learner { // A voter's old store counts until its snapshot has arrived; see kept.go.
+			known = max(known, f.snapshotIndex)
+		}
+		if known > 0 {
 			index = min(index, known)
 		} else {
 			index = min(index, l.r.allHave)

@@ -24,6 +24,8 @@ type retention struct {
 	freeBytes, savedBytes int64
 	freeKnown, measuring  bool
 	cacheGrew             bool
+	// openedBytes is the size of the log at Open.
+	openedBytes int64
 	// relocatingBytes are being read, to be copied forward.
 	relocatingBytes int64
 	// undestroyed are removed groups that the store could not delete yet.
@@ -45,7 +47,8 @@ func (h *Host) tickRetention() {
 		h.destroy(group)
 	}
 	t.undestroyed = nil
-	if first, last := h.log.Segments(); first < last {
+	h.dropKept()
+	if first, last := h.log.Segments(); first < last || len(h.kept.byGroup) > 0 {
 		h.measureDisk()
 		h.releaseLog()
 	}
@@ -100,7 +103,7 @@ func (h *Host) releaseLog() {
 	// Up to the store's size, the log is quicker to send than snapshots. That matters most
 	// when the member that lags is needed for a majority.
 	limit, entries := max(h.config.RetainBytes, h.retention.savedBytes), 0
-	stale := h.firstFreshSegment()
+	stale, usual := h.firstFreshSegment(), limit
 	for _, r := range h.inOrder() {
 		if segment, ok := r.log.segmentAfter(r.replayAfter()); ok {
 			replayFrom = min(replayFrom, segment)
@@ -111,6 +114,9 @@ func (h *Host) releaseLog() {
 		wanted := r.allHave
 		if index, ok := r.snapshotInUse(); ok {
 			wanted, limit = min(wanted, index), math.MaxInt64
+		}
+		if r.stateless() { // The store that set the limit is gone, and the log is needed more than ever.
+			limit = max(limit, h.retention.openedBytes)
 		}
 		if segment, ok := r.log.segmentAfter(wanted); ok {
 			keepFrom = min(keepFrom, segment)
@@ -126,6 +132,10 @@ func (h *Host) releaseLog() {
 	if entries > h.config.RetainEntries {
 		limit = min(limit, h.log.Bytes()/4*3)
 	}
+	if entries > h.config.RetainEntries/2 {
+		usual = min(usual, h.log.Bytes()/int64(entries)*int64(h.config.RetainEntries))
+	}
+	h.renewKept(min(usual, limit))
 	keepFrom = min(max(keepFrom, h.log.FirstWithin(limit)), replayFrom)
 	for _, r := range h.inOrder() {
 		r.log.compact(r.log.lastBelow(keepFrom))

@@ -33,11 +33,18 @@ const (
 // This does not compile unless a message can carry every chunk.
 const _ uint = MaxEntryBytes - store.MostChunkBytes
 
+// snapshotSource is a store.Exporter, or the file of a kept snapshot.
+type snapshotSource interface {
+	Header() []byte
+	Next(maxBytes int) (chunk []byte, last bool, err error)
+	Close()
+}
+
 type snapshotSend struct {
 	r        *replica
 	to       *follower
 	token    uint64
-	exporter *store.Exporter
+	exporter snapshotSource
 	accepted bool
 	// window holds the chunks from number acked on.
 	window []message
@@ -95,7 +102,7 @@ func (l *leadership) checkSnapshotNeed(f *follower) {
 
 func (l *leadership) wantSnapshot(f *follower) {
 	r, h := l.r, l.r.host
-	if r.stateless() {
+	if r.stateless() && !r.keptFor(f) {
 		r.shortLog.found = r.shortLog.found || !f.stateless && f.missing == 0
 		return
 	}
@@ -141,13 +148,13 @@ func (h *Host) startSends() {
 		if s.ended || s.r.leadership == nil {
 			continue
 		}
-		exporter, err := s.r.shard.Export()
+		exporter, index, err := s.r.snapshot()
 		if err != nil {
 			h.fail(fmt.Errorf("export group %d: %w", s.r.group, err))
 			return
 		}
 		s.exporter, s.token = exporter, h.env.Random()
-		s.to.snapshotIndex = s.r.saved.Applied
+		s.to.snapshotIndex = index
 		h.sending = append(h.sending, s)
 		s.resend()
 	}
@@ -205,6 +212,8 @@ func (s *snapshotSend) readChunk() {
 		switch {
 		case s.ended:
 			h.closeSend(s)
+		case err != nil && s.r.stateless():
+			h.keptFailed(s, err)
 		case err != nil:
 			h.fail(fmt.Errorf("export group %d: %w", s.r.group, err))
 		default:

@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/core/store"
+)
+
+// The file of a kept snapshot has a frame for its header, and one for each chunk. All this blocks.
+
+// frameHead comes before a frame's body, which Sum covers.
+type frameHead struct {
+	Bytes uint32
+	Last  bool
+	Sum   uint64
+}
+
+// writeFrame syncs each frame, so that the log's own syncs never queue behind a large one.
+func writeFrame(file vfs.File, body []byte, last bool) (bytes int64, err error) {
+	frame, _ := binary.Append(nil, binary.BigEndian, frameHead{uint32(len(body)), last, xxhash.Sum64(body)}) // fixed-size
+	n, err := file.Write(append(frame, body...))
+	return int64(n), errors.Join(err, file.SyncData())
+}
+
+func readFrame(file vfs.File) (body []byte, last bool, err error) {
+	var head frameHead
+	if err := binary.Read(file, binary.BigEndian, &head); err != nil {
+		return nil, false, err
+	}
+	body = make([]byte, min(head.Bytes, store.MostChunkBytes))
+	if _, err := io.ReadFull(file, body); err != nil {
+		return nil, false, err
+	}
+	if xxhash.Sum64(body) != head.Sum {
+		return nil, false, fmt.Errorf("%w: a frame has a bad checksum", ErrDamaged)
+	}
+	return body, head.Last, nil
+}
+
+// keptReader is the snapshotSource of a kept snapshot.
+type keptReader struct {
+	disk   vfs.FS
+	path   string
+	header []byte
+	// file is nil until the first read.
+	file vfs.File
+}
+
+func (k *keptReader) open() (header []byte, err error) {
+	file, err := k.disk.Open(k.path)
+	if err != nil {
+		return nil, err
+	}
+	k.file = file
+	header, _, err = readFrame(file)
+	return header, err
+}
+
+func (k *keptReader) Header() []byte { return k.header }
+
+// Next returns the chunks as they were cut when the file was written.
+func (k *keptReader) Next(int) (chunk []byte, last bool, err error) {
+	if k.file == nil {
+		if _, err := k.open(); err != nil {
+			return nil, false, err
+		}
+	}
+	return readFrame(k.file)
+}
+
+func (k *keptReader) Close() {
+	if k.file != nil {
+		_ = k.file.Close() // It was only read.
+	}
+}
