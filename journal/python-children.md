@@ -48,9 +48,19 @@ A byte in a shared file says who was first. No object is replaced, and no state 
 | Leave the objects alone, and watch for the first use | Chosen. |
 
 A `random.Random` is watched by attributes of the instance. NumPy's types are native, so the template puts a guard in the field of the lock that every draw takes, and wraps
-the few attributes that skip it. The guard removes itself at the first use, so draws cost what they did. Setting a state removes it too. A native method that the program
+the few attributes that skip it. The guard removes itself at the first use, so draws cost what they did. Seeding or setting a state removes it too. A native method that the program
 has stored, as in `draw = rng.random` of a `random.Random`, cannot be watched, so its generator counts as used when a child starts.
-NumPy's global generator is only seeded anew, since libraries save and restore it.
+NumPy's global generator is only seeded anew, since libraries save and restore it, except in the one child that goes on from it.
+
+A job that reads the state and then sets it may be borrowing the generator for a stream of its own, restoring it, or jumping it forward for good. At the draw these look alike.
+
+| Option | Verdict |
+|---|---|
+| Take every setting for a seed | Tried. Children that restored or jumped the state drew the same numbers. |
+| Take a setting after a jump for a draw | Tried. It spoiled jobs that jump by their own number and restore the state. |
+| Seed anew when a second process sets the same state | A retry or a second round of a job that seeds itself would differ in silence. |
+| Fail the job | It refuses programs that worked in 0.2. |
+| Wait for the job's end, and run it again if it has left the state changed and another process was first | Chosen. In a plain loop a job affects the next only through the state that it leaves, so this needs no guess. |
 
 The program uses its generators too, and its copy still stands at the start of the numbers that the first child drew.
 
@@ -59,6 +69,10 @@ The program uses its generators too, and its copy still stands at the start of t
 | Never let a later child go on from a used generator | A program that seeds it again between rounds would lose its plain loop's numbers, and its own draws would still repeat the jobs'. |
 | Move every used generator of the program | A program could no longer replay a job from that job's own generator, as it can in 0.2. |
 | Move those that two jobs have used | Chosen. The first job's guard watches once more, so the cost does not grow with the jobs. |
+
+While `work` runs, the program has the same guards as a child, so its threads and `on_finish` count as one more process. They are taken out when the last loop ends.
+Without them, a child could only ask whether the program had drawn already, and not stop it from drawing later. Moving the program's generators as `work` starts would change
+the numbers of a seeded thread whose generator no job uses.
 
 The new state is a hash of the old one, so a seeded program's own draws repeat from run to run. If one job used a generator and the program has changed it since,
 the next loop looks for its new numbers among the first 65,536 words of the old stream, to tell a draw from a seed.
@@ -73,6 +87,20 @@ The first search took anything with `close` for a connection and gave up at 100,
 share (modules, classes, loggers), and asks sockets and files what their descriptor is. Only a native object, which hides that, is known by its methods. A miss now ends
 in an error. A context variable with a real default is never forgotten, since a job would compute with that default.
 
+A plain local may keep more beside its connection: a mark of being set up, a setting, a counter, a session's ID.
+
+| Option | Verdict |
+|---|---|
+| Start it empty, as 0.2 did | Jobs lose its settings in silence. |
+| Let a lone child keep all of it | The program would share a connection, a TLS state or a transaction that 0.2 left to it alone. |
+| Learn from an `AttributeError` that the connection is missed | Tried. A function may catch it. A descriptor on the local's type now sees the miss itself. |
+| Put back every value of the program's after the function has connected | Right for a setting, but all children would share a scratch folder or a session's ID. |
+| Fail the job if any value then differs | It refuses counters and caches. |
+| Put them back, run the job again, and fail it if it leaves such a value alone | Chosen. Only the set-up writes that value, and nothing shows whether it is a setting or belongs to the connection. |
+
+Only the program's own code is checked, since a user cannot change what a library keeps. The first version also failed jobs over a local that they never used.
+No smaller rule passed all known cases, and both mechanisms grew: generators by about 110 lines, and locals by about 120.
+
 ## After a crash
 
 A lone child keeps the program's connections, and its successor would like them too. Two jobs look the same from outside: one got its whole reply and then hung, and the
@@ -86,7 +114,7 @@ other got "accepted" and hung before the score came. Going on is right after the
 | Keep it only if the dead job did not use it | Chosen, as the only one that cannot mix answers. |
 
 The child notes each TCP connection's counters in shared memory after every job. Unix sockets and pipes have no counters, so a crash closes them all.
-The price is that the first kind of job stops the worker, with the cause and with no job parked.
+The price is that the first kind of job stops the worker, with the cause and with no job parked. [No rule can spare it](open/320-idle-connection.md).
 
 ## What went wrong
 
@@ -112,7 +140,8 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 ## Not covered
 
 A file that native code opened for both reading and writing keeps one position, as do bare socket pairs, datagram sockets and pipes that no file object holds. Generators inside other native libraries are copied.
-A job that puts back the program's own state of a generator is taken to mean it. Draws that the program makes while `work` runs may repeat the first child's, as may those after a single job.
+A job that sets a state which it has not read itself is taken to mean it. The program's draws after a single job may repeat that job's.
+A setting inside the very object that holds a connection is made anew with it. A value that jobs change in part, such as a dict with a counter and a session's ID, stays the program's.
 Native code other than SciPy's samplers that took a generator's pointer in the program is not seen. A mark of being set up that is kept apart from its connection, in a second context variable or local, is not cleared.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

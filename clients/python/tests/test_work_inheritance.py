@@ -22,7 +22,7 @@ import numpy
 import pytest
 
 import shardline
-from shardline._work import procfs
+from shardline._work import inheritance, procfs
 from shardline._work.nursery import Nursery
 from support import assert_all_back
 from test_work_children import JOB, load, once_in_each_child, results, run, work_off
@@ -63,6 +63,47 @@ def test_a_function_that_the_program_has_tried_sets_itself_up_again(space, proce
     expected = list(map(score, range(6)))
     with closing(local.database):
         assert work_off(space, score, 6, processes=processes) == expected
+
+
+@pytest.mark.parametrize("guard", ["model", "database"])
+def test_a_function_that_catches_every_error_sets_itself_up_again(space, guard):
+    def score(n):
+        try:
+            if not hasattr(local, guard):
+                local.model = SimpleNamespace(weights=numpy.ones(2), lock=threading.Lock())
+                local.database, local.calls = sqlite3.connect(":memory:"), 0
+            local.calls += 1
+            return local.database.execute("select ?", (n,)).fetchone()[0]
+        except Exception:
+            return "rejected"
+
+    local = threading.local()
+    score(0), score(0)
+    with closing(local.database):
+        assert once_in_each_child(space, score) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("guard", ["settings", "database", "a subclass"])
+def test_no_job_runs_with_a_default_that_the_program_has_changed(space, guard):
+    def set_up(local):
+        local.settings = SimpleNamespace(lock=threading.Lock(), temperature=300)
+        local.database = sqlite3.connect(":memory:")
+
+    def engine():
+        if guard != "a subclass" and not hasattr(local, guard):
+            set_up(local)
+        local.database.execute("select 1")
+        return local.settings
+
+    own_kind = type("Engine", (threading.local,), {"__init__": set_up})
+    local = own_kind() if guard == "a subclass" else threading.local()
+    engine().temperature = 310
+    load(space, 1)
+    with closing(local.database), suppress(shardline.WorkerFailing):
+        space.work(lambda job: job.out("result", 0, engine().temperature), *JOB, tries=1, limit=1)
+    assert results(space) == []
+    (parked,) = space.parked(*JOB)
+    assert "'settings' of a threading.local" in parked.error
 
 
 def test_each_child_opens_its_own_connection_in_a_context_variable(space):
@@ -344,6 +385,93 @@ def test_no_way_to_draw_from_a_shared_generator_repeats(space):
     assert len(set(" ".join(drawn).split())) == 3 * len(draws)
 
 
+def states_to_keep():
+    """Return, for each kind of generator, how to draw, read its state, set it and derive one."""
+    bits, legacy = numpy.random.PCG64(1), numpy.random.RandomState(2)
+    shuffler = random.Random(3)
+    set_bits = lambda state: setattr(bits, "state", state)  # noqa: E731
+    jump_legacy = lambda n: legacy._bit_generator.jumped(n + 1).state  # noqa: E731
+    seeded = lambda n: random.Random(n + 3).getstate()  # noqa: E731
+    return [
+        (bits.random_raw, lambda: bits.state, set_bits, lambda n: bits.jumped(n + 1).state),
+        (legacy.rand, lambda: legacy.get_state(), lambda s: legacy.set_state(s), jump_legacy),
+        (lambda: shuffler.random(), shuffler.getstate, shuffler.setstate, seeded),
+    ]
+
+
+def test_jobs_that_borrow_a_generator_for_their_own_stream_repeat(space):
+    def simulate(n):
+        drawn = []
+        for draw, read, write, derive in kinds:
+            before = read()
+            write(derive(n))
+            drawn.append(draw())
+            write(before)
+        return repr(drawn)
+
+    kinds = states_to_keep()
+    for _ in range(2):
+        assert once_in_each_child(space, simulate) == list(map(simulate, range(3)))
+
+
+@pytest.mark.parametrize("between", ["nothing", "a draw", "a stream of its own"])
+def test_jobs_that_restore_a_state_draw_different_numbers(space, between):
+    def simulate(n):
+        drawn = []
+        for draw, read, write, derive in kinds:
+            before = read()
+            if between == "a stream of its own":
+                write(derive(n))
+            first = between != "nothing" and draw()
+            write(before)
+            drawn.append(draw())
+            if between == "a draw" and first != drawn[-1]:
+                return "unrepeated"
+        return " ".join(map(str, drawn))
+
+    kinds = states_to_keep()
+    assert len(set(" ".join(once_in_each_child(space, simulate)).split())) == 9
+
+
+@pytest.mark.parametrize("processes", [1, 2])
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_program_that_draws_during_work_shares_no_number(space, monkeypatch, processes, is_first):
+    def draw(_=0):
+        spawned = numpy.random.default_rng(seeds.spawn(1)[0])
+        return " ".join(str(each.random()) for each in (generator, shuffler, spawned, numpy.random))
+
+    def listen(nursery, on_news):
+        drawn.extend([draw()] * is_first)
+        original(nursery, on_news)
+
+    generator, shuffler, seeds = numpy.random.default_rng(1), Moves(2), numpy.random.SeedSequence(3)
+    drawn, original = [], Nursery.listen
+    monkeypatch.setattr(Nursery, "listen", listen)
+    monkeypatch.setattr("shardline._work.nursery._random_states_are_spent", False)
+    on_finish = lambda _: drawn.append(draw())  # noqa: E731
+    of_jobs = work_off(space, draw, 3, processes=processes, on_finish=on_finish)
+    assert len(set(" ".join([*drawn, *of_jobs]).split())) == 4 * (6 + is_first)
+
+
+def test_the_program_s_own_generator_is_as_without_work(space):
+    generator, drawn = numpy.random.default_rng(1), []
+    lock, state = generator.bit_generator.lock, vars(numpy.random.PCG64)["state"]
+    work_off(space, int, 3, processes=2, on_finish=lambda _: drawn.append(generator.random()))
+    assert [*drawn, generator.random()] == list(numpy.random.default_rng(1).random(4))
+    assert generator.bit_generator.lock is lock
+    assert vars(numpy.random.PCG64)["state"] is state
+
+
+def test_draws_through_a_stored_method_differ_from_the_jobs_or_are_reported(space):
+    draw, drawn = random.Random(1).random, []
+    on_finish = lambda _: drawn.append(draw())  # noqa: E731
+    of_jobs = work_off(space, lambda _: draw(), 2, processes=2, on_finish=on_finish)
+    assert len({*drawn, *of_jobs}) == 4
+    draw = random.Random(2).random
+    with pytest.raises(shardline.Invalid, match="'random' is kept in a variable"):
+        work_off(space, lambda _: draw(), 2, on_finish=on_finish)
+
+
 def test_new_interpreters_keep_a_job_s_own_generator_and_part_a_shared_one(space, run):
     load(space, 4)
     run("""
@@ -507,6 +635,19 @@ def test_joblib_works_inside_the_program_s_parallel_block(space, run, backend):
             assert score() == 6
     """)
     assert results(space) == [6]
+
+
+def test_the_search_of_the_program_s_objects_keeps_none():
+    """A thread may be inside `tuple(generator)`, which fails if its tuple is held."""
+
+    def search():
+        yield len(inheritance.instances(Moves))
+
+    gc.disable()
+    try:
+        assert len(tuple(search())) == 1
+    finally:
+        gc.enable()
 
 
 def test_a_template_that_is_being_made_is_not_heard():

@@ -94,7 +94,7 @@ def main() -> None:
         numpy.seterr(**numpy_settings[0])
         numpy.set_printoptions(**numpy_settings[1])
     generators.guard(unpickler.load(), inheritance.instances(*generators.kinds()), claims)
-    generators.enter_child(keeps_globals=False)
+    generators.enter_child(is_alone=True, keeps_globals=False)
     warnings.resetwarnings()
     vars(warnings)["filters"].extend(filters)
     child.main(task, ends, supervisor_gone)

@@ -1,9 +1,9 @@
 """Keeps children from drawing each other's random numbers, by one rule.
 
-The first process to use one of the program's generators goes on from its state, and each later
-one seeds its copy anew just before it uses it. Nothing else changes a generator, so one that
-belongs to a single job, that a job seeds, or that is only copied or jumped acts as in a plain loop.
-The program itself steps away from the numbers that its jobs have shared.
+The first process to draw from one of the program's generators goes on from its state, and each
+later one, the program included, seeds its copy anew just before it draws. A job that reads the
+state, sets it and leaves it changed has drawn too, which shows only at its end, so it runs again.
+Nothing else changes a generator, but that the program steps away from what its jobs have shared.
 """
 
 from __future__ import annotations
@@ -24,6 +24,8 @@ from contextlib import contextmanager, suppress
 from types import BuiltinMethodType, MethodType
 from typing import Any, NamedTuple
 
+from .._log import warn
+from ..errors import Invalid
 from . import hooks
 from .queue import temporary_file
 
@@ -36,6 +38,10 @@ _CLAIMED, _USED, _SHARED = 1, 2, 4
 # How far along a generator's stream the program's own draws are looked for.
 _SEARCHED_WORDS = 1 << 16
 _SAMPLERS = "scipy.stats._unuran.unuran_wrapper"
+_DRAWN_TWICE = (
+    "the program and its jobs may have drawn the same random numbers, since both used a generator "
+    "whose method {!r} is kept in a variable; call it on the generator, or give each its own"
+)
 
 claims_file = functools.cache(temporary_file)
 
@@ -55,10 +61,10 @@ class _Offered(NamedTuple):
 
 # Jobs do not advance the program's generators, so a later loop must find the same slots.
 _offered: dict[int, _Offered] = {}
-# In a child, by the ID of the generator, or of a sampler that draws from it.
+# By the ID of the generator, or of a sampler that draws from it.
 _guards: dict[int, _Guard] = {}
 # Those that `end_job` must look at.
-_in_use: list[_Guard] = []
+_in_use: set[_Guard] = set()
 # The threads that are reading or setting a state, for which later NumPy takes the lock too.
 _looking: list[int] = []
 _lock = threading.RLock()
@@ -86,51 +92,51 @@ def offer(found: Iterable[Any]) -> list[Offer]:
     return offers
 
 
-def step_away(offers: list[Offer]) -> None:
-    """Call this in the program, after its children. It must not draw what jobs have shared.
+class Watch:
+    """Counts the program among the processes that may draw. Make it before the fork."""
 
-    Its new states follow from the old ones, so a seeded program's own numbers repeat in each run.
-    """
-    wrappers = _wrappers(each for each, _ in offers)
-    for given, slot in offers:
-        each = _unwrapped(given)
-        known, kind = _offered.get(id(each)), _guard_kind(each)
-        if kind and known and known.slot == slot and _marks(slot) & _SHARED:
-            with suppress(*_UNSEEDABLE):
-                seed = int.from_bytes(kind.digest(each), "big")
-                kind.step_away(each, wrappers[id(each)], seed)
-                # Forks of the program step to the same state, so no child goes on from it.
-                _claim(claims_file(), _remember(each, kind, _new_slot()))
+    def __init__(self, found: list[Any]) -> None:
+        with _lock:
+            self.offers = offer(found)
+            self._guards = _guard_all(self.offers, found, claims_file(), _Guard.watch_program)
+
+    def close(self) -> None:
+        """Call this after the children. Raise if the program's unseen draws may repeat theirs."""
+        with _lock:
+            guards, self._guards, self.offers = self._guards, [], []
+            clashes = [each.stored_method for each in guards if each.has_clashed()]
+            for each in guards:
+                each.end_loop()
+            if not _guards:
+                hooks.undo_all()
+        if clashes:
+            raise Invalid(_DRAWN_TWICE.format(clashes[0]))
 
 
 def guard(offers: list[Offer], found: list[Any], claims: int) -> None:
     """Call this in a copy of the program, before it runs a job or forks those that do."""
-    wrappers = _wrappers(found)
-    slots = {id(_unwrapped(each)): (_unwrapped(each), slot) for each, slot in offers}
-    for generator, slot in slots.values():
-        if earlier := _guards.get(id(generator)):  # a job has called `space.work`
-            earlier.stand_down()
-        if kind := _guard_kind(generator):
-            _guards[id(generator)] = kind(generator, claims, slot, wrappers[id(generator)])
-    samplers = _sampler_kinds()
-    for sampler in (each for each in found if issubclass(type(each), samplers)):
-        _guard_sampler(sampler)
-    for method in found:
-        if isinstance(method, _METHODS) and (known := _guards.get(id(method.__self__))):
-            known.can_be_bypassed |= getattr(method, "__name__", "") in known.direct_uses
-
-
-def enter_child(keeps_globals: bool) -> None:
-    """Settle the generators whose first use cannot be seen."""
-    _in_use.clear()
+    _looking.clear()
     for each in {*_guards.values()}:
-        if each.can_be_bypassed:
-            each.assume_use()
+        each.close()
+    _in_use.clear()
+    for each in found:
+        if _guard_kind(each) is _BitsGuard:  # another thread of the program may have been drawing
+            _BitsGuard.anchor(each)._at_fork_reinit()
+    _guard_all(offers, found, claims, _Guard.watch_jobs)
+
+
+def enter_child(is_alone: bool, keeps_globals: bool) -> None:
+    """Settle the generators whose first use cannot be seen."""
+    for each in {*_guards.values()}:
+        if each.stored_method:
+            each.assume_use(may_go_on=is_alone)
     if keeps_globals:
         return
     if numpy := sys.modules.get("numpy.random"):  # libraries save and restore this one's state
-        numpy.mtrand._rand._bit_generator.lock._at_fork_reinit()
-        _reseed_bits(numpy.mtrand._rand._bit_generator, [numpy.mtrand._rand])
+        bits = numpy.mtrand._rand._bit_generator
+        if known := _guards.get(id(bits)):
+            known.close()
+        _reseed_bits(bits, [numpy.mtrand._rand])
     if rdkit := sys.modules.get("rdkit.rdBase"):
         rdkit.SeedRandomNumberGenerator(random.getrandbits(31))
     if chem := sys.modules.get("rdkit.Chem"):  # only this seeds the one behind conformers
@@ -139,11 +145,45 @@ def enter_child(keeps_globals: bool) -> None:
         torch.default_generator.seed()
 
 
-def end_job() -> None:
-    """Get ready to see whether another job uses the generators that this one has."""
-    if _in_use:
-        with _lock:
-            _in_use[:] = [each for each in _in_use if each.end_job()]
+def must_repeat() -> bool:
+    """Call this after each call of the function. Return whether it had another's numbers."""
+    if not _in_use:
+        return False
+    with _lock:
+        ending = [*_in_use]
+        _in_use.clear()
+        repeats = [each for each in ending if each.end_job()]
+    if repeats:
+        warn("a job runs again, since it took the state of a generator that another has changed")
+    return bool(repeats)
+
+
+def _guard_all(
+    offers: list[Offer], found: list[Any], claims: int, start: Callable[[_Guard], None]
+) -> list[_Guard]:
+    wrappers, guards = _wrappers(found), []
+    stored = {
+        (id(each.__self__), getattr(each, "__name__", ""))
+        for each in found
+        if isinstance(each, _METHODS)
+    }
+    samplers = _samplers(found)
+    slots = {id(_unwrapped(each)): (_unwrapped(each), slot) for each, slot in offers}
+    for key, (generator, slot) in slots.items():
+        earlier, kind = _guards.get(key), _guard_kind(generator)
+        if kind is None or (earlier and not earlier.loops):  # a job has called `space.work`
+            continue
+        if earlier:
+            earlier.close()
+        keys = [key, *samplers[key]]
+        new = kind(generator, (claims, slot), wrappers[key], keys)
+        new.loops = earlier.loops if earlier else 0
+        for name in kind.direct_uses:
+            if any((each, name) in stored for each in keys):
+                new.stored_method = name
+        start(new)
+        guards.append(new)
+    return guards
 
 
 def _slot_of(generator: Any, kind: type[_Guard]) -> int:
@@ -177,12 +217,15 @@ def _sampler_kinds() -> tuple[type, ...]:
     return (samplers.Method,) if samplers else ()
 
 
-def _guard_sampler(sampler: object) -> None:
-    """SciPy's samplers keep a native pointer to their generator, and draw without its lock."""
-    for part in gc.get_referents(sampler):
-        if (bits := _unwrapped(part)) is not part and id(bits) in _guards:
-            _guards[id(sampler)] = _guards[id(bits)]
-            _hook_samplers(*_sampler_kinds())
+def _samplers(found: list[Any]) -> defaultdict[int, list[int]]:
+    """Return the IDs of SciPy's samplers by that of their bit generator, whose lock they skip."""
+    samplers, kinds = defaultdict(list), _sampler_kinds()
+    for sampler in (each for each in found if issubclass(type(each), kinds)):
+        hooks.watch(kinds[0], "rvs", on_get=_before_use)
+        for part in gc.get_referents(sampler):
+            if (bits := _unwrapped(part)) is not part:
+                samplers[id(bits)].append(id(sampler))
+    return samplers
 
 
 def _unwrapped(each: Any) -> Any:
@@ -198,7 +241,7 @@ def _guard_kind(each: object) -> type[_Guard] | None:
     if numpy := sys.modules.get("numpy.random"):
         if issubclass(kind, numpy.SeedSequence):
             return _SeedsGuard
-        if issubclass(kind, numpy.BitGenerator) and each is not numpy.mtrand._rand._bit_generator:
+        if issubclass(kind, numpy.BitGenerator):
             return _BitsGuard
     return None
 
@@ -241,20 +284,28 @@ def _marks(slot: int) -> int:
 
 
 class _Guard:
-    """Watches one generator until this process first uses it or sets its state.
+    """Watches one generator until this process first draws from it or sets its state.
 
     After the first job of all that uses it, it watches once more, for a second.
     """
 
     # The methods that no hook sees if the program has stored them in variables.
     direct_uses: tuple[str, ...] = ()
-    _is_watching: bool
-    _program_s: bytes | None
+    stored_method = ""
+    # How many running loops watch the program through this. A child's guards have none.
+    loops = 0
+    _is_watching = _has_own_stream = _was_unclaimed = False
+    # What has happened since the watch began: a read of the state, a setting after that, a seeding.
+    _was_read = _was_rewritten = _was_reseeded = False
+    # The thread that is inside this guard, whose calls it must not take for the program's.
+    _own_thread: int | None = None
+    _start: bytes
 
-    def __init__(self, generator: Any, claims: int, slot: int, wrappers: list[Any]) -> None:
-        self._generator, self._byte, self._wrappers = generator, (claims, slot), wrappers
-        self.can_be_bypassed = self.was_jumped = self._has_own_stream = False
-        self._watch()
+    def __init__(
+        self, generator: Any, byte: tuple[int, int], wrappers: list[Any], keys: list[int]
+    ) -> None:
+        self._generator, self._byte, self._wrappers, self._keys = generator, byte, wrappers, keys
+        _guards.update(dict.fromkeys(keys, self))
 
     @classmethod
     def saved(cls, generator: Any) -> bytes:
@@ -264,51 +315,144 @@ class _Guard:
     def digest(cls, generator: Any) -> bytes:
         return hashlib.sha256(cls.saved(generator)).digest()
 
-    def assume_use(self) -> None:
-        """Take a stream of its own now. Only its state will show whether jobs use it."""
-        self.stand_down()
-        self._take_stream()
-        self._last_state = self.digest(self._generator)
-        _in_use.append(self)
-
-    def end_job(self) -> bool:
-        """Return whether to call this after the next job too."""
-        if not self.can_be_bypassed:
+    def watch_program(self) -> None:
+        self.loops += 1
+        if self.stored_method:  # a child's claim of it does not show that any job draws
+            self._was_unclaimed = not _marks(self._byte[1]) & _CLAIMED
+        else:
             self._watch()
-            return False
-        before, self._last_state = self._last_state, self.digest(self._generator)
-        return before == self._last_state or _count_job(*self._byte)
+
+    def watch_jobs(self) -> None:
+        if not self.stored_method:
+            self._watch()
+
+    def assume_use(self, may_go_on: bool) -> None:
+        """Take a stream of its own now. Only its state will show whether jobs use it."""
+        with self._inside():
+            self._has_own_stream = True
+            if not (may_go_on and _claim(*self._byte)):
+                self._reseed()
+            self._start = self.digest(self._generator)
+            _in_use.add(self)
 
     def before_use(self) -> None:
-        self._settle(is_use=True)
+        if self._is_alert():
+            with self._inside():
+                if self._is_watching:  # no other thread came first
+                    self._use()
+                    self._stand_down()
 
-    def stand_down(self) -> None:
-        self._settle(is_use=False)
+    def before_read(self) -> None:
+        if self._is_alert() and not self.loops:
+            self._was_read = True
+            _in_use.add(self)
 
-    def _settle(self, is_use: bool) -> None:
-        if not self._is_watching:
+    def before_set(self, is_seed: bool) -> None:
+        """A state that is set after a read may be the one that was read, or follow from it."""
+        if self._own_thread == threading.get_ident():
             return
+        if self.loops and not is_seed:  # the program has no job's end, so its next draw decides
+            self._was_rewritten = True
+            if not (self._is_watching or self._has_own_stream or self.stored_method):
+                with self._inside():
+                    if self.loops:
+                        self._is_watching = True
+                        self._hook()
+            return
+        self._was_rewritten |= self._was_read and not is_seed
+        if self._is_watching:
+            with self._inside():
+                self._stand_down()
+
+    def end_job(self) -> bool:
+        """Return whether the job must run again, on the stream that this process now has."""
+        with self._inside():
+            is_changed = self._start != (now := self.digest(self._generator))
+            must_repeat = False
+            if self.stored_method:
+                self._start = now
+                if not is_changed or _count_job(*self._byte):
+                    _in_use.add(self)
+                return False
+            if self._was_rewritten and (is_changed or self._was_reseeded):
+                if self._was_reseeded or not self._has_own_stream:
+                    must_repeat = self._was_reseeded or not _claim(*self._byte)
+                if must_repeat:
+                    self._reseed()
+                self._has_own_stream = True
+                _count_job(*self._byte)
+            if self._has_own_stream or not is_changed:
+                self._watch()
+            self._was_read = self._was_rewritten = self._was_reseeded = False
+            return must_repeat
+
+    def has_clashed(self) -> bool:
+        marks, known = _marks(self._byte[1]), _offered.get(self._keys[0])
+        if not (known and self._was_unclaimed and marks & _CLAIMED and marks & _USED):
+            return False
+        is_changed = known.state != self.saved(self._generator)
+        return is_changed and self.follows(self._generator, pickle.loads(known.state))
+
+    def end_loop(self) -> None:
+        """The program must not draw what jobs have shared."""
+        key, slot = self._keys[0], self._byte[1]
+        latest = _guards.get(key, self)  # a later loop's has taken this one's place
+        with latest._inside():
+            if (known := _offered.get(key)) and known.slot == slot and _marks(slot) & _SHARED:
+                latest._step_away()
+            latest.loops -= 1
+            if not latest.loops:
+                latest.close()
+
+    def close(self) -> None:
+        with self._inside():
+            self._stand_down()
+            for key in self._keys:
+                _guards.pop(key, None)
+
+    def _is_alert(self) -> bool:
+        return self._is_watching and self._own_thread != threading.get_ident()
+
+    @contextmanager
+    def _inside(self) -> Iterator[None]:
         with _lock:
-            program_s, self._program_s = self._program_s, None
-            if program_s is None:  # another thread came first, or the calls below came back here
-                return
-            if is_use and (self.was_jumped or program_s == self.digest(self._generator)):
-                self._take_stream()
-                if _count_job(*self._byte):
-                    _in_use.append(self)
-            self._unhook()
-            self._is_watching = False
+            before, self._own_thread = self._own_thread, threading.get_ident()
+            try:
+                yield
+            finally:
+                self._own_thread = before
 
     def _watch(self) -> None:
-        self._program_s = self.digest(self._generator)
-        self._is_watching = True
-        self._hook()
+        with self._inside():
+            self._start = self.digest(self._generator)
+            self._is_watching = True
+            self._hook()
 
-    def _take_stream(self) -> None:
-        if not self._has_own_stream:
-            self._has_own_stream = True
-            if not _claim(*self._byte):
+    def _stand_down(self) -> None:
+        self._unhook()
+        self._is_watching = False
+
+    def _use(self) -> None:
+        if self.loops:
+            if not self._was_rewritten or self._start == self.digest(self._generator):
+                self._has_own_stream = _claim(*self._byte)
+                if not self._has_own_stream:
+                    self._step_away()
+        elif self._start == self.digest(self._generator):
+            if not self._has_own_stream and not _claim(*self._byte):
                 self._reseed()
+                self._was_reseeded = self._was_read
+            self._has_own_stream = True
+            if _count_job(*self._byte):
+                _in_use.add(self)
+
+    def _step_away(self) -> None:
+        """The new state follows from the old, so a seeded program's numbers repeat in each run."""
+        with suppress(*_UNSEEDABLE):
+            seed = int.from_bytes(self.digest(self._generator), "big")
+            self.seed(self._generator, self._wrappers, seed)
+            # Forks of the program step to the same state, so no child goes on from it.
+            _claim(claims_file(), _remember(self._generator, type(self), _new_slot()))
 
     @staticmethod
     def follows(generator: Any, earlier: Any) -> bool:
@@ -316,7 +460,7 @@ class _Guard:
         raise NotImplementedError
 
     @staticmethod
-    def step_away(generator: Any, wrappers: list[Any], seed: int) -> None:
+    def seed(generator: Any, wrappers: list[Any], seed: int) -> None:
         raise NotImplementedError
 
     @staticmethod
@@ -341,7 +485,6 @@ class _Guard:
 class _PythonGuard(_Guard):
     direct_uses = "random", "getrandbits"
     _USES = *direct_uses, "gauss"  # which keeps every second number for its next call
-    _SETTERS = "seed", "setstate"
 
     @staticmethod
     def _state(generator: Any) -> object:
@@ -359,30 +502,25 @@ class _PythonGuard(_Guard):
             return True
 
     @staticmethod
-    def step_away(generator: Any, wrappers: list[Any], seed: int) -> None:
+    def seed(generator: Any, wrappers: list[Any], seed: int) -> None:
         type(generator).seed(generator, seed)
 
     def _hook(self) -> None:
         if type(self._generator) is not random.Random:
             _hook_super()
-        _hook_stored_setters()
-        for names, first in (self._USES, self.before_use), (self._SETTERS, self.stand_down):
-            for name in names:
-                hook = functools.partial(self._call, first, name)
-                vars(self._generator).setdefault(name, hook)
-
-    def _call(self, first: Callable[[], None], name: str, *values: Any, **named: Any) -> object:
-        first()
-        return getattr(type(self._generator), name)(self._generator, *values, **named)
+        for name, hook in _STATE_HOOKS.items():  # stored methods end in the native base class
+            hooks.watch(random.Random.__mro__[1], name, on_get=hook)
+        for name in *self._USES, *_STATE_HOOKS:
+            vars(self._generator).setdefault(name, functools.partial(_call, self._generator, name))
 
     def _unhook(self) -> None:
         own = vars(self._generator)
-        for name in *self._USES, *self._SETTERS:
-            if getattr(own.get(name), "func", None) == self._call:
-                own.pop(name, None)
+        for name in *self._USES, *_STATE_HOOKS:
+            if getattr(own.get(name), "func", None) is _call:
+                del own[name]
 
     def _reseed(self) -> None:
-        self.step_away(self._generator, [], int.from_bytes(os.urandom(32), "big"))
+        self.seed(self._generator, [], int.from_bytes(os.urandom(32), "big"))
 
 
 class _BitsGuard(_Guard):
@@ -390,10 +528,9 @@ class _BitsGuard(_Guard):
 
     direct_uses = "advance", "rvs"
 
-    def __init__(self, generator: Any, claims: int, slot: int, wrappers: list[Any]) -> None:
-        self._lock = generator.lock
-        self._lock._at_fork_reinit()  # another thread of the program may have been drawing
-        super().__init__(generator, claims, slot, wrappers)
+    @functools.cached_property
+    def _lock(self) -> Any:
+        return self.anchor(self._generator)
 
     @staticmethod
     def follows(generator: Any, earlier: Any) -> bool:
@@ -404,16 +541,17 @@ class _BitsGuard(_Guard):
         return draw(generator.state, 4) in draw(earlier, _SEARCHED_WORDS)
 
     @staticmethod
-    def step_away(generator: Any, wrappers: list[Any], seed: int) -> None:
+    def seed(generator: Any, wrappers: list[Any], seed: int) -> None:
         _reseed_bits(generator, wrappers, seed)
 
     @staticmethod
-    def anchor(generator: Any) -> object:
-        return generator.lock
+    def anchor(generator: Any) -> Any:
+        lock = generator.lock
+        return vars(lock)["_lock"] if isinstance(lock, _BitsGuard) else lock
 
     def acquire(self, *values: Any, **named: Any) -> object:
         if threading.get_ident() not in _looking:
-            self.before_use()
+            _before_use(self._generator)  # a wrapper that was made meanwhile keeps an old guard
         return self._lock.acquire(*values, **named)
 
     def release(self, *_: object) -> None:
@@ -423,7 +561,6 @@ class _BitsGuard(_Guard):
 
     def _hook(self) -> None:
         _hook_bits_kind(self._generator.__class__)
-        _hook_random_state()
         for holder in self._generator, *self._wrappers:
             hooks.replace_field(holder, self._lock, self)
 
@@ -439,7 +576,7 @@ class _SeedsGuard(_Guard):
     """Only what a sequence spawns must differ, so another one spawns in its place."""
 
     direct_uses = ("spawn",)
-    spawner: Any
+    spawner: Any = None
 
     @staticmethod
     def anchor(generator: Any) -> object:
@@ -450,20 +587,21 @@ class _SeedsGuard(_Guard):
         return True
 
     @staticmethod
-    def step_away(generator: Any, wrappers: list[Any], seed: int) -> None:
+    def seed(generator: Any, wrappers: list[Any], seed: int) -> None:
         state = generator.state | {"n_children_spawned": seed % (1 << 31)}
         sys.modules["numpy.random"].SeedSequence.__init__(generator, **state)
 
     def _hook(self) -> None:
-        vars(self).setdefault("spawner", self._generator)
-        _hook_spawn()
+        hooks.watch(sys.modules["numpy.random"].SeedSequence, "spawn", on_get=_spawner)
 
     def _reseed(self) -> None:
         seeds, kind = self._generator, sys.modules["numpy.random"].SeedSequence
         longer_key = *seeds.spawn_key, int.from_bytes(os.urandom(16), "big")
-        self.spawner = kind(**seeds.state | {"spawn_key": longer_key})
-        if self.can_be_bypassed:
-            kind.__init__(seeds, **self.spawner.state)
+        state = seeds.state | {"spawn_key": longer_key}
+        if self.stored_method:
+            kind.__init__(seeds, **state)
+        else:
+            self.spawner = kind(**state)
 
 
 def _reseed_bits(bits: Any, wrappers: list[Any], *seed: int) -> None:
@@ -479,17 +617,39 @@ def _before_use(generator: object) -> None:
         known.before_use()
 
 
-def _stand_down(generator: object) -> None:
-    # A jump of its own state would be the same in every child.
-    if (known := _guards.get(id(generator))) and not known.was_jumped:
-        known.stand_down()
+def _before_read(generator: object) -> None:
+    if known := _guards.get(id(generator)):
+        known.before_read()
 
 
-@functools.cache
+def _before_set(generator: object) -> None:
+    if known := _guards.get(id(_unwrapped(generator))):
+        known.before_set(is_seed=False)
+
+
+def _before_seed(generator: object) -> None:
+    if known := _guards.get(id(generator)):
+        known.before_set(is_seed=True)
+
+
+_STATE_HOOKS = {"getstate": _before_read, "setstate": _before_set, "seed": _before_seed}
+
+
+def _call(generator: object, name: str, /, *values: Any, **named: Any) -> object:
+    _STATE_HOOKS.get(name, _before_use)(generator)
+    return getattr(type(generator), name)(generator, *values, **named)
+
+
+def _spawner(seeds: object) -> object:
+    _before_use(seeds)
+    return getattr(_guards.get(id(seeds)), "spawner", None)
+
+
 def _hook_super() -> None:
     """A subclass's calls through `super` pass the instance's attributes by."""
 
     def hooked(method: Any) -> Callable[..., object]:
+        @functools.wraps(method)
         def call(generator: object, *values: Any, **named: Any) -> object:
             _before_use(generator)
             return method(generator, *values, **named)
@@ -497,39 +657,23 @@ def _hook_super() -> None:
         return call
 
     for name in _PythonGuard._USES:
-        setattr(random.Random, name, hooked(getattr(random.Random, name)))
+        if not hooks.is_hooked(random.Random, name):
+            hooks.put(random.Random, name, hooked(getattr(random.Random, name)))
 
 
-@functools.cache
-def _hook_stored_setters() -> None:
-    """Even those that the program has stored in variables end in the native base class."""
-    for name in _PythonGuard._SETTERS:
-        hooks.watch(random.Random.__mro__[1], name, on_get=_stand_down)
-
-
-@functools.cache
-def _hook_samplers(kind: type) -> None:
-    hooks.watch(kind, "rvs", on_get=_before_use)
-
-
-@functools.cache
 def _hook_bits_kind(kind: type) -> None:
-    def note_jump(bits: object) -> None:
-        if known := _guards.get(id(bits)):
-            known.was_jumped = True
-
+    if hooks.is_hooked(kind, "state"):
+        return
     # Numba and other native code draw through the last three, and take no lock.
     for name in "advance", "capsule", "cffi", "ctypes":
         hooks.watch(kind, name, on_get=_before_use)
-    hooks.watch(kind, "_legacy_seeding", on_get=_stand_down)
-    hooks.watch(kind, "state", on_set=_stand_down, wrap=_only_looking())
-    hooks.watch(kind, "jumped", on_get=note_jump, wrap=_only_looking())
-
-
-@functools.cache
-def _hook_random_state() -> None:
+    hooks.watch(kind, "_legacy_seeding", on_get=_before_seed)
+    hooks.watch(kind, "state", on_get=_before_read, on_set=_before_set, wrap=_only_looking())
+    hooks.watch(kind, "jumped", wrap=_only_looking())
+    legacy = sys.modules["numpy.random"].RandomState
+    hooks.watch(legacy, "set_state", on_get=_before_set)  # before it takes the lock
     for name in "get_state", "__getstate__", "__reduce__":
-        hooks.watch(sys.modules["numpy.random"].RandomState, name, wrap=_only_looking())
+        hooks.watch(legacy, name, wrap=_only_looking())
 
 
 @contextmanager
@@ -539,14 +683,3 @@ def _only_looking() -> Iterator[None]:
         yield
     finally:
         _looking.remove(thread)
-
-
-@functools.cache
-def _hook_spawn() -> None:
-    def spawner(seeds: object) -> object:
-        if not isinstance(known := _guards.get(id(seeds)), _SeedsGuard):
-            return None
-        known.before_use()
-        return known.spawner
-
-    hooks.watch(sys.modules["numpy.random"].SeedSequence, "spawn", on_get=spawner)

@@ -1,4 +1,4 @@
-"""Hooks into objects of native types, which Python lets nobody change. Only children use these."""
+"""Hooks into objects of native types, which Python lets nobody change."""
 
 from __future__ import annotations
 
@@ -9,6 +9,8 @@ from collections.abc import Callable
 from typing import Any
 
 _Hook = Callable[[object], object]
+# What each class had under a name before `put`, or None if it had nothing of its own.
+_originals: dict[tuple[type, str], object] = {}
 
 
 def watch(
@@ -24,7 +26,7 @@ def watch(
     or the property's getter and setter.
     """
     original = inspect.getattr_static(kind, name, None)
-    if original is None:
+    if original is None or is_hooked(kind, name):
         return
 
     def get(instance: object) -> object:
@@ -35,7 +37,7 @@ def watch(
         value = wrap(original.__get__)(owner, kind)
         return wrap(value) if callable(value) else value
 
-    def put(instance: object, value: object) -> None:
+    def assign(instance: object, value: object) -> None:
         if on_set is not None:
             on_set(instance)
         setter = original.__set__ if wrap is None else wrap(original.__set__)
@@ -45,16 +47,40 @@ def watch(
         def __get__(self, instance: object, owner: type | None = None) -> object:  # type: ignore[override]
             return original.__get__(None, kind) if instance is None else get(instance)
 
+    put(kind, name, Watched(get, assign))
+
+
+def is_hooked(kind: type, name: str) -> bool:
+    return (kind, name) in _originals
+
+
+def put(kind: type, name: str, attribute: object) -> None:
+    """Give a class an attribute, until `undo_all`."""
+    _originals.setdefault((kind, name), vars(kind).get(name))
+    _assign(kind, name, attribute)
+
+
+def undo_all() -> None:
+    while _originals:
+        (kind, name), original = _originals.popitem()
+        _assign(kind, name, original)
+
+
+def _assign(kind: type, name: str, attribute: object) -> None:
     (attributes,) = gc.get_referents(vars(kind))
-    attributes[name] = Watched(get, put)
+    replaced = attributes.pop(name, None) if attribute is None else attributes.get(name)
+    if attribute is not None:
+        attributes[name] = attribute
     ctypes.pythonapi.PyType_Modified(ctypes.py_object(kind))
+    del replaced  # until now, the interpreter's caches pointed to it without owning it
 
 
 def replace_field(holder: object, old: object, new: object) -> None:
-    """Make holder refer to new where it refers to old. Neither is ever freed."""
+    """Make holder refer to new where it refers to old. Only one thread may call this at a time."""
     count = type(holder).__basicsize__ // ctypes.sizeof(ctypes.c_void_p)
     fields = (ctypes.c_void_p * count).from_address(id(holder))
     for index in range(count):
         if fields[index] == id(old):
             ctypes.pythonapi.Py_IncRef(ctypes.py_object(new))
             fields[index] = id(new)
+            ctypes.pythonapi.Py_DecRef(ctypes.py_object(old))

@@ -56,7 +56,6 @@ class Inheritance:
             [each for each in found if isinstance(each, channels.KINDS)]
         )
         self._random_parts = [each for each in found if isinstance(each, kinds)]
-        self.offers = generators.offer(self._random_parts)
         self.per_thread = per_thread.PerThread(
             [each for each in found if isinstance(each, per_thread.Local)]
         )
@@ -74,6 +73,10 @@ class Inheritance:
             with suppress(OSError):  # it has just been closed, or has no position
                 self._note(fd)
         self._old_openmps = _stop_openmp_threads()
+
+    def watch_generators(self) -> generators.Watch:
+        self._watch = generators.Watch(self._random_parts)
+        return self._watch
 
     def _note(self, fd: int) -> None:
         file, flags = os.fstat(fd), fcntl.fcntl(fd, fcntl.F_GETFL)
@@ -99,7 +102,7 @@ class Inheritance:
 
     def enter_template(self) -> None:
         self.channels.forget_closed()
-        generators.guard(self.offers, self._random_parts, generators.claims_file())
+        generators.guard(self._watch.offers, self._random_parts, generators.claims_file())
 
     def enter_child(self, role: Role) -> None:
         for fd, place in self._places.items():
@@ -109,7 +112,7 @@ class Inheritance:
             if not raw.closed and raw.fileno() in self._places and raw.writable():
                 _reopen_at_first_read(raw, self._places[raw.fileno()])
         self.channels.enter_child(Role.CONNECTIONS in role, Role.AFTER_CRASH in role)
-        generators.enter_child(keeps_globals=Role.RANDOM_STATES in role)
+        generators.enter_child(Role.CONNECTIONS in role, keeps_globals=Role.RANDOM_STATES in role)
         pools_and_loops.renew(self._renewed)
         for library in self._old_openmps:
             # Inside this region of one thread, others are nested, and start threads of their own.
@@ -140,15 +143,18 @@ def instances(*bases: type) -> list[Any]:
     for kind in kinds:
         kinds += type.__subclasses__(kind)
     # All of this runs inside the call of `list`, so no other thread finds its objects held.
-    objects, again = itertools.tee(
-        itertools.chain.from_iterable(itertools.starmap(gc.get_objects, [()]))
-    )
+    objects: list[Any] = []
     is_wanted = frozenset(map(id, kinds)).__contains__
+    steps: Iterator[Any] = itertools.chain(
+        filter(None, map(objects.extend, itertools.starmap(gc.get_objects, [()]))),
+        itertools.compress(objects, map(is_wanted, map(id, map(type, objects)))),
+        iter(objects.clear, None),
+    )
     was_frozen = gc.get_freeze_count() > _FROZEN_AT_START
     try:
         if was_frozen:  # the collector does not list frozen objects
             gc.unfreeze()
-        return list(itertools.compress(objects, map(is_wanted, map(id, map(type, again)))))
+        return list(steps)
     finally:
         if was_frozen:
             gc.freeze()

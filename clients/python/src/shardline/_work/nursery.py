@@ -9,14 +9,13 @@ import resource
 import signal
 import sys
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import TYPE_CHECKING, Protocol
 
 from .._log import warn
 from ..errors import Invalid
 from . import child, procfs
 from .child import Ends, Task
-from .generators import step_away
 from .inheritance import Role
 from .template import Forked, Template
 
@@ -73,11 +72,12 @@ class Nursery:
         self._is_closed = True
         for template in self._templates:
             template.close()
-        for template in self._templates:
-            offers, template.offers = template.offers, []
-            step_away(offers)
         if self._parcel is not None:
             self._parcel.file.close()
+        with ExitStack() as watches:
+            for template in self._templates:
+                if template.watch is not None:
+                    watches.callback(template.watch.close)
 
     def hear(self) -> None:
         if not self.is_renewing:

@@ -23,7 +23,7 @@ from typing import NoReturn
 
 from . import child, procfs, quiet
 from .child import Ends, Task
-from .generators import Offer
+from .generators import Watch
 from .inheritance import Inheritance, Role, drop_green_threads
 
 # An order is a seat and a Role, with a child's descriptors; or minus the ID of a spawned child.
@@ -53,7 +53,7 @@ class Template:
         self.is_closed = False
         # Whether the copy may wait for a thread that it lacks.
         self.lacks_threads = False
-        self.offers: list[Offer] = []
+        self.watch: Watch | None = None
         self._process: BaseProcess | None = None
         self._socket, self._theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._socket.setblocking(False)
@@ -61,7 +61,7 @@ class Template:
     def start(self, task: Task) -> None:
         """Fork, on the caller's thread. Wherever that is interrupted, `close` ends the copy."""
         inheritance, theirs = Inheritance(), self._theirs
-        self.offers = inheritance.offers
+        self.watch = inheritance.watch_generators()
         self._process = multiprocessing.get_context("fork").Process(
             target=_serve, args=(task, inheritance, theirs, self._socket), name="shardline template"
         )
