@@ -99,7 +99,7 @@ A plain local may keep more beside its connection: a mark of being set up, a set
 | Put them back, run the job again, and fail it if it leaves such a value alone | Chosen. Only the set-up writes that value, and nothing shows whether it is a setting or belongs to the connection. |
 
 Only the program's own code is checked, since a user cannot change what a library keeps. The first version also failed jobs over a local that they never used.
-No smaller rule passed all known cases, and both mechanisms grew: generators by about 110 lines, and locals by about 120.
+No smaller rule passed all known cases, and both mechanisms grew: generators by about 130 lines, and locals by about 100.
 
 ## After a crash
 

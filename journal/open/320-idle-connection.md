@@ -23,4 +23,4 @@ That is [bug 319](../bugs/319-successor-reads-a-dead-jobs-reply.md), which 0.2 h
 | Connect again to the same address | The new session lacks the login, the TLS keys and the chosen database. Redis would answer from another database in silence. |
 | Let the job run on until its reply is whole | It has passed its time limit, or crashed, and nothing says when a reply is whole. |
 
-A function that connects at first use, in a `threading.local` or otherwise, does not meet this.
+A function that opens its own connection does not meet this.
