@@ -18,3 +18,15 @@ I had not seen that a snapshot from before a generation has no replica of it. Th
 
 **Limits,** which `rebuild-catalog` shares. If every node that answers has forgotten a generation, the next one has the same count, and chance decides between them when a node that knows the first returns.
 And the newest copy is the one with the highest version, even if a remaining log ends in entries that were never confirmed.
+
+## The shards
+
+| What others remember | What keeps it from repeating |
+|---|---|
+| A leader's term | A skip by the clock ([348](bugs/348-accepted-loss-takes-terms-back.md), [374](bugs/374-third-accepted-loss.md)) |
+| The numbers of messages between shards | [404](bugs/404-accepted-loss-drops-later-finishes.md) |
+| A bag's version | [405](bugs/405-gateway-serves-a-lost-tuple.md) |
+| A claim's ID | It is random |
+
+Two things are suspected from reading, and were not tried. A learner from the lost time has a replica ID above those that the shard gives out next, so that node may never get the shard.
+And nothing deletes the tuples of a space that the catalog has forgotten or retired, if a shard still has them.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -12,27 +13,24 @@ import (
 // An accepted loss takes a group back in time, but other nodes remember the time that was lost. So the
 // group must not use again the numbers by which they tell later from earlier.
 //
-// A shard skips terms. The catalog cannot go on at all, since its versions, space IDs and epochs all repeat.
+// A shard skips terms, which its next leader takes as the sign to skip the rest (machine/losses.go). The catalog cannot go on at all, since its versions, space IDs and epochs all repeat.
 // Its group elects one more leader, which brings out what the best remaining log has. That leader serves nobody. It
 // gathers the newest copy, and logs the first version of a new generation (catalog_rebuild.go), so all agree on one.
 // Its term tells it to, because a term outlives restarts and reaches every later leader.
 
 const (
-	// mostLostTerms is far more elections than an old disk can have missed.
-	mostLostTerms = 1 << 20
 	// lossTerm is half of a generation's terms. Only an accepted loss takes the catalog's group there.
 	lossTerm   = 1 << 31
 	renewalGap = 200 * time.Millisecond
 )
 
 // termAfterLoss returns the term in which a replica goes on. Nodes that kept running believe in the leader of the
-// latest term that they have heard of. The clock passes an earlier skip that the disk has forgotten too, and
-// counts microseconds so that no skip lands much more than a second ahead of it.
+// latest term that they have heard of.
 func (c *Cluster) termAfterLoss(group uint32, term uint64) uint64 {
 	if group == c.state.OwnGroup() {
 		return catalog.Base(term) + lossTerm
 	}
-	return max(term+mostLostTerms, uint64(max(c.env.Wall().UnixMicro(), 0)))
+	return consensus.TermAfterLoss(term, c.env.Wall())
 }
 
 func followsLoss(catalogTerm uint64) bool { return catalogTerm-catalog.Base(catalogTerm) >= lossTerm }
@@ -42,8 +40,13 @@ func (c *Cluster) acceptLoss(conditions map[NodeID]*condition) error {
 	if err := c.refuseOlderPrograms(conditions); err != nil {
 		return err
 	}
+	doubts := c.host.Unvouched()+c.host.KnownOlder() > 0
 	if err := c.takeOperatorsWord(admin.Consent{AcceptLoss: true}); err != nil {
 		return err
+	}
+	if doubts && c.version() < wire.Version3 {
+		// The shards' logs now go to that version. If the catalog has no leader, its next generation does this.
+		c.startAsk(&catalog.Change{Kind: catalog.Raise, ClusterVersion: wire.Version3}, func(catalog.Space, error) {})
 	}
 	// A disk from before this generation has no replica to vouch for, so the old group can elect nobody.
 	voters := c.state.Groups[c.state.OwnGroup()].Voters

@@ -149,6 +149,7 @@ func (c *Cluster) onAsk(from NodeID, m *ask) {
 		c.post(c.catalogLeader(), kindAsk, m)
 	case o == nil:
 		c.onWhoLeads(from, &whoLeads{Version: m.Version, Groups: []uint32{c.state.OwnGroup()}})
+	case m.Change != nil && m.Change.Kind == catalog.Raise && c.version() < m.Change.ClusterVersion && !o.amendSettings():
 	case m.Change != nil:
 		same := func(p pendingChange) bool {
 			return p.ask != nil && p.ask.ID == m.ID && p.ask.asker(p.from) == m.asker(from)

@@ -185,3 +185,23 @@ func TestASoleFounderThatOnceStartedFromAnOlderDiskLeadsTheRebuiltCatalog(t *tes
 	require.NoError(t, r.admin(n, admin.RebuildCatalog, acceptLoss, nil))
 	require.NoError(t, r.admin(n, admin.CreateSpace, admin.Space{Name: "after"}, nil))
 }
+
+func TestAnAcceptedLossOfAShardRaisesTheClusterVersion(t *testing.T) {
+	r := foundKeepers(t, cluster.Config{Supports: wire.Version2})
+	var holders []*testNode
+	for _, n := range r.others {
+		if _, holds := n.Replica(0); holds {
+			holders = append(holders, n)
+		}
+	}
+	holders[0].PowerOff()
+	holders[1].PowerOff()
+	holders[1].Start()
+	for _, n := range r.running() {
+		r.restartAfter(func() { n.config.Supports = wire.Version3 }, n)
+		r.Run(time.Second)
+	}
+	require.EqualValues(t, wire.Version2, holders[1].View().ClusterVersion)
+	require.NoError(t, r.admin(holders[1], admin.VouchNode, acceptLoss, nil))
+	r.within(5*time.Second, "the version is raised", func() bool { return holders[1].View().ClusterVersion == wire.Version3 })
+}

@@ -27,6 +27,7 @@ const (
 	KindPromote     Kind = 32
 	KindUndo        Kind = 33
 	KindAbandon     Kind = 40
+	KindRenumber    Kind = 50
 
 	KindRead        Kind = 64
 	KindWatch       Kind = 65
@@ -74,6 +75,7 @@ var makers = [128]func() Command{
 	KindSpill:       func() Command { return new(Spill) },
 	KindPromote:     func() Command { return new(Promote) },
 	KindUndo:        func() Command { return new(Undo) },
+	KindRenumber:    func() Command { return new(Renumber) },
 	KindUrgency:     func() Command { return new(Urgency) },
 	KindRead:        func() Command { return new(Read) },
 	KindWatch:       func() Command { return new(Watch) },
@@ -125,6 +127,7 @@ func (*Requeue) Kind() Kind     { return KindRequeue }
 func (*Readers) Kind() Kind     { return KindReaders }
 func (*Promote) Kind() Kind     { return KindPromote }
 func (*Undo) Kind() Kind        { return KindUndo }
+func (*Renumber) Kind() Kind    { return KindRenumber }
 func (*Urgency) Kind() Kind     { return KindUrgency }
 func (*Read) Kind() Kind        { return KindRead }
 func (*Watch) Kind() Kind       { return KindWatch }

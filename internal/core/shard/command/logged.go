@@ -4,7 +4,7 @@ import "github.com/shardline/shardline/internal/protocol/wire"
 
 // These commands are logged. Each is encoded as an array of its fields, in this order.
 
-//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version Elapse Usage Spill Undo
+//msgp:tuple Out Take Update Renew Close Advance Deliver Delivered Expire Keep Forget Drop Mark Acknowledge Index Version Elapse Usage Spill Undo Renumber
 
 // Out stores tuples.
 type Out struct {
@@ -65,11 +65,18 @@ type Advance struct {
 }
 
 // Deliver stores messages from the outbox of shard From. They are numbered from First.
+// With a First and no messages, it says that none before First will come.
 type Deliver struct {
 	From     uint32
 	First    uint64
 	Messages []Message
 }
+
+// Skips reports whether d only moves its receiver's count on.
+func (d *Deliver) Skips() bool { return d.First > 0 && len(d.Messages) == 0 }
+
+// Renumber is the first command after an accepted loss. See machine/losses.go.
+type Renumber struct{ Term uint64 }
 
 // Delivered drops the messages up to number Through from the outbox for shard To.
 type Delivered struct {

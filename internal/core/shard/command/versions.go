@@ -17,7 +17,7 @@ import (
 func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
-	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Undo:
+	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Undo, *Renumber:
 		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil
@@ -27,7 +27,7 @@ func Needs(command Command) uint32 {
 		}
 		later = c.Lease.Shared || c.Lease.Ahead || !c.fitsV1()
 	case *Deliver:
-		if slices.ContainsFunc(c.Messages, func(message Message) bool { return message.IsAnnouncement() }) {
+		if c.Skips() || slices.ContainsFunc(c.Messages, func(message Message) bool { return message.IsAnnouncement() }) {
 			return wire.Version3
 		}
 	case *Renew:

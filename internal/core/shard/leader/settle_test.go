@@ -44,6 +44,9 @@ func (f *far) Serve(ticket link.Ticket, _ consensus.TermAttestation, encoded []b
 		return rest, nil
 	}
 	delivery := c.(*command.Deliver)
+	if delivery.Skips() && !f.down {
+		f.received = max(f.received, delivery.First-1)
+	}
 	for i := range delivery.Messages {
 		if f.down || delivery.First+uint64(i) != f.received+1 {
 			continue

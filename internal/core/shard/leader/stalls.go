@@ -148,7 +148,10 @@ func (l *leader) serveCarry(c *call, carry *command.Carry) {
 	l.noteArrival(s, carry.Arrived)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
 	if _, posted := l.machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
-		delivery := &command.Deliver{From: l.shard, First: s.arrived + 1, Messages: l.machine.Messages(s.shard, s.arrived, deliveryBytes)}
+		delivery := l.machine.Delivery(s.shard, s.arrived, deliveryBytes)
+		if carry.Arrived+1 < delivery.First { // See sendSkip. If the count is only out of date, a skip changes nothing.
+			delivery.Messages = nil
+		}
 		answer.Body = command.Append(nil, delivery, wire.Version3)
 	}
 	c.ticket.Answer(&answer)

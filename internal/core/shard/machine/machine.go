@@ -150,6 +150,8 @@ func (m *Machine) Execute(logged *command.Logged) (outcome command.Outcome, othe
 		return outcomes[0], outcomes[1:]
 	case *command.Deliver:
 		outcome.Count = m.deliver(c)
+	case *command.Renumber:
+		m.renumber(c)
 	case *command.Delivered:
 		m.trimOutbox(c.To, c.Through)
 	case *command.Abandon:

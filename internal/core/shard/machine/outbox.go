@@ -42,6 +42,9 @@ func (m *Machine) posted(receipt command.Receipt) *postedMessage {
 // deliver returns the number of the last message stored from c's sender.
 func (m *Machine) deliver(c *command.Deliver) uint64 {
 	received := m.ledger.received[c.From]
+	if c.Skips() {
+		received = max(received, c.First-1)
+	}
 	for i := range c.Messages {
 		if c.First+uint64(i) != received+1 {
 			continue

@@ -37,6 +37,8 @@ type ledger struct {
 	floor    uint64
 	dropped  map[uint64]bool
 	received map[uint32]uint64
+	// losses are oldest first.
+	losses []lossRecord
 	// finished counts each bag's finished jobs, and removed its tuples that were taken without a claim.
 	finished, removed map[store.BagKey]uint64
 	past              pastValues
@@ -67,6 +69,7 @@ func (m *Machine) Save() {
 	record := ledgerRecord{
 		Version:  m.ledger.version,
 		Floor:    m.ledger.floor,
+		Losses:   m.ledger.losses,
 		Marks:    m.markRecords(),
 		Returned: m.returned.records(),
 		Spilled:  slices.Clone(m.ledger.spilled),
@@ -150,6 +153,7 @@ func (m *Machine) loadLedger() {
 	m.ledger = ledger{
 		version:  wire.OrVersion1(record.Version),
 		floor:    record.Floor,
+		losses:   record.Losses,
 		spilled:  record.Spilled,
 		dropped:  map[uint64]bool{},
 		received: map[uint32]uint64{},

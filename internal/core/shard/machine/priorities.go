@@ -78,6 +78,7 @@ func (m *Machine) BagVersion(bag store.BagKey) (version command.BagVersion) {
 	if bag == "" {
 		return version
 	}
+	version.Tail = m.LastLoss()
 	for part := range m.EachPriority(bag) {
 		info := m.store.Bag(part)
 		version = command.BagVersion{Tail: version.Tail + info.Tail, Live: version.Live + info.Live}

@@ -10,7 +10,7 @@ import (
 
 // The records that a machine keeps in its store. They are part of the stored format.
 
-//msgp:tuple generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord
+//msgp:tuple lossRecord generation namedRecord counter bagCounter replacerRecord bagValues bucketValue bucketRow delayCounter markRecord returnedRecord returnedSpan packedMessage endedRecords slotID announcedRecord expectedRecord
 
 // slotRecord is the latest request of one slot of one client.
 type slotRecord struct {
@@ -110,6 +110,8 @@ type ledgerRecord struct {
 	FinishedValues   []bagValues `msg:"fv,omitempty"`
 	// Untallied is empty before version 3.
 	Untallied []uint64 `msg:"ut,omitempty"`
+	// Losses is empty before version 3.
+	Losses []lossRecord `msg:"ls,omitempty"`
 	// Announced and Expected are empty before version 3.
 	Announced []announcedRecord `msg:"an,omitempty"`
 	Expected  []expectedRecord  `msg:"ex,omitempty"`
@@ -126,6 +128,12 @@ type expectedRecord struct {
 	From            uint32
 	Shipment, Space uint64
 	Pattern         []byte
+}
+
+// lossRecord is a Renumber, with the last position that each outbox then had.
+type lossRecord struct {
+	Term   uint64
+	Posted []counter
 }
 
 // returnedRecord lists the jobs that are served before the rest of a bag.

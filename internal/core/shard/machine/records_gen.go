@@ -780,8 +780,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(21)
+	var zb0001Mask uint32 /* 21 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -831,13 +831,17 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Announced == nil {
+	if z.Losses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Expected == nil {
+	if z.Announced == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
+	}
+	if z.Expected == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1031,29 +1035,46 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x40000) == 0 { // if not omitted
-			// string "an"
-			o = append(o, 0xa2, 0x61, 0x6e)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
-			for za0019 := range z.Announced {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint64(o, z.Announced[za0019].Shipment)
-				o = msgp.AppendUint64(o, z.Announced[za0019].Space)
-				o, err = z.Announced[za0019].To.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0019, "To")
-					return
+			// string "ls"
+			o = append(o, 0xa2, 0x6c, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
+			for za0019 := range z.Losses {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, z.Losses[za0019].Term)
+				o = msgp.AppendArrayHeader(o, uint32(len(z.Losses[za0019].Posted)))
+				for za0020 := range z.Losses[za0019].Posted {
+					// array header, size 2
+					o = append(o, 0x92)
+					o = msgp.AppendUint32(o, z.Losses[za0019].Posted[za0020].Shard)
+					o = msgp.AppendUint64(o, z.Losses[za0019].Posted[za0020].Value)
 				}
 			}
 		}
 		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "an"
+			o = append(o, 0xa2, 0x61, 0x6e)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
+			for za0021 := range z.Announced {
+				// array header, size 3
+				o = append(o, 0x93)
+				o = msgp.AppendUint64(o, z.Announced[za0021].Shipment)
+				o = msgp.AppendUint64(o, z.Announced[za0021].Space)
+				o, err = z.Announced[za0021].To.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Announced", za0021, "To")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
-			for za0020 := range z.Expected {
-				o, err = z.Expected[za0020].MarshalMsg(o)
+			for za0022 := range z.Expected {
+				o, err = z.Expected[za0022].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0020)
+					err = msgp.WrapError(err, "Expected", za0022)
 					return
 				}
 			}
@@ -1623,61 +1644,123 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "an":
+		case "ls":
 			var zb0031 uint32
 			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Losses")
+				return
+			}
+			if cap(z.Losses) >= int(zb0031) {
+				z.Losses = (z.Losses)[:zb0031]
+			} else {
+				z.Losses = make([]lossRecord, zb0031)
+			}
+			for za0019 := range z.Losses {
+				var zb0032 uint32
+				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0019)
+					return
+				}
+				if zb0032 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0032}
+					return
+				}
+				z.Losses[za0019].Term, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0019, "Term")
+					return
+				}
+				var zb0033 uint32
+				zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Losses", za0019, "Posted")
+					return
+				}
+				if cap(z.Losses[za0019].Posted) >= int(zb0033) {
+					z.Losses[za0019].Posted = (z.Losses[za0019].Posted)[:zb0033]
+				} else {
+					z.Losses[za0019].Posted = make([]counter, zb0033)
+				}
+				for za0020 := range z.Losses[za0019].Posted {
+					var zb0034 uint32
+					zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020)
+						return
+					}
+					if zb0034 != 2 {
+						err = msgp.ArrayError{Wanted: 2, Got: zb0034}
+						return
+					}
+					z.Losses[za0019].Posted[za0020].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020, "Shard")
+						return
+					}
+					z.Losses[za0019].Posted[za0020].Value, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Losses", za0019, "Posted", za0020, "Value")
+						return
+					}
+				}
+			}
+		case "an":
+			var zb0035 uint32
+			zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Announced")
 				return
 			}
-			if cap(z.Announced) >= int(zb0031) {
-				z.Announced = (z.Announced)[:zb0031]
+			if cap(z.Announced) >= int(zb0035) {
+				z.Announced = (z.Announced)[:zb0035]
 			} else {
-				z.Announced = make([]announcedRecord, zb0031)
+				z.Announced = make([]announcedRecord, zb0035)
 			}
-			for za0019 := range z.Announced {
-				var zb0032 uint32
-				zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0021 := range z.Announced {
+				var zb0036 uint32
+				zb0036, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0019)
+					err = msgp.WrapError(err, "Announced", za0021)
 					return
 				}
-				if zb0032 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0032}
+				if zb0036 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0036}
 					return
 				}
-				z.Announced[za0019].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Announced[za0021].Shipment, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0019, "Shipment")
+					err = msgp.WrapError(err, "Announced", za0021, "Shipment")
 					return
 				}
-				z.Announced[za0019].Space, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Announced[za0021].Space, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0019, "Space")
+					err = msgp.WrapError(err, "Announced", za0021, "Space")
 					return
 				}
-				bts, err = z.Announced[za0019].To.UnmarshalMsg(bts)
+				bts, err = z.Announced[za0021].To.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Announced", za0019, "To")
+					err = msgp.WrapError(err, "Announced", za0021, "To")
 					return
 				}
 			}
 		case "ex":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0037 uint32
+			zb0037, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Expected")
 				return
 			}
-			if cap(z.Expected) >= int(zb0033) {
-				z.Expected = (z.Expected)[:zb0033]
+			if cap(z.Expected) >= int(zb0037) {
+				z.Expected = (z.Expected)[:zb0037]
 			} else {
-				z.Expected = make([]expectedRecord, zb0033)
+				z.Expected = make([]expectedRecord, zb0037)
 			}
-			for za0020 := range z.Expected {
-				bts, err = z.Expected[za0020].UnmarshalMsg(bts)
+			for za0022 := range z.Expected {
+				bts, err = z.Expected[za0022].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Expected", za0020)
+					err = msgp.WrapError(err, "Expected", za0022)
 					return
 				}
 			}
@@ -1733,13 +1816,93 @@ func (z *ledgerRecord) Msgsize() (s int) {
 		}
 	}
 	s += 3 + msgp.ArrayHeaderSize + (len(z.Untallied) * (msgp.Uint64Size)) + 3 + msgp.ArrayHeaderSize
-	for za0019 := range z.Announced {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0019].To.Msgsize()
+	for za0019 := range z.Losses {
+		s += 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Losses[za0019].Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
 	}
 	s += 3 + msgp.ArrayHeaderSize
-	for za0020 := range z.Expected {
-		s += z.Expected[za0020].Msgsize()
+	for za0021 := range z.Announced {
+		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Announced[za0021].To.Msgsize()
 	}
+	s += 3 + msgp.ArrayHeaderSize
+	for za0022 := range z.Expected {
+		s += z.Expected[za0022].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *lossRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Posted)))
+	for za0001 := range z.Posted {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Posted[za0001].Shard)
+		o = msgp.AppendUint64(o, z.Posted[za0001].Value)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lossRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Term")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Posted")
+		return
+	}
+	if cap(z.Posted) >= int(zb0002) {
+		z.Posted = (z.Posted)[:zb0002]
+	} else {
+		z.Posted = make([]counter, zb0002)
+	}
+	for za0001 := range z.Posted {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Posted", za0001)
+			return
+		}
+		if zb0003 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+			return
+		}
+		z.Posted[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Posted", za0001, "Shard")
+			return
+		}
+		z.Posted[za0001].Value, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Posted", za0001, "Value")
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lossRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Posted) * (13 + msgp.Uint32Size + msgp.Uint64Size))
 	return
 }
 
