@@ -22,6 +22,8 @@ const (
 	claimingPatterns = 1024
 	// valuesPerField is how many values of one field are kept, and pastValuesKept how many in all.
 	valuesPerField, pastValuesKept = 64, 1 << 16
+	// missedValue is no value's hash. In a list it stands for those of jobs that finished without being noted.
+	missedValue = 0
 )
 
 // pastValues is part of the ledger.
@@ -40,7 +42,7 @@ func hashPattern(space uint64, pattern *tuple.Pattern) uint64 {
 
 func hashValue(value *tuple.Field) uint32 {
 	var scratch [64]byte
-	return uint32(xxhash.Sum64(value.AppendKey(scratch[:0])))
+	return max(uint32(xxhash.Sum64(value.AppendKey(scratch[:0]))), missedValue+1)
 }
 
 // noteClaimingPattern is for a pattern that has just claimed a job.
@@ -54,7 +56,7 @@ func (m *Machine) noteClaimingPattern(space uint64, encoded []byte) {
 	}
 }
 
-// noteFinishedValues is for claims of a tallied bag. It reads no job once all the bag's fields have many values.
+// noteFinishedValues is for claims that a bag's tally has just counted. It reads no job once all the bag's fields have many values.
 func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
 	p := &m.ledger.past
 	if m.Version() < wire.Version3 || len(bag.Signature().Shape()) <= 2 { // there is no later field
@@ -63,24 +65,39 @@ func (m *Machine) noteFinishedValues(bag store.BagKey, claims []*Claim) {
 	var scratch [8]tuple.Field
 	known := p.fields[bag]
 	for _, claim := range claims {
-		if p.count >= pastValuesKept || known != nil && !slices.ContainsFunc(known, hasRoom) {
+		if known != nil && !slices.ContainsFunc(known, hasRoom) {
+			return
+		}
+		if p.count >= pastValuesKept {
+			p.noteMissed(known)
 			return
 		}
 		fields, _, _ := tuple.Read(claim.Tuple, scratch[:0]) // it was checked when it was stored
 		if known == nil {
 			known = make([][]uint32, len(fields)-1)
 			p.fields[bag] = known
-		}
-		for i, values := range known {
-			if !hasRoom(values) {
-				continue
-			}
-			hash := hashValue(&fields[1+i])
-			if at, found := slices.BinarySearch(values, hash); !found {
-				known[i] = slices.Insert(slices.Clip(values), at, hash) // a checkpoint may be reading the old list
-				p.count++
+			if m.ledger.finished[bag] > uint64(len(claims)) {
+				p.noteMissed(known)
 			}
 		}
+		for i := range known {
+			if hasRoom(known[i]) {
+				p.add(&known[i], hashValue(&fields[1+i]))
+			}
+		}
+	}
+}
+
+func (p *pastValues) noteMissed(known [][]uint32) {
+	for i := range known {
+		p.add(&known[i], missedValue)
+	}
+}
+
+func (p *pastValues) add(values *[]uint32, hash uint32) {
+	if at, found := slices.BinarySearch(*values, hash); !found {
+		*values = slices.Insert(slices.Clip(*values), at, hash) // a checkpoint may be reading the old list
+		p.count++
 	}
 }
 
@@ -104,7 +121,7 @@ func (p *pastValues) ofFinished(bag store.BagKey, pattern *tuple.Pattern) uint8 
 	switch values := p.fields[bag][field-1]; {
 	case slices.Contains(values, hashValue(&pattern.Fields[field])):
 		return wire.PastSome
-	case hasRoom(values) && p.count < pastValuesKept:
+	case hasRoom(values) && !slices.Contains(values, missedValue):
 		return wire.PastNone
 	default:
 		return wire.PastUnknown
