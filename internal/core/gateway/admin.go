@@ -144,7 +144,7 @@ func sumBags(reports map[uint32]*admin.Bags, shards uint32) admin.Bags {
 		for _, bag := range report.Bags {
 			key := queryKey{space: bag.Space, pattern: string(bag.Pattern)}
 			sum := bags[key]
-			bag.Delayed += sum.Delayed
+			bag.Delayed, bag.Moved = bag.Delayed+sum.Delayed, bag.Moved+sum.Moved
 			bag.Waiting, bag.Claimed, bag.Done = bag.Waiting+sum.Waiting, bag.Claimed+sum.Claimed, bag.Done+sum.Done
 			bag.Parked, bag.Written = bag.Parked+sum.Parked, bag.Written+sum.Written
 			bag.Removed, bag.Dropped = bag.Removed+sum.Removed, bag.Dropped+sum.Dropped

@@ -132,6 +132,8 @@ type Bag struct {
 	// are, and Dropped the parked ones. Both start at cluster version 2.
 	Removed uint64 `json:"removed,omitempty"`
 	Dropped uint64 `json:"dropped,omitempty"`
+	// Moved is the part of Removed that left for another space, from cluster version 3.
+	Moved uint64 `json:"moved,omitempty"`
 	// Written grows by one with each tuple stored or updated, so a small bag where it
 	// grows fast is a hot tuple.
 	Written uint64 `json:"written"`

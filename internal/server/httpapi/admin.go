@@ -147,7 +147,7 @@ func serveBags(x *exchange) error {
 	for _, b := range found.Bags {
 		if at, ok := locate(b.Space, b.Pattern); ok {
 			reply.Named = append(reply.Named, bag{
-				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed, b.Dropped, b.Written, b.Failed, b.Error,
+				at, b.Waiting, b.Claimed, b.Done, b.Parked, b.Removed - b.Moved, b.Dropped, b.Written, b.Failed, b.Error,
 				b.Delayed, b.Work, appendPattern.overdueJobs(b.Oldest),
 			})
 		}

@@ -148,8 +148,12 @@ func (l *leader) tallyRows(stored []store.BagKey) (rows map[store.BagKey]*admin.
 	}
 	for bag, removed := range l.machine.Removed() {
 		// Every bag that was ever taken from has this count, which alone does not earn a row.
-		if bag.Area() == wire.Waiting && (rows[bag] != nil || l.isKeyed(bag)) {
-			row(bag).Removed = removed
+		if bag.Area() == wire.Parked || rows[bag.Plain()] == nil && !l.isKeyed(bag.Plain()) {
+			continue
+		}
+		row(bag).Removed += removed
+		if bag.Area() == wire.Delayed {
+			row(bag).Moved = removed
 		}
 	}
 	maps.DeleteFunc(rows, func(bag store.BagKey, _ *admin.Bag) bool { return holdsMergeNotices(bag) })
