@@ -61,6 +61,25 @@ func TestACampaignWhoseLoadWasKilledIsNotFinished(t *testing.T) {
 	p.shows("#notices", "^$")
 }
 
+func TestALoadWithoutANameHoldsBackEveryCampaignOfItsSpace(t *testing.T) {
+	p, client, cluster := start(t, 1, 4)
+	writeJobs(t, client, "job", 2)
+	finishJobs(t, client, 2)
+	p.showsText(".campaign", "finished Complete 100%")
+
+	load := command(t, cluster, "load", "-")
+	pipe, err := load.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, load.Start())
+	p.showsText(".campaign", "load is unfinished Complete –")
+
+	_, err = pipe.Write([]byte(`("other", 1)` + "\n"))
+	require.NoError(t, err)
+	require.NoError(t, pipe.Close())
+	require.NoError(t, load.Wait())
+	p.showsText(".campaign", "finished Complete 100%")
+}
+
 func TestAFinishedPilotDoesNotHideJobsOfOtherTypes(t *testing.T) {
 	p, client, _ := start(t, 1, 4)
 	writeJobs(t, client, "job", 2)

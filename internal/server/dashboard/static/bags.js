@@ -12,6 +12,8 @@ const SHORT_ROWS = 20;
 // A bag is hot if it is this small, and written this often each second.
 const HOT_TUPLES = 16;
 const HOT_WRITES = 1;
+// A load that has not read its name yet may add to any bag of its space.
+const ANY_NAME = "";
 
 // Jobs that were taken without a claim never ran. From any other bag, such takes are its normal use.
 const cancelled = (bag) => (isJobs(bag) ? bag.removed : 0);
@@ -33,7 +35,8 @@ export function showBags({ bags: allBags, blocked, loads, whole }) {
     const name = nameOf(bag.space, bag.pattern[0]);
     // A later stage is often empty while an earlier one feeds it.
     const mayBeFed = running.get(bag.space)?.some((other) => other.claimed > 0 || awaited.has(name));
-    return { ...bag, whole, loading: loading.has(name), mistyped: mistyped.has(name), mayBeFed };
+    const isLoading = loading.has(name) || loading.has(nameOf(bag.space, ANY_NAME));
+    return { ...bag, whole, loading: isLoading, mistyped: mistyped.has(name), mayBeFed };
   });
   bags.sort((a, b) => isRunning(b) - isRunning(a) || isJobs(b) - isJobs(a) || size(b) - size(a));
   const campaigns = bags.filter(isJobs).slice(0, CAMPAIGNS);
