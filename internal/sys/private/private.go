@@ -2,6 +2,7 @@
 package private
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -44,7 +46,8 @@ func Require(dir string, used func(name string) bool) error {
 			continue
 		}
 		if info, err := entry.Info(); err == nil { // A running node may have just renamed it.
-			if err := requireOwn(filepath.Join(dir, entry.Name()), info); err != nil {
+			path := filepath.Join(dir, entry.Name())
+			if err := cmp.Or(requireOwn(path, info), requireUnclaimedPath(path)); err != nil {
 				return err
 			}
 		}
@@ -55,17 +58,40 @@ func Require(dir string, used func(name string) bool) error {
 // requireUnclaimedPath fails if another user got to a part of path first, where anybody could.
 // Folders that a group shares by agreement pass.
 func requireUnclaimedPath(path string) error {
-	for parent := filepath.Dir(path); parent != path; path, parent = parent, filepath.Dir(parent) {
-		outer, outerErr := os.Stat(parent)
-		info, err := os.Lstat(path)
-		if outerErr != nil || err != nil || outer.Mode().Perm()&0o002 == 0 {
-			continue // What cannot be read here cannot be opened later.
-		}
-		if err := requireOwn(path, info); err != nil {
-			return err
+	for _, part := range partsInPublicPlaces(path) {
+		if info, err := os.Lstat(part); err == nil {
+			if err := requireOwn(part, info); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// mostLinks is how many links Linux follows in one path.
+const mostLinks = 40
+
+// partsInPublicPlaces follows an absolute path as the kernel does, and returns the folders and links on the way
+// that anybody could have made. Unlike filepath.EvalSymlinks, it sees the links between, and needs no end to exist.
+func partsInPublicPlaces(path string) (parts []string) {
+	dir, names := "/", strings.Split(path, "/")
+	for links := 0; len(names) > 0 && links <= mostLinks; {
+		part := filepath.Join(dir, names[0])
+		names = names[1:]
+		if outer, err := os.Stat(filepath.Dir(part)); err == nil && outer.Mode().Perm()&0o002 != 0 && part != dir {
+			parts = append(parts, part)
+		}
+		target, err := os.Readlink(part)
+		if err != nil { // It is no link, or it cannot be opened later either.
+			dir = part
+			continue
+		}
+		if filepath.IsAbs(target) {
+			dir = "/"
+		}
+		names, links = append(strings.Split(target, "/"), names...), links+1
+	}
+	return parts
 }
 
 // Owned reports whether a file belongs to this process's user or to root.
