@@ -187,7 +187,7 @@ func (b *Backup) chunks(ctx context.Context, shard int, progress func(bytes int)
 				last, err = store.CheckChunk(chunk, number)
 			}
 			progress(len(chunk))
-			if err == nil && (!yield(chunk, ctx.Err()) || ctx.Err() != nil) {
+			if stopped := ctx.Err(); err == nil && (!yield(chunk, stopped) || stopped != nil) {
 				return
 			}
 		}
