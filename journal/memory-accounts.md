@@ -5,11 +5,11 @@ A refusal must lose no take that has won, and must spare 6,000 workers and 5,000
 
 | What | Share of `--memory` | Past it |
 |---|---|---|
-| Reads, takes and updates at a gateway | 1/8 | Connections with over 24 KiB of them are refused. The limit of connections covers the rest. |
+| Reads, takes and updates at a gateway | 1/8, and at least 24 MiB, which holds the 16,384 of one client | Connections with over 24 KiB of them are refused. The limit of connections covers the rest. |
 | Pools and probes | 1/8, or [up to 832 MiB](bugs/376-patterns-take-turns-by-default.md) | Patterns take turns of at least 0.4 s. Past a queue of 7/8, heavy connections get no new pattern. |
 | The calls of counts, tops, pages and listings | 1/16 | Further ones wait. |
 | Stock tables | 1/32 | Claims of further patterns go through pools alone. |
-| Groups and parked calls at leaders | That of pools, and 1/8 | Costly waiters are refused, and all at a further 1/4. |
+| Groups and parked calls at leaders | Those of pools and of reads together | Costly waiters are refused, and all at a further 1/4. |
 | Unused groups | 1/32 | They are dropped at the next tick. |
 
 **Refusing safely.** A gateway cannot tell a retry from a first copy. A directed take or update is therefore refused by a logged `Close`, which gives a retry its recorded answer, and

@@ -184,3 +184,9 @@ func TestASmallNodeAcceptsTheLargestOpenPattern(t *testing.T) {
 	require.NotEmpty(t, r.calls)
 	require.LessOrEqual(t, len(r.calls)*limits.TupleBytes, fannedPatternBytes)
 }
+
+func TestASmallNodeLetsAClientBlockInAllItsSlots(t *testing.T) {
+	w := smallRig(t).connect(1)
+	w.sendMany(0, limits.Slots, func(i int) wire.Request { return wire.Request{Op: wire.OpRd, Pattern: encode("reply", i)} })
+	require.Zero(t, w.refusals())
+}

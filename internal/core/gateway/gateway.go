@@ -104,7 +104,7 @@ type Stats struct {
 }
 
 // New returns a gateway with no clients. Of memoryBytes, which is 1 GiB if it is zero, writes that
-// wait for silent shards may use a quarter, and so may waiting requests. Their pools and probes get limits.OpenPatternBytes.
+// wait for silent shards may use a quarter, and waiting requests limits.WaitingBytes. Their pools and probes get limits.OpenPatternBytes.
 // The calls of costly requests may use an eighth, stock tables a sixteenth, and copies of tuples a sixty-fourth.
 func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	memory := int(cmp.Or(memoryBytes, 1<<30))
@@ -115,7 +115,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 		directory: directory{workers: map[uint64]*knownClient{}}, surveys: map[uint64]*survey{}, undos: adoptedUndos{},
 		turns: map[string]*grantedTurn{},
 	}
-	g.requests.limit, g.fanned.limit, g.stocked.limit = memory/4, memory/8, memory/16
+	g.requests.limit, g.fanned.limit, g.stocked.limit = limits.WaitingBytes(memory), memory/8, memory/16
 	g.places.limit, g.places.queueLimit = limits.OpenPatternBytes(memory), queuedTurns*(memory/4)
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
 	return g

@@ -33,7 +33,7 @@ func (g *group) bytes() int {
 // turnsAway refuses a call that is about to be parked, if it might wait for long and there is no room for that.
 func (l *leader) turnsAway(c *call) bool {
 	used, memory := l.host.memory.waiterBytes, l.host.memoryBytes()
-	share := limits.OpenPatternBytes(memory) + memory/4
+	share := limits.OpenPatternBytes(memory) + limits.WaitingBytes(memory)
 	if used <= share || c.IfNone != command.Wait || c.Kind == command.KindSettle || l.logVersion() < wire.Version2 {
 		return false
 	}
