@@ -58,6 +58,8 @@ type drain struct {
 	file    *drainFile
 	state   drainState
 	resumed bool
+	// saved is the state as it was last written or read.
+	saved []byte
 }
 
 func (d *drain) isParquet() bool { return d.Layout.Format == tabular.Parquet }
@@ -76,7 +78,7 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 	if d.resumed {
 		err = d.checkOrigin(ctx, cluster)
 	} else if err = d.checkPriorities(ctx); err == nil {
-		err = d.begin()
+		err = d.begin(ctx)
 	}
 	if err == nil {
 		d.state.Cluster, d.state.Space, d.state.Forgets = cluster, e.Space.ID, d.state.Forgets || e.ForgetPriorities
@@ -87,7 +89,7 @@ func (e Export) Drain(ctx context.Context, path, cluster string) (uint64, error)
 		return 0, err
 	}
 	if !errors.Is(err, errSpaceGone) {
-		return 0, Unfinished{err}
+		return 0, d.stop(err)
 	}
 	count, err := d.salvage()
 	if err == nil && !d.state.Idle {
@@ -107,7 +109,7 @@ func (e Export) Salvage(path string) (uint64, error) {
 	}
 	defer d.close()
 	if !d.resumed {
-		if err := d.begin(); err != nil {
+		if err := d.begin(context.Background()); err != nil {
 			return 0, err
 		}
 	}
@@ -121,7 +123,7 @@ func (d *drain) salvage() (uint64, error) {
 	earlier := len(d.file.setAside)
 	if !d.state.Converted {
 		if err := d.keepWholeRest(); err != nil {
-			return 0, Unfinished{err}
+			return 0, d.stop(err)
 		}
 	}
 	for _, name := range d.file.setAside[earlier:] {
@@ -147,7 +149,7 @@ func (d *drain) conclude() (uint64, error) {
 		err = errors.Join(os.Remove(d.path+stateSuffix), syncFolder(d.path))
 	}
 	if err != nil {
-		return 0, Unfinished{err}
+		return 0, d.stop(err)
 	}
 	if aside := d.file.setAside; len(aside) > 0 {
 		err = Flawed{fmt.Errorf("%s has all the drain's tuples, but something else had added to it while the drain was unfinished; "+

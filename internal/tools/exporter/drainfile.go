@@ -22,6 +22,10 @@ import (
 // are moved to a file of their own before they are cut off.
 type drainFile struct {
 	file *os.File
+	// folder is absolute, since a deleted working folder can be made again only by its name.
+	folder string
+	// displaced is what checkPlace has found.
+	displaced error
 	// length is where the next write belongs, and unconfirmed counts the old bytes from there on.
 	length, unconfirmed int64
 	// setAside names the files that hold bytes which were cut off.
@@ -55,10 +59,22 @@ func openDrainFile(path string) (*drainFile, error) {
 	if err == nil {
 		f.length, err = file.Seek(0, io.SeekEnd)
 	}
+	if err == nil {
+		f.folder, err = folderOf(path)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return f, nil
+}
+
+// folderOf returns the absolute path of a file's folder. It starts from the kernel's working folder, since $PWD may lead through links.
+func folderOf(path string) (string, error) {
+	if filepath.IsAbs(path) {
+		return filepath.Dir(path), nil
+	}
+	working, err := syscall.Getwd()
+	return filepath.Join(working, filepath.Dir(path)), err
 }
 
 // adopt makes the file that of a drain, and finds what earlier runs of it have set aside.
@@ -163,17 +179,27 @@ func unpack(packed io.Reader, most int64) ([]byte, error) {
 }
 
 func (f *drainFile) copyAside(content io.Reader, prefix string) error {
-	name := f.file.Name()
-	aside, err := os.CreateTemp(filepath.Dir(name), prefix+"*")
+	name, err := f.writeBeside(content, prefix)
+	if err == nil {
+		f.setAside = append(f.setAside, name)
+	}
+	return err
+}
+
+// writeBeside durably writes a new file in the file's folder, which it makes again if that is gone.
+func (f *drainFile) writeBeside(content io.Reader, prefix string) (name string, err error) {
+	if err := os.MkdirAll(f.folder, 0o777); err != nil {
+		return "", err
+	}
+	aside, err := os.CreateTemp(f.folder, prefix+"*")
 	if err != nil {
-		return err
+		return "", err
 	}
 	_, err = io.Copy(aside, content)
-	if err = errors.Join(err, aside.Sync(), aside.Close(), syncFolder(name)); err != nil {
-		return errors.Join(err, os.Remove(aside.Name()))
+	if err = errors.Join(err, aside.Sync(), aside.Close(), syncFolder(aside.Name())); err != nil {
+		return "", errors.Join(err, os.Remove(aside.Name()))
 	}
-	f.setAside = append(f.setAside, aside.Name())
-	return nil
+	return aside.Name(), nil
 }
 
 // sync makes the file durable. It fails if the file no longer has its name or all that was written,
@@ -182,23 +208,48 @@ func (f *drainFile) sync() error {
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
+	if err := f.checkPlace(); err != nil {
+		return err
+	}
+	size, err := f.file.Seek(0, io.SeekEnd)
+	if err == nil {
+		f.length = max(f.length, size-f.unconfirmed) // others may have added to it
+	}
+	return err
+}
+
+// checkPlace fails, and from then on in the same way, if the file was deleted, moved or cut short.
+// It sets the rows of a deleted file aside.
+func (f *drainFile) checkPlace() error {
+	if f.displaced != nil {
+		return f.displaced
+	}
 	name := f.file.Name()
 	open, err := f.file.Stat()
 	if err != nil {
-		return err
+		f.displaced = fmt.Errorf("the file that the drain wrote to is out of reach; %w: %w", errRowsLost, err)
+		return f.displaced
 	}
 	switch named, err := os.Stat(name); {
-	case open.Sys().(*syscall.Stat_t).Nlink == 0:
-		if err := f.copyAside(io.NewSectionReader(f.file, 0, open.Size()), filepath.Base(name)+".set-aside-"); err != nil {
-			return fmt.Errorf("%s was deleted or replaced during the drain, and its rows could not be kept: %w", name, err)
-		}
-		return fmt.Errorf("%s was deleted or replaced during the drain; its rows are in %s, which must get that name again",
-			name, f.setAside[len(f.setAside)-1])
-	case err != nil || !os.SameFile(open, named):
-		return fmt.Errorf("%s was moved during the drain, and must be put back", name)
 	case open.Size() < f.length:
-		return fmt.Errorf("%s was cut short during the drain", name)
+		f.displaced = fmt.Errorf("%s was cut short during the drain; %w", name, errRowsLost)
+	case open.Sys().(*syscall.Stat_t).Nlink == 0:
+		aside, err := f.writeBeside(io.NewSectionReader(f.file, 0, open.Size()), filepath.Base(name)+".set-aside-")
+		if err != nil {
+			f.displaced = fmt.Errorf("%s was deleted or replaced during the drain, and its rows could not be kept: %w; %w", name, err, errRowsLost)
+			break
+		}
+		f.setAside = append(f.setAside, aside)
+		f.displaced = fmt.Errorf("%s was deleted or replaced during the drain; its rows are in %s, which must get that name again", name, aside)
+	case err != nil || !os.SameFile(open, named):
+		f.displaced = fmt.Errorf("%s was moved during the drain, and must be put back", name)
 	}
-	f.length = open.Size() - f.unconfirmed // others may have added to it
-	return nil
+	return f.displaced
+}
+
+// isReplaced reports whether another file has the file's name.
+func (f *drainFile) isReplaced() bool {
+	open, _ := f.file.Stat() // without an answer, any file is another
+	named, err := os.Stat(filepath.Join(f.folder, filepath.Base(f.file.Name())))
+	return err == nil && !os.SameFile(open, named)
 }

@@ -114,7 +114,7 @@ func (d *drain) loadState() error {
 	if err != nil {
 		return err
 	}
-	d.state, d.resumed = drainState{}, true
+	d.state, d.resumed, d.saved = drainState{}, true, saved
 	if err := json.Unmarshal(saved, &d.state); err != nil {
 		return fmt.Errorf("%s is damaged: %w", statePath, err)
 	}
@@ -124,7 +124,7 @@ func (d *drain) loadState() error {
 	case s.Converted:
 		return nil
 	case d.file.length < s.Bytes:
-		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples", name, statePath)
+		return fmt.Errorf("%s is shorter than its unfinished drain left it; put it back, or remove %s to go on without those tuples and the batches that were on their way", name, statePath)
 	}
 	d.file.returnTo(d.state.Bytes)
 	if d.state.Fingerprint == "" { // a drain from before 0.3, which took tuples of any priority
@@ -138,7 +138,7 @@ func (d *drain) loadState() error {
 }
 
 // begin prepares the file of a new drain. A spool that has lost its state is the only copy of its tuples, so it is continued.
-func (d *drain) begin() error {
+func (d *drain) begin(ctx context.Context) error {
 	if d.file.length == 0 {
 		return nil
 	}
@@ -150,12 +150,28 @@ func (d *drain) begin() error {
 		d.Note(fmt.Sprintf("%s is from an earlier drain, and its tuples are included", d.file.file.Name()))
 		return nil
 	}
-	joint, err := d.Layout.Joint(d.file.confirmed(), d.Pattern)
+	joint, err := d.Layout.Joint(io.NewSectionReader(interruptible{ctx, d.file.file}, 0, d.file.length), d.Pattern)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if err != nil {
 		return fmt.Errorf("cannot add to %s, since %w; name another file", d.path, err)
 	}
 	_, err = d.file.Write(joint)
 	return err
+}
+
+// interruptible fails its reads once its context has ended.
+type interruptible struct {
+	ctx  context.Context
+	file io.ReaderAt
+}
+
+func (i interruptible) ReadAt(p []byte, offset int64) (int, error) {
+	if err := i.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return i.file.ReadAt(p, offset)
 }
 
 // keepWholeRest accepts the whole tuples behind the saved length, for a drain that cannot ask for them again.
@@ -193,7 +209,21 @@ func (d *drain) save() (err error) {
 		return err
 	}
 	d.state.Bytes = d.file.length
-	return replaceFile(d.path+stateSuffix, func(w io.Writer) error { return json.NewEncoder(w).Encode(d.state) })
+	state, err := json.Marshal(d.state)
+	if err == nil {
+		err = writeState(d.path+stateSuffix, state)
+	}
+	if err == nil {
+		d.saved = state
+	}
+	return err
+}
+
+func writeState(path string, state []byte) error {
+	return replaceFile(path, func(w io.Writer) error {
+		_, err := w.Write(state)
+		return err
+	})
 }
 
 // errSpaceGone is how a cluster answers for a space that has been emptied or dropped.

@@ -35,13 +35,31 @@ var notPlainText = []struct {
 }
 
 // Joint returns the bytes that must follow a file, which is not empty, before p's matches in this text
-// layout can. It reads the whole file, and refuses one that such rows would spoil.
-func (l Layout) Joint(file io.Reader, p *tuple.Pattern) (_ []byte, err error) {
-	if l.Gzip {
-		if file, err = gzip.NewReader(file); err != nil {
-			return nil, fmt.Errorf("it is not gzipped: %w", err)
+// layout can. It refuses a file that such rows would spoil. It reads all of a large file only if its ends
+// do not pass, so a refusal never rests on a part.
+func (l Layout) Joint(file *io.SectionReader, p *tuple.Pattern) ([]byte, error) {
+	if ends := l.ends(file); ends != nil {
+		if joint, err := l.jointOfText(ends, p); err == nil {
+			return joint, nil
 		}
 	}
+	text, err := l.unpacked(file)
+	if err != nil {
+		return nil, fmt.Errorf("it is not gzipped: %w", err)
+	}
+	return l.jointOfText(text, p)
+}
+
+// unpacked reads a file's text from its start.
+func (l Layout) unpacked(file *io.SectionReader) (io.Reader, error) {
+	content := io.NewSectionReader(file, 0, file.Size())
+	if l.Gzip {
+		return gzip.NewReader(content)
+	}
+	return content, nil
+}
+
+func (l Layout) jointOfText(file io.Reader, p *tuple.Pattern) ([]byte, error) {
 	text := bufio.NewReaderSize(file, headBytes)
 	head, err := text.Peek(headBytes)
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -1,6 +1,9 @@
 package tabular
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"strings"
 	"testing"
 
@@ -53,11 +56,62 @@ func TestRowsFollowOnlyAFileOfTheirKind(t *testing.T) {
 		{csv, "r,1,water\nr,2,\"InChI=1S/h3H,", "a quote is never closed"},
 		{csv, strings.Repeat("r,1,water\n", headBytes) + "r,2", "has 2 cells"},
 	} {
-		_, err := c.Joint(strings.NewReader(c.file), pattern(t, `("r", ?int, ?string)`))
+		_, err := c.Joint(io.NewSectionReader(strings.NewReader(c.file), 0, int64(len(c.file))), pattern(t, `("r", ?int, ?string)`))
 		if c.refusal == "" {
 			require.NoError(t, err, "%.60q", c.file)
 		} else {
 			require.ErrorContains(t, err, c.refusal, "%.60q", c.file)
 		}
+	}
+}
+
+// countedReader counts the bytes that are read.
+type countedReader struct {
+	*strings.Reader
+	bytes int
+}
+
+func (c *countedReader) ReadAt(p []byte, offset int64) (int, error) {
+	c.bytes += len(p)
+	return c.Reader.ReadAt(p, offset)
+}
+
+func TestOnlyTheEndsOfASoundLargeFileAreRead(t *testing.T) {
+	member := func(text string) string {
+		var packed bytes.Buffer
+		w, _ := gzip.NewWriterLevel(&packed, gzip.NoCompression)
+		_, err := io.WriteString(w, text)
+		require.NoError(t, err)
+		require.NoError(t, w.Close())
+		return packed.String()
+	}
+	large := func(row string) string { return strings.Repeat(row, 3*endBytes/len(row)) }
+	name := strings.Repeat("x", 1000)
+	plain, quoted, packed := large("r,1,"+name+"\n"), large("r,1,\""+name+"\n\"\"a,b,c\n\"\n"), large(member("r,1,"+name+"\n"))
+	csv, gzipped := Layout{Format: CSV}, Layout{Format: CSV, Gzip: true}
+	for i, c := range []struct {
+		Layout
+		rows, end, joint, refusal string
+	}{
+		{csv, plain, "r,2,a", "\n", ""},
+		{csv, quoted, "", "", ""},
+		{Layout{Format: JSONLines}, large(`["r",1,"\"` + name + "\"]\n"), "", "", ""},
+		{gzipped, packed, member(""), "", ""},
+		{csv, plain, "r,2", "", "has 2 cells"},
+		{csv, plain, "r,2,caf\xe9\n", "", "not UTF-8"},
+		{csv, plain, "r,2,\"a\nr,3,b\n", "", "never closed"},
+		{csv, quoted, "r,2,\"a\n", "", "never closed"},
+		{gzipped, packed, member("r,2,a\n")[:20], "", "broken row"},
+		{Layout{Format: TSV}, plain, "", "", "split by ','"},
+	} {
+		file := &countedReader{Reader: strings.NewReader(c.rows + c.end)}
+		joint, err := c.Joint(io.NewSectionReader(file, 0, file.Size()), pattern(t, `("r", ?int, ?string)`))
+		if c.refusal != "" {
+			require.ErrorContains(t, err, c.refusal, i)
+			continue
+		}
+		require.NoError(t, err, i)
+		require.Equal(t, c.joint, string(joint), i)
+		require.Less(t, file.bytes, len(c.rows), i)
 	}
 }
