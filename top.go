@@ -17,6 +17,8 @@ type Ranking struct {
 	Max int
 	// Lowest makes the lowest values the best.
 	Lowest bool
+	// StrictTypes does not look for better tuples that differ by int against float, whose shards may be down.
+	StrictTypes bool
 }
 
 // Top returns the best waiting matches, best first, and removes none. It skips NaN, and puts the
@@ -40,7 +42,7 @@ func (c *Client) Top(ctx context.Context, p Pattern, r Ranking) ([]Tuple, error)
 		return nil, err
 	}
 	request := wire.Request{Op: wire.OpTop, Pattern: pattern.Encoded, Field: uint32(r.Field), Max: most, Lowest: r.Lowest}
-	best, err := ranking.Matches(request, func(part wire.Request) (wire.Reply, error) { return c.call(ctx, &part) })
+	best, err := ranking.Matches(request, r.StrictTypes, func(part wire.Request) (wire.Reply, error) { return c.call(ctx, &part) })
 	if err != nil {
 		return nil, err
 	}

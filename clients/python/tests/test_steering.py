@@ -6,6 +6,7 @@ import time
 import pytest
 
 import shardline
+from shardline._fields import encode_pattern
 from shardline import _wire
 
 JOB = ("job", int)
@@ -146,6 +147,29 @@ def test_top_is_not_refused_for_large_worse_scores_of_the_other_kind(either_api)
         assert [each[1] for each in best] == [104, 103, 102, 101, 100, 4.5, 3.5][:limit]
     with pytest.raises(shardline.TooLarge):
         space.top("result", shardline.ANY, str, field=1, limit=10)
+
+
+def test_top_asks_only_the_bags_that_can_hold_the_best(behind_proxy, proxy):
+    def asked():
+        return [each["pattern"] for each in list(proxy.requests.queue) if "lowest" in each]
+
+    behind_proxy.out_many([("pose", 0.5, -7.5), ("pose", 0, -11)])
+    best = behind_proxy.top("pose", float, float, lowest=True, strict_types=True)
+    assert best == [("pose", 0.5, -7.5)]
+    assert asked() == [encode_pattern(("pose", float, float))]
+    assert behind_proxy.top("pose", float, float, limit=1) == best
+    kinds = float, int
+    assert set(asked()) == {encode_pattern(("pose", a, b)) for a in kinds for b in kinds}
+
+
+def test_top_still_sees_ints_among_many_float_fields(space):
+    space.out_many(
+        [("pose", 0.5, 0.5, 0.5, other, -7.5 - i) for i, other in enumerate([0.5, "NA"])]
+    )
+    assert space.top("pose", *[float] * 5, lowest=True) == [("pose", 0.5, 0.5, 0.5, 0.5, -7.5)]
+    space.out("pose", 0.5, 0, 0.5, 0.5, -8.0)
+    with pytest.raises(shardline.Invalid, match="among the best"):
+        space.top("pose", *[float] * 5, lowest=True)
 
 
 def test_top_never_leaves_out_a_better_score_of_the_other_kind(either_api):

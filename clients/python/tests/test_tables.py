@@ -6,6 +6,7 @@ import multiprocessing
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 
 import numpy
@@ -36,6 +37,33 @@ def test_a_file_loads_once(either_api, tmp_path, caplog):
     path.write_text("id,smiles\n1,CCO\n2,CCN\n3,CCC\n")
     assert space.load(path, "job", priority=5) == (JOB, 3, 2)
     assert list(space.scan(*JOB)) == [("job", 3, "CCC"), ("job", 1, "CCO"), ("job", 2, "CCN")]
+
+
+def test_a_temporary_file_loads_whole_while_it_is_open(either_api):
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+        file.write("id,smiles\n1,CCO\n2,C")
+        file.flush()
+        file.write("CN")
+        assert either_api.load(file.name, "job") == (JOB, 2, 0)
+    assert list(either_api.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
+def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(space, spawn, tmp_path):
+    program = spawn(f"""
+        import threading
+        with open({str(tmp_path / "jobs.csv")!r}, "w") as file:
+            file.write("id,smiles\\n1,CCO")
+            print(space.load(file.name, "job").rows)
+            print("\\n2,CC", end="", file=file, flush=True)
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            try:
+                space.load(file.name, "job")
+            except shardline.OutcomeUnknown:
+                print("held back")
+    """)
+    assert program.stdout.read() == "1\nheld back\n"
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO")]
 
 
 def test_a_files_layout_can_be_given(space, tmp_path):

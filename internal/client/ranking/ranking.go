@@ -16,8 +16,8 @@ import (
 type Call func(wire.Request) (wire.Reply, error)
 
 // Matches is [All], but refuses if one of the best does not match the request's pattern.
-func Matches(request wire.Request, call Call) ([]byte, error) {
-	best, err := All(request, call)
+func Matches(request wire.Request, strictTypes bool, call Call) ([]byte, error) {
+	best, err := All(request, strictTypes, call)
 	if err != nil {
 		return nil, err
 	}
@@ -32,23 +32,24 @@ func Matches(request wire.Request, call Call) ([]byte, error) {
 }
 
 // All answers an OpTop with the best of its matches, and of the tuples that have the other
-// kind of number in the ranked field or an int in place of any ?float.
-func All(request wire.Request, call Call) ([]byte, error) {
+// kind of number in the ranked field or an int in place of any ?float. With strictTypes it ranks
+// only matches, and so needs no shard but theirs.
+func All(request wire.Request, strictTypes bool, call Call) ([]byte, error) {
 	wanted, err := tuple.ParsePattern(request.Pattern)
 	if err != nil {
 		return nil, err
 	}
-	if field := int(request.Field); field >= len(wanted.Fields) || !mayBeEitherKind(wanted.Fields[field]) {
+	if field := int(request.Field); field >= len(wanted.Fields) || !mayBeEitherKind(wanted.Fields[field], strictTypes) {
 		reply, err := call(request)
 		return reply.Tuples, err
 	}
-	loose := slices.Clone(wanted.Fields)
+	loose, floats := slices.Clone(wanted.Fields), 0
 	for i, field := range loose {
-		if i != int(request.Field) && field.Wild && field.Kind == tuple.Float {
-			loose[i] = tuple.Field{Kind: tuple.Any, Wild: true}
+		if i != int(request.Field) && field.Wild && field.Kind == tuple.Float && !strictTypes {
+			loose[i], floats = tuple.Field{Kind: tuple.Any, Wild: true}, floats+1
 		}
 	}
-	s := search{request: request, wanted: wanted.Fields, call: call}
+	s := search{request: request, wanted: wanted.Fields, call: call, directed: floats <= mostDirectedFloats}
 	found, err := s.bothKinds(loose, int(request.Field))
 	if err != nil {
 		return nil, err
@@ -56,13 +57,20 @@ func All(request wire.Request, call Call) ([]byte, error) {
 	return s.best(found)
 }
 
-func mayBeEitherKind(f tuple.Field) bool { return f.Wild && (f.Kind.IsNumber() || f.Kind == tuple.Any) }
+func mayBeEitherKind(f tuple.Field, strictTypes bool) bool {
+	return f.Wild && (f.Kind.IsNumber() && !strictTypes || f.Kind == tuple.Any)
+}
 
-// search leaves the other ?float fields open, and splits one by kind only once that lets a foreign tuple in.
+// mostDirectedFloats other ?float fields make 16 bags. More would cover most shards anyway.
+const mostDirectedFloats = 3
+
+// search asks each bag by itself if it is directed. Otherwise it leaves the other ?float fields open,
+// which needs every shard, and splits one by kind only once that lets a foreign tuple in.
 type search struct {
-	request wire.Request
-	wanted  []tuple.Field
-	call    Call
+	request  wire.Request
+	wanted   []tuple.Field
+	call     Call
+	directed bool
 }
 
 // candidate is a tuple that may be among the best.
@@ -93,6 +101,11 @@ func (s search) bothKinds(pattern []tuple.Field, field int) (all []candidate, er
 
 // find returns the best matches that are not foreign, and perhaps further ones.
 func (s search) find(pattern []tuple.Field) (found []candidate, _ error) {
+	for i := range pattern {
+		if s.directed && s.isLeftOpen(pattern, i) {
+			return s.bothKinds(pattern, i)
+		}
+	}
 	s.request.Pattern = tuple.AppendFields(nil, pattern)
 	fitting, err := s.mostThatFit()
 	if len(fitting) == 0 {
@@ -101,13 +114,17 @@ func (s search) find(pattern []tuple.Field) (found []candidate, _ error) {
 	for _, t := range split(fitting) {
 		found = append(found, candidate{tuple: t})
 		for i, value := range tuple.Fields(t, nil) {
-			if pattern[i].Kind == tuple.Any && s.wanted[i].Kind == tuple.Float && !fitsAsNumber(s.wanted[i], value) {
+			if s.isLeftOpen(pattern, i) && !fitsAsNumber(s.wanted[i], value) {
 				return s.bothKinds(pattern, i)
 			}
 		}
 	}
 	found[len(found)-1].rest = err
 	return found, nil
+}
+
+func (s search) isLeftOpen(pattern []tuple.Field, field int) bool {
+	return pattern[field].Kind == tuple.Any && s.wanted[field].Kind == tuple.Float
 }
 
 // mostThatFit returns the request's tuples. If they are too large, it returns as many of the best as fit with the refusal, since another search may outrank the rest.

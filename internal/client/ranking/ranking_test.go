@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/errcode"
+	"github.com/shardline/shardline/internal/protocol/notation"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -31,7 +32,7 @@ func TestLargeTuplesOfOneKindAreRefusedOnlyIfTheAnswerNeedsThem(t *testing.T) {
 		"four are needed":  {ints(99, 1), nil},
 	} {
 		request := wire.Request{Op: wire.OpTop, Pattern: score(tuple.Field{Kind: tuple.Float, Wild: true}), Max: 5}
-		best, err := All(request, func(part wire.Request) (wire.Reply, error) {
+		best, err := All(request, false, func(part wire.Request) (wire.Reply, error) {
 			if tuple.MustParsePattern(part.Pattern).Fields[0].Kind == tuple.Int {
 				return wire.Reply{Tuples: slices.Concat(test.ints...)}, nil
 			}
@@ -42,5 +43,22 @@ func TestLargeTuplesOfOneKindAreRefusedOnlyIfTheAnswerNeedsThem(t *testing.T) {
 		})
 		require.Equal(t, test.want, split(best), name)
 		require.Equal(t, test.want == nil, isTooLarge(err), name)
+	}
+}
+
+func TestOnlyTheBagsThatCanHoldTheBestAreAsked(t *testing.T) {
+	pattern, err := tuple.Append(nil, "r", tuple.Float, tuple.Float)
+	require.NoError(t, err)
+	for strictTypes, want := range map[bool][]string{
+		false: {`("r", ?float, ?float)`, `("r", ?int, ?float)`, `("r", ?float, ?int)`, `("r", ?int, ?int)`},
+		true:  {`("r", ?float, ?float)`},
+	} {
+		var asked []string
+		_, err := Matches(wire.Request{Op: wire.OpTop, Pattern: pattern, Field: 2}, strictTypes, func(part wire.Request) (wire.Reply, error) {
+			asked = append(asked, notation.Text(part.Pattern))
+			return wire.Reply{}, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, want, asked)
 	}
 }

@@ -324,6 +324,7 @@ paths:
                 field: {$ref: "#/components/schemas/Position"}
                 max: {$ref: "#/components/schemas/Max"}
                 lowest: {type: boolean, default: false, description: Lower is better.}
+                strict_types: {type: boolean, default: false, description: Do not look for better tuples that differ by int against float.}
                 id: {$ref: "#/components/schemas/ID"}
                 timeout_ms: {$ref: "#/components/schemas/Timeout"}
                 exact: {$ref: "#/components/schemas/Exact"}

@@ -68,13 +68,16 @@ const firstLookWait = time.Second
 func (o operation) serve(x *exchange) error {
 	request := &wire.Request{Op: o.op}
 	var timeout time.Duration
-	var exact bool
+	var exact, strictTypes bool
 	err := x.readBody(func(m *members) {
 		for _, read := range o.read {
 			read(m, request)
 		}
 		timeout = time.Duration(m.number("timeout_ms", 0, maxMillis)) * time.Millisecond
 		m.decode("exact", &exact, "true or false")
+		if o.op == wire.OpTop {
+			m.decode("strict_types", &strictTypes, "true or false")
+		}
 	})
 	if err != nil {
 		return err
@@ -104,7 +107,7 @@ func (o operation) serve(x *exchange) error {
 		return o.serveCancel(ctx, x, request)
 	}
 	if o.op == wire.OpTop {
-		return o.serveTop(ctx, x, request, newPrinter(exact))
+		return o.serveTop(ctx, x, request, strictTypes, newPrinter(exact))
 	}
 	d, err := x.callInSpace(ctx, request)
 	if err != nil {

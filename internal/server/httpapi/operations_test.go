@@ -71,6 +71,7 @@ func exerciseRanges(a *api) {
 	a.expect("top", `{`+scores+`,"field":1,"max":1,"lowest":true}`, `{"tuples":[["r",-11.5]]}`)
 	a.expect("out", `{"tuples":[["mixed",-7.5],["mixed",-11]]}`, `{}`)
 	a.refused("POST", inDefault+"top", `{"pattern":["mixed",{"any":"float"}],"field":1,"lowest":true}`, 400, "invalid", "among the best")
+	a.expect("top", `{"pattern":["mixed",{"any":"float"}],"field":1,"lowest":true,"strict_types":true}`, `{"tuples":[["mixed",-7.5]]}`)
 	a.expect("top", `{"pattern":["mixed",{"any":"any"}],"field":1,"lowest":true}`, `{"tuples":[["mixed",-11],["mixed",-7.5]]}`)
 	a.refused("POST", inDefault+"top", `{`+scores+`}`, 400, "invalid", "field")
 	a.expect("in", `{`+scores+`,"max":3}`, `{"tuples":[["r",-9.5],["r",-11.5]]}`)

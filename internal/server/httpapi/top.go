@@ -8,8 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
-func (o operation) serveTop(ctx context.Context, x *exchange, request *wire.Request, p printer) error {
-	best, err := ranking.Matches(*request, func(part wire.Request) (wire.Reply, error) {
+func (o operation) serveTop(ctx context.Context, x *exchange, request *wire.Request, strictTypes bool, p printer) error {
+	best, err := ranking.Matches(*request, strictTypes, func(part wire.Request) (wire.Reply, error) {
 		d, err := x.callInSpace(ctx, &part)
 		if err != nil {
 			return wire.Reply{}, err

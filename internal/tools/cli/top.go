@@ -27,6 +27,9 @@ func newTopCommand() *cobra.Command {
 	set.IntVar(&order.Field, "by", 0, "the same as --field")
 	set.IntVarP(&order.Max, "max", "n", 10, "how many to print")
 	set.BoolVar(&order.Lowest, "lowest", false, "lower is better")
+	// Strict types need only the shard of the pattern's own bag. They are off because a score printed as -11 would
+	// be left out beside -7.5. Turn them on if other shards are down. See journal/bugs/415-top-needs-every-shard.md.
+	set.BoolVar(&order.StrictTypes, "strict-types", false, "leave out tuples that differ from the pattern by int against float")
 	cmd.MarkFlagsMutuallyExclusive("field", "by")
 	return patternCommand(cmd, func(flags *clientFlags, pattern *tuple.Pattern) error {
 		if !set.Changed("field") && !set.Changed("by") {
@@ -42,7 +45,7 @@ func newTopCommand() *cobra.Command {
 		return flags.withSpace(cmd, func(ctx context.Context, space bulk.Space) error {
 			ctx, cancel := flags.bounded(ctx)
 			defer cancel()
-			best, err := ranking.All(request, func(part wire.Request) (wire.Reply, error) { return space.Call(ctx, part) })
+			best, err := ranking.All(request, order.StrictTypes, func(part wire.Request) (wire.Reply, error) { return space.Call(ctx, part) })
 			if err != nil {
 				return err
 			}

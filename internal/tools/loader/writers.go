@@ -4,9 +4,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
+
+// finishedWriterVariable names a process that has written all its rows, though it has the file open. Python's load sets it.
+const finishedWriterVariable = "SHARDLINE_FINISHED_WRITER"
 
 // hasGrown reports whether a file is longer than when the load began.
 func (s *source) hasGrown() bool {
@@ -33,8 +37,9 @@ func (s *source) isBeingWritten() bool {
 	}
 	if path, err := filepath.EvalSymlinks(name); err == nil && s.copy == nil {
 		descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // the pattern is valid
+		finished := "/proc/" + os.Getenv(finishedWriterVariable) + "/"
 		for _, descriptor := range descriptors {
-			if target, _ := os.Readlink(descriptor); target != path {
+			if target, _ := os.Readlink(descriptor); target != path || strings.HasPrefix(descriptor, finished) {
 				continue
 			}
 			if link, err := os.Lstat(descriptor); err == nil && link.Mode()&0o200 != 0 {

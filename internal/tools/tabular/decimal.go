@@ -3,6 +3,7 @@ package tabular
 import (
 	"cmp"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -68,7 +69,7 @@ func (s *survey) pointUnlessInDoubt(t *tally) (byte, error) {
 	case own == ',' && t.withComma.line != 0:
 		s.note("%s is text; give --decimal , if %s is a number", &t.Column, t.withComma.text)
 	case !t.point.numeric() || !t.comma.numeric():
-	case t.withComma.line != 0 && (!s.proves('.') || s.hasPlainDecimalCommas()):
+	case t.withComma.line != 0 && (!s.proves('.') && (!t.withNoMark || !s.hasPointsThroughout()) || s.hasPlainDecimalCommas()):
 		return 0, askAboutMark(t, t.withComma, "the comma in %s may be decimal or mark thousands")
 	case t.withPoint.line != 0 && !s.proves('.') && s.hasPlainDecimalCommas():
 		return 0, askAboutMark(t, t.withPoint, "the point in %s may be decimal or mark thousands")
@@ -76,12 +77,23 @@ func (s *survey) pointUnlessInDoubt(t *tally) (byte, error) {
 	return '.', nil
 }
 
+// hasPointsThroughout reports whether every number of some column has a point, as in 180.159. Beside 1,200 and 950,
+// the other reading would need both a column with no number below a thousand and a whole number among three decimals.
+func (s *survey) hasPointsThroughout() bool {
+	return slices.ContainsFunc(s.tallies, func(t *tally) bool {
+		return !s.quotedAsText(t) && t.point.numeric() && t.withPoint.line != 0 && !t.withNoMark
+	})
+}
+
+// listsPositions matches the name of a column in which 0,1 is a list that counts from 0.
+var listsPositions = regexp.MustCompile(`(?i)(atoms|bonds?|residues|positions|sites|indices|indexes|idxs?|ids|pairs?|match(es)?|list|gpus|cpus|devices)$`)
+
 // hasPlainDecimalCommas reports whether some column's commas are decimal by the user's word, or by a start such as -7,5 or 0,5.
 // A column of 1,2 and 2,6 may list positions in a ring, and says nothing about the others.
 func (s *survey) hasPlainDecimalCommas() bool {
 	return slices.ContainsFunc(s.tallies, func(t *tally) bool {
 		first := strings.TrimSpace(t.withComma.text)
-		return s.ownDecimal(t) == ',' && first != "" && (t.given || first[0] == '-' || first[0] == '0')
+		return s.ownDecimal(t) == ',' && first != "" && (t.given || first[0] == '-' || first[0] == '0' && !listsPositions.MatchString(t.Name))
 	})
 }
 

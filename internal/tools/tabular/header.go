@@ -90,7 +90,7 @@ func (seen *evidence) add(text string, body []sampled, i int) {
 		if slices.Contains(failureWords, strings.ToLower(text)) {
 			seen.alike++
 		}
-	case overMolecules && isIrregular(text) && nameShape.MatchString(text), i == 0 && headsTupleNames(text, body):
+	case overMolecules && isIrregular(text) && nameShape.MatchString(text) && !isFormulaAmongFormulas(text, body, i), i == 0 && headsTupleNames(text, body):
 		seen.misplaced++
 	case isOdd(text, body, i):
 		seen.odd++
@@ -104,6 +104,11 @@ func (seen *evidence) add(text string, body []sampled, i int) {
 	}
 }
 
+// isFormulaAmongFormulas reports whether text stands above cells that are only spelled like molecules, as H2O does above CO2.
+func isFormulaAmongFormulas(text string, body []sampled, column int) bool {
+	return isAbbreviation(text) && share(body, column, closesRings) < 0.5
+}
+
 // headsTupleNames reports whether text is one word above a first column that holds another throughout, as in an export.
 func headsTupleNames(text string, body []sampled) bool {
 	return len(body) > 1 && !isIrregular(text) && !holdsMolecules(body, 0) &&
@@ -115,7 +120,7 @@ func isIrregular(text string) bool { return strings.ContainsAny(text, "012345678
 // isOdd reports whether text, which has digits or points, could be a name and is unlike the cells below it.
 // Those are plain words, or are one text with different numbers, or do not end as text does in a usual name.
 func isOdd(text string, body []sampled, column int) bool {
-	if !isIrregular(text) || !nameShape.MatchString(text) || len(body) == 0 {
+	if !isIrregular(text) || !nameShape.MatchString(text) || len(body) == 0 || isAbbreviation(text) {
 		return false
 	}
 	first := withoutDigits(body[0].cell(column))
@@ -218,7 +223,7 @@ func askAboutHeader(row sampled) error {
 
 // isKnownName reports whether text is a usual name for a column, and unlike the cells below it.
 func isKnownName(text string, body []sampled, column int) bool {
-	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	words := wordsOf(strings.ToLower(text))
 	if len(words) == 0 || len(words) > 3 || hasDigit(text) || strings.ContainsAny(text, "./\\") {
 		return false
 	}

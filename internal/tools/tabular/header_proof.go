@@ -9,13 +9,6 @@ import (
 // Any word can stand in a row whose number could not be had, so aspirin,oops is built as drug,potency is.
 // A row is therefore left out unasked only if it has a usual name, or more odd words than a spoiled row would.
 
-// quantityWords are common in the names of columns too, but say too little to find a table's top by.
-var quantityWords = strings.Fields(`drug sample target protein receptor gene chain batch plate well run seed step index idx number num
-	count rank size length width height mass weight mw molwt logp clogp tpsa charge energy affinity potency activity solubility
-	concentration dose time duration temperature price cost amount quantity age year ic pic ec pec ki kd binding docking molecular
-	cid sid cas chembl zinc pubchem uniprot pdb pdbid molid molname cmpd cpd lig entry complex pose conformer conf model frame replica cluster
-	residue atom method basis mult rmsd rmsf resolution dg ddg exp pred predicted experimental vina glide gscore docked qed sa`)
-
 // provingWords is how many different odd words make a header of any width.
 const provingWords = 3
 
@@ -30,9 +23,9 @@ func provesHeader(row sampled, body []sampled) bool {
 		text := strings.ToLower(row.cell(i))
 		switch {
 		case isMissing([]byte(row.cell(i))), isValue(text), failureMark.MatchString(text), slices.Contains(failureWords, text):
-		case isUsualName(text) && share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0:
+		case isUsualName(text, holdsValues(body, i) || i > 0 && holdsMolecules(body, i)) && share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0:
 			return true
-		case text == "n" && holdsValues(body, i):
+		case holdsValues(body, i) && (text == "n" || quantityShape.MatchString(row.cell(i)) && !opensRemark(text)):
 			return true
 		case holdsValues(body, i), holdsMolecules(body, i), i == 0 && headsTupleNames(text, body):
 			odd[text] = true
@@ -43,21 +36,40 @@ func provesHeader(row sampled, body []sampled) bool {
 }
 
 // isUsualName reports whether text in lower case, without its unit, has only usual words, or ends in one as an
-// identifier does. A phrase such as "no value" or "test compound" may be a cell.
-func isUsualName(text string) bool {
+// identifier does. A phrase such as "no value" or "test compound" may be a cell, and so may a subject
+// that stands where a remark would.
+func isUsualName(text string, mayBeRemark bool) bool {
 	if unit := strings.IndexAny(text, "(["); unit > 0 {
 		text = strings.TrimSpace(text[:unit])
 	}
-	words := strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
+	words := wordsOf(text)
 	isRare := func(word string) bool {
-		return !isPlainName(word) && !slices.Contains(quantityWords, word) && !strings.HasSuffix(word, "score")
+		return !isPlainName(word) && !quantityWords[word] && (mayBeRemark || !subjectWords[word]) &&
+			!slices.ContainsFunc(gluedEndings, func(ending string) bool { return strings.HasSuffix(word, ending) })
 	}
-	if len(words) == 0 || words[0] == "no" || words[0] == "not" {
+	if len(words) == 0 || opensRemark(text) {
 		return false
 	}
 	last := words[len(words)-1]
+	if !mayBeRemark && last != "id" && !slices.ContainsFunc(words, func(word string) bool { return len(word) > 2 }) {
+		return false // above text, K or MP2 is no symbol of a quantity
+	}
 	return !slices.ContainsFunc(words, isRare) || namesSMILES(text) || last == "id" || last == "name" ||
-		!isRare(last) && !strings.ContainsAny(text, " /")
+		len(last) > 1 && !isRare(last) && !strings.ContainsAny(text, " /")
+}
+
+func wordsOf(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+func opensRemark(text string) bool {
+	words := wordsOf(text)
+	return len(words) > 0 && remarkOpeners[words[0]]
+}
+
+// isAbbreviation reports whether text is no usual name, and is in capitals or has a digit inside, as JAK2, H2O and sto-3g do.
+func isAbbreviation(text string) bool {
+	return (text == strings.ToUpper(text) || hasDigit(strings.TrimRight(text, "0123456789"))) && len(strings.Join(wordsOf(text), "")) > 1 && !isUsualName(strings.ToLower(text), false)
 }
 
 // namesAlike reports whether a cell differs from text in lower case only by its digits, as ligand2 does from ligand1.

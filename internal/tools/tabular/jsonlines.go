@@ -36,6 +36,7 @@ func (r *jsonRows) next() ([]cell, error) {
 		}
 		return nil, lineError(r.line(), "%w", err)
 	}
+	r.lines.unended = false // the closing bracket ends a row
 	switch {
 	case len(r.members) == 0:
 		return nil, lineError(r.line(), "the row is empty")

@@ -112,7 +112,7 @@ func TestNoWordForANumberMakesARowAHeader(t *testing.T) {
 		{"aspirin,%[1]s,%[1]s,%[1]s", "caffeine,6.5,1,4\nnaproxen,7.2,2,5\n"},
 		{"%s", "6.5\n7.2\n"},
 	} {
-		for _, word := range []string{"oops", "toxic", "no value", "no_value", "wrong structure", "poor solubility", "insoluble (DMSO)", "n.a.", "TODO"} {
+		for _, word := range []string{"oops", "toxic", "no value", "no_value", "wrong structure", "poor solubility", "insoluble (DMSO)", "n.a.", "TODO", "salt", "x", "low_yield", "inactive (10 µM)", "noData"} {
 			for _, title := range []string{"", "Screen 4\n\n"} {
 				file := title + fmt.Sprintf(table.first, word) + "\n" + table.body
 				if _, schema, err := read(t, file, Options{}); err == nil {
@@ -128,6 +128,10 @@ func TestNoWordForANumberMakesARowAHeader(t *testing.T) {
 func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	for body, headers := range map[string][]string{
 		"caffeine,6.5\nnaproxen,7.2\n": {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
+		"urea,1.5\nbenzene,2.5\n": {
+			"cmpdname,xlogp", "iupac,expt", "system,dE", "hit,LE", "Variant,fitness", "solvent,yield", "catalyst,ee", "element,Z", "T,P",
+			"mutant,Tm", "peptide,MIC", "inhibitor,IC50", "Substanz,Masse", "thing,ΔG", "thing,uptake (mg/g)", "enzyme,turnover",
+		},
 		"Z1,-6.5\nZ2,-7.2\n": {
 			"pdb,resolution", "pose,dG", "cmpd,rmsd", "molid,exp", "Entry,GlideScore", "lig,ddG", "complex,RMSD", "hit,ChemScore",
 		},
@@ -144,6 +148,27 @@ func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	}
 }
 
+func TestAnAbbreviationWithADigitIsData(t *testing.T) {
+	checkOutcomes(t, []outcome{
+		{file: "JAK2\nEGFR\nBRAF\n", rows: `("JAK2")("EGFR")("BRAF")`},
+		{file: "JAK2\nCDK2\nCDK4\n", rows: `("JAK2")("CDK2")("CDK4")`},
+		{file: "H2S\nmethane\n", rows: `("H2S")("methane")`},
+		{file: "MP2,cc-pVDZ\nHF,sto-3g\n", rows: `("MP2", "cc-pVDZ")("HF", "sto-3g")`},
+		{file: "HF,sto-3g\nMP2,cc-pVDZ\n", rows: `("HF", "sto-3g")("MP2", "cc-pVDZ")`},
+		{file: "H2O,18\nCO2,44\n", rows: `("H2O", 18)("CO2", 44)`},
+		{file: "GENE1\nEGFR\nBRAF\n", refusal: askHeader},
+		{file: "V1\nEGFR\nBRAF\n", refusal: askHeader},
+	})
+}
+
+func TestAClosedRowOfJSONIsEnded(t *testing.T) {
+	table, err := Open(strings.NewReader("[1]\n[2]"), Options{Format: JSONLines})
+	require.NoError(t, err)
+	_, err = table.Survey(func(uint64) {})
+	require.NoError(t, err)
+	require.False(t, table.Unended())
+}
+
 func TestACommaInACommaFileIsNotTakenForThousands(t *testing.T) {
 	const scores = "name,score\naspirin,\"-7,523\"\nurea,\"-3,250\"\n"
 	checkOutcomes(t, []outcome{
@@ -158,6 +183,9 @@ func TestACommaInACommaFileIsNotTakenForThousands(t *testing.T) {
 		{file: "\"-7,5\",2.125\n\"1,5\",3.250\n", refusal: askDecimal},
 		{file: "180.159,\"1,2\"\n181.159,4\n", rows: `(180.159, "1,2")(181.159, "4")`},
 		{file: "0.5,\"2,125\",\"1,2\"\n1.5,950,\"2,6\"\n", rows: `(0.5, 2125, "1,2")(1.5, 950, "2,6")`},
+		{file: "mw,atoms\n180.159,\"0,1\"\n46.069,\"1,2\"\n", rows: `(180.159, "0,1")(46.069, "1,2")`},
+		{file: "180.159,\"1,200\"\n46.069,950\n", rows: "(180.159, 1200)(46.069, 950)"},
+		{file: "1.250,\"-7,523\"\n950,-2\n", refusal: askDecimal},
 		{file: "1,2.125\n2,3.250\n", rows: "(1, 2.125)(2, 3.25)"},
 		{file: "0.5,\"12,15\"\n1.5,\"4,7\"\n", rows: `(0.5, "12,15")(1.5, "4,7")`},
 	})

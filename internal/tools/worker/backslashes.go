@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -96,9 +97,38 @@ const doubleBond = `=(?:[CNPScnps]|\[[^\]]+\])`
 
 // checkEscapes refuses a tuple's text that has a control character if it is read with escapes, and a SMILES if it is not.
 func checkEscapes(line []byte) error {
-	if part := markedRingAtom.Find(bytes.ReplaceAll(line, []byte(`\\`), []byte("/"))); part != nil {
+	if part := markedRingAtom.Find(withoutPlainBreaks(bytes.ReplaceAll(line, []byte(`\\`), []byte("/")))); part != nil {
 		return fmt.Errorf(`%.60s may be part of a SMILES, or hold an escape; print the result with tabs between its values, `+
 			`or write \\ for a backslash and \u000a for a line break`, part)
 	}
 	return nil
+}
+
+var (
+	// chainBreak matches a \n that no ring's label or branch follows. As an aromatic atom it would need a ring that is open already.
+	chainBreak = regexp.MustCompile(`\\n[\[cnos]`)
+	// lastWord matches text that ends in a word, which it captures. A word may be a SMILES.
+	lastWord = regexp.MustCompile(`(?s)^(?:.*(?:[\s"',;|]|\\[nt]))?(.*)$`)
+	// ringLabel matches a bracket atom too, whose digits are no labels.
+	ringLabel = regexp.MustCompile(`\[[^\]]*\]|%\d\d|\d`)
+)
+
+// withoutPlainBreaks puts a space for each \n that cannot be an atom, as between CC=C and c1ccccc1.
+func withoutPlainBreaks(line []byte) []byte {
+	plain, start := bytes.Clone(line), 0
+	for _, at := range chainBreak.FindAllIndex(line, -1) {
+		if !hasOpenRing(lastWord.FindSubmatch(line[start:at[0]])[1]) {
+			copy(plain[at[0]:], "  ")
+		}
+		start = at[0]
+	}
+	return plain
+}
+
+func hasOpenRing(smiles []byte) bool {
+	open := map[string]bool{}
+	for _, label := range ringLabel.FindAll(smiles, -1) {
+		open[string(label)] = label[0] != '[' && !open[string(label)]
+	}
+	return slices.Contains(slices.Collect(maps.Values(open)), true)
 }

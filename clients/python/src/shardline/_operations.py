@@ -24,6 +24,8 @@ Fields = Sequence[object]
 
 # One step of a move is short for the other users of its shard.
 _MOVED_AT_ONCE = 16384
+# So many other float fields make 16 bags. More would cover most shards anyway.
+_MOST_DIRECTED_FLOATS = 3
 _OTHER_NUMBER: dict[type, type] = {int: float, float: int}
 
 
@@ -175,7 +177,13 @@ def top(
 
 
 def rank(
-    space: str, pattern: Fields, field: int | None, limit: int, lowest: bool, timeout: float | None
+    space: str,
+    pattern: Fields,
+    field: int | None,
+    limit: int,
+    lowest: bool,
+    strict_types: bool,
+    timeout: float | None,
 ) -> Steps[list[Tuple]]:
     """Rank the matches, but refuse if one of the best is left out for having -11 for -11.0."""
     position = top(space, pattern, field, limit, lowest).request["field"]
@@ -215,7 +223,10 @@ def rank(
         return found
 
     def find(fields: Fields) -> Steps[list[Tuple]]:
-        """Split an open field by kind only once it lets a foreign tuple in."""
+        """Ask each bag by itself. Of many, split an open field only once a foreign tuple is in."""
+        for i in floats:
+            if fields[i] is ANY and len(floats) <= _MOST_DIRECTED_FLOATS:
+                return (yield from both_kinds(fields, i))
         found = yield from most_that_fit(fields)
         for i in floats:
             if fields[i] is ANY and not all(_fits_as_number(pattern[i], t[i]) for t in found):
@@ -223,9 +234,11 @@ def rank(
         return found
 
     kinds = _both_kinds(pattern[position])
-    if not kinds:
+    if not kinds or (strict_types and pattern[position] is not ANY):
         return list((yield ask(pattern)))
     floats = [i for i, f in enumerate(pattern) if getattr(f, "kind", f) is float and i != position]
+    if strict_types:
+        floats = []
     best = yield from both_kinds(
         [ANY if i in floats else f for i, f in enumerate(pattern)], position
     )

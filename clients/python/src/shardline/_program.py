@@ -66,6 +66,7 @@ class Command:
         self._lock = threading.RLock()
         self._process: subprocess.Popen[bytes] | None = None
         self._is_stopped = False
+        self.variables: dict[str, str] = {}
 
     def interrupt(self) -> None:
         """Tell the program to end. A signal handler may do this, but could not wait for it."""
@@ -136,6 +137,7 @@ class Command:
             "SHARDLINE_TOKEN": target.token,
             "SHARDLINE_CLUSTER": f"{self._client.cluster or 0:x}",
             TRUST_VARIABLE: os.environ.get(TRUST_VARIABLE, ""),
+            **self.variables,
         }
         if not target.ca:
             yield settings

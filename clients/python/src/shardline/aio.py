@@ -294,10 +294,11 @@ class Space:
         field: int | None = None,
         limit: int = 10,
         lowest: bool = False,
+        strict_types: bool = False,
         timeout: float | None = None,
     ) -> list[Tuple]:
         return await self._drive(
-            _operations.rank(self.name, pattern, field, limit, lowest, timeout)
+            _operations.rank(self.name, pattern, field, limit, lowest, strict_types, timeout)
         )
 
     async def held(self, *pattern: object, timeout: float | None = None) -> AsyncIterator[HeldJob]:
