@@ -6,8 +6,8 @@ import time
 import pytest
 
 import shardline
-from shardline._fields import encode_pattern
 from shardline import _wire
+from shardline._fields import encode_pattern
 
 JOB = ("job", int)
 CUTOFF = ("cutoff", float)
