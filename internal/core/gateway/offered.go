@@ -21,7 +21,11 @@ func waitsByOffer(r *wire.Request) bool {
 func (t *openTake) reserveAlone() {
 	shard := t.shards[0]
 	t.isDry = false
-	t.reserving = t.gateway.call(shard, &command.Reserve{Query: t.query()}, func(a *command.Answer) {
+	var ask command.Command = &command.Queue{Query: t.query()}
+	if t.gateway.clusterVersion() < command.Needs(ask) {
+		ask = &command.Reserve{Query: t.query()}
+	}
+	t.reserving = t.gateway.call(shard, ask, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Dry:
 			t.isDry = true

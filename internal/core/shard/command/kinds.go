@@ -50,6 +50,7 @@ const (
 	KindReaders     Kind = 96
 	KindStandby     Kind = 100
 	KindCarry       Kind = 101
+	KindQueue       Kind = 110
 )
 
 // makers make an empty command of each kind.
@@ -81,6 +82,7 @@ var makers = [128]func() Command{
 	KindWatch:       func() Command { return new(Watch) },
 	KindRecheck:     func() Command { return new(Recheck) },
 	KindReserve:     func() Command { return new(Reserve) },
+	KindQueue:       func() Command { return new(Queue) },
 	KindDecline:     func() Command { return new(Decline) },
 	KindCount:       func() Command { return new(Count) },
 	KindScan:        func() Command { return new(Scan) },
@@ -133,6 +135,7 @@ func (*Read) Kind() Kind        { return KindRead }
 func (*Watch) Kind() Kind       { return KindWatch }
 func (*Recheck) Kind() Kind     { return KindRecheck }
 func (*Reserve) Kind() Kind     { return KindReserve }
+func (*Queue) Kind() Kind       { return KindQueue }
 func (*Decline) Kind() Kind     { return KindDecline }
 func (*Count) Kind() Kind       { return KindCount }
 func (*Scan) Kind() Kind        { return KindScan }

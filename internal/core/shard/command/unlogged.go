@@ -2,7 +2,7 @@ package command
 
 // A leader answers these commands without logging them.
 
-//msgp:tuple Read Watch Recheck Reserve Decline Count Scan Top Hold Home Inspect BagVersions Attestation
+//msgp:tuple Read Watch Recheck Reserve Queue Decline Count Scan Top Hold Home Inspect BagVersions Attestation
 
 // Read returns a match.
 type Read struct {
@@ -40,6 +40,10 @@ type Recheck struct{ Space, Token uint64 }
 // Reserve waits for a free match and answers with its reservation's token. It sends Dry when
 // it starts to wait.
 type Reserve struct{ Query }
+
+// Queue is a Reserve that stands for one taker of a directed pattern, and ends when that taker does.
+// Once it has waited, no other take gets the match that it is offered.
+type Queue struct{ Query }
 
 // Decline gives up a reservation.
 type Decline struct{ Token uint64 }

@@ -17,7 +17,7 @@ import (
 func Needs(command Command) uint32 {
 	later := false
 	switch c := command.(type) {
-	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Undo, *Renumber:
+	case *Standby, *Carry, *Ship, *Abandon, *Arrivals, *Turn, *Readers, *Requeue, *Queue, *Undo, *Renumber:
 		return wire.Version3
 	case *Take:
 		later = c.Lease != nil && c.Lease.Shared || c.Move != nil

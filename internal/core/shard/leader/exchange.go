@@ -12,6 +12,7 @@ import (
 // A gateway's Reserve can outlast the take that it was for, so an offer may hold the oldest match for
 // nobody. A take is therefore never given a match that is behind an offered one. It gets the offered one,
 // and the offer gets its next free match, which is usually the take's, so its taker is not starved.
+// A firm offer is exempt: it has a taker, and that taker came first.
 
 // exchangeWithOffers gives held, a take's reservation, the offered matches that should be taken before
 // its own. It keeps to the size of a batch.
@@ -123,7 +124,7 @@ func (l *leader) compareOffers(a, b *reservation) int {
 func (l *leader) offersBefore(g *group, p place, onlyForemost bool) (ahead []*reservation) {
 	for _, offered := range l.reservations.offers {
 		switch {
-		case offered.count != 1:
+		case offered.count != 1 || offered.isFirm:
 		case onlyForemost && len(ahead) > 0:
 			if l.compareOffers(offered, ahead[0]) < 0 && l.holdsMatch(offered, g) {
 				ahead[0] = offered

@@ -118,6 +118,23 @@ func TestABlockedTakeGetsAnOfferedMatchBeforeANewOne(t *testing.T) {
 	require.Equal(t, []item{{"a", 1, 1}}, itemsOf(blocked))
 }
 
+func TestATakerThatWaitedByOfferKeepsItsMatchFromLaterTakers(t *testing.T) {
+	first, second := item{"a", 1, 1}, item{"a", 2, 2}
+	narrow, wide := query{"a", 1}.pattern(), query{"a", -1}.pattern()
+	for name, outs := range map[string][][]item{"one out": {{first, second}}, "two outs": {{first}, {second}}} {
+		r := newRig(t, 1)
+		r.raiseVersion()
+		offer := r.do(&command.Queue{Query: queryOf(narrow)})
+		later := r.do(r.request(&command.Take{Pattern: wide}))
+		for _, items := range outs {
+			r.do(r.request(outOf(items...)))
+		}
+		require.Equal(t, []item{second}, itemsOf(later), name)
+		commit := &command.Take{Pattern: narrow, IfNone: command.Once, Token: offer.Token}
+		require.Equal(t, []item{first}, itemsOf(r.do(r.request(commit))), name)
+	}
+}
+
 func TestATakeOfAHotTupleWinsInASpaceThatHasHadAPriority(t *testing.T) {
 	r := newRig(t, 1)
 	r.raiseVersion()

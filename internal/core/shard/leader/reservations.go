@@ -52,6 +52,8 @@ type reservation struct {
 	offeredAt time.Duration
 	offeredTo topology.NodeID
 	ended     bool
+	// isFirm is set on an offer to a taker that has waited for its turn.
+	isFirm bool
 }
 
 type reservations struct {
@@ -200,6 +202,7 @@ func (l *leader) offer(c *call, held *reservation) uint64 {
 		return 0
 	}
 	held.token, held.offeredAt, held.offeredTo = l.host.env.Random()|1, l.now(), c.ticket.Caller()
+	held.isFirm = c.isQueued && c.blocked
 	l.reservations.offers[held.token] = held
 	l.reservations.byAge = append(l.reservations.byAge, held)
 	return held.token
