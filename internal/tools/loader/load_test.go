@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/client/session"
+	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/tools/bulk"
@@ -269,6 +271,30 @@ func numbersFollowAMoveDuringTheLoad(l lab) {
 	o.Header = new(true)
 	l.mustLoad(l.save("a.csv", "name\nmol0\n"), o)
 	require.Equal(l, map[string][]uint64{"mol0": {10}}, l.jobs())
+}
+
+// The load has read the space's records before the move stores its own.
+func TestAPlanAndAMoveTakeTurns(t *testing.T) {
+	t.Parallel()
+	target := newLab(t, startSpace(t))
+	var made admin.Space
+	require.NoError(t, target.space.Session.Admin(t.Context(), admin.CreateSpace, admin.Space{Name: "staging"}, &made))
+	staging := target
+	staging.space.ID = made.ID
+	staging.mustLoad(staging.save("a.csv", "name\nmol0\n"), header())
+
+	stale := newLedger(target.name, nil)
+	require.NoError(t, stale.read(t.Context(), target.space))
+	pattern, err := tuple.Append(nil, target.name, tuple.Int, tuple.String)
+	require.NoError(t, err)
+	_, err = target.space.Session.Move(t.Context(), wire.Request{Space: made.ID, ToSpace: target.space.ID, Pattern: pattern}, func() {})
+	require.NoError(t, err)
+	late := &plan{ID: "late", Rows: 1}
+	stale.add(late)
+	require.ErrorIs(t, stale.record(t.Context(), target.space, late), &errcode.Error{Code: errcode.IDMismatch})
+
+	target.mustLoad(target.save("b.csv", "name\nmol1\n"), header())
+	require.Equal(t, map[string][]uint64{"mol0": {0}, "mol1": {1}}, target.jobs())
 }
 
 func swappedHeaders(l lab) {

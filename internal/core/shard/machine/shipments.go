@@ -52,8 +52,10 @@ func (m *Machine) shardsOfPick(c *command.Take, pick *command.Pick) []uint32 {
 		}
 		for _, span := range picked.Spans {
 			m.store.Visit(m.bag(c.Space, c.Area.At(pick.Priority), signature), span.First, span.End, func(_ uint64, t []byte) {
-				m.fields = tuple.Fields(t, m.fields)
-				shards[placement.Shard(m.fields, signature)] = true
+				if len(shards) < int(placement.Shards) {
+					m.fields = tuple.Fields(t, m.fields)
+					shards[placement.Shard(m.fields, signature)] = true
+				}
 			})
 		}
 	}
