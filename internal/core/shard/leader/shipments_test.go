@@ -49,6 +49,21 @@ func TestAShipmentLeavesOnlyOnceItsTargetExpectsIt(t *testing.T) {
 	require.Equal(t, []command.Stage{command.Coming, command.Withdrawn, command.Coming, command.Complete}, r.far.stages)
 }
 
+func TestAShipmentIsNotCutShortByItsSearch(t *testing.T) {
+	r := newRig(t, 1)
+	const count = 20_000
+	var tuples []byte
+	for key := range count {
+		tuples = append(tuples, encode("a", key, key%2)...)
+	}
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: count, Tuples: tuples}}}}))
+	move := shipAll(r, false).(*command.Ship)
+	move.Pattern, move.Max = encode("a", tuple.Int, tuple.Where(tuple.Int).Gt(0)), count
+	answer := r.do(move)
+	r.pass(5*env.TickInterval, env.TickInterval)
+	require.EqualValues(t, count/2, answer.Outcome.Count)
+}
+
 func TestANewLeaderWithdrawsAShipment(t *testing.T) {
 	r := newRig(t, 1)
 	r.do(r.request(someItems()))
