@@ -2,25 +2,45 @@
 
 ## The problem
 
-A move takes a batch and posts it to the target shard through the source's outbox. If the target fails in between, the batch is in neither space, and `rdp` and `wait` in the target space miss it (bug 262).
-**This is still open.** The options below were checked against the code, and none was built or measured.
+A move takes a batch and posts it to the target shard through the source's outbox. If the target failed in between, the batch was in neither space, and `rdp` and `wait` in the target space missed it (bug 262).
+Earlier fixes had also put three rounds of questions before every batch, and two scans before every move.
+
+## Options
+
+Only the last was built.
 
 | Option | What speaks against it |
 |---|---|
 | A probe asks all shards for their outboxes before it says "none" | Any shard may be a source. Every `rdp` that misses would cost a call to each, and one shard that is down would stop all of them. |
-| `Room` leaves a note in the target leader's memory | The batch is delayed by the loss of that very leader. |
-| The mover writes a marker, as a load does | A killed mover leaves it, and `wait` never ends. Probes ignore it. |
-| That marker, with a time limit | The source can be down for longer than any limit, and then the answer is wrong again. |
+| A note in the target leader's memory | The batch is delayed by the loss of that very leader. |
+| The mover writes a marker, as a load does | A killed mover leaves it, and `wait` never ends. With a time limit, the source can be down for longer. |
 | The catalog lists the spaces that moves go to | Gateways act on cached views, so a probe may not have heard. |
 | The tuples stay in the source, like claims, until they are delivered | That mends `wait` in the old space, and tells the new one nothing. |
+| The gateway logs a notice on each target, which fences the sources before it says "none" | It needs a commit on every shard that a pattern could go to, and fences against takes that come late. |
+| One notice for many batches | A probe would depend on the source after the move had been acknowledged, and a steady feeder would never let it end. |
+| **The source announces each batch through its outbox** | Two more commits for each batch. |
 
-## What would be sound
+## The design
 
-1. `Room` becomes a logged notice on each target shard: its space, the pattern, the source shards, and a number.
-2. The move's take carries that number, and a source refuses a take whose number it has fenced.
-3. While a notice overlaps a probe's pattern, the target's leader holds back "none". It has each source log a fence for the number and deliver its outbox, as `Arrivals` does, and then logs the notice's end.
-   So a dead mover blocks nothing, and a probe waits only for the shards that may owe it tuples.
+The outbox orders "coming", the tuples and "complete", so no fence is needed, and a dead mover leaves nothing that the source's leader does not clear. The replicas decide from the log alone whether a batch may leave.
+Only the shards that the picked tuples belong on are told. The announcement's arrival also shows a majority and room there, so the round of `Room` calls is gone.
 
-Without the fence, a take that was delayed could commit after its notice had ended. The design needs new replicated state on both sides, with checkpoints and backups, three logged commands, and
-calls from one leader to others outside the outbox. Every source of "none" must heed it: directed probes, both rounds of an open one, a claim's reads, and watches. It also adds a commit on every possible target to each batch.
-It was left out because that could not be built and put through the simulation and the probe's model in the time that remained.
+A probe waits only for the shipments that were announced when it first found no match. Waiting for an instant with none would starve it beside a move from many shards.
+Counts, scans and `top` do not wait, and may miss a batch as before. Nor does an update that can create its tuple.
+
+The same message carries whether the batch may be a load's, which is how bug 352 was fixed.
+
+## Measured
+
+Three nodes and 64 shards on four cores of a busy machine, where equal runs differed twofold. The last column has this design with the longer search.
+
+| | Before | Announced | And the longer search |
+|---|--:|--:|--:|
+| 2 million tuples, plain to plain | 0.6 and 0.7 s | 1.0 to 1.4 s | Too noisy |
+| The same, plain to keyed | 1.3 and 1.7 s | 3.0 and 4.2 s; 1.7 s once placing stopped early | Too noisy |
+| One tuple over HTTP | 4 to 9 ms | 4 to 10 ms | Too noisy |
+| 600 matches of a range under small thresholds, plain to keyed | 76 batches, 2.4 and 3.0 s | Not run | 1 batch, 0.08 s |
+| The same, back from 64 shards | 91 batches, 1.6 and 3.6 s | Not run | 64 batches, 1.7 and 2.1 s |
+
+My first guess was that dropping the rounds would make small moves quick. Under the fault check's load it did not: two commits cost as much as the rounds had.
+The batches were small because a take stops where its search's budget ends. A shipment now searches on for up to 100 ms.

@@ -27,11 +27,11 @@ Heaps stayed under 40 MiB after 100 s. Whether the heap still fills at the full 
 
 ## Causes in the product
 
-None of these is mended. Each is worse with small thresholds, and changing those would change the check.
+Only the first has been worked on. Each is worse with small thresholds, and changing those would change the check.
 
 | Request | Seen | Cause | What might mend it |
 |---|---|---|---|
-| A move to another space | With the light load, 449 tuples took 139 s. The check allows 250 ms for each, so that rate fails on a shipment of 600. | A batch had one to three tuples, as in 0.2. Each batch now first asks all its shards for their turn, and then all its targets for room. That took about 70 ms on an idle cluster. | Keep the turn and the answer about room for some time across a move's batches. Find out why batches end so early. |
+| A move to another space | With the light load, 449 tuples took 139 s. The check allows 250 ms for each, so that rate fails on a shipment of 600. | A batch had one to three tuples, as in 0.2. Each batch now first asks all its shards for their turn, and then all its targets for room. That took about 70 ms on an idle cluster. | Done: a turn lasts a second, no round asks for room, and [a batch's search goes on](batches-between-spaces.md#measured). Each batch has two more commits, though. Three runs of the light load on four busy cores were too starved to show whether the rate now holds. |
 | A directed `top` or `rdp` by a range | The light load's one stall was such a `top`, just after four stores were damaged. Under the full load they took up to 40 s, mostly while replicas were being rebuilt. | Not traced. A guess is a search of cold blocks of four tuples, by a replica without the bag's index. | Trace that first. It may also be the `rdp` that once failed on an idle machine. |
 | An open `top` | Up to 15 s, starved | By reading: a large one asks four shards at a time and never widens, so 64 shards take 16 round trips. Small thresholds make any of two or more tuples large. | Widen while the answers still fit. |
 | An open `wait` | A median of 8 to 11 s, starved | By reading: three probes in a row, each of two rounds that begin with four shards and gain four in 100 ms. | Run the rounds wider. |

@@ -7,4 +7,4 @@
 - **Not chosen.** Counting across all spaces would make a new space's numbers depend on other users' loads. Giving new numbers in a move would cut jobs off from their earlier results. Comparing the jobs themselves would scan both bags, and miss those that are done.
 - **Tests.** `cli.TestNoMoveGivesTwoRowsOneNumber`, and `test_no_move_gives_two_rows_one_number` in Python.
 - **Cost.** A move between spaces whose second field may be an int makes two scans first, so it also waits for the shards that hold those records. With numbered loads it makes two more, and a count for each load. There is a new kind of record in the loading area, which older releases ignore.
-- **Limit.** A load looks for such records just before it stores its plan, and a move reads the plans just before it stores its record. If both fall within the same few milliseconds, neither sees the other.
+- **Limit.** A load looks for such records just before it stores its plan, and a move reads the plans just before it stores its record. If both fall within the same few milliseconds, neither sees the other. That was [bug 385](385-load-beside-a-move.md), and the scans were [bug 352](352-move-waited-for-the-records-of-loads.md).
