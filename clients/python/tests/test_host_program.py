@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 
@@ -151,6 +151,25 @@ def test_a_given_address_is_tried_before_all_but_one_learned_address():
     dialer.addresses += [f"hidden:{port}" for port in range(1, 9)]
     dialer._last = "balancer:1"
     assert dialer.candidates()[1] == "balancer:1"
+
+
+@pytest.mark.parametrize("given", [1, 9])
+def test_no_node_is_tried_first_twice_before_all_have_been(given):
+    with ExitStack() as stack:
+        refusing = [stack.enter_context(socket.socket()) for _ in range(9)]
+        for each in refusing:
+            each.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{each.getsockname()[1]}" for each in refusing]
+        dialer = _dial.Dialer(_dial.Target(tuple(addresses[:given]), "", ""))
+        dialer.learn(addresses)
+        dialer._last = "gone:1"
+        tried = []
+        for _ in range(18):
+            tried.append(dialer.candidates()[0])
+            with pytest.raises(OSError):
+                dialer.open(tried[-1], {})
+    assert sorted(tried[:9]) == sorted(addresses)
+    assert tried[9:] == tried[:9]
 
 
 def test_a_copy_begins_with_a_given_address():

@@ -88,10 +88,12 @@ func (c *Cluster) sendAsk(a *openAsk) {
 	// The leader may keep its majority and still be out of this node's reach.
 	a.sends++
 	if a.sends > directAsks {
-		if relay := c.Neighbour(); relay != 0 && relay != a.sentTo {
-			relayed := a.ask
-			relayed.Origin = uint64(c.me.ID)
-			c.post(relay, kindAsk, &relayed)
+		relayed := a.ask
+		relayed.Origin = uint64(c.me.ID)
+		for _, relay := range c.detours() {
+			if relay != a.sentTo {
+				c.post(relay, kindAsk, &relayed)
+			}
 		}
 	}
 }

@@ -24,7 +24,7 @@ type leaderTable struct {
 	unknown int
 	// changed are the shards to tell the App about.
 	changed []uint32
-	// sought are the groups whose guess has a seekUntil.
+	// sought are the groups whose guess has a seekUntil or is wanted.
 	sought                []uint32
 	nextSearch, nextSweep time.Duration
 	sweep                 int
@@ -36,6 +36,9 @@ type leaderGuess struct {
 	term      uint64
 	seekUntil time.Duration
 	sought    bool
+	// wanted is set if another node has asked this one, which has no replica. Only the replicas are
+	// then asked in turn, so questions cannot go round in a circle.
+	wanted bool
 }
 
 func (t *leaderTable) open(groups int) {
@@ -114,7 +117,19 @@ func (c *Cluster) Refresh(shard uint32) {
 func (c *Cluster) seek(group uint32, duration time.Duration) {
 	guess := &c.leaders.groups[group]
 	guess.seekUntil = max(guess.seekUntil, c.awake+duration)
-	if !guess.sought {
+	c.listSought(group)
+}
+
+// seekForAnother has the answer ready for the next time that this node is asked as a detour.
+func (c *Cluster) seekForAnother(group uint32) {
+	if int(group) < len(c.leaders.groups) && len(c.state.Members) <= smallCluster && !c.state.Groups[group].Holds(uint64(c.me.ID)) {
+		c.leaders.groups[group].wanted = true
+		c.listSought(group)
+	}
+}
+
+func (c *Cluster) listSought(group uint32) {
+	if guess := &c.leaders.groups[group]; !guess.sought {
 		guess.sought, c.leaders.sought = true, append(c.leaders.sought, group)
 	}
 }
@@ -141,19 +156,21 @@ func (c *Cluster) tickLeaders() {
 	}
 	t.nextSearch = c.awake + searchGap*time.Duration(1+len(t.sought)/(searchBatch+2))
 	questions := map[uint64][]uint32{}
-	// A neighbour may see replicas that this node cannot.
-	neighbour := uint64(c.Neighbour())
+	// Another node may see replicas that this one cannot.
+	detours := c.detours()
 	t.sought = slices.DeleteFunc(t.sought, func(group uint32) bool {
 		guess := &t.groups[group]
-		if guess.seekUntil != 0 {
+		if guess.seekUntil != 0 || guess.wanted {
 			for _, node := range c.state.Groups[group].Holders() {
 				questions[node] = append(questions[node], group)
 			}
-			if neighbour != 0 && !c.state.Groups[group].Holds(neighbour) {
-				questions[neighbour] = append(questions[neighbour], group)
+		}
+		for _, node := range detours {
+			if guess.seekUntil != 0 && !c.state.Groups[group].Holds(uint64(node)) {
+				questions[uint64(node)] = append(questions[uint64(node)], group)
 			}
 		}
-		guess.sought = guess.seekUntil > t.nextSearch
+		guess.sought, guess.wanted = guess.seekUntil > t.nextSearch, false
 		if !guess.sought {
 			guess.seekUntil = 0
 		}
@@ -201,6 +218,7 @@ func (c *Cluster) askOneGroupForLeaders() {
 func (c *Cluster) onWhoLeads(from NodeID, m *whoLeads) {
 	var known leaders
 	for _, group := range m.Groups {
+		c.seekForAnother(group)
 		if node, ok := c.Leader(group); ok {
 			known.Leaders = append(known.Leaders, leadership{group, c.leaders.groups[group].term, uint64(node)})
 		}

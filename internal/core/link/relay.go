@@ -31,13 +31,16 @@ type route struct {
 	via topology.NodeID
 }
 
-// relaysFor returns the nodes to try as relays: the shard's other replicas and a neighbour.
+// relaysFor returns the nodes to try as relays: the shard's other replicas, a neighbour and a few more.
 func (l *Links) relaysFor(s *stream) []topology.NodeID {
-	relays := l.router.View().Replicas(s.shard)
-	if neighbour := l.router.Neighbour(); neighbour != 0 && !slices.Contains(relays, neighbour) {
-		relays = append(relays, neighbour)
+	view, self := l.router.View(), l.router.Self()
+	relays := view.Replicas(s.shard)
+	for _, node := range append(view.Detours(self, l.env.Random()), l.router.Neighbour()) {
+		if node != 0 && !slices.Contains(relays, node) {
+			relays = append(relays, node)
+		}
 	}
-	return slices.DeleteFunc(relays, func(node topology.NodeID) bool { return node == s.leader.node || node == l.router.Self() })
+	return slices.DeleteFunc(relays, func(node topology.NodeID) bool { return node == s.leader.node || node == self })
 }
 
 // routeSilence is how long the stream's route has carried nothing that was asked for.

@@ -39,6 +39,8 @@ type client struct {
 	cannotResend bool
 	// servesHTTP, with cannotResend, makes it like the session of a node's HTTP requests.
 	servesHTTP bool
+	// machine, if set, makes it ask for advice. It only notes where it was last advised to go.
+	machine, advisedTo string
 
 	stamp, lastStamp uint64
 	stampAt          time.Duration
@@ -201,6 +203,9 @@ func (c *client) receive(reply *wire.Reply) {
 	if reply.Stamp != 0 {
 		c.stamp, c.stampAt = reply.Stamp, c.s.Now()
 	}
+	if reply.Redirect {
+		c.advisedTo = reply.Addrs[0]
+	}
 	if reply.Seq == 0 {
 		return // a ping's
 	}
@@ -265,7 +270,7 @@ func (c *client) reconnect() {
 			conn.toClient(c.reconnect)
 		}
 	})
-	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend}
+	hello := &wire.Hello{Version: wire.Version, Client: c.id, Claims: slices.Clone(c.claims), Resends: !c.cannotResend, Machine: c.machine}
 	conn.toServer(func() {
 		var welcome wire.Welcome
 		conn.gateway, welcome = n.Gateway().Connect(conn, hello)

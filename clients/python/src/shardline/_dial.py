@@ -122,17 +122,21 @@ class Dialer:
         # The number of the only cluster that may serve, once that is known.
         self.cluster = cluster
         self._last = ""
+        # The addresses that have been tried, the latest last.
+        self._tried: tuple[str, ...] = ()
         self._wait = _LEAST_WAIT
         # How long the last connection took to open.
         self.greeting_seconds = 0.0
 
     def candidates(self) -> list[str]:
-        """Shuffle the nodes, so that clients spread out, and do not start with the one just left.
+        """Take the nodes in turn, since several may accept a client that they cannot serve.
 
+        Those never tried come first, and are shuffled so that clients spread out.
         A firewall may hide all but those that the user gave. So they come next after the first,
         and before all others until a connection has been made.
         """
-        order = sorted(self.addresses, key=lambda each: (each == self._last, os.urandom(4)))
+        turns = {each: turn for turn, each in enumerate((*self._tried, self._last))}
+        order = sorted(self.addresses, key=lambda each: (turns.get(each, -1), os.urandom(4)))
         free = 1 if self._last else 0
         order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
         return order
@@ -172,6 +176,7 @@ class Dialer:
         return self._open(address, hello)  # it serves a client that can reach no other
 
     def _open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
+        self._tried = (*(each for each in self._tried if each != address), address)
         began = time.monotonic()
         try:
             connection = self._greet(address, hello)
