@@ -233,3 +233,24 @@ func TestADatedRevocationEndsEarlierCredentialsAndSparesLaterOnes(t *testing.T) 
 		}
 	}
 }
+
+func TestFirstTokensKeepTheirAgeThroughAnOlderProgramsRenewal(t *testing.T) {
+	earlier, _ := newFolder(t)
+	dated := DateRecord(Record{Grant: Grant{Name: "worker"}}.Setting(), time.Now())
+	later, _ := newFolder(t)
+	for folder, isValid := range map[Folder]bool{earlier: false, later: true} {
+		require.NoError(t, folder.Renew(nil, nil, time.Hour))
+		// Releases before 0.3 write back only these keys.
+		var kept struct {
+			CA, Certificate, Key string
+			Tokens               []struct{ Name, Role, Hash string }
+		}
+		text, err := os.ReadFile(folder.Path(NodeFile))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(text, &kept))
+		require.NoError(t, folder.write(NodeFile, encode(kept)))
+
+		_, err = load(t, folder).Authenticate(tokenIn(t, folder.Path(WorkerFile)), settings{dated.Key: dated.Value})
+		require.Equal(t, isValid, err == nil, "%v", err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/connfile"
@@ -26,12 +27,22 @@ const (
 // keyPair is a certificate and its key, as PEM.
 type keyPair struct{ certificate, key []byte }
 
+// newAuthority puts the time in the subject, where no release's renewal can lose it.
 func newAuthority() (keyPair, error) {
+	made := strconv.FormatInt(time.Now().UnixNano(), 10)
 	return sign(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Shardline cluster " + rand.Text()[:8]},
+		Subject:               pkix.Name{CommonName: "Shardline cluster " + rand.Text()[:8], SerialNumber: made},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true,
 	}, authorityValidity, nil)
+}
+
+// madeAt returns when newAuthority made an authority, in Unix nanoseconds. It is zero for those of releases before 0.3.
+func madeAt(authority *x509.Certificate) int64 {
+	if made, err := strconv.ParseInt(authority.Subject.SerialNumber, 10, 64); err == nil {
+		return made
+	}
+	return 0
 }
 
 // issue makes a node certificate. Shardline's own clients check only the fixed

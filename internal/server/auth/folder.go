@@ -102,7 +102,6 @@ func (f Folder) addFirstToken(file *nodeFile, grant Grant, addrs []string, fileN
 	if err != nil {
 		return err
 	}
-	record.Made = time.Now().UnixNano()
 	file.Tokens = append(file.Tokens, record)
 	return f.write(fileName, (&connfile.File{Addrs: addrs, CA: file.CA, Token: token}).Encode())
 }

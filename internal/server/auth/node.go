@@ -58,11 +58,15 @@ func LoadNode(path string) (*Node, error) {
 	if !roots.AppendCertsFromPEM([]byte(file.CA)) {
 		return nil, fmt.Errorf("%s: the CA is not a PEM certificate", path)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: connfile.ServerName}); err != nil {
+	chains, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: connfile.ServerName})
+	if err != nil {
 		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
 			return nil, fmt.Errorf("%s: %w; check the clock, or run `shardline credentials renew`", path, err)
 		}
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i := range file.Tokens {
+		file.Tokens[i].made = madeAt(chains[0][len(chains[0])-1])
 	}
 	n := &Node{Expires: certificate.Leaf.NotAfter, firstTokens: file.Tokens}
 	n.ForClients = &tls.Config{

@@ -43,17 +43,17 @@ type Record struct {
 	// Hides are the hashes of the first tokens that this record has ended. New credentials
 	// bring first tokens with the same names, and those stay valid.
 	Hides []string `json:"hides,omitempty"`
-	// HidesUntil also ends the first tokens of its name that were Made by then, in Unix
+	// HidesUntil also ends the first tokens of its name that were made by then, in Unix
 	// nanoseconds. A record with neither this nor Hides ends them all. See dating.go.
 	HidesUntil int64 `json:"hides_until,omitempty"`
-	// Made is when a first token was made. Releases before 0.3 left it out.
-	Made int64 `json:"made,omitempty"`
+	// made is when a first token's credentials were made, or zero if a release before 0.3 made them.
+	made int64
 	// First is set only in a list of tokens, on those that come from the nodes' credentials.
 	First bool `json:"first,omitempty"`
 }
 
 func (r Record) hides(first Record) bool {
-	return r.Name == first.Name && (r.hidesAll() || slices.Contains(r.Hides, first.Hash) || r.HidesUntil != 0 && first.Made <= r.HidesUntil)
+	return r.Name == first.Name && (r.hidesAll() || slices.Contains(r.Hides, first.Hash) || r.HidesUntil != 0 && first.made <= r.HidesUntil)
 }
 
 func (r Record) hidesAll() bool { return len(r.Hides) == 0 && r.HidesUntil == 0 }
