@@ -51,6 +51,7 @@ func (r *statusReport) nodesText() string {
 		}
 	}
 	var up, down []string
+	var caveat string
 	for _, node := range r.Nodes {
 		state, rows := "up", &up
 		if !node.Up {
@@ -62,14 +63,17 @@ func (r *statusReport) nodesText() string {
 		if node.Supports > wire.OrVersion1(r.ClusterVersion) {
 			state += ", upgraded"
 		}
+		if node.Up && node.Supports == 0 {
+			caveat = "\nThe node that answered runs release 0.1, and cannot tell which nodes are upgraded. Ask another with --addr."
+		}
 		if node.DiskFull {
 			state += ", disk full"
 		}
 		*rows = append(*rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%.0f",
 			node.Addr, state, cmp.Or(indent(node.Zone), "-"), leads[node.Addr], holds[node.Addr], load[node.Addr]))
 	}
-	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.\n\n%s",
-		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), wire.OrVersion1(r.ClusterVersion),
+	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.%s\n\n%s",
+		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), wire.OrVersion1(r.ClusterVersion), caveat,
 		table("NODE\tSTATE\tZONE\tLEADS\tREPLICAS\tCOMMANDS/S", append(down, up...)))
 }
 
