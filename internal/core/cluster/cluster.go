@@ -315,6 +315,9 @@ func (c *Cluster) condemn(cause error) {
 // Close releases the data folder, after all env.Go work has ended.
 func (c *Cluster) Close() error {
 	err := errors.Join(c.host.Close(), c.engine.Close(), c.noteStoreDamage(c.engine.Err()))
+	if c.me.Marked < wire.Version3 {
+		c.engine.DropBallast() // The node may go back to an older program, which would never free it.
+	}
 	if c.me.Condemned != "" {
 		err = c.folder.writeIdentity(c.me) // damaged data need not close cleanly
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline"
@@ -48,6 +49,11 @@ func (f *fleet) replace(node int, program string) error {
 		return err
 	}
 	return f.WaitReady(ctx)
+}
+
+func (f *fleet) ballastOf(node int) []string {
+	files, _ := filepath.Glob(filepath.Join(f.DataDir(node), "data", "store", "BALLAST*")) // The pattern is sound.
+	return files
 }
 
 // run returns what a command printed, and whether it succeeded.
@@ -119,6 +125,13 @@ func upgradeFrom(t *testing.T, from release) {
 
 	if from.version == wire.Version1 {
 		f.requireRefusalsOfVersion1(present)
+		for node, says := range map[int]string{0: "up, upgraded", 2: "runs release 0.1"} {
+			// On a busy machine, the command may leave a slow node for another.
+			assert.EventuallyWithT(t, func(t *assert.CollectT) {
+				status, _ := f.run(present, "status", "--addr", f.Addrs()[node])
+				assert.Contains(t, status, says)
+			}, maxWait, 10*time.Millisecond)
+		}
 	}
 
 	// A new gateway keeps what later versions add from the released replica.
@@ -128,7 +141,9 @@ func upgradeFrom(t *testing.T, from release) {
 	note, holder := claimShared(t, f.Addrs()[0])
 	require.Equal(t, from.afterDeaths(1, 0), note)
 
+	require.Eventually(t, func() bool { return len(f.ballastOf(1)) > 0 }, maxWait, 10*time.Millisecond)
 	require.NoError(t, f.replace(1, released))
+	assert.Empty(t, f.ballastOf(1), "the release would never free it")
 	c.awaitProgress("after one node went back")
 	require.NoError(t, f.replace(2, present))
 	require.Equal(t, from.version, holder.ClusterVersion())
