@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
@@ -40,7 +41,8 @@ func (s *simulation) loseNewNode(t *world.Task, _ *server) {
 	}
 }
 
-// awaitVote returns true while v votes in a group whose old voter has yet to go.
+// awaitVote returns true while v votes in a group whose old voter has yet to go. Only from cluster version 3 on
+// is a group promised to outlive a successor that is lost then.
 func (v *server) awaitVote(t *world.Task) bool {
 	s := v.s
 	if s.shape.replicas < 3 || v.gatewayOnly {
@@ -50,6 +52,9 @@ func (v *server) awaitVote(t *world.Task) bool {
 		for group := uint32(0); v.node != nil && int(group) <= s.shape.shards; group++ {
 			replica, _ := v.node.Cluster().Replica(group)
 			if self, ok := replica.On(v.id); ok && !self.Learner && len(replica.Members) > s.shape.replicas {
+				if v.node.Cluster().View().ClusterVersion < wire.Version3 {
+					return false
+				}
 				s.counts["successors caught at their vote"]++
 				return !v.leaving && !v.gone
 			}
