@@ -166,7 +166,7 @@ def test_no_node_is_tried_first_twice_before_all_have_been(given):
         tried = []
         for _ in range(18):
             tried.append(dialer.candidates()[0])
-            with pytest.raises(OSError):
+            with pytest.raises(ConnectionRefusedError):
                 dialer.open(tried[-1], {})
     assert sorted(tried[:9]) == sorted(addresses)
     assert tried[9:] == tried[:9]
