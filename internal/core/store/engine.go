@@ -38,7 +38,9 @@ type Engine struct {
 
 	// view is the disk as of the last write that the loop has seen end, so what
 	// the loop reads never depends on the progress of work off it.
-	view       *view
+	view *view
+	// idleViews are clones of it that reads off the loop have finished with.
+	idleViews  []*view
 	writes     []write // the first is running
 	destroying map[uint32]int
 	sweeps     sweeps
@@ -235,18 +237,32 @@ func (e *Engine) scan(lower, upper []byte, visit func(key, value []byte) bool) {
 
 func (e *Engine) refreshView() {
 	clear(e.fetches.values)
-	e.view.close()
-	e.view = e.disk.newView()
+	for _, v := range append(e.idleViews, e.view) {
+		v.close()
+	}
+	e.view, e.idleViews = e.disk.newView(), nil
 }
+
+// mostIdleViews bounds the clones that are kept until the view is next refreshed. Making one and
+// opening its tables costs several times as much as a small read, but each holds on to a block of every level.
+const mostIdleViews = 8
 
 // readOffLoop runs read on the disk as the loop sees it now, and then done,
 // unless the engine has failed.
 func (e *Engine) readOffLoop(read func(*view) error, done func()) {
-	v := e.view.clone()
-	e.env.Go(func() {
-		defer v.close()
-		e.fail(read(v))
-	}, func() {
+	var v *view
+	if last := len(e.idleViews) - 1; last >= 0 {
+		v, e.idleViews = e.idleViews[last], e.idleViews[:last]
+	} else {
+		v = e.view.clone()
+	}
+	original := e.view
+	e.env.Go(func() { e.fail(read(v)) }, func() {
+		if e.view == original && len(e.idleViews) < mostIdleViews {
+			e.idleViews = append(e.idleViews, v)
+		} else {
+			v.close()
+		}
 		if !e.closed && e.Err() == nil {
 			done()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
@@ -108,7 +109,11 @@ func (b *bag) addExtents(field int, fresh []extent) {
 	if int64(len(x.list)) > max(e.tuning.cacheBytes/4/extentBytes, fewestExtents) {
 		x.coarsen()
 	}
-	b.shard().recharge(&x.charge, indexOverhead+extentBytes*int64(cap(x.list)), false)
+	x.account()
+}
+
+func (x *extents) account() {
+	x.bag.shard().recharge(&x.charge, indexOverhead+extentBytes*int64(cap(x.list)), false)
 }
 
 // fewestExtents is how many a field may have however small the cache is.
@@ -147,12 +152,17 @@ func (x *extents) release() {
 }
 
 // expireExtents drops those that are unused, and then the idlest until they fill at most half of the cache.
+// Those that are in use are only made coarse, since a top that loses them meets every better value one by one.
 func (e *Engine) expireExtents() {
 	slices.SortStableFunc(e.extents, func(a, b *extents) int { return cmp.Compare(b.lastUsed, a.lastUsed) })
 	var kept int64
 	e.extents = slices.DeleteFunc(e.extents, func(x *extents) bool {
-		b := x.bag
-		if b.place != nil && b.live > 0 && kept <= e.tuning.cacheBytes/4 && e.env.Now()-x.lastUsed <= e.tuning.storedLife {
+		b, idle, fits := x.bag, e.env.Now()-x.lastUsed, kept <= e.tuning.cacheBytes/4
+		if b.place != nil && b.live > 0 && (fits && idle <= e.tuning.storedLife || idle < upkeepTicks*env.TickInterval) {
+			for !fits && len(x.list) > fewestExtents {
+				x.coarsen()
+				x.account()
+			}
 			kept += x.charge.bytes
 			return false
 		}

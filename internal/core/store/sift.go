@@ -3,6 +3,8 @@ package store
 import (
 	"math"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
@@ -23,6 +25,9 @@ const (
 	siftGrowth = 4
 	// piecesPerCore keeps the cores from idling while a round's slowest piece ends.
 	piecesPerCore = 4
+	// Each round waits for a turn of the loop, which on a busy node can take longer than the reading.
+	// So pieces grow, up to mostSiftScale times, for as long as a round takes less than usualRound.
+	usualRound, mostSiftScale = 200 * time.Millisecond, 64
 )
 
 // sifting is a Reader's state for searches with ranges.
@@ -33,7 +38,9 @@ type sifting struct {
 	// The next round has this many pieces, which each read this many sequence numbers.
 	pieces int
 	width  uint64
-	last   *sifted
+	// scale multiplies the limits on a piece.
+	scale int
+	last  *sifted
 }
 
 // sifted is what one round found.
@@ -61,7 +68,7 @@ func (f *search) runRanged(visit visitor) {
 		s = &f.reader.sifting
 	}
 	if s.bag != b.key {
-		*s = sifting{bag: b.key, pieces: 1, width: 2*shortScan + 1}
+		*s = sifting{bag: b.key, pieces: 1, width: 2*shortScan + 1, scale: 1}
 	}
 	counted := func(seq uint64, t []byte) bool {
 		s.waste = max(s.waste-denseGap, 0)
@@ -101,8 +108,13 @@ func (f *search) scanOrSift(s *sifting, visit visitor) {
 		f.sift(s)
 		return
 	}
-	f.scan(min(next.end, b.tail, next.from+shortScan/2+1), visit)
-	s.waste += int(f.next - next.from)
+	// Each match makes up only for the tuples before it, so those are counted first.
+	counted := next.from
+	f.scan(min(next.end, b.tail, next.from+shortScan/2+1), func(seq uint64, t []byte) bool {
+		s.waste, counted = s.waste+int(seq-counted), seq
+		return visit(seq, t)
+	})
+	s.waste += int(f.next - counted)
 }
 
 func (b *bag) sealedEnd() uint64 {
@@ -161,26 +173,21 @@ func (f *search) sift(s *sifting) {
 	b, r := f.bag, f.reader
 	found := &sifted{stretch: stretch{f.next, f.next}, pattern: f.pattern, bag: b, saves: b.saves}
 	found.isRepeat = s.last != nil && !s.last.isCurrent(b)
-	pieces := b.planRound(f.pattern, f.next, s.pieces, s.width)
+	e, pieces := b.shard().engine, b.planRound(f.pattern, f.next, s)
 	r.pause(b.key, 0)
-	running := len(pieces)
-	for _, p := range pieces {
-		b.shard().engine.queueSift(p, func() {
-			running--
-			if running == 0 {
-				s.endRound(found, pieces)
-				r.resume()
-			}
-		})
-	}
+	began := e.env.Now()
+	e.siftRound(pieces, func() {
+		s.endRound(found, pieces, e.env.Now()-began)
+		r.resume()
+	})
 }
 
 // planRound shares out the sealed stretches from seq on that may hold a match. There is at least one.
-func (b *bag) planRound(p *tuple.Pattern, seq uint64, most int, width uint64) (pieces []*siftPiece) {
+func (b *bag) planRound(p *tuple.Pattern, seq uint64, s *sifting) (pieces []*siftPiece) {
 	src, limit, unbudgeted := b.source(), b.sealedEnd(), math.MaxInt
-	for len(pieces) < most && seq < limit {
-		piece := &siftPiece{pattern: p, source: src, storedEnd: b.durableEnd, room: siftRoom(&b.shard().engine.tuning)}
-		for left := width; left > 0 && seq < limit; {
+	for len(pieces) < s.pieces && seq < limit {
+		piece := &siftPiece{pattern: p, source: src, storedEnd: b.durableEnd, room: s.scale * siftRoom(&b.shard().engine.tuning), keptCost: s.scale * keptByteCost}
+		for left := s.width; left > 0 && seq < limit; {
 			next := b.nextStretch(p, seq, &unbudgeted)
 			if next.from < limit {
 				next.end = min(next.end, limit, next.from+left)
@@ -195,7 +202,7 @@ func (b *bag) planRound(p *tuple.Pattern, seq uint64, most int, width uint64) (p
 }
 
 // endRound keeps the matches up to where the first piece stopped short, and sizes the next round.
-func (s *sifting) endRound(found *sifted, pieces []*siftPiece) {
+func (s *sifting) endRound(found *sifted, pieces []*siftPiece, took time.Duration) {
 	b, whole, fullest := found.bag, true, 0
 	for _, p := range pieces {
 		b.learnFrom(p)
@@ -209,17 +216,22 @@ func (s *sifting) endRound(found *sifted, pieces []*siftPiece) {
 		}
 	}
 	if t := &b.shard().engine.tuning; whole {
-		s.pieces = min(siftGrowth*s.pieces, piecesPerCore*t.indexCores)
-		if siftGrowth*fullest < siftRoom(t) {
-			s.width = min(siftGrowth*s.width, uint64(t.segmentTuples))
+		if s.pieces >= piecesPerCore*t.indexCores {
+			fitting := time.Duration(s.scale) * usualRound / max(took, usualRound/siftGrowth)
+			s.scale = min(max(int(fitting), 1), mostSiftScale)
 		}
+		s.pieces = min(siftGrowth*s.pieces, piecesPerCore*t.indexCores)
+		if siftGrowth*fullest < s.scale*siftRoom(t) {
+			s.width *= siftGrowth
+		}
+		s.width = min(s.width, uint64(s.scale*t.segmentTuples))
 	}
 	s.last = found
 }
 
 // learnFrom keeps a piece's extents, and counts what an index of the pattern's values would have saved.
 func (b *bag) learnFrom(p *siftPiece) {
-	if b.place == nil || len(p.stretches) == 0 {
+	if b.place == nil || len(p.stretches) == 0 || p.extents == nil {
 		return
 	}
 	for i, r := range p.pattern.LaterRanges() {
@@ -230,16 +242,42 @@ func (b *bag) learnFrom(p *siftPiece) {
 	}
 }
 
-// sifts are the pieces that run, and those that wait for a core.
+// sifts are the shares of rounds that run, and those that wait for a core.
 type sifts struct {
 	running int
 	queue   []func()
 }
 
-func (e *Engine) queueSift(p *siftPiece, done func()) {
+// siftRound reads pieces in order on several cores, which go from one to the next without waiting for the loop.
+// Once a piece has stopped short no other begins, since its matches would be thrown away.
+func (e *Engine) siftRound(pieces []*siftPiece, done func()) {
+	var begun atomic.Int64
+	work := func(v *view) error {
+		for i := begun.Add(1); i <= int64(len(pieces)); i = begun.Add(1) {
+			p := pieces[i-1]
+			if err := p.run(v); err != nil {
+				return err
+			}
+			if p.used >= p.room {
+				begun.Store(int64(len(pieces)))
+			}
+		}
+		return nil
+	}
+	running := min(len(pieces), e.tuning.indexCores)
+	for range running {
+		e.queueSift(work, func() {
+			if running--; running == 0 {
+				done()
+			}
+		})
+	}
+}
+
+func (e *Engine) queueSift(work func(*view) error, done func()) {
 	start := func() {
 		e.sifts.running++
-		e.readOffLoop(p.run, func() {
+		e.readOffLoop(work, func() {
 			e.sifts.running--
 			if len(e.sifts.queue) > 0 {
 				next := e.sifts.queue[0]

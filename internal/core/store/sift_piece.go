@@ -18,6 +18,8 @@ type siftPiece struct {
 	// end is where the piece ends. If it uses up its room first, end becomes where it stopped.
 	end        uint64
 	room, used int
+	// keptCost is how much of the room each byte of a match uses.
+	keptCost int
 
 	matches []siftedMatch
 	// extents has a list for each of the pattern's later ranges.
@@ -29,6 +31,7 @@ type siftPiece struct {
 }
 
 // A piece's room is in bytes read. A byte that it keeps counts as keptByteCost of those.
+// A round's scale multiplies both, so a piece that reads more keeps no more.
 const keptByteCost = 512
 
 func siftRoom(t *tuning) int { return 128 * t.segmentTuples }
@@ -128,7 +131,7 @@ func (s *siftPiece) read(p *packed, removed mask, left *stretch) {
 
 func (s *siftPiece) consider(p *packed, slot int) {
 	if t := p.tuples(slot, slot+1); !newSieve(s.pattern).rejects(t) && s.pattern.Matches(t) {
-		s.matches, s.used = append(s.matches, siftedMatch{p.seq(slot), bytes.Clone(t)}), s.used+keptByteCost*len(t)
+		s.matches, s.used = append(s.matches, siftedMatch{p.seq(slot), bytes.Clone(t)}), s.used+s.keptCost*len(t)
 	}
 }
 

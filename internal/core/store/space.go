@@ -21,7 +21,8 @@ type space struct {
 	listed *btree.BTreeG[BagKey]
 	// cleared has stretches of keys with no cold bag, so that walks do not cross
 	// the same deleted keys on disk again and again.
-	cleared []keyRange
+	cleared    []keyRange
+	coldShapes coldShapes
 
 	records       map[string][]byte // changed since the last capture; nil marks a deletion
 	savingRecords map[string][]byte // captured, and not yet durable
@@ -64,7 +65,11 @@ func (sp *space) unlist(b *bag) {
 
 // noteCold records that a live bag has left memory.
 func (sp *space) noteCold(k BagKey) {
+	if sp.coldBags == 0 {
+		sp.coldShapes = coldShapes{isListed: true}
+	}
 	sp.coldBags++
+	sp.coldShapes.add(k.shape())
 	for i := range sp.cleared {
 		if sp.cleared[i].has(k) {
 			sp.cleared[i].end = k
@@ -82,7 +87,7 @@ func (s *Shard) NextBag(space uint64, area wire.Area, p *tuple.Pattern, after Ba
 	return sp.nextBag(area, p, after, sp.firstCold)
 }
 
-func (sp *space) nextBag(area wire.Area, p *tuple.Pattern, after BagKey, firstCold func(from, end BagKey) BagKey) (BagKey, bool) {
+func (sp *space) nextBag(area wire.Area, p *tuple.Pattern, after BagKey, firstCold func(from, end BagKey, p *tuple.Pattern) BagKey) (BagKey, bool) {
 	var arity tuple.Signature
 	if p != nil {
 		arity = tuple.Signature{byte(len(p.Fields))}
@@ -90,7 +95,7 @@ func (sp *space) nextBag(area wire.Area, p *tuple.Pattern, after BagKey, firstCo
 	prefix := NewBagKey(sp.id, area, arity)
 	from, end := max(prefix, after+"\x00"), BagKey(prefixEnd([]byte(prefix)))
 	for {
-		k := firstCold(from, sp.firstListed(from, end))
+		k := firstCold(from, sp.firstListed(from, end), p)
 		if k == end {
 			return "", false
 		}
@@ -126,11 +131,21 @@ func (sp *space) firstListed(from, end BagKey) BagKey {
 	return end
 }
 
-// firstCold returns the first bag of [from, end) that is only on disk, or end.
-func (sp *space) firstCold(from, end BagKey) BagKey {
-	if sp.coldBags == 0 || from >= end {
+// firstCold returns the first bag of [from, end) that is only on disk, or end. It may pass those that p does not admit.
+func (sp *space) firstCold(from, end BagKey, p *tuple.Pattern) BagKey {
+	if sp.coldBags == 0 {
 		return end
 	}
+	for part := sp.coldShapes.next(from, end, p); part.from < end; part = sp.coldShapes.next(part.end, end, p) {
+		if k := sp.firstColdIn(part.from, part.end); k < part.end {
+			return k
+		}
+	}
+	return end
+}
+
+// firstColdIn is firstCold for any shape, in a range that is not empty.
+func (sp *space) firstColdIn(from, end BagKey) BagKey {
 	known := keyRange{from, from}
 	if i := slices.IndexFunc(sp.cleared, func(r keyRange) bool { return r.from <= from && from <= r.end }); i >= 0 {
 		known = sp.cleared[i]

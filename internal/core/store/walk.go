@@ -43,16 +43,16 @@ func (w *walk) place(k BagKey) int {
 }
 
 // firstCold is space.firstCold, but may pass bags that have no match.
-func (w *walk) firstCold(from, end BagKey) BagKey {
-	if !w.has(from) {
-		return w.space.firstCold(from, end)
+func (w *walk) firstCold(from, end BagKey, p *tuple.Pattern) BagKey {
+	if from = w.space.coldShapes.next(from, end, p).from; !w.has(from) {
+		return w.space.firstCold(from, end, p)
 	}
 	for _, record := range w.records[w.place(from):] {
 		if record.key >= end || w.space.shard.bags[record.key] == nil {
 			return min(record.key, end)
 		}
 	}
-	return w.space.firstCold(w.end, end)
+	return w.space.firstCold(w.end, end, p)
 }
 
 // NextBag is Shard.NextBag, but may pass bags that have no match. If r has to wait, it returns after.
@@ -73,35 +73,45 @@ func (r *Reader) NextBag(s *Shard, space uint64, area wire.Area, p *tuple.Patter
 	return k, found
 }
 
-// walkAhead reports whether the disk's bags at from have been read lately, and otherwise makes r
+// walkAhead reports whether the disk's next bags from `from` on have been read lately, and otherwise makes r
 // wait for that. A walk that a checkpoint has outdated is repeated, but only once.
 func (r *Reader) walkAhead(s *Shard, from BagKey, p *tuple.Pattern) bool {
 	if !s.HasColdBags(from.Space()) {
 		return true
 	}
 	last, sp := &r.walked, s.spaces[from.Space()]
-	covers := last.has(from) && p.Narrows(last.pattern)
+	if !r.listColdShapes(sp) {
+		return false
+	}
+	ahead := sp.coldShapes.span(from, from[:signatureStart+1].prefixEnd(), p)
+	if ahead.from == ahead.end {
+		return true
+	}
+	covers := last.has(ahead.from) && p.Narrows(last.pattern)
 	if covers && (last.isCurrent(sp) || last.isRepeat) {
 		return true
 	}
-	end := BagKey(prefixEnd([]byte(from[:signatureStart+1])))
-	next := walk{keyRange: keyRange{from, end}, pattern: p, space: sp, capture: s.savedCapture, isRepeat: covers}
+	next := walk{keyRange: ahead, pattern: p, space: sp, capture: s.savedCapture, isRepeat: covers}
 	home, most := s.home, s.engine.tuning.walkAheadBags
 	if last.space == nil {
 		most = 1 + most/firstWalkShare
 	}
 	r.await(s.engine, "", 0, func(v *view) (func(), error) {
-		err := next.read(v, home, most)
-		return func() { r.walked = next }, err
+		isEmpty, err := next.read(v, home, most)
+		return func() {
+			if r.walked = next; isEmpty && next.isCurrent(sp) {
+				sp.coldShapes.forget(next.keyRange)
+			}
+		}, err
 	})
 	return false
 }
 
-// read runs off the loop, and moves w.end back to where it stops.
-func (w *walk) read(v *view, h home, most int) error {
+// read runs off the loop, and moves w.end back to where it stops. It reports whether the disk has no bag in the range.
+func (w *walk) read(v *view, h home, most int) (isEmpty bool, err error) {
 	room, bytes := most*passedPerKept, 0
 	var u unpacker
-	return v.scan(h.bagKey(w.from), h.bagKey(w.end), func(key, value []byte) bool {
+	err = v.scan(h.bagKey(w.from), h.bagKey(w.end), func(key, value []byte) bool {
 		key = key[homeBytes:]
 		if room <= 0 || bytes > walkAheadBytes {
 			w.end = BagKey(key)
@@ -115,6 +125,7 @@ func (w *walk) read(v *view, h home, most int) error {
 		room, bytes = room-passedPerKept, bytes+len(key)+len(value)
 		return true
 	})
+	return room == most*passedPerKept, err
 }
 
 // lacksMatch reports whether a bag's record holds all its tuples, and none of them matches.
@@ -143,8 +154,9 @@ func (r *Reader) Tally(s *Shard, k BagKey, p *tuple.Pattern) (live uint64, last 
 	if sp == nil || !r.walkAhead(s, k, p) {
 		return 0, k
 	}
-	end := BagKey(prefixEnd([]byte(k[:signatureStart+len(k.signature().Shape())])))
-	if sp.coldBags > 0 {
+	end := k.shape().prefixEnd()
+	mayBeCold := sp.coldBags > 0 && sp.coldShapes.next(k, end, p).from < end
+	if mayBeCold {
 		end = min(end, r.walked.end)
 	}
 	room := s.engine.tuning.walkAheadBags
@@ -161,7 +173,7 @@ func (r *Reader) Tally(s *Shard, k BagKey, p *tuple.Pattern) (live uint64, last 
 		}
 		return true
 	})
-	if sp.coldBags == 0 {
+	if !mayBeCold {
 		return live, last
 	}
 	var lastCold []byte
