@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/core/threshold"
 )
 
 // A read that takes several steps walks bags that change meanwhile, and a tuple may cross from the part that it
@@ -23,18 +22,14 @@ type observer interface {
 // observers are filed under the plain bag of their pattern, or under "" if that has several.
 type observers struct {
 	byBag map[store.BagKey][]observation
-	// walks counts the counts and tops among them, and waitingWalks starts those that found no room.
-	walks        int
-	waitingWalks []func()
+	// walks admits the counts and tops among them.
+	walks walkPlaces
 }
 
 type observation struct {
 	observer
 	query query
 }
-
-// mostWalks bounds the counts and tops that observe one shard, since each makes its writes dearer.
-var mostWalks = threshold.Of(64, 2)
 
 func (q *query) plainBag() store.BagKey {
 	if q.bag == "" {
@@ -102,11 +97,8 @@ func (l *leader) runWalk(c *call, queue func(step func()), begin func() (walk, *
 		w, p := begin()
 		switch s := &l.observers; {
 		case l.stepWalk(c, w, p):
-			l.startWaitingWalk()
-		case s.walks >= mostWalks:
-			s.waitingWalks = append(s.waitingWalks, func() { l.runWalk(c, l.queueSearch, begin) })
-		default:
-			s.walks++
+			s.walks.wake(&p.query)
+		case s.walks.enter(&p.query, func() { l.runWalk(c, l.queueSearch, begin) }):
 			s.add(w, p.query)
 			l.continueWalk(c, w, p)
 		}
@@ -136,22 +128,13 @@ func (l *leader) continueWalk(c *call, w walk, p *pager) {
 			return
 		}
 		w.stop()
-		l.observers.walks--
 		l.observers.remove(w, p.query)
-		l.startWaitingWalk()
+		l.observers.walks.leave(&p.query)
 	}
 	if p.reader.Waiting() {
 		p.reader.Then(func() { l.resume(step) })
 	} else {
 		l.queueSearch(step)
-	}
-}
-
-func (l *leader) startWaitingWalk() {
-	if s := &l.observers; len(s.waitingWalks) > 0 && s.walks < mostWalks {
-		start := s.waitingWalks[0]
-		s.waitingWalks = dropFirst(s.waitingWalks)
-		start()
 	}
 }
 
