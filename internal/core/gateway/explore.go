@@ -56,8 +56,8 @@ func (u *unexplored) width() int { return min(firstWidth+fanGrowth*u.misses, u.w
 
 func (p *reservationPool) startExploring(shards []uint32) {
 	u := &p.unexplored
-	u.widest = widthFor(len(p.key.pattern))
-	u.asksAll = len(shards) <= u.widest
+	u.widest = p.gateway.widest(len(p.key.pattern), len(shards))
+	u.asksAll = len(shards) <= widthFor(len(p.key.pattern))
 	if i, ok := p.gateway.nextHeadStart(p.key, shards); ok {
 		p.askFirst(shards[i : i+1])
 		u.headStart, shards = true, slices.Concat(shards[:i], shards[i+1:])

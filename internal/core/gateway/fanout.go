@@ -6,8 +6,8 @@ import (
 	"github.com/shardline/shardline/internal/core/threshold"
 )
 
-// fanWidth is how many shards a request asks at once. If every gateway asked a thousand,
-// the messages would overflow the network's queues and delay the heartbeats.
+// fanWidth is how many shards a request asks at first, and about how many nodes it ever asks at once. If every
+// gateway asked a thousand, the messages would overflow the network's queues and delay the heartbeats.
 var fanWidth = threshold.Of(64, 4)
 
 // fannedPatternBytes bounds the copies of a pattern that are sent at once.
@@ -16,10 +16,20 @@ const fannedPatternBytes = 8 << 20
 // widthFor is fanWidth for calls that carry a pattern of this size.
 func widthFor(patternBytes int) int { return min(fannedPatternBytes/max(patternBytes, 1), fanWidth) }
 
+// widest is how far answers may widen a fan-out to count shards. The calls to one node travel together,
+// so where each has many of the shards, asking only fanWidth of them would just add round trips.
+func (g *Gateway) widest(patternBytes, count int) int {
+	perNode := 1
+	if g.members > 0 {
+		perNode = max(count/g.members, 1)
+	}
+	return min(fannedPatternBytes/max(patternBytes, 1), fanWidth*perNode)
+}
+
 // fanTimeout is how often a fan-out widens unbidden, so that shards that are down hold up no other.
 const fanTimeout = 100 * time.Millisecond
 
-// fanGrowth is how much each answer widens a fan-out that began with one shard.
+// fanGrowth is how much each answer widens a fan-out that is not at its widest.
 const fanGrowth = 3
 
 // fanOut asks many shards, a few at a time.
@@ -32,6 +42,8 @@ type fanOut struct {
 	spare int
 	// width is how many it asks at a time.
 	width int
+	// room is how many more may be under way at once.
+	room int
 }
 
 // fanOut calls ask with each index below count, unless the fan-out is stopped first.
@@ -41,18 +53,24 @@ func (g *Gateway) fanOut(count int, ask func(index int)) *fanOut {
 
 // fanOutPattern is fanOut for calls that each carry a pattern of this size.
 func (g *Gateway) fanOutPattern(patternBytes, count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, width: widthFor(patternBytes)}
-	if count > f.width {
+	return g.fanOutWithin(count, patternBytes, count, ask)
+}
+
+// fanOutWithin is fanOutPattern for large answers that are all needed. It never has more than most under way.
+func (g *Gateway) fanOutWithin(most, patternBytes, count int, ask func(index int)) *fanOut {
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, width: widthFor(patternBytes), room: most}
+	f.spare = g.widest(patternBytes, count) - f.width
+	if count > min(f.width, most) {
 		f.next = int(g.env.Random() % uint64(count))
 	}
 	f.widen()
 	return f
 }
 
-// fanOutBy is fanOut for large answers that are all needed. It never has more than width under way.
-func (g *Gateway) fanOutBy(width, count int, ask func(index int)) *fanOut {
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: int(g.env.Random() % uint64(count))}
-	for range width {
+// fanOutWide is fanOutPattern that begins at its widest. It is for probes, whose places stand for all their calls.
+func (g *Gateway) fanOutWide(patternBytes, count int, ask func(index int)) *fanOut {
+	f := g.fanOutPattern(patternBytes, count, ask)
+	for ; f.spare > 0; f.spare-- {
 		f.askNext()
 	}
 	return f
@@ -61,8 +79,8 @@ func (g *Gateway) fanOutBy(width, count int, ask func(index int)) *fanOut {
 // fanOutFrom is fanOut for a search that will probably end at the index first. It asks
 // that shard alone, and widens with each answer.
 func (g *Gateway) fanOutFrom(first, patternBytes, count int, ask func(index int)) *fanOut {
-	width := widthFor(patternBytes)
-	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, spare: width - 1, width: width}
+	f := &fanOut{gateway: g, ask: ask, count: count, left: count, next: first, width: widthFor(patternBytes), room: count}
+	f.spare = g.widest(patternBytes, count) - 1
 	f.askNext()
 	g.after(fanTimeout, f.widen)
 	return f
@@ -79,17 +97,20 @@ func (f *fanOut) widen() {
 
 // advance is for when a shard has answered.
 func (f *fanOut) advance() {
-	more := min(f.spare, fanGrowth)
-	f.spare -= more
+	more := 0
+	if fanned := &f.gateway.fanned; fanned.used < fanned.limit {
+		more = min(f.spare, fanGrowth)
+	}
+	f.spare, f.room = f.spare-more, f.room+1
 	for range 1 + more {
 		f.askNext()
 	}
 }
 
 func (f *fanOut) askNext() {
-	if f.left > 0 {
+	if f.left > 0 && f.room > 0 {
 		index := f.next
-		f.left, f.next = f.left-1, (index+1)%f.count
+		f.left, f.room, f.next = f.left-1, f.room-1, (index+1)%f.count
 		f.ask(index)
 	}
 }

@@ -80,6 +80,8 @@ type Gateway struct {
 	// timers maps a count of ticks to what is due then.
 	timers map[uint64][]func()
 	ticks  uint64
+	// members is the size of the cluster at the last tick.
+	members int
 	// heardAt is when another node was last heard from.
 	heardAt atomic.Int64
 	movedAt time.Duration
@@ -151,6 +153,7 @@ func (g *Gateway) Flush() {
 // Tick runs the gateway's timers.
 func (g *Gateway) Tick() {
 	g.ticks++
+	g.members = g.cluster.View().MemberCount()
 	due := g.timers[g.ticks]
 	delete(g.timers, g.ticks)
 	for _, run := range due {

@@ -15,10 +15,6 @@ import (
 // namingTimeout is how long a page of claims waits for other gateways to say who holds them.
 const namingTimeout = time.Second
 
-// A page asks one shard after another. It ends after longestHeldPage, even if it is empty, so that a caller
-// whose time-out is shorter than the way through all the shards still gets on.
-const longestHeldPage = 500 * time.Millisecond
-
 // heldList fills one page with the claims of the candidate shards, in order. Its cursor is like a scan's.
 type heldList struct {
 	readOnly
@@ -54,7 +50,7 @@ func (o *heldList) resumeAt(cursor []byte) bool {
 }
 
 func (o *heldList) start() {
-	o.endBy = o.gateway.env.Now() + longestHeldPage
+	o.endBy = o.gateway.env.Now() + longestPage
 	o.askShard()
 }
 

@@ -32,7 +32,7 @@ func TestASlowListingOfClaimsEndsItsPageWithACursor(t *testing.T) {
 		for range 2 {
 			_, call := expectCall[*command.Held](r)
 			asked[call.shard] = true
-			r.pass(longestHeldPage * 3 / 5)
+			r.pass(longestPage * 3 / 5)
 			call.answer(command.Answer{Outcome: command.Outcome{Status: command.Done}, Shown: new(command.Shown)})
 		}
 		request.Cursor = w.expectReply().Cursor

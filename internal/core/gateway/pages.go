@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -56,9 +57,16 @@ func (o *count) askShards() {
 	})
 }
 
+// A page of a scan or of claims asks one shard after another. It ends after longestPage, even if it is empty,
+// so that a caller whose time-out is shorter than the way through all the shards still gets on.
+const longestPage = 500 * time.Millisecond
+
 // scan goes through the candidate shards in order. A client's cursor is a shard, then
 // that shard's own cursor.
-type scan struct{ readOnly }
+type scan struct {
+	readOnly
+	endBy time.Duration
+}
 
 // shardBytes is the size of the shard in a client's cursor.
 const shardBytes = 4
@@ -89,6 +97,7 @@ func (o *scan) start() {
 }
 
 func (o *scan) findPage() {
+	o.endBy = o.gateway.env.Now() + longestPage
 	if len(o.Cursor) == 0 {
 		o.scanFrom(0, nil)
 	} else {
@@ -111,7 +120,7 @@ func (o *scan) scanFrom(index int, cursor []byte) {
 			index = len(o.shards) // another part has the rest
 		}
 		more := index < len(o.shards) && a.Outcome.Status == command.Done
-		if more && a.Outcome.Count == 0 && len(a.Later) == 0 {
+		if more && a.Outcome.Count == 0 && len(a.Later) == 0 && o.gateway.env.Now() < o.endBy {
 			o.scanFrom(index, a.Cursor)
 			return
 		}

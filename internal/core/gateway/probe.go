@@ -232,11 +232,16 @@ func (p *probe) roundOne() {
 }
 
 // fanOut begins with the shard that last had work, since a wait asks again and again while there is some.
+// A wait that knows of none may be over, and that has to be found out within the time-out of one request.
 func (p *probe) fanOut(ask func(index int)) *fanOut {
-	if p.queue.foundWork {
-		return p.gateway.fanOutFrom(p.queue.workAt, len(p.key.pattern), len(p.shards), ask)
+	switch g, patternBytes := p.gateway, len(p.key.pattern); {
+	case p.queue.foundWork:
+		return g.fanOutFrom(p.queue.workAt, patternBytes, len(p.shards), ask)
+	case p.key.mode == probeWork:
+		return g.fanOutWide(patternBytes, len(p.shards), ask)
+	default:
+		return g.fanOutPattern(patternBytes, len(p.shards), ask)
 	}
-	return p.gateway.fanOutPattern(len(p.key.pattern), len(p.shards), ask)
 }
 
 func (p *probe) roundTwo() {
@@ -247,7 +252,7 @@ func (p *probe) roundTwo() {
 		return
 	}
 	pending, tokens := len(p.shards), slices.Clone(p.tokens)
-	p.fan = p.gateway.fanOut(len(p.shards), func(i int) {
+	p.fan = p.gateway.fanOutWide(0, len(p.shards), func(i int) {
 		recheck := &command.Recheck{Space: p.key.space, Token: tokens[i]}
 		p.calls = append(p.calls, p.gateway.links.Call(p.shards[i], recheck, func(a *command.Answer) {
 			p.fan.advance()

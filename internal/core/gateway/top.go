@@ -51,7 +51,7 @@ func (o *top) askShards() {
 		}
 	}
 	if o.isLarge() {
-		o.asking = o.gateway.fanOutBy(min(max(askedAtOnce/o.most(), 1), widthFor(len(o.Pattern))), len(o.shards), ask)
+		o.asking = o.gateway.fanOutWithin(max(askedAtOnce/o.most(), 1), len(o.Pattern), len(o.shards), ask)
 	} else {
 		o.asking = o.gateway.fanOutPattern(len(o.Pattern), len(o.shards), ask)
 	}

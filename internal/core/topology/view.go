@@ -94,8 +94,16 @@ func (v *View) Settings() []admin.Setting {
 	return settings
 }
 
+// MemberCount returns the size of the cluster. v may be nil.
+func (v *View) MemberCount() int {
+	if v == nil {
+		return 0
+	}
+	return len(v.state.Members)
+}
+
 // IsLarge reports whether only some members are gateways. v may be nil.
-func (v *View) IsLarge() bool { return v != nil && len(v.state.Members) > LargeCluster }
+func (v *View) IsLarge() bool { return v.MemberCount() > LargeCluster }
 
 // TimeoutScale multiplies the silences after which a node acts. In a cluster of hundreds, a
 // burst of open requests can delay every message, and all nodes acting on that at once

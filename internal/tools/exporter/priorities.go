@@ -29,6 +29,8 @@ func (d *drain) checkPriorities(ctx context.Context) error {
 				return err
 			case page.Priority > 0:
 				return errPriorities
+			case page.Count == 0:
+				cursor = page.Cursor
 			default:
 				cursor = atShardStart(page.Cursor)
 			}
