@@ -142,6 +142,9 @@ func Build(ctx context.Context, dir, program string, flags ...string) (binary st
 	return binary, nil
 }
 
+// OverlayVariable names a planted bug's overlay in the environment of a test that builds its own nodes.
+const OverlayVariable = "SHARDLINE_TEST_OVERLAY"
+
 // NodeProgram is the server with a disk and a clock that the rig controls.
 const NodeProgram = "internal/verify/faultcheck/faultnode"
 

@@ -48,7 +48,7 @@ func TestShortForm(t *testing.T) {
 			require.NoError(t, err)
 			v, err := Run(t.Context(), Options{
 				Dir: dir, Faults: c.faults, MaxStall: verdict.Bound,
-				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers},
+				Load: load.Config{Clients: 6, JobsPerSecond: 100, OpsPerSecond: 300, OpenTakers: 32, DeepTuples: 8000, Workers: workers, Program: []string{command, "shardline"}},
 				Rig:  rig.Config{Binary: node, Nodes: c.nodes, Shards: c.shards, Replicas: c.replicas, Args: SmallNode, Seed: uint64(rand.Uint32()), Hold: time.Second, SmallThresholds: i == smallCluster},
 			}, t.Output())
 			require.NoError(t, err)

@@ -229,7 +229,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	for _, pattern := range [][]byte{jobs, encode(tuple.Where(tuple.Int).Ge(0))} {
 		for _, op := range []wire.Op{wire.OpScan, wire.OpHeld} {
-			for size := 16; size <= 36; size += 4 {
+			for size := 16; size <= 64; size += 4 { // the step is less than a key's length, so one cuts a key short
 				page := wire.Request{Op: op, Pattern: pattern, Max: 1}
 				first := wire.Append(nil, &page)
 				page.Cursor = make([]byte, size)

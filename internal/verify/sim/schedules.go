@@ -75,8 +75,7 @@ func (s *simulation) writeUrgent(t *world.Task, c *client) (priorities []uint8) 
 	return priorities
 }
 
-// expectOrder reads and then takes one tuple after another. A take alone would prove less, since a
-// late copy of an earlier one may have reserved the best match.
+// expectOrder reads and then takes one tuple after another. Every other take must find the best match by itself.
 func (s *simulation) expectOrder(t *world.Task, c *client, want []uint8) {
 	var read, taken []uint8
 	for {
@@ -85,7 +84,8 @@ func (s *simulation) expectOrder(t *world.Task, c *client, want []uint8) {
 			break
 		}
 		read = append(read, uint8(decodeAll(first.Tuples)[0][2].(int64)))
-		taken = append(taken, c.do(t, wire.Request{Op: wire.OpIn, Space: s.space, Pattern: first.Tuples}).Priority)
+		pattern := [][]byte{anyUrgent, first.Tuples}[len(taken)%2]
+		taken = append(taken, c.do(t, wire.Request{Op: wire.OpIn, Space: s.space, Pattern: pattern}).Priority)
 	}
 	s.require(slices.Equal(read, want) && slices.Equal(taken, want), "priorities were not kept", func() string {
 		return fmt.Sprintf("written as %v, read as %v and taken as %v", want, read, taken)

@@ -25,7 +25,11 @@ func (s *simulation) moveAndComeBack(t *world.Task, v *server) {
 		return
 	}
 	v.outages++
-	v.Kill()
+	if v.tellsCopiesApart() {
+		v.Kill()
+	} else {
+		v.PowerOff()
+	}
 	twin := s.takeOver(t, v)
 	heal := s.Net.Isolate(behind...)
 	t.Sleep(time.Second, 2*time.Second)
@@ -40,6 +44,10 @@ func (s *simulation) moveAndComeBack(t *world.Task, v *server) {
 
 // runCopy lets a copy take over while v is silent, and then shows each to different peers.
 func (s *simulation) runCopy(t *world.Task, v *server) {
+	if !v.tellsCopiesApart() {
+		s.moveAndComeBack(t, v)
+		return
+	}
 	side, ok := s.beginTwins(v)
 	if !ok {
 		return
@@ -65,13 +73,16 @@ func (s *simulation) runCopy(t *world.Task, v *server) {
 	twin.end()
 }
 
+// tellsCopiesApart is false in a cluster that may have nodes of release 0.1, which remember no starts. There,
+// an original is safe only if it has lost its mirror.
+func (v *server) tellsCopiesApart() bool {
+	return v.node != nil && v.node.Cluster().View() != nil && v.node.Cluster().View().ClusterVersion >= wire.Version2
+}
+
 // beginTwins counts v's disk as lost, if the promises allow that now. It returns as many other
 // machines as make a majority with v.
 func (s *simulation) beginTwins(v *server) (allies []*world.Machine, ok bool) {
 	if s.disksToSpare() <= 0 || v.lost() || v.leaving || v.node == nil || v.node.Cluster().View() == nil {
-		return nil, false
-	}
-	if v.node.Cluster().View().ClusterVersion < wire.Version2 { // until then, nothing tells a copy from its original
 		return nil, false
 	}
 	s.nemesis.lost, v.mayBeOlder, v.restored = append(s.nemesis.lost, v), true, false

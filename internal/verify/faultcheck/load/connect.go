@@ -29,8 +29,10 @@ func (r *Run) connect(ctx context.Context, number int, pinnedTo string) (*client
 	if err != nil {
 		return nil, err
 	}
+	nodes := r.newHTTPNodes(number, addrs)
+	context.AfterFunc(r.ctx, nodes.client.CloseIdleConnections)
 	context.AfterFunc(r.ctx, func() { _ = c.Close() })
-	return &client{Client: c, http: r.newHTTPNodes(number, addrs), run: r, number: number, pinned: pinnedTo != ""}, nil
+	return &client{Client: c, http: nodes, run: r, number: number, pinned: pinnedTo != ""}, nil
 }
 
 // openSession connects below the library.

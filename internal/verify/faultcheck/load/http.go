@@ -47,7 +47,6 @@ func (r *Run) newHTTPNodes(number int, addrs []string) *httpNodes {
 	if r.Dial != nil {
 		transport.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) { return r.Dial(ctx, number, addr) }
 	}
-	context.AfterFunc(r.ctx, transport.CloseIdleConnections)
 	return &httpNodes{run: r, client: http.Client{Transport: transport}, addrs: addrs}
 }
 
@@ -96,7 +95,7 @@ func (d httpDoor) post(ctx context.Context, node int, maxWait time.Duration, op 
 	}
 	status, text, err := d.exchange(ctx, d.addrs[node], op, text)
 	if err != nil {
-		return reply, fmt.Errorf("%w: %s", shardline.ErrOutcomeUnknown, err.Error())
+		return reply, fmt.Errorf("%w: %w: %s", shardline.ErrOutcomeUnknown, errNoReply, err.Error())
 	}
 	if err := json.Unmarshal(text, &reply); err != nil || (reply.Error == nil) != (status == http.StatusOK) {
 		return reply, errors.Join(fmt.Errorf("%s answered %d %.200s", d.addrs[node], status, text), err)

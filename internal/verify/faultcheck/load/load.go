@@ -40,6 +40,8 @@ type Config struct {
 	DeepTuples int
 	// Workers are commands that start worker processes, by language; see Work.
 	Workers map[string][]string
+	// Program, if set, is the command that runs the command line.
+	Program []string
 	// Record receives a line for each request.
 	Record io.Writer
 }
@@ -70,6 +72,8 @@ var workloads = map[string]workload{
 	"delays":     startDelays,
 	"moves":      startMoves,
 	"stages":     startStages,
+	"steady":     startSteady,
+	"abandons":   startAbandons,
 }
 
 // Workloads lists the names that Config.Workloads may hold.

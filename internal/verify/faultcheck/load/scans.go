@@ -155,7 +155,7 @@ func (b *scanned) scan() {
 // pages yields the tuples' numbers. An error is the last item.
 func (b *scanned) pages(ctx context.Context, c *client, p shardline.Pattern) iter.Seq2[[]int64, error] {
 	if b.smallPages {
-		return smallPages(ctx, c, p)
+		return smallPages(ctx, c, p, 1)
 	}
 	return func(yield func([]int64, error) bool) {
 		for batch, err := range c.ScanBatches(ctx, p) {
@@ -172,8 +172,8 @@ func (b *scanned) pages(ctx context.Context, c *client, p shardline.Pattern) ite
 	}
 }
 
-// smallPages is the library's scan with a size of page that it does not offer.
-func smallPages(ctx context.Context, c *client, p shardline.Pattern) iter.Seq2[[]int64, error] {
+// smallPages is the library's scan with a size of page that it does not offer. It yields one field.
+func smallPages(ctx context.Context, c *client, p shardline.Pattern, field int) iter.Seq2[[]int64, error] {
 	return func(yield func([]int64, error) bool) {
 		space, pattern, err := c.encode(ctx, p)
 		if err != nil {
@@ -186,7 +186,7 @@ func smallPages(ctx context.Context, c *client, p shardline.Pattern) iter.Seq2[[
 			for rest := page.Tuples; len(rest) > 0; {
 				var t []byte
 				t, rest = tuple.Cut(rest)
-				ids = append(ids, int64(tuple.Fields(t, nil)[1].Bits))
+				ids = append(ids, int64(tuple.Fields(t, nil)[field].Bits))
 			}
 			if !yield(ids, err) {
 				return

@@ -180,8 +180,8 @@ func (c *client) outScheduled(tuples []shardline.Tuple, s schedule) {
 	})
 }
 
-// A move or cancel makes request after request, and each may find only one tuple. So its end is
-// owed only after timePerTuple for each.
+// A move or cancel makes request after request, and each is owed at once. One that went on for ever would
+// pass that, so its end is owed too, after timePerTuple for each tuple: a request may find only one.
 const timePerTuple = 250 * time.Millisecond
 
 // insistInSteps is insist for a request that is many, one after another, on at most this many tuples. Each is owed at once.
@@ -189,7 +189,8 @@ func (c *client) insistInSteps(most int, op string, argument any, do func(ctx co
 	c.insistAfter(time.Duration(most)*timePerTuple, op, argument, c.inSteps(op, argument, do))
 }
 
-// move runs a move of at most this many tuples to its end. A library hides its batches, so half of the others go through the run's session.
+// move runs a move of at most this many tuples to its end. The library hides its batches, so it gets
+// only moves whose steps can be seen from outside, or that have one. The others go through the run's session.
 func (c *client) move(p shardline.Pattern, to destination, most int) (moved int) {
 	if d, ok := c.door.(httpDoor); ok {
 		for n := -1; n != 0; {
@@ -198,11 +199,16 @@ func (c *client) move(p shardline.Pattern, to destination, most int) (moved int)
 				moved += n
 				return n, err
 			})
+			if moved > most { // so it might never end
+				c.run.Violate(verdict.Linearizable, "a move of %v to %v over HTTP has changed %d of %d tuples", p, to, moved, most)
+				break
+			}
 		}
 		return moved
 	}
-	if oneIn(2) {
-		c.insistAfter(time.Duration(most)*timePerTuple, "move", []any{p, to}, func(ctx context.Context) (any, error) {
+	if (to.space != "" || most <= 1) && oneIn(2) {
+		c.insistInSteps(most, "move", []any{p, to}, func(ctx context.Context, step func()) (any, error) {
+			defer c.watchMatchesLeave(ctx, p, most, step)()
 			n, err := c.door.move(ctx, p, to)
 			moved += n
 			return n, err
@@ -226,6 +232,26 @@ func (c *client) move(p shardline.Pattern, to destination, most int) (moved int)
 		return n, err
 	})
 	return moved
+}
+
+// watchMatchesLeave calls step whenever p has fewer matches than before, until stop returns.
+func (c *client) watchMatchesLeave(ctx context.Context, p shardline.Pattern, most int, step func()) (stop func()) {
+	const period = 200 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		left := int64(most)
+		for pause(ctx, period); ctx.Err() == nil; pause(ctx, period) {
+			if counts, err := c.door.count(ctx, p); err == nil && counts.Waiting < left {
+				left = counts.Waiting
+				step()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 // cancel runs the code of `shardline cancel`, on at most this many tuples.

@@ -2,8 +2,11 @@
 
 It runs either `jobs` or `work`. Any line that it prints besides its outcomes is a violation.
 Given a second space and a name, it is the twin of Move in moves.go.
+Given --abandon, it gives up takes for abandons_processes.go, and prints the tuples that it gets.
 """
 
+import asyncio
+import contextlib
 import multiprocessing
 import os
 import random
@@ -11,6 +14,7 @@ import sys
 import time
 
 import shardline
+import shardline.aio
 
 LEASE_SECONDS = 2.0
 TERMS = {"lease": LEASE_SECONDS, "max_age": LEASE_SECONDS, "tries": 1000}
@@ -107,5 +111,29 @@ def move(space: shardline.Space) -> None:
     space.move(shardline.ANY, int, name, shardline.where(int, ge=0), bytes, to_space=to_space)
 
 
-run = move if len(sys.argv) > 2 else random.choice((loop, supervise))
-run(shardline.connect(space=sys.argv[1]))
+async def abandon(space_name: str, first: str, name: str) -> None:
+    pattern = first or int, int, name, int, True, True, True
+
+    async def take(space: shardline.aio.Space) -> None:
+        try:
+            say(await space.take(*pattern, timeout=random.choice((None, random.random() / 100))))
+        except shardline.ShardlineError as error:
+            print(error, file=sys.stderr)
+
+    async with await shardline.aio.connect(space=space_name) as space:
+        for _ in range(8):
+            taking = asyncio.create_task(take(space))
+            await asyncio.sleep(0)
+            # The task hears nothing meanwhile, so its take may have won when it is cancelled.
+            time.sleep(random.random() / random.choice((30, 1000)))
+            await asyncio.sleep(random.choice((0, 0, 0.01)))
+            taking.cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await taking
+
+
+if sys.argv[2:3] == ["--abandon"]:
+    asyncio.run(abandon(sys.argv[1], *sys.argv[3:]))
+else:
+    run = move if len(sys.argv) > 2 else random.choice((loop, supervise))
+    run(shardline.connect(space=sys.argv[1]))

@@ -48,7 +48,11 @@ func Work(ctx context.Context, space string, report io.Writer) error {
 }
 
 func (r *Run) workerCommand(language string, args ...string) *exec.Cmd {
-	command := r.Workers[language]
+	return r.command(r.Workers[language], args...)
+}
+
+// command returns a process that finds the cluster through its environment.
+func (r *Run) command(command []string, args ...string) *exec.Cmd {
 	worker := exec.Command(command[0], slices.Concat(command[1:], args)...)
 	worker.Env = append(os.Environ(), "SHARDLINE_ADDR="+strings.Join(r.Addrs, ","))
 	if r.Credentials != "" {

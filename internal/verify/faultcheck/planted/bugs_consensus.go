@@ -2,10 +2,12 @@ package planted
 
 import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
+var olderDiskTrusted = []edit{{"internal/core/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, h.doubtAtOpen(group))", ""}}
+
 var consensusBugs = []Bug{
 	{
 		Name:   "older-disk-trusted",
-		edits:  []edit{{"internal/core/consensus/open.go", "r.state.Doubt = max(r.state.Doubt, h.doubtAtOpen(group))", ""}},
+		edits:  olderDiskTrusted,
 		faults: "older-folder", breaks: append([]verdict.Promise{verdict.NoCrash}, lost...),
 	},
 	{

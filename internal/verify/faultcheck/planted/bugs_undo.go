@@ -1,9 +1,28 @@
 package planted
 
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+var abandonsOnly = []string{"--workloads=abandons", "--shards=16"}
+
 var inAbandonedTakes = goTest{"./internal/verify/sim", "TestSimulation", "an abandoned take has lost or doubled a tuple"}
 
 // undoBugs are in the undoing of takes that nobody has received.
 var undoBugs = []Bug{
+	{
+		Name:   "library-forgets-an-undecided-take",
+		edits:  []edit{{"internal/client/session/undo.go", "undoOf(&take.request, 0))", "undoOf(&take.request, 1))"}},
+		faults: "delay", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable, verdict.Live},
+	},
+	{
+		Name:   "http-keeps-what-nobody-got",
+		edits:  []edit{{"internal/server/httpapi/delivery.go", "err := d.Undo(ctx, 0)", "err := d.Undo(ctx, 1)"}},
+		faults: "slow-disk", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable},
+	},
+	{
+		Name:   "command-keeps-what-it-could-not-print",
+		edits:  []edit{{"internal/tools/cli/take.go", "return taken.Undo(ctx, kept)", "return nil"}},
+		faults: "delay", flags: abandonsOnly, breaks: []verdict.Promise{verdict.Durable},
+	},
 	{
 		Name:  "undo-returns-what-was-kept",
 		edits: []edit{{"internal/core/shard/machine/undo.go", "m.restore(c.Space, &record.Outcome, c.Kept)", "m.restore(c.Space, &record.Outcome, 0)"}},

@@ -1,12 +1,27 @@
 package planted
 
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+// Small thresholds make a count or top take many steps.
+var steadyOnly = []string{"--workloads=steady", "--shards=16", "--small-thresholds"}
+
+var (
+	scanMissesReplaced = []edit{{"internal/core/shard/leader/views.go", "if !areReplaced ||", "if true ||"}}
+	countKeepsWhatLeft = []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}}
+	topMissesReplaced  = []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}}
+	wrongAnswer        = []verdict.Promise{verdict.Linearizable}
+)
+
 var besideSteering = goTest{"./internal/verify/sim", "TestSimulation", "a read beside steering has missed or repeated a tuple"}
 
 // viewBugs are in reads beside steering, and in the steps around a move or a requeue.
 var viewBugs = []Bug{
+	{Name: "scan-misses-replaced-tuples-under-load", edits: scanMissesReplaced, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
+	{Name: "count-keeps-what-has-left-under-load", edits: countKeepsWhatLeft, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
+	{Name: "top-misses-replaced-tuples-under-load", edits: topMissesReplaced, faults: "delay", flags: steadyOnly, breaks: wrongAnswer},
 	{
 		Name:  "scan-misses-replaced-tuples",
-		edits: []edit{{"internal/core/shard/leader/views.go", "if !areReplaced ||", "if true ||"}},
+		edits: scanMissesReplaced,
 		test:  besideSteering,
 	},
 	{
@@ -21,12 +36,12 @@ var viewBugs = []Bug{
 	},
 	{
 		Name:  "count-keeps-what-has-left",
-		edits: []edit{{"internal/core/shard/leader/count.go", "if passed := n.passedIn(bag, span); passed > 0 {", "if passed := n.passedIn(bag, span); false {"}},
+		edits: countKeepsWhatLeft,
 		test:  goTest{leaderTests, "TestCountAndTopBesideSteeringSeeEachTupleOnce", "Not equal"},
 	},
 	{
 		Name:  "top-misses-replaced-tuples",
-		edits: []edit{{"internal/core/shard/leader/top.go", "if !areReplaced ||", "if true ||"}},
+		edits: topMissesReplaced,
 		test:  goTest{leaderTests, "TestCountAndTopBesideSteeringSeeEachTupleOnce", "a top has missed"},
 	},
 	{

@@ -97,7 +97,14 @@ func (b Bug) writeOverlay(dir string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	absolute := map[string]string{} // for builds in other folders
+	for file, changed := range replace {
+		if file, err = filepath.Abs(file); err != nil {
+			return "", err
+		}
+		absolute[file] = changed
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": absolute})
 	path = filepath.Join(dir, "overlay.json")
 	return path, errors.Join(err, os.WriteFile(path, overlay, 0o600))
 }

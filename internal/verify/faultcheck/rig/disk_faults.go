@@ -68,6 +68,24 @@ func fullDisk(r *Rig, nodes []*Node) {
 	nodes[0].Kill()
 }
 
+// fillingDisks takes every disk below its reserve, and then some or all of them to their last byte.
+func fillingDisks(r *Rig, nodes []*Node) {
+	r.stalls.Outage()
+	for _, n := range nodes {
+		n.Set(Conditions{Disk: disk.Condition{NearlyFull: true}})
+		r.sleep(r.upTo(r.Hold / 4))
+	}
+	r.sleep(time.Second)
+	filled := nodes[r.random.IntN(len(nodes)):]
+	for _, n := range filled {
+		n.FillDisk()
+	}
+	r.holdBriefly()
+	for _, n := range filled {
+		n.Kill()
+	}
+}
+
 func damage(r *Rig, nodes []*Node) {
 	r.spoilDisks(nodes, 1, 1, (*Node).Damage)
 	r.Mend()

@@ -46,6 +46,7 @@ var faults = map[string]fault{
 	"slow-disk":        slowDisk,
 	"nearly-full":      nearlyFull,
 	"full-disk":        fullDisk,
+	"filling-disks":    fillingDisks,
 	"damage":           damage,
 	"damaged-stores":   damagedStores,
 	"failed-calls":     failedCalls,

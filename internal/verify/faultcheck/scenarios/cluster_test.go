@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 	dir, err := os.MkdirTemp("", "scenarios-")
 	if err == nil {
 		defer func() { _ = os.RemoveAll(dir) }()
-		nodeBinary, err = faultcheck.Build(context.Background(), dir, faultcheck.NodeProgram)
+		nodeBinary, err = faultcheck.Build(context.Background(), dir, faultcheck.NodeProgram, "-overlay="+os.Getenv(faultcheck.OverlayVariable))
 	}
 	if err != nil {
 		panic(err)
@@ -44,9 +44,13 @@ type cluster struct {
 }
 
 func start(t *testing.T, nodes int, flags ...string) *cluster {
+	return startWith(t, rig.Config{Nodes: nodes, Args: flags})
+}
+
+func startWith(t *testing.T, config rig.Config) *cluster {
 	t.Parallel()
 	v := verdict.New(t.Output())
-	config := rig.Config{Binary: nodeBinary, Dir: t.TempDir(), Nodes: nodes, Shards: shards, Replicas: 3, Args: flags, Hold: time.Second}
+	config.Binary, config.Dir, config.Shards, config.Replicas, config.Hold = nodeBinary, t.TempDir(), shards, 3, time.Second
 	r, err := rig.Start(t.Context(), config, v, verdict.NewStalls(v, verdict.Bound))
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -142,16 +146,22 @@ func nameOn(shard uint32) shardline.Option {
 // splitShards returns two nodes, the shards that keep a majority without them, and
 // those that do not. Shard 0 is among the last.
 func (c *cluster) splitShards() (pair []*rig.Node, healthy, down []uint32) {
+	return c.splitShardsAgainst(0)
+}
+
+// splitShardsAgainst is splitShards with the given shard among those that lose their majority.
+func (c *cluster) splitShardsAgainst(victim int) (pair []*rig.Node, healthy, down []uint32) {
 	all := c.status().Shards
+	lost := all[victim].Replicas
 	for _, shard := range all {
-		if slices.Contains(shard.Replicas, all[0].Replicas[0]) && slices.Contains(shard.Replicas, all[0].Replicas[1]) {
+		if slices.Contains(shard.Replicas, lost[0]) && slices.Contains(shard.Replicas, lost[1]) {
 			down = append(down, shard.ID)
 		} else {
 			healthy = append(healthy, shard.ID)
 		}
 	}
 	require.NotEmpty(c.t, healthy)
-	return []*rig.Node{c.At(all[0].Replicas[0]), c.At(all[0].Replicas[1])}, healthy, down
+	return []*rig.Node{c.At(lost[0]), c.At(lost[1])}, healthy, down
 }
 
 type taken struct {

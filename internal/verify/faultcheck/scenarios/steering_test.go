@@ -45,10 +45,13 @@ func TestDelaysAndTheAgesOfClaimsRunOnWhileThePowerIsOff(t *testing.T) {
 	c.out("job", 0)
 	c.hold(anyJob)
 	claimed := time.Now()
-	for number, delay := range []time.Duration{outage, time.Hour, time.Millisecond} {
-		require.NoError(t, c.client.Out(c.inTime(), shardline.Tuple{"job", number + 1}, shardline.WithDelay(delay)))
+	delayed := func(number int, delay time.Duration) {
+		require.NoError(t, c.client.Out(c.inTime(), shardline.Tuple{"job", number}, shardline.WithDelay(delay)))
 	}
-	c.served(c.take(c.client, shardline.Pattern{"job", 3})) // so the shard has logged the start of the earlier delays
+	delayed(2, time.Hour)
+	delayed(3, time.Millisecond)
+	c.served(c.take(c.client, shardline.Pattern{"job", 3}))
+	delayed(1, outage) // The power goes as soon as this is confirmed.
 
 	c.CutPower(c.Members...)
 	time.Sleep(outage)

@@ -1,0 +1,25 @@
+package planted
+
+import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
+
+// loadBugs make something slow, and give no wrong answer.
+var loadBugs = []Bug{
+	{
+		Name: "list-of-bags-holds-the-loop",
+		edits: []edit{
+			{"internal/core/shard/leader/inspect.go", "import (", "import (\nplanted \"time\""},
+			{"internal/core/shard/leader/inspect.go", "x := new(inspection)", "x := new(inspection)\nif l.shard == 0 {\nplanted.Sleep(2 * planted.Second)\n}"},
+		},
+		faults: "greedy-clients", flags: []string{"--workloads=relay", "--shards=16"}, breaks: []verdict.Promise{verdict.NoElection},
+	},
+	{
+		// Only moves of many tuples stall, and for less than the time that all their tuples have together.
+		Name: "library-move-stalls-before-its-end",
+		edits: []edit{{"schedule.go", "return c.session.Move(ctx, request, func() {})", `moved, err := c.session.Move(ctx, request, func() {})
+			if _, isBrief := ctx.Deadline(); moved >= 60 && !isBrief {
+				time.Sleep(8 * time.Second)
+			}
+			return moved, err`}},
+		faults: "stay-dead", flags: []string{"--workloads=moves", "--shards=16"}, breaks: []verdict.Promise{verdict.Live},
+	},
+}

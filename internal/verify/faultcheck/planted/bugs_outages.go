@@ -1,0 +1,29 @@
+package planted
+
+const (
+	besideAnOutage = "TestShardsWithAMajorityServeWhileOthersAreDown"
+	scenarios      = "./internal/verify/faultcheck/scenarios"
+)
+
+var (
+	blindTours = []edit{
+		{gatewayDir + "tours.go", "t.turn++\n", "t.turn++\nt.hasAnswered = true\n"},
+		{gatewayDir + "tours.go", "ok && s.gateway.links.Silence(shard) < stockLife", "ok"},
+	}
+	untoldStalls = []edit{{"internal/core/shard/leader/stalls.go", "case lasted >= longStall:", "case true:\ncase lasted >= longStall:"}}
+)
+
+// outageBugs let a shard that is down hold up the others.
+var outageBugs = []Bug{
+	{
+		Name:  "loop-sent-to-a-dead-shard",
+		edits: append([]edit{{"loop_overdue.go", "overdueAfter = 2 * time.Second", "overdueAfter = time.Hour"}}, blindTours...),
+		test:  goTest{scenarios, "TestALoopDoesTheHealthyShardsJobsWhileOthersAreDown", "a loop has stopped"},
+	},
+	{
+		Name: "waiting-finishes-fill-the-window", edits: untoldStalls,
+		test: goTest{scenarios, "TestFinishesThatWaitForOneShardHoldUpNoOther", "have held up a healthy shard"},
+	},
+	{Name: "loop-sent-to-a-dead-shard-simulated", edits: blindTours, test: goTest{simulation, besideAnOutage, "a loop was sent to a shard that is down"}},
+	{Name: "waiting-finishes-fill-the-window-simulated", edits: untoldStalls, test: goTest{simulation, besideAnOutage, "a shard with a majority does not serve"}},
+}

@@ -1,0 +1,22 @@
+package planted
+
+const onFullDisks = "TestDelaysUpdatesAndFailsGoOnWhileEveryDiskIsNearlyFull"
+
+// roomBugs are in what a full disk refuses, and what it lets go on.
+var roomBugs = []Bug{
+	{
+		Name:  "move-uses-a-full-disk",
+		edits: []edit{{leaderDir + "room.go", "c.DiskFull || asked.Move != nil", "c.DiskFull || asked.Move != nil && false"}},
+		test:  goTest{scenarios, onFullDisks, "a move has used a full disk"},
+	},
+	{
+		Name:  "full-disk-stops-every-update",
+		edits: []edit{{leaderDir + "room.go", "; grows ||", "; true || grows ||"}},
+		test:  goTest{scenarios, onFullDisks, "has stopped an update"},
+	},
+	{
+		Name:  "full-disk-stops-delays",
+		edits: []edit{{leaderDir + "delays.go", "if room.admits(l, space) {", "if room.admits(l, space) && !h.diskFull(l.shard) {"}},
+		test:  goTest{scenarios, onFullDisks, "has stopped a delay"},
+	},
+}
