@@ -54,9 +54,7 @@ func (r *Request) heldBytes() int {
 
 // admit charges a request and starts it, or refuses it.
 func (c *Client) admit(r *Request) {
-	r.charge = r.heldBytes()
-	c.charged += r.charge
-	c.gateway.requests.used += r.charge
+	c.charge(r)
 	if r.charge > 0 && !r.Cancel {
 		r.unwelcome = r.lackOfRoom()
 	}
@@ -74,7 +72,13 @@ func (c *Client) admit(r *Request) {
 	}
 }
 
-// refund is for a request that has ended.
+func (c *Client) charge(r *Request) {
+	r.charge = r.heldBytes()
+	c.charged += r.charge
+	c.gateway.requests.used += r.charge
+}
+
+// refund undoes charge.
 func (r *Request) refund() {
 	r.client.charged -= r.charge
 	r.gateway.requests.used -= r.charge

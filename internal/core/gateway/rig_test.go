@@ -35,6 +35,8 @@ type rig struct {
 	holds []*command.Hold
 	// lastHold is the call of the latest report, for the tests that do answer.
 	lastHold *leaderCall
+	// holdCalls are the calls of all reports.
+	holdCalls []*leaderCall
 	// syncErr is how a read of the catalog ends.
 	syncErr error
 	// catalog, if it is set, answers administrative commands.
@@ -88,6 +90,7 @@ func (l rigLeader) Serve(ticket link.Ticket, _ consensus.TermAttestation, encode
 	ticket.Await(call)
 	if hold, ok := c.(*command.Hold); ok {
 		l.rig.holds, l.rig.lastHold = append(l.rig.holds, hold), call
+		l.rig.holdCalls = append(l.rig.holdCalls, l.rig.lastHold)
 	} else {
 		l.rig.calls = append(l.rig.calls, call)
 	}

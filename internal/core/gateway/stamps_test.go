@@ -16,12 +16,35 @@ func TestAWriteWithAFarStampIsNotRun(t *testing.T) {
 	r := newRig(t, wire.Version3)
 	w, far := r.connect(1), r.gateway.latestStamp()+1
 	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
+	r.endTurn()
+	for _, call := range r.holdCalls {
+		call.answer(status(command.Done))
+	}
 	require.EqualValues(t, errcode.OutcomeUnknown, w.expectReply().Code)
 	r.expectNoCall()
 
 	w.send(wire.Request{Op: wire.OpUndo, Pattern: encode("job", 1), Stamp: far})
 	undo, _ := expectCall[*command.Undo](r)
 	require.Less(t, undo.Stamp, far)
+}
+
+func TestAFarStampRunsOnceALeadersClockExplainsIt(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w, far := r.connect(1), 2*r.gateway.latestStamp()
+	w.send(wire.Request{Op: wire.OpOut, Tuples: encode("job", 1), Stamp: far})
+	r.expectNoCall()
+	r.holdCalls[0].answer(status(command.Done))
+	r.expectNoCall()
+
+	r.links.Clock.Observe(far)
+	r.holdCalls[1].answer(status(command.Done))
+	r.holdCalls[2].answer(status(command.Done))
+	out, call := expectCall[*command.Out](r)
+	require.Equal(t, far, out.Stamp)
+	r.expectNoCall()
+	call.answer(status(command.Done))
+	require.Empty(t, w.expectReply().Code)
+	require.Zero(t, r.gateway.requests.used)
 }
 
 func TestAWaitingOpenTakeKeepsARecordOfItsNextAttempt(t *testing.T) {

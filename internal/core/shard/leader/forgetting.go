@@ -21,6 +21,8 @@ type forgetting struct {
 	spill command.Spill
 	// sawLongStall is set if finishes have waited long for another shard in this round.
 	sawLongStall bool
+	// keptClock is the clock that keepClock has last proposed.
+	keptClock uint64
 }
 
 // longStall is longer than an election or a restart takes.
@@ -30,6 +32,7 @@ const longStall = time.Minute
 func (l *leader) noteLongStall() { l.upkeep.forgetting.sawLongStall = true }
 
 func (l *leader) tickForgetting() {
+	l.keepClock()
 	f := &l.upkeep.forgetting
 	if l.now() >= f.dueAt {
 		l.forgetRecords()

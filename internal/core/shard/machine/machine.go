@@ -120,8 +120,12 @@ func (m *Machine) decodeOver(c *command.Logged, encoded []byte) (rest []byte) {
 // them decoded already, calls this and Execute in place of Apply.
 func (m *Machine) Enter(entry []byte) (commands []byte) {
 	m.stamp, commands = splitEntry(entry)
+	m.ledger.clock = max(m.ledger.clock, m.stamp)
 	return commands
 }
+
+// Clock is the highest stamp of any entry. Checkpoints keep it from version 3 on.
+func (m *Machine) Clock() uint64 { return m.ledger.clock }
 
 func splitEntry(entry []byte) (stamp uint64, commands []byte) {
 	if entry[0] == coldMark {

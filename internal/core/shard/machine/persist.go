@@ -35,6 +35,7 @@ const (
 type ledger struct {
 	version  uint32
 	floor    uint64
+	clock    uint64
 	dropped  map[uint64]bool
 	received map[uint32]uint64
 	// losses are oldest first.
@@ -73,6 +74,9 @@ func (m *Machine) Save() {
 		Marks:    m.markRecords(),
 		Returned: m.returned.records(),
 		Spilled:  slices.Clone(m.ledger.spilled),
+	}
+	if m.ledger.version >= wire.Version3 {
+		record.Clock = m.ledger.clock
 	}
 	m.ledger.past.save(&record)
 	record.Announced, record.Expected = slices.Clone(m.ledger.announced), m.expectedRecords()
@@ -153,6 +157,7 @@ func (m *Machine) loadLedger() {
 	m.ledger = ledger{
 		version:  wire.OrVersion1(record.Version),
 		floor:    record.Floor,
+		clock:    record.Clock,
 		losses:   record.Losses,
 		spilled:  record.Spilled,
 		dropped:  map[uint64]bool{},

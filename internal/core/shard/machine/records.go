@@ -103,6 +103,8 @@ type ledgerRecord struct {
 	Priorities []bucketValue      `msg:"p,omitempty"`
 	Delays     []delayCounter     `msg:"l,omitempty"`
 	Time       *command.ShardTime `msg:"c,omitempty"`
+	// Clock is 0 before version 3.
+	Clock uint64 `msg:"ck,omitempty"`
 	// Replacers is empty before version 3.
 	Replacers []replacerRecord `msg:"rp,omitempty"`
 	// ClaimingPatterns and FinishedValues are a pastValues, and so are empty before version 3.

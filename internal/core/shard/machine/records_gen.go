@@ -780,8 +780,8 @@ func (z *generation) Msgsize() (s int) {
 func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(21)
-	var zb0001Mask uint32 /* 21 bits */
+	zb0001Len := uint32(22)
+	var zb0001Mask uint32 /* 22 bits */
 	_ = zb0001Mask
 	if z.Version == 0 {
 		zb0001Len--
@@ -815,33 +815,37 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Replacers == nil {
+	if z.Clock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.ClaimingPatterns == nil {
+	if z.Replacers == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.FinishedValues == nil {
+	if z.ClaimingPatterns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Untallied == nil {
+	if z.FinishedValues == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Losses == nil {
+	if z.Untallied == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Announced == nil {
+	if z.Losses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Expected == nil {
+	if z.Announced == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
+	}
+	if z.Expected == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -990,6 +994,11 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "ck"
+			o = append(o, 0xa2, 0x63, 0x6b)
+			o = msgp.AppendUint64(o, z.Clock)
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "rp"
 			o = append(o, 0xa2, 0x72, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Replacers)))
@@ -1001,7 +1010,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Replacers[za0013].Times)
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "cp"
 			o = append(o, 0xa2, 0x63, 0x70)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ClaimingPatterns)))
@@ -1009,7 +1018,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.ClaimingPatterns[za0014])
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "fv"
 			o = append(o, 0xa2, 0x66, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.FinishedValues)))
@@ -1026,7 +1035,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "ut"
 			o = append(o, 0xa2, 0x75, 0x74)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Untallied)))
@@ -1034,7 +1043,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Untallied[za0018])
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "ls"
 			o = append(o, 0xa2, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Losses)))
@@ -1051,7 +1060,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "an"
 			o = append(o, 0xa2, 0x61, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Announced)))
@@ -1067,7 +1076,7 @@ func (z *ledgerRecord) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "ex"
 			o = append(o, 0xa2, 0x65, 0x78)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Expected)))
@@ -1507,6 +1516,12 @@ func (z *ledgerRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "ck":
+			z.Clock, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
 		case "rp":
 			var zb0023 uint32
 			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -1804,7 +1819,7 @@ func (z *ledgerRecord) Msgsize() (s int) {
 	} else {
 		s += z.Time.Msgsize()
 	}
-	s += 3 + msgp.ArrayHeaderSize
+	s += 3 + msgp.Uint64Size + 3 + msgp.ArrayHeaderSize
 	for za0013 := range z.Replacers {
 		s += 1 + msgp.StringPrefixSize + len(z.Replacers[za0013].Bag) + msgp.StringPrefixSize + len(z.Replacers[za0013].Pattern) + msgp.Uint64Size
 	}

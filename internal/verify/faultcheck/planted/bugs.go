@@ -16,6 +16,7 @@ var (
 var Bugs = slices.Concat(
 	batchBugs,
 	catalogBugs,
+	clockBugs,
 	consensusBugs,
 	exporterBugs,
 	gatewayBugs,
