@@ -36,4 +36,21 @@ Commit 64e5935 against 0.2, in the same way. The host was contended in the first
 
 Each program now starts beside a witness of signals (bug 326), and the wait after it remains. Their shares were not measured apart.
 
+## After the fixes of memory, limits and moves
+
+Commit 45e748e against 0.2, in the same way. The host was contended in the first pair, and in 0.2's second run.
+
+| Work | 0.2 | With the fixes | Medians |
+|---|---|---|--:|
+| The campaign of 6,000 workers, jobs/s | 131,000; 132,100; 137,600 | 127,200; 133,900; 135,900 | +1% |
+| Its p99 of a take, ms | 24.2; 24.2; 20.0 | 28.5; 23.8; 22.7 | −2% |
+| `Work` with 64 workers, jobs/s | 276,400; 475,400; 558,800 | 447,700; 531,300; 561,400 | +12% |
+| `single`, operations/s | 279,800; 289,400; 306,500 | 226,800; 246,700; 247,700 | −15% |
+
+The gain of `Work` is the host's noise, since the quiet pair is level. In that pair, plain `out` and `in` were 19% slower, with cores to spare on both sides.
+
+## Elsewhere
+
+Large moves between spaces take up to twice as long; see [batches between spaces](batches-between-spaces.md).
+
 The cost of Python's new children is in [python-children.md](python-children.md). `load` reads its files three times instead of twice, which was not timed.
