@@ -26,20 +26,45 @@ const (
 	crowdedHeapPercent = 70
 	// Below smallestHeap, Go ignores the live heap and scales this size instead.
 	smallestHeap = 4 << 20
-	// programBytes is the resident size of the executable, with room for the collector to overshoot.
-	programBytes = 48 << 20
+	// programBytes is the resident size of the executable, with overshootBytes for the collector.
+	programBytes, overshootBytes = 48 << 20, 16 << 20
 	// storeCacheShare is the divisor of the memory for Pebble's cache.
 	storeCacheShare = 10
 )
 
-// tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
-func tuneRuntime(ctx context.Context, memoryBytes int64) {
+// runtimeLimit is Go's limit while the live heap fits in it.
+func runtimeLimit(memoryBytes int64) int64 {
 	uncounted := int64(programBytes) // by Go
 	if !storeCacheIsInHeap {
 		uncounted += memoryBytes / storeCacheShare
 	}
+	return memoryBytes - max(memoryBytes/6, uncounted)
+}
+
+// limitFor returns Go's limit when a collection can free nothing of neededBytes. At its limit Go collects without a
+// pause, which frees next to nothing and makes each turn many times longer. So the collector always keeps a little room.
+func limitFor(memoryBytes, neededBytes int64) int64 {
+	return max(runtimeLimit(memoryBytes), neededBytes+min(memoryBytes/8, overshootBytes))
+}
+
+// overheadBytes is what counts against Go's limit, but is neither an object nor free.
+func overheadBytes() int64 {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	overhead := int64(samples[0].Value.Uint64())
+	for _, part := range samples[1:] {
+		overhead -= int64(part.Value.Uint64())
+	}
+	return overhead
+}
+
+// tuneRuntime fits the garbage collector to a process that runs one node in memoryBytes, until ctx ends.
+func tuneRuntime(ctx context.Context, memoryBytes int64) {
 	tuneMalloc()
-	debug.SetMemoryLimit(memoryBytes - max(memoryBytes/6, uncounted))
+	debug.SetMemoryLimit(runtimeLimit(memoryBytes))
 	runtime.MemProfileRate = 8 << 20 // the default costs a busy node 1.5% of its time
 	if os.Getenv("GOGC") == "" {
 		go sizeHeap(ctx, memoryBytes)
@@ -49,6 +74,7 @@ func tuneRuntime(ctx context.Context, memoryBytes int64) {
 func sizeHeap(ctx context.Context, memoryBytes int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated int64
+	limit := runtimeLimit(memoryBytes)
 	for percent, pause := 100, weighHeapEvery; ; {
 		metrics.Read(samples)
 		live, total := int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64())
@@ -63,6 +89,10 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
+		if wanted := limitFor(memoryBytes, live+overheadBytes()); max(wanted-limit, limit-wanted) > overshootBytes/8 {
+			limit = wanted
+			debug.SetMemoryLimit(limit)
+		}
 		if !pace.Sleep(ctx, pause) {
 			return
 		}
@@ -70,10 +100,10 @@ func sizeHeap(ctx context.Context, memoryBytes int64) {
 }
 
 // heapIsCrowded reports whether the live heap leaves the collector too little room to keep the process within its limit.
-func heapIsCrowded() bool {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+func heapIsCrowded(memoryBytes int64) bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	return samples[0].Value.Uint64() > samples[1].Value.Uint64()/100*crowdedHeapPercent
+	return int64(samples[0].Value.Uint64()) > runtimeLimit(memoryBytes)/100*crowdedHeapPercent
 }
 
 // collectorPercent returns the GOGC that leaves room for garbage bytes.

@@ -17,6 +17,14 @@ func TestTheHeapsRoomFollowsTheGarbageWithinTheNodesMemory(t *testing.T) {
 	require.Equal(t, 3200, collectorPercent(memory, 0, 0), "before the first collection")
 }
 
+func TestAFullHeapLeavesTheCollectorALittleRoom(t *testing.T) {
+	const mib, small, large = 1 << 20, 128 << 20, 2048 << 20
+	require.Equal(t, runtimeLimit(small), limitFor(small, 40*mib), "a heap that fits keeps the limit")
+	require.EqualValues(t, (80+16)*mib, limitFor(small, 80*mib))
+	require.EqualValues(t, runtimeLimit(large)+16*mib, limitFor(large, runtimeLimit(large)))
+	require.Positive(t, overheadBytes())
+}
+
 func TestNodesOnOneMachineShareItsProcessors(t *testing.T) {
 	for _, test := range []struct{ processors, nodes, threads int }{{12, 0, 12}, {12, 1, 12}, {12, 3, 6}, {96, 8, 18}, {32, 200, 6}, {2, 3, 2}} {
 		require.Equal(t, test.threads, threadShare(test.processors, test.nodes), "%+v", test)
