@@ -115,3 +115,20 @@ func TestARequeuePutsBackEachParkedJobOnceWhileOthersAreParkedAgain(t *testing.T
 		require.Subset(t, requeued, jobs)
 	}
 }
+
+func TestAMoveWithinItsSpaceIsNotCutShortByItsSearch(t *testing.T) {
+	r := newRig(t, 1)
+	r.raiseVersion()
+	const count = 20_000
+	var tuples []byte
+	for key := range count {
+		tuples = append(tuples, encode("a", key, key%2)...)
+	}
+	r.do(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{{Count: count, Tuples: tuples}}}}))
+	answer := r.do(r.request(&command.Take{
+		Pattern: encode("a", tuple.Int, tuple.Where(tuple.Int).Gt(0)), Area: wire.Waiting.Except(3), Max: count, IfNone: command.Probe,
+		Move: &command.Move{Space: space, Shards: 2, Priority: new(uint8(3))},
+	}))
+	r.pass(5*env.TickInterval, env.TickInterval)
+	require.EqualValues(t, count/2, answer.Outcome.Count)
+}

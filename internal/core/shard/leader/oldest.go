@@ -17,6 +17,9 @@ import (
 // higher numbers, so this stays true, and the search can be taken up again at any time.
 type firstTwo struct {
 	first, next uint64
+	// dryFor is the update whose pick, which is still under way, has found no match here, unless its group has been told
+	// of one since. The pick does not read the bag again, since a crowded cache might never hold all the priorities at once.
+	dryFor *call
 	// checker looks whether first is still there, and finder searches on from next.
 	checker, finder store.Reader
 }
@@ -58,7 +61,7 @@ func (s *firstTwo) hint(bag store.BagKey, pattern *tuple.Pattern) command.Search
 
 // pickForUpdate searches g's bags, from the highest priority down to the first that has a match. Its decision
 // names that match and where to search on if it has gone, and has a hint for each bag before. It has no Pick if there is no match.
-func (l *leader) pickForUpdate(g *group, budget *int) (d command.Decision, unfinished *store.Reader) {
+func (l *leader) pickForUpdate(c *call, g *group, budget *int) (d command.Decision, unfinished *store.Reader) {
 	if g.firstTwos == nil {
 		g.firstTwos = map[uint8]*firstTwo{}
 	}
@@ -68,15 +71,19 @@ func (l *leader) pickForUpdate(g *group, budget *int) (d command.Decision, unfin
 			s = new(firstTwo)
 			g.firstTwos[bag.Priority()] = s
 		}
-		unfinished = s.search(bag, g.pattern, l.store, budget)
-		if unfinished != nil {
-			return command.Decision{}, unfinished
+		if s.dryFor != c {
+			if unfinished = s.search(bag, g.pattern, l.store, budget); unfinished != nil {
+				return command.Decision{}, unfinished
+			}
 		}
 		if s.first != 0 {
 			d.Pick = &command.Pick{Spans: []command.Span{{First: s.first, End: s.first + 1}}, From: s.next, Priority: bag.Priority()}
 			break
 		}
-		d.SearchHints = append(d.SearchHints, s.hint(bag, g.pattern))
+		s.dryFor, d.SearchHints = c, append(d.SearchHints, s.hint(bag, g.pattern))
+	}
+	for _, s := range g.firstTwos {
+		s.dryFor = nil
 	}
 	return d, nil
 }

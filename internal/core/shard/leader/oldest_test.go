@@ -1,12 +1,16 @@
 package leader_test
 
 import (
+	"bytes"
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/store"
+	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -100,5 +104,41 @@ func TestAFinishWaitsForTheSearchForItsNextJob(t *testing.T) {
 		finish := r.do(r.request(finishAndClaim(claim.Outcome.Secret, query{"a", key}.pattern())))
 		require.Equal(t, command.Done, finish.Outcome.Status)
 		require.Equal(t, want, itemsOf(finish))
+	}
+}
+
+func TestAnUpdateGetsThroughPrioritiesThatDoNotStayInTheCache(t *testing.T) {
+	t.Parallel()
+	const priorities, matchless = 10, 7
+	out := func(r *rig, priority uint8, count int, t []byte) {
+		run := command.Run{Count: uint32(count), Tuples: bytes.Repeat(t, count), Schedule: wire.Schedule{Priority: priority}}
+		r.send(r.request(&command.Out{Parcel: command.Parcel{Runs: []command.Run{run}}}))
+	}
+	for _, hasLateMatch := range []bool{false, true} {
+		r, large := newRig(t, 1), encode("large", make([]byte, 900<<10))
+		r.raiseVersion()
+		out(r, 0, 1, large)
+		for priority := range uint8(priorities) {
+			out(r, priority, 1000, encode("a", matchless, 0))
+		}
+		if !hasLateMatch {
+			out(r, 0, 1, encode("a", 1, 0))
+		}
+		r.settle()
+		r.checkpoint()
+		r.restart()
+		update := r.send(r.request(keepMax(1, 9)))
+		for turn := 0; update.Outcome.Status == command.Undecided; turn++ {
+			require.Less(t, turn, 20*priorities)
+			if hasLateMatch && turn == priorities/2 { // in a bag that the search has passed
+				out(r, priorities-1, 1, encode("a", 1, 0))
+			}
+			r.turn()
+			for range 2 { // the large tuple fills the cache, so that the other bags leave
+				r.shard.Read(store.OnlyBag(space, wire.Waiting, tuple.MustParsePattern(large)), 0, math.MaxUint64, nil)
+				r.engine.Tick()
+			}
+		}
+		require.Equal(t, []int64{9}, r.scores(1))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
-	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -27,13 +26,10 @@ type shipping struct {
 	// held keeps its tuples until heldUntil, since others might belong on other shards. It may be nil.
 	held      *reservation
 	heldUntil time.Duration
-	// found is the part of its batch that it has so far, while it is queued. It searches on until searchEnd.
-	found     *reservation
-	searchEnd time.Duration
 }
 
 type shipments struct {
-	// searching have found a part of their batches, and waiting have announced theirs.
+	// searching are the moves of any kind that have found a part of their batches, and waiting have announced theirs.
 	searching, waiting []*call
 	// endsAt is when each is abandoned. One that an earlier leader has announced has no time left.
 	endsAt map[uint64]time.Duration
@@ -49,33 +45,6 @@ func (l *leader) serveShip(c *call, asked *command.Ship) {
 	take.shipping = &shipping{shipment: l.host.env.Random() | 1, stopsAtLoads: asked.StopsAtLoads}
 	take.ticket.Await(take)
 	l.serveTake(take)
-}
-
-// searchTime is how long a shipment looks for further matches once it has one. Each batch costs four commits.
-const searchTime = 100 * time.Millisecond
-
-// searchesOn reports whether a shipment keeps its matches and stays queued, since its search was only cut short.
-func (l *leader) searchesOn(c *call, held *reservation, budget int) bool {
-	s := c.shipping
-	if s == nil || held == nil || held.count >= c.want || held.bytes >= limits.BatchBytes || budget > 0 && !held.group.free.reader.Waiting() {
-		return false
-	}
-	if s.searchEnd == 0 {
-		s.searchEnd, l.shipments.searching = l.now()+searchTime, append(l.shipments.searching, c)
-	}
-	if l.now() >= s.searchEnd {
-		return false
-	}
-	s.found = held
-	return true
-}
-
-// takeFound hands over what a shipment has found so far. It is nil for other calls.
-func (c *call) takeFound() (found *reservation) {
-	if s := c.shipping; s != nil {
-		found, s.found = s.found, nil
-	}
-	return found
 }
 
 // stopsAtLoad reports whether it has ended a Take that must not move the tuples which it has been granted.
@@ -163,14 +132,7 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 }
 
 func (l *leader) tickShipments() {
-	l.shipments.searching = slices.DeleteFunc(l.shipments.searching, func(c *call) bool {
-		isOver := c.place == nil || l.now() >= c.shipping.searchEnd+offerTime
-		if isOver {
-			l.release(c.takeFound())
-			c.shipping.searchEnd = 0
-		}
-		return isOver
-	})
+	l.tickFillings()
 	l.followShipments()
 	announced, endsAt := l.machine.Shipments(), l.shipments.endsAt
 	maps.DeleteFunc(endsAt, func(shipment uint64, _ time.Duration) bool { return !slices.Contains(announced, shipment) })

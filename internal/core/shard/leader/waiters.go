@@ -281,6 +281,9 @@ func (l *leader) announce(bag store.BagKey, from uint64, batch []byte) {
 func (g *group) tell(bag store.BagKey, from uint64, match []byte) {
 	g.free.add(bag, from)
 	g.present.add(bag, from)
+	if s := g.firstTwos[bag.Priority()]; s != nil {
+		s.dryFor = nil
+	}
 	// Readers whose search has not ended get what that finds, which may have a higher priority.
 	if g.readers.Len() > 0 && (len(g.undecided) == 0 || !g.present.mayOutrank(&g.query, bag.Priority())) {
 		match, _ = tuple.Cut(match)
