@@ -10,13 +10,20 @@ Searches, scans' cursors and snapshots all rely on the order of keys, also betwe
 | A prefix and a hash, sorted when read | Each step of a walk reads all keys with that prefix, as of one long prompt with many endings. |
 | A tree of 4 KiB pieces | A snapshot arrives in the order of whole keys, which is not the pieces' order, so it could not be written straight to tables. |
 | Labels halfway between their neighbours' | They grow by a bit with each key of a rising series. |
+| A key's turns in a radix tree | It was built. Point mutants make the tree a chain: [a label of 11 KB, and thousands of seeks a lookup](bugs/419-similar-long-names-stall-a-node.md). |
+| That tree, filled from each checkpoint's median | A snapshot arrives in order, with nothing to look ahead at. |
+| Labels of one width, spread out again when they crowd | That rewrites any number of values of 1 MiB in one checkpoint, also on a full disk. |
 
-All but the first were only reasoned about.
+Only the limit and the radix tree were built.
 
-**What was chosen.** Pebble's key is the first 1 KiB and the key's path in a radix tree of the keys that share it (`store/long_keys.go`). The path lists only the places at which a key turned away from
-an earlier one, at 7 bytes each. So a new key never changes another's label, and a deletion needs no repair. A lookup compares with one stored key, and goes to the branch at which the two part, until it is there.
+**What was chosen.** Pebble's key is the first 1 KiB and a label that says nothing of the key but its rank among those that share that stem (`store/labels.go`). A checkpoint's new keys share each gap evenly.
+An open end is filled in fixed steps, and a gap that is used up gets a new level with two open ends. So a new key never changes another's label, a deletion needs no repair, and a rising or falling series stays on one level.
+A snapshot's labels all have 9 bytes. A lookup bisects the stored labels, and compares the whole keys in their values (`store/long_keys.go`).
+
+Labels grow only while one checkpoint after another closes in on one place from both sides, by about the logarithm of its new keys each time. Each such bit costs the keys there a step of their lookup.
+No labels that never change can avoid that, since each key is labelled before it is known on which side the next will fall.
 
 Only the views, the checkpoint's edits and the importer know of labels. Each replica has its own, and nothing on the wire changes.
 
-**A wrong guess.** That alone was expected to pass the case. The manifest fell from 83 MiB to under 1, but the peak only from 746 to 325 MiB. Go held 110 MiB of that, and glibc as much again,
+**A wrong guess.** Short keys alone were expected to pass the case. The manifest fell from 83 MiB to under 1, but the peak only from 746 to 325 MiB. Go held 110 MiB of that, and glibc as much again,
 in freed blocks of Pebble's cache. Without cgo the peak was 219 MiB, and with a fixed threshold for mapping it was 220.

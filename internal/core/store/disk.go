@@ -298,7 +298,8 @@ func (v *view) close() {
 
 // get returns a value that is valid until the next get.
 func (v *view) get(key []byte) (value []byte, found bool, err error) {
-	if key, err = v.storedKey(key); err != nil {
+	key, isAbsent, err := v.storedKey(key)
+	if isAbsent || err != nil {
 		return nil, false, err
 	}
 	if !v.points.SeekPrefixGE(key) {
@@ -322,8 +323,8 @@ func (v *view) groups() (groups []uint32, err error) {
 // scan visits the keys of [lower, upper) until visit returns false. visit may
 // call get, but not scan.
 func (v *view) scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	lower, lowerErr := v.storedKey(lower)
-	upper, err := v.storedKey(upper)
+	lower, _, lowerErr := v.storedKey(lower)
+	upper, _, err := v.storedKey(upper)
 	if err = cmp.Or(lowerErr, err); err != nil || bytes.Compare(lower, upper) >= 0 {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -54,7 +55,8 @@ func TestLongKeysAreFoundAndKeepTheirOrder(t *testing.T) {
 					delete(model, key)
 				}
 			}
-			require.NoError(t, d.shortenKeys(edits, round >= int(seed%3)))
+			edits, err := d.shortenKeys(edits, round >= int(seed%3))
+			require.NoError(t, err)
 			require.NoError(t, d.apply(edits, &r.tuning))
 
 			r.engine.refreshView()
@@ -123,4 +125,74 @@ func TestLongKeysAreStoredWholeWhileAnEarlierReleaseMayReturn(t *testing.T) {
 	r.reopen()
 	r.shortenKeys()
 	require.EqualValues(t, 1, r.shard.Bag(keyOf(1, stored)).Live)
+}
+
+// Each mutant parts from the gene at another offset, and they close in on it from both sides.
+func TestPointMutantsGetShortLabelsAndAreFoundInFewSeeks(t *testing.T) {
+	const count = 1000
+	random, gene := rand.New(rand.NewPCG(1, 1)), strings.Repeat("m", stemBytes+count)
+	r := memoryRig(t, 64<<20)
+	r.shortenKeys()
+	var keys []BagKey
+	for n := range count {
+		stored := encode(gene[:stemBytes+n]+string("az"[random.IntN(2)])+gene[stemBytes+n+1:], n)
+		keys = append(keys, keyOf(1, stored))
+		r.shard.Append(keys[n], 1, stored)
+		if n%100 == 99 {
+			r.checkpoint()
+		}
+	}
+	r.reopen()
+	r.shortenKeys()
+	copied := r.copyTo(2)
+	require.Less(t, r.longestStoredKey(), stemBytes+50)
+
+	var stored [][]byte
+	r.engine.scan(allKeys.Start, allKeys.End, func(key, _ []byte) bool {
+		if isLong(key) {
+			stored = append(stored, slices.Clone(key))
+		}
+		return true
+	})
+	require.Len(t, stored, 2*count)
+	it := cloneIterator(r.engine.view.points)
+	defer func() { require.NoError(t, it.Close()) }()
+	for _, key := range stored {
+		it.ResetStats()
+		s, err := locate(it, key)
+		require.NoError(t, err)
+		require.True(t, s.isFound)
+		require.Less(t, it.Stats().ForwardSeekCount[pebble.InterfaceCall], count/5)
+	}
+	for _, key := range keys {
+		require.EqualValues(t, 1, copied.Bag(key).Live)
+	}
+}
+
+func TestLabelsKeepTheirOrderAndStayShort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, series := range map[string]struct {
+		gap        func(first, added, all int) int
+		mostLevels int
+	}{
+		"rising":     {func(first, added, _ int) int { return first + added }, 2},
+		"falling":    {func(first, _, _ int) int { return first }, 2},
+		"random":     {func(_, _, all int) int { return random.IntN(all + 1) }, 3},
+		"closing in": {func(first, added, _ int) int { return first + random.IntN(added+1) }, 200},
+	} {
+		ends := labelsBetween(nil, nil, 2)
+		labels := [][]byte{nil, ends.next(), ends.next(), nil}
+		for first, added := 1, 0; len(labels) < 4000; {
+			first, added = series.gap(first, added, len(labels)-2), 1+random.IntN(3)
+			between := labelsBetween(labels[first], labels[first+1], added)
+			for i := range added {
+				label := between.next()
+				require.True(t, isLabel(label) && len(label) <= series.mostLevels*levelBytes, "%s: %x", name, label)
+				labels = slices.Insert(labels, first+1+i, label)
+			}
+		}
+		for i := 2; i < len(labels)-1; i++ {
+			require.Negative(t, bytes.Compare(labels[i-1], labels[i]), name)
+		}
+	}
 }
