@@ -34,7 +34,9 @@ type delays struct {
 	// lookAt is when a timer may be due, and promoting counts the Promotes that are not applied yet.
 	lookAt    time.Duration
 	promoting int
-	starts    timerStarts
+	// moving are the spaces of the latest Promotes that move tuples, until all are applied.
+	moving []uint64
+	starts timerStarts
 	// copiedBytes is what has fallen due in each space, less what was taken, while there is no room; see due_room.go.
 	copiedBytes   map[uint64]int
 	insertedBytes int
@@ -68,7 +70,8 @@ func (l *leader) dueSpaces() []uint64 {
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())
 	timed := l.machine.TimedSpaces()
 	if len(timed) == 0 {
-		d.leastWall, d.copiedBytes = 0, nil
+		d.leastWall = 0
+		d.forgiveCopies()
 	}
 	spaces := slices.DeleteFunc(timed, func(space uint64) bool {
 		due := max(l.machine.NextDue(space), now)
@@ -84,9 +87,16 @@ func (h *Host) promoteDue() {
 	var calls []*call
 	var room dueRoom
 	for _, l := range h.leaders {
+		l.followRoom()
+		if l.delays.promoting == 0 {
+			l.delays.moving = nil
+		}
+	}
+	for _, l := range h.leaders {
 		for _, space := range l.dueSpaces() {
-			if room.admits(l, space) {
-				calls = append(calls, l.newCall(&command.Promote{Space: space, At: l.shardTime()}))
+			if most := room.allowance(l, space); most > 0 {
+				l.delays.moving = append(l.delays.moving, space)
+				calls = append(calls, l.newCall(&command.Promote{Space: space, At: l.shardTime(), Budget: most}))
 			} else if start := l.timerStart(space); start != nil {
 				l.delays.promoting++
 				l.propose(start)
@@ -94,7 +104,8 @@ func (h *Host) promoteDue() {
 		}
 	}
 	for _, c := range calls {
-		c.Command.(*command.Promote).Budget = uint32(promotedPerTick/len(calls) + 1)
+		promote := c.Command.(*command.Promote)
+		promote.Budget = min(promote.Budget, uint32(promotedPerTick/len(calls)+1))
 		c.leader.delays.promoting++
 		c.leader.propose(c)
 	}

@@ -1,6 +1,9 @@
 package leader
 
 import (
+	"maps"
+	"math"
+
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/limits"
 )
@@ -9,46 +12,71 @@ import (
 // outside the last bytes of its disks, a space's tuples fall due only as fast as its tuples are taken there. The
 // retry of a failed job is thus paid for by its claim. Beyond that, a node lends mostLentBytes to all together.
 
+// ownBytes is what each space may copy on a node when others have used up the loan. So its jobs keep coming
+// back, also those whose claims were not counted, as before an election. ownBudget moves about that much.
+const ownBytes, ownBudget = 64 << 10, 1024
+
 // dueRoom is what a node's leaders may still lend to due tuples in this tick.
 type dueRoom struct {
-	bytes      int
-	isMeasured bool
+	bytes int
+	// owed is what each space has copied beyond its takes. It is nil until it is measured.
+	owed map[uint64]int
 }
 
-// admits reports whether a space's next Promote may move tuples.
-func (r *dueRoom) admits(l *leader, space uint64) bool {
-	d := &l.delays
-	if !l.host.majorityOutOfRoom(l.shard) {
-		d.copiedBytes = nil
-		return true
+// allowance returns the highest budget that a space's next Promote may have, or 0 if it may move nothing.
+func (r *dueRoom) allowance(l *leader, space uint64) uint32 {
+	if copied := l.delays.copiedBytes; copied == nil || copied[space] < 0 {
+		return math.MaxUint32
 	}
-	if d.copiedBytes == nil {
-		d.copiedBytes = map[uint64]int{}
-	}
-	if d.copiedBytes[space] < 0 {
-		return true
-	}
-	if !r.isMeasured {
+	if r.owed == nil {
 		r.measure(l.host)
 	}
-	hasRoom := r.bytes > 0
-	r.bytes -= limits.BatchBytes
-	return hasRoom
+	hasLoan, hasOwn := r.bytes > 0, r.owed[space] < ownBytes
+	switch {
+	case hasLoan:
+		r.bytes -= limits.BatchBytes
+		r.owed[space] += ownBytes
+		return math.MaxUint32
+	case hasOwn:
+		r.owed[space] += ownBytes
+		return ownBudget
+	default:
+		return 0
+	}
 }
 
 // measure counts a Promote that is under way as a whole batch.
 func (r *dueRoom) measure(h *Host) {
-	r.bytes, r.isMeasured = mostLentBytes, true
+	r.bytes, r.owed = mostLentBytes, map[uint64]int{}
 	for _, l := range h.leaders {
-		if !h.majorityOutOfRoom(l.shard) {
-			l.delays.copiedBytes = nil
+		d := &l.delays
+		if d.copiedBytes == nil {
 			continue
 		}
-		r.bytes -= l.delays.promoting * limits.BatchBytes
-		for _, copied := range l.delays.copiedBytes {
+		r.bytes -= d.promoting * limits.BatchBytes
+		for _, space := range d.moving {
+			r.owed[space] += ownBytes
+		}
+		for space, copied := range d.copiedBytes {
 			r.bytes -= max(copied, 0)
+			r.owed[space] += max(copied, 0)
 		}
 	}
+}
+
+// followRoom counts copies and takes for as long as the shard has no room, whether or not anything is due.
+func (l *leader) followRoom() {
+	switch d := &l.delays; {
+	case !l.host.majorityOutOfRoom(l.shard):
+		d.copiedBytes = nil
+	case d.copiedBytes == nil:
+		d.copiedBytes = map[uint64]int{}
+	}
+}
+
+// forgiveCopies is for a shard that has no timers left. What its takes have earned stays.
+func (d *delays) forgiveCopies() {
+	maps.DeleteFunc(d.copiedBytes, func(_ uint64, copied int) bool { return copied >= 0 })
 }
 
 // countCopies follows each command that is applied, with the size of the tuples that it has stored.

@@ -115,6 +115,65 @@ func TestAFailedJobComesBackOnAFullDiskAgainAndAgain(t *testing.T) {
 	}
 }
 
+// lendAllToAnotherSpace writes more than a node lends, to fall due in a minute.
+func (r *rig) lendAllToAnotherSpace() {
+	for i := range 120 {
+		out := r.request(delayedOut(time.Minute, 1, encode("job", i, make([]byte, largeJobBytes))))
+		command.RequestOf(out).Space = space + 1
+		r.links.Call(0, out, func(*command.Answer) {})
+		r.settle()
+	}
+}
+
+func TestFailedJobsComeBackWhileAnotherSpaceHasTheLoan(t *testing.T) {
+	for _, isClaimedEarly := range []bool{false, true} {
+		r := newRig(t, 1)
+		r.putLargeJobs(3)
+		r.lendAllToAnotherSpace()
+		var secrets []uint64
+		claimAll := func() {
+			for range 3 {
+				secrets = append(secrets, r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Millis: 3_600_000, Tries: 1000}})).Outcome.Secret)
+			}
+		}
+		if isClaimedEarly {
+			claimAll()
+		}
+		r.leaveFree(10)
+		r.pass(2*time.Minute, env.TickInterval)
+		if !isClaimedEarly {
+			claimAll()
+		}
+		for _, secret := range secrets {
+			fail := settleOne(wire.EndFail, secret)
+			fail.Groups[0].DelayMillis = 100
+			require.Empty(t, r.do(r.request(fail)).Outcome.Code)
+		}
+		for range secrets {
+			r.pass(time.Second, env.TickInterval)
+			require.EqualValues(t, 1, r.do(r.request(&command.Take{Pattern: anyLargeJob, IfNone: command.Probe})).Outcome.Count)
+		}
+	}
+}
+
+func TestAClaimPaysForItsRetryOnAShardWithoutTimers(t *testing.T) {
+	r := newRig(t, 1)
+	r.putLargeJobs(60)
+	r.leaveFree(10)
+	var secrets []uint64
+	for range 60 {
+		secrets = append(secrets, r.do(r.request(&command.Take{Pattern: anyLargeJob, Lease: &wire.Lease{Millis: 3_600_000, Tries: 1000}})).Outcome.Secret)
+	}
+	r.pass(3*time.Second, env.TickInterval)
+	for _, secret := range secrets {
+		fail := settleOne(wire.EndFail, secret)
+		fail.Groups[0].DelayMillis = 100
+		r.do(r.request(fail))
+	}
+	r.pass(3*time.Second, env.TickInterval)
+	require.EqualValues(t, 60, r.waitingLargeJobs())
+}
+
 func TestADelayStartsAlthoughNothingMayFallDue(t *testing.T) {
 	r := newRig(t, 1)
 	r.raiseVersion()
