@@ -13,6 +13,6 @@
 Python queues further blocked calls, because programs that gather 100,000 takes rely on that. Its oldest 16,384 are never cancelled, and the others follow them in order, as in 0.2.
 A queued take could wait for ever beside its match, so queued calls visit the cluster for a second each in spare slots (`_slot_queue.py`). None does so ahead of an earlier take of its pattern.
 
-**Tests.** `session.TestBlockedCallsLeaveSlotsForOthers`, `test_many_calls.py` and four in `test_engine.py`.
+**Tests.** `session.TestBlockedCallsLeaveSlotsForOthers`, `test_many_calls.py` and five in `test_engine.py`. Both clients are tested at the cap of 20,480.
 
 **Cost.** A Python client past the limit goes through its blocked calls once a second, and sends up to 3,072 cancels. A visit earns no place in line against other clients. Until the cluster has version 3, the libraries act as in 0.2.

@@ -12,7 +12,8 @@ def test_each_gets_its_match_while_the_others_stay_blocked(
     kind, space, shardline_cluster, monkeypatch
 ):
     monkeypatch.setattr(_wire, "MAX_SLOTS", 64)
-    monkeypatch.setattr(_wire, "SPARE_SLOTS", 64)
+    # The last call gets a slot only after two sets of twelve have been cancelled to make way.
+    monkeypatch.setattr(_wire, "SPARE_SLOTS", 16)
     count = 100
 
     async def wait_for(client, n):
