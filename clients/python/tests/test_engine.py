@@ -547,6 +547,7 @@ def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
     assert script.sent_one()["name"] == "seated"
     (request,) = sent_in_a_turn(script)
     assert request["name"] == "first"
+    assert request.pop("fresh")
     assert sent_in_a_turn(script) == [{**request, "cancel": True}]
     script.reply(request, **({"tuples": JOB, "count": 1} if has_won else {"code": "timeout"}))
     assert first.ended == has_won
@@ -556,3 +557,27 @@ def test_only_takes_past_the_limit_take_turns(script, monkeypatch, has_won):
     assert second.collect() == ("job", 1)
     again = [(request["name"], "cancel" in request) for request in sent_in_a_turn(script)]
     assert again == ([] if has_won else [("first", False)])
+
+
+@pytest.mark.parametrize(
+    ("version", "ending"), [(2, shardline.OutcomeUnknown), (3, shardline.Timeout)]
+)
+def test_a_resent_named_take_times_out_only_where_every_copy_ends(script, version, ending):
+    call = script.take("a", timeout=0.1)
+    assert script.sent_one()["fresh"]
+    script.reconnect()
+    assert "fresh" not in script.sent_one()
+    script.run_for(0.2)
+    script.reply(script.sent_one(), code="timeout", cluster_version=version)
+    assert type(call.error) is ending
+
+
+def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
+    allow_spare_slots(script)
+    for number in range(20_482):
+        script.submit(Call({"op": _wire.OUT, "space": SPACE, "name": str(number)}, ignore))
+    sent = script.sent()
+    assert sorted(request["slot"] for request in sent) == list(range(20_480))
+    script.reply(sent[7])
+    following = script.sent_one()
+    assert (following["name"], following["slot"]) == ("20480", sent[7]["slot"])

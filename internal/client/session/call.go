@@ -241,7 +241,7 @@ func (s *Session) send(c *call) {
 		c.request.Stamp = s.stamps.next(at)
 		if c.request.Attempt == nil {
 			c.request.Attempt = s.hint.use(&c.request, at)
-			c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim
+			c.request.Fresh = c.request.Attempt != nil && c.request.Op == wire.OpClaim || isNamedTake(&c.request)
 		}
 	}
 	s.conn.queue(&c.request)
@@ -307,6 +307,11 @@ func (s *Session) giveUp(c *call, cause error) {
 	case !op.Writes():
 		s.end(c, TimedOut(cause))
 	}
+}
+
+// isNamedTake reports whether a node may run r, if its pattern is open, with no further word from this client.
+func isNamedTake(r *wire.Request) bool {
+	return r.Name != "" && r.Op.Writes() && cancellable(r.Op) && r.Op != wire.OpUpdate
 }
 
 // cancellable reports whether a node may hold op until it hears Cancel.

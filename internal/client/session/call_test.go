@@ -123,7 +123,7 @@ func giveUp(t *testing.T, s *Session, n *node, request wire.Request) (*wire.Requ
 	t.Cleanup(cancel)
 	done := begin(ctx, s, request)
 	want := n.expect(request.Op)
-	want.Cancel = true
+	want.Cancel, want.Fresh = true, false
 	require.Equal(t, want, n.expect(request.Op))
 	return want, done
 }
@@ -317,6 +317,18 @@ func TestBlockedCallsLeaveSlotsForOthers(t *testing.T) {
 		done := begin(t.Context(), s, out)
 		n.reply(n.expect(wire.OpOut), wire.Reply{})
 		require.NoError(t, (<-done).err)
+
+		for range 20_480 - limits.Slots {
+			begin(context.Background(), s, out)
+		}
+		synctest.Wait()
+		require.Len(t, n.requests, limits.SpareSlots)
+		requireCode(t, errcode.Overloaded, (<-begin(t.Context(), s, out)).err)
+		n.reply(n.expect(wire.OpOut), wire.Reply{})
+		synctest.Wait()
+		begin(context.Background(), s, out)
+		synctest.Wait()
+		require.Len(t, n.requests, limits.SpareSlots, "a freed slot is used again")
 	})
 }
 

@@ -76,3 +76,23 @@ func TestARefusedResendMayHaveRunBefore(t *testing.T) {
 		})
 	}
 }
+
+func TestANamedTakeThatWasResentTimesOutOnlyWhereEveryCopyEnds(t *testing.T) {
+	for version, code := range map[uint32]errcode.Code{wire.Version2: errcode.OutcomeUnknown, wire.Version3: errcode.Timeout} {
+		script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+			take, timedOut := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(errcode.Timeout), ClusterVersion: version}
+			done := begin(t.Context(), s, take)
+			n.reply(n.expect(wire.OpIn), timedOut)
+			requireCode(t, errcode.Timeout, (<-done).err)
+
+			done = begin(t.Context(), s, take)
+			require.True(t, n.expect(wire.OpIn).Fresh)
+			n.crash()
+			n = <-all.accepted
+			resent := n.expect(wire.OpIn)
+			require.False(t, resent.Fresh)
+			n.reply(resent, timedOut)
+			requireCode(t, code, (<-done).err)
+		})
+	}
+}

@@ -138,6 +138,8 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	c.reply = *reply
 	switch {
+	case code == errcode.Timeout && c.sentOn != s.conn && s.version < wire.Version3 && isNamedTake(request):
+		s.end(c, outcomeUnknown(cmp.Or(c.cause, reply.Err()))) // Such a cluster does not end the copy at the earlier node.
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
 	case code == errcode.NoSpace && c.sentOn != s.conn && request.Op.OutlastsItsSpace():

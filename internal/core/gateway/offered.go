@@ -88,6 +88,6 @@ func (o *directedTake) leave() {
 
 func (t *openTake) timeOutIfOverdue() {
 	if t.isOverdue && t.state == listening && (t.isDry || !t.directed) {
-		t.timeOut()
+		t.giveUp(command.Cancelled)
 	}
 }

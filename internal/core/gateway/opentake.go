@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -19,6 +21,9 @@ import (
 // client, which accepts an offer by repeating the request with it. For a named
 // request, which any process may retry, it is the name's home shard, where each attempt
 // is entered by compare-and-set before it is made. models/ checks both protocols.
+//
+// A named take needs no word from its client, so a copy at a gateway that the client has left could
+// still win. Before it ends without a tuple, its home shard is told to enter no more attempts for it.
 
 // takeState is where an open take stands, in the terms of take_library.pml and take_named.pml.
 //
@@ -36,7 +41,7 @@ const (
 	offered
 	// readingHome waits to learn the last attempt from the name's home shard.
 	readingHome
-	// casSent waits for the home shard to enter the next attempt, or "none".
+	// casSent waits for the home shard to enter the next attempt, or an ending.
 	casSent
 	// undecided waits for the log of the last attempt's shard.
 	undecided
@@ -91,10 +96,23 @@ func (t *openTake) start() {
 func (t *openTake) cancel() {
 	switch {
 	case t.state == listening || t.state == offered:
-		t.timeOut()
+		t.giveUp(command.Cancelled)
 	case t.state == undecided && t.ships():
 		t.withdrawCalls()
 		t.commit(wire.Attempt{Number: t.attempt, Shard: t.shard})
+	}
+}
+
+// giveUp ends a take that has no undecided attempt, with a time-out or for lack of room. A fresh request has no other copy.
+func (t *openTake) giveUp(ending command.Status) {
+	switch {
+	case t.Name != "" && !t.Fresh && t.gateway.clusterVersion() >= wire.Version3:
+		t.stopListening()
+		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: ending}, nil)
+	case ending == command.Cancelled:
+		t.timeOut()
+	default:
+		t.fail(t.unwelcome)
 	}
 }
 
@@ -133,11 +151,11 @@ func (t *openTake) startClaim() {
 func (t *openTake) listen() {
 	t.state = listening
 	if t.Cancel || t.isOverdue && !t.directed {
-		t.timeOut()
+		t.giveUp(command.Cancelled)
 		return
 	}
 	if t.unwelcome != nil {
-		t.fail(t.unwelcome)
+		t.giveUp(command.Refused)
 		return
 	}
 	if t.directed {
@@ -233,7 +251,7 @@ func (t *openTake) hint(shard uint32, a *command.Answer) *wire.Attempt {
 
 // lastAttempt is what the home shard's compare-and-set expects.
 func (t *openTake) lastAttempt() command.Request {
-	r := t.namedIdentity()
+	r := t.identity()
 	r.Attempt = t.attempt
 	return r
 }
@@ -258,6 +276,8 @@ func (t *openTake) callHome(state takeState, c command.Command, wanted *wire.Att
 
 func (t *openTake) follow(home *command.Outcome) {
 	switch {
+	case home.Code == string(errcode.Overloaded): // The shard's words are about claims.
+		t.fail(cmp.Or[error](t.unwelcome, errCrowded))
 	case home.Status != command.Done:
 		t.conclude(0, home)
 	case home.Attempt > t.attempt:

@@ -63,3 +63,37 @@ func TestANamedTakeThatLosesTheCompareAndSetFollowsTheWinner(t *testing.T) {
 	call.answer(command.Answer{Outcome: granted(0, encode("job", 7))})
 	require.Equal(t, encode("job", 7), w.expectReply().Tuples)
 }
+
+func TestANamedTakeThatMayHaveACopyElsewhereTimesOutThroughItsHome(t *testing.T) {
+	cancelled := func(t *testing.T, isFresh bool) (*rig, *worker) {
+		r := newRig(t, wire.Version3)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any), Fresh: isFresh})
+		_, home := expectCall[*command.Home](r)
+		home.answer(status(command.Done))
+		r.calls = nil
+		w.cancel()
+		return r, w
+	}
+	t.Run("fresh", func(t *testing.T) {
+		_, w := cancelled(t, true)
+		require.Equal(t, "timeout", w.expectReply().Code)
+	})
+	t.Run("resent", func(t *testing.T) {
+		r, w := cancelled(t, false)
+		w.expectNoReply()
+		ending, home := expectCall[*command.Advance](r)
+		require.Equal(t, command.Cancelled, ending.Ending)
+		require.NotZero(t, ending.Client)
+		home.answer(status(command.Cancelled))
+		require.Equal(t, "timeout", w.expectReply().Code)
+	})
+	t.Run("the other copy is ahead", func(t *testing.T) {
+		r, w := cancelled(t, false)
+		_, home := expectCall[*command.Advance](r)
+		home.answer(command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 1, Shard: 9}})
+		_, take := expectCall[*command.Take](r)
+		take.answer(command.Answer{Outcome: granted(0, encode("job", 7))})
+		require.Equal(t, encode("job", 7), w.expectReply().Tuples)
+	})
+}

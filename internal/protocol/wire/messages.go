@@ -178,7 +178,8 @@ type Request struct {
 	// Attempt is the last Reply.Offer that the client accepted.
 	Attempt *Attempt `msg:"attempt,omitempty"`
 	// Fresh is set only on the first copy of a claim whose Attempt is a Reply.Hint, of
-	// any age. The node may make an Offer instead of that attempt.
+	// any age. The node may make an Offer instead of that attempt. On the first copy of a
+	// named take, it spares the node from ending copies elsewhere before a time-out.
 	Fresh bool `msg:"fresh,omitempty"`
 	// Offers makes an unnamed OpIn or OpClaim wait for a Reply.Offer even if its pattern is directed, so that
 	// it takes nothing once its node has died. Nodes before release 0.3 ignore it.

@@ -46,6 +46,8 @@ _OUTLASTING_THEIR_SPACE = {_wire.OUT, _wire.UPDATE, _wire.MOVE}
 _DROPPED_MEANWHILE = (
     "the space was dropped or emptied, and the request may have taken effect before that"
 )
+_ENDS_ALL_COPIES_VERSION = 3
+_LEFT_AT_A_NODE = "an earlier node may still run the request; repeat it with the same ID"
 # Nodes refuse a stamp that is twice this far ahead, so stamps follow a clock that is set back more.
 _STAMP_LEAD_MILLIS = 12 * 3600 * 1000
 _CANCELLABLE = (
@@ -349,6 +351,8 @@ class Engine:
                     request["attempt"], request["fresh"] = hint, True
                 elif self.clock.real < expiry:
                     request["attempt"] = hint
+            if _is_named_take(request):
+                request["fresh"] = True
             call.sent = True
             self._send_first(call, self.stream)
             request.pop("fresh", None)
@@ -450,10 +454,17 @@ class Engine:
             lost = errors.ClaimLost(reply["message"])
             lost.taken_back = True
             self._end(call, lost)
+        elif code == "timeout" and self._may_run_elsewhere(call):
+            self._end(call, errors.OutcomeUnknown(_LEFT_AT_A_NODE))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
+
+    def _may_run_elsewhere(self, call: Call[Any]) -> bool:
+        """Whether a cancel may have missed the copy at an earlier node."""
+        is_old = self.cluster_version < _ENDS_ALL_COPIES_VERSION
+        return is_old and call.resent and _is_named_take(call.request)
 
     def _end(self, call: Call[Any], outcome: Message | errors.ShardlineError) -> None:
         call.ended = True
@@ -603,6 +614,11 @@ def _why_too_new(request: Message) -> str | None:
     if request["op"] == _wire.MOVE or _schedule.is_in(request):
         return _NO_SCHEDULES
     return None
+
+
+def _is_named_take(request: Message) -> bool:
+    op = request["op"]
+    return "name" in request and (op in _wire.TAKES or op in (_wire.REQUEUE, _wire.MOVE))
 
 
 def _can_put_back(request: Message) -> bool:

@@ -19,7 +19,7 @@ func oneOfEachInVersion1() []Command {
 	return []Command{
 		&Out{request, wire.Loading, parcel}, &Take{request, wire.Parked, bytes, 18, Once, &wire.Lease{Millis: 19}, true, 20, nil},
 		&Update{request, update}, finish, SettleOne(request, wire.EndRelease, 21, ""), SettleOne(request, wire.EndFail, 22, "why"),
-		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, Cancelled}, &Deliver{25, 26, messages},
+		&Renew{request, 23, false}, &Close{request, None}, &Advance{request, 24, None}, &Deliver{25, 26, messages},
 		&Delivered{27, 28}, &Expire{Charged: []uint64{29}}, &Keep{request}, &Forget{30}, &Drop{31}, &Mark{query, 32},
 		&Acknowledge{request}, &Index{33, wire.Parked, bytes, 34}, &Version{2},
 		&Read{query, Probe, false}, &Watch{query, true, false}, &Watch{query, false, true}, &Recheck{35, 36}, &Reserve{query},

@@ -58,11 +58,15 @@ type Undo struct {
 
 // Advance is the compare-and-set on a named open take's home shard. If the attempt in force
 // is the request's, the next one goes to Shard, or with Ending set, there is no next one.
+// From version 3, an Ending of Cancelled or Refused ends only the copies with this library ID.
 type Advance struct {
 	Request
 	Shard  uint32
 	Ending Status
 }
+
+// LeavesNameOpen reports whether c ends its request's copies, and not the name.
+func (c *Advance) LeavesNameOpen() bool { return c.Ending == Cancelled || c.Ending == Refused }
 
 // Deliver stores messages from the outbox of shard From. They are numbered from First.
 // With a First and no messages, it says that none before First will come.

@@ -30,6 +30,10 @@ func Needs(command Command) uint32 {
 		if c.Skips() || slices.ContainsFunc(c.Messages, func(message Message) bool { return message.IsAnnouncement() }) {
 			return wire.Version3
 		}
+	case *Advance:
+		if c.LeavesNameOpen() {
+			return wire.Version3
+		}
 	case *Renew:
 		later = c.Alone
 	case *Expire:

@@ -28,7 +28,7 @@ func (l *leader) withholdGrowth(c *call) {
 		}
 	case *command.Advance:
 		// Only the first makes a record.
-		c.DiskFull = asked.Attempt == 0 && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
+		c.DiskFull = asked.Attempt == 0 && !asked.LeavesNameOpen() && l.logVersion() >= wire.Version3 && !l.admitsEmptyRecord(c)
 	case *command.Take:
 		// A move leaves its tuples' old copies behind, among others that stay.
 		c.DiskFull = c.DiskFull || asked.Move != nil

@@ -172,13 +172,30 @@ func (m *Machine) Home(c *command.Request) command.Outcome {
 	return home
 }
 
+// advance records an ending that leaves the name open under the library ID, and no copy of
+// that request gets another attempt afterwards.
 func (m *Machine) advance(c *command.Advance, d *command.Decision) command.Outcome {
 	home := m.Home(&c.Request)
 	if home.Status != command.Done || home.Attempt != c.Attempt {
 		return home
 	}
-	if d.DiskFull {
-		return m.diskFull()
+	var slot *slotRecord
+	hasSlot := c.Client != 0 && m.Version() >= wire.Version3
+	if hasSlot {
+		switch slot = m.slotRecordOf(&c.Request); {
+		case slot == nil || slot.Seq < c.Seq:
+		case slot.Seq == c.Seq && slot.Outcome.Status == command.Refused:
+			return slot.Outcome
+		default:
+			return command.Outcome{Status: command.Cancelled}
+		}
+	}
+	if d.DiskFull || c.LeavesNameOpen() {
+		outcome := m.run(&command.Logged{Command: &command.Close{Ending: c.Ending}, Decision: *d})
+		if hasSlot {
+			m.recordSlot(&c.Request, slot, &outcome)
+		}
+		return outcome
 	}
 	if c.Ending != command.Undecided {
 		home.Status = c.Ending
