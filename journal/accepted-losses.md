@@ -28,5 +28,19 @@ And the newest copy is the one with the highest version, even if a remaining log
 | A bag's version | [405](bugs/405-gateway-serves-a-lost-tuple.md) |
 | A claim's ID | It is random |
 
-Two things are suspected from reading, and were not tried. A learner from the lost time has a replica ID above those that the shard gives out next, so that node may never get the shard.
-And nothing deletes the tuples of a space that the catalog has forgotten or retired, if a shard still has them.
+One thing is suspected from reading, and was not tried: nothing deletes the tuples of a space that the catalog has forgotten or retired, if a shard still has them.
+
+## Replicas of the lost time
+
+A node that the group added in the lost time keeps its replica, and may be given the same ID again ([430](bugs/430-learner-of-the-lost-time-stops-shards.md)) or a lower one ([429](bugs/429-learner-of-the-lost-time-blocks-moves.md)).
+
+| Option | Outcome |
+|---|---|
+| Give out IDs above the lost time's | An ID is an index, and every proof of a removal compares the two. The log would have to skip indexes. |
+| Delete each replica that meets a leader from after a loss | That deletes the best remaining replica too. |
+| **Compare terms, which the loss has skipped** | Chosen (`consensus/lost_time.go`). |
+
+A replica is deleted only on proof: the leader has another term at an index that it has committed, or a checkpoint from after the loss lists an earlier replica on its node.
+Until it commits something after the loss, it is credited only with what was compared. Raft would acknowledge its commit index unseen, and a heartbeat's response its applied index.
+
+Such a replica also remembers members that never were. It could delete a sound replica by telling it of its removal or by addressing a higher ID on its node, and could name the wrong voters to one in doubt. Each is now ignored across a loss.

@@ -14,7 +14,7 @@ With `--replicas 1`, each batch's sync is followed by a synced write of its sequ
 | A bad last batch that the receipt does not cover | It was never confirmed | It is dropped |
 | One that it covers | It was on the disk whole | The node refuses to start |
 | The log ends before the receipt, with no trace of a batch | Its end was wiped out, or it is an older file | The disk counts as older, and waits for `node vouch --accept-loss` |
-| No receipt, or a bad one | The log is of 0.2, or the receipt was torn | A bad last batch is refused, unless the mirror shows a tear. The next batch writes a new receipt |
+| No receipt, or a bad one | The log is of 0.2, or the receipt was torn | A bad last batch is dropped, and set aside unless the mirror shows a tear. The next batch writes a new receipt |
 
 ## What else was considered
 
@@ -35,4 +35,4 @@ A second sync for each batch, only with `--replicas 1`. These are two alternated
 | 256 | 23,690 and 23,270 | 25,242 and 32,906, which is noise |
 
 The log's format is unchanged, and earlier releases ignore the file. A file-by-file copy of a running lone node may have a receipt that is ahead of its log, and then counts as older or damaged.
-A log that 0.2 wrote last has no receipt, so at that one start, after a reboot, the operator decides on a bad last batch ([379](bugs/379-lone-node-of-02-drops-its-last-write.md)).
+A log that 0.2 wrote last has no receipt, so at that one start, after a reboot, a damaged last batch passes for a torn one ([379](open/379-lone-node-of-02-drops-its-last-write.md)).

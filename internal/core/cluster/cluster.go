@@ -316,7 +316,11 @@ func (c *Cluster) condemn(cause error) {
 func (c *Cluster) Close() error {
 	err := errors.Join(c.host.Close(), c.engine.Close(), c.noteStoreDamage(c.engine.Err()))
 	if c.me.Marked < wire.Version3 {
-		c.engine.DropBallast() // The node may go back to an older program, which would never free it.
+		// The node may go back to an older program, which would never free these. A repair may need the snapshots.
+		c.engine.DropBallast()
+		if c.me.Condemned == "" && !needsSalvage(c.engine.Err()) {
+			c.host.DeleteKept()
+		}
 	}
 	if c.me.Condemned != "" {
 		err = c.folder.writeIdentity(c.me) // damaged data need not close cleanly

@@ -55,6 +55,13 @@ func (h *Host) keptPath(group uint32) string {
 
 func (h *Host) draftPath() string { return h.env.Disk().PathJoin(h.config.Dir, keptDraftName) }
 
+// keptGroup returns the group whose snapshot has this file name.
+func keptGroup(name string) (group uint32, ok bool) {
+	digits, ok := strings.CutSuffix(name, keptSuffix)
+	number, err := strconv.ParseUint(digits, 10, 32)
+	return uint32(number), ok && err == nil
+}
+
 // openKept finds the kept snapshots, and completes the logs that begin just after one.
 func (h *Host) openKept(found foundLogs) error {
 	disk := h.env.Disk()
@@ -65,14 +72,13 @@ func (h *Host) openKept(found foundLogs) error {
 	h.kept.byGroup = map[uint32]keptSnapshot{}
 	slices.Sort(names)
 	for _, name := range names {
-		number, isKept := strings.CutSuffix(name, keptSuffix)
-		group, notNumber := strconv.ParseUint(number, 10, 32)
-		if !isKept || notNumber != nil {
+		group, isKept := keptGroup(name)
+		if !isKept {
 			continue
 		}
-		kept := h.readKept(uint32(group))
-		h.kept.byGroup[uint32(group)] = kept
-		if l := found[uint32(group)]; l != nil && l.base == (entryID{index: kept.Applied}) {
+		kept := h.readKept(group)
+		h.kept.byGroup[group] = kept
+		if l := found[group]; l != nil && l.base == (entryID{index: kept.Applied}) {
 			l.base.term = kept.Term
 		}
 	}
@@ -119,6 +125,9 @@ func (h *Host) renewKept(logBound int64) {
 			segment, _ = h.log.Segments()
 			ok = true
 		}
+		if r.strandsMember() {
+			segment = 0
+		}
 		// Without a leader, it is not known who lags.
 		if ok && segment < stale && r.saved.Applied > covered && r.leader != 0 && !r.stateless() && !r.installing {
 			due, stale = r, segment
@@ -135,6 +144,12 @@ func (h *Host) renewKept(logBound int64) {
 	at, _ := parseHeader(exporter.Header()) // This process has written or read it.
 	k.draft = &keptDraft{keptSnapshot: keptSnapshot{header: at, encoded: exporter.Header()}, r: due, exporter: exporter}
 	h.writeDraft(k.draft)
+}
+
+// strandsMember reports whether a member is known to lag behind both the log and the kept snapshot, as after this
+// replica was itself installed from a snapshot. The next one is then due however short the log is.
+func (r *replica) strandsMember() bool {
+	return r.allHave > 0 && max(r.allHave, r.host.kept.byGroup[r.group].Applied) < r.log.base.index
 }
 
 // writeDraft writes one chunk at a time, for as long as the snapshot is wanted.
@@ -240,6 +255,20 @@ func (h *Host) dropKept() {
 			h.config.Log.Warn("cannot delete a snapshot that was kept for a replica", "error", err)
 		}
 	})
+}
+
+// DeleteKept deletes the snapshots of a Host that has been closed, unless some replica is damaged and may depend on its own.
+func (h *Host) DeleteKept() {
+	if len(h.Damaged()) > 0 {
+		return
+	}
+	disk := h.env.Disk()
+	names, _ := disk.List(h.config.Dir) // Files that stay only take room.
+	for _, name := range names {
+		if _, isKept := keptGroup(name); isKept || name == keptDraftName {
+			_ = disk.Remove(disk.PathJoin(h.config.Dir, name))
+		}
+	}
 }
 
 // keptFor reports whether the kept snapshot would take a follower to where this log begins.

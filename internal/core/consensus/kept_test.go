@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -87,4 +89,58 @@ func TestAKeptSnapshotGivesUpItsRoom(t *testing.T) {
 	others[0].freeBytes.Store(80 << 10)
 	w.until("the deletion", 10*time.Second, func() bool { return !others[0].keepsSnapshot() })
 	require.True(t, others[1].keepsSnapshot())
+}
+
+func TestARestartKeepsALogAsLongAsTheStore(t *testing.T) {
+	w := newWorld(t, 1, 3, 3, 1, func(c *Config) { c.RetainBytes, c.CheckpointBytes, c.SegmentBytes = 1, 4<<20, 1<<20 })
+	for _, n := range w.nodes {
+		w.fillStore(n, 20<<20)
+	}
+	n, lagging := w.nodes[0], w.nodes[2]
+	w.write(0, 1, 10)
+	w.checkpoint()
+	n.host.measureDisk()
+	missed := lagging.host.replicas[0].log.lastIndex() + 1
+	lagging.kill()
+	w.write(0, 40, 100_000)
+	w.checkpoint()
+	require.Less(t, n.host.replicas[0].log.base.index, missed)
+	kept := n.host.log.Bytes()
+	n.kill()
+	n.start()
+	w.run(5 * time.Second)
+	require.GreaterOrEqual(t, n.host.log.Bytes(), kept)
+}
+
+// fillStore gives a node's store bytes that do not compress, under keys that the machine leaves alone.
+func (w *world) fillStore(n *node, bytes int) {
+	random := rand.NewChaCha8([32]byte{})
+	for i := range bytes >> 18 {
+		value := make([]byte, 1<<18)
+		_, _ = random.Read(value) // It never fails.
+		n.machines[0].shard.Put(2, strconv.Itoa(i), value)
+	}
+}
+
+func TestAReplicaFromASnapshotKeepsOneForTheMemberThatLags(t *testing.T) {
+	w := newWorld(t, 1, 4, 3, 1)
+	lagging, added := w.nodes[2], w.nodes[3]
+	w.write(0, 1, 10)
+	w.checkpoint()
+	lagging.kill()
+	w.write(0, 5, 10)
+	require.NoError(t, w.leader(0).host.AddLearner(0, added.id))
+	w.until("the snapshot", 10*time.Second, added.keepsSnapshot)
+	require.False(t, w.nodes[0].keepsSnapshot(), "its log reaches back")
+}
+
+func TestKeptSnapshotsAreDeletedForAnOlderProgramUnlessARepairNeedsThem(t *testing.T) {
+	_, _, others := outrunTheLog(t)
+	others[1].restartWithoutStore()
+	for i, n := range others {
+		host := n.host
+		n.kill()
+		host.DeleteKept()
+		require.Equal(t, i == 1, n.keepsSnapshot())
+	}
 }

@@ -201,6 +201,9 @@ func (l *leadership) heard(m *message) {
 	}
 	f.doubtful, f.stateless = m.token == inDoubt || m.token == lacksState, m.token == lacksState
 	f.applied, f.owed, f.stuckUntil, f.hasGoal = m.index, false, 0, true
+	if l.appliedLostTime(m) {
+		f.applied = 0
+	}
 	if m.flag {
 		f.stuckUntil = r.host.ticks + recoveryTicks
 	}

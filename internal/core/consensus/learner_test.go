@@ -40,7 +40,9 @@ func (w *world) addLearner(learner *node) {
 	require.NoError(w.t, w.leader(0).host.AddLearner(0, learner.id))
 	w.until("the learner", 2*time.Second, func() bool { return learner.machines[0] != nil && w.settled() })
 	for _, n := range w.nodes {
-		n.host.checkpoints.wanted = true
+		if n.host != nil {
+			n.host.checkpoints.wanted = true
+		}
 	}
 	w.run(time.Second)
 }

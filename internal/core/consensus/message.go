@@ -28,7 +28,7 @@ const (
 	msgResigned
 	// msgMissing: the node does not have the replica that was addressed.
 	msgMissing
-	// msgRemoved: the receiver's removal is committed.
+	// msgRemoved: the receiver's removal is committed. logTerm is that of the sender's last applied entry.
 	msgRemoved
 	// msgLost: the sender no longer has entries that it acknowledged in term.
 	msgLost
@@ -62,7 +62,8 @@ const (
 //	heartbeat: index and logTerm are the follower's last acknowledged entry, and flag
 //	           says that the leader knows lacksState
 //	response:  index is the follower's applied index, flag says that its disk is stuck,
-//	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless
+//	           and token is inDoubt if a restart would find it in doubt, or lacksState if it is stateless.
+//	           logTerm is the applied entry's, if that is from before an accepted loss
 //
 // token is the reject hint in an append's response, and the index up to which every
 // member has the log in appends and heartbeats.

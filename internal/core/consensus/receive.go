@@ -49,6 +49,11 @@ func (h *Host) receive(from NodeID, m *message) {
 	switch {
 	case r != nil && r.id < m.to:
 		// The group has given this node a newer replica, so it has removed this one.
+		if !r.suspectsLostTime(m) {
+			r.remove()
+		}
+	case r != nil && r.disprovedBy(m):
+		h.config.Log.Warn("a replica is of the time that an accepted loss gave up; it is replaced", "group", r.group)
 		r.remove()
 	case r != nil && r.id == m.to:
 		r.receive(from, m)
@@ -68,14 +73,16 @@ func (h *Host) receive(from NodeID, m *message) {
 
 func (r *replica) receive(from NodeID, m *message) {
 	if m.kind == msgRemoved {
-		r.remove()
+		if m.logTerm == 0 || !LossBetween(m.logTerm, r.state.Term) {
+			r.remove()
+		}
 		return
 	}
 	if r.removed || r.raft == nil && r.vouching == nil {
 		return
 	}
 	if _, ok := r.members.byID(m.from); !ok {
-		if m.from <= r.applied.index {
+		if m.from <= r.applied.index && !LossBetween(r.applied.term, m.term) {
 			// The entry that added it has been applied here, and so has its removal.
 			r.tellRemoved(from, m.from)
 			return
@@ -103,7 +110,7 @@ func (r *replica) receive(from NodeID, m *message) {
 // meet notes where to answer a leader or candidate that was added by an entry
 // that this replica has yet to apply.
 func (r *replica) meet(stranger Member, m *message) {
-	leads := m.kind == pb.MsgApp || m.kind == pb.MsgHeartbeat || m.kind == msgOffer
+	leads := m.isFromLeader()
 	runs := m.kind == pb.MsgVote || m.kind == pb.MsgPreVote
 	// A replica that awaits vouching cannot tell anyone of its higher term, so it asks them all the same.
 	stale := m.term < r.state.Term && r.vouching == nil
@@ -133,7 +140,12 @@ func (r *replica) receiveRaft(from NodeID, m *message) {
 	switch m.kind {
 	case pb.MsgApp:
 		r.noteGoal(m)
-		if len(m.entries) == 0 || r.host.log.PendingBytes() < maxUnwrittenBytes {
+		if r.predatesLoss(m.term) {
+			r.raiseTerm(m.term)
+		}
+		if r.endsBeforeCommit(m) {
+			r.afterSync(func() { r.send(message{kind: pb.MsgAppResp, to: m.from, term: m.term, index: m.lastEntry().index}) })
+		} else if len(m.entries) == 0 || r.host.log.PendingBytes() < maxUnwrittenBytes {
 			r.stepFromLeader(m)
 		}
 	case pb.MsgHeartbeat:

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -48,7 +49,7 @@ func (h *Host) tickRetention() {
 	}
 	t.undestroyed = nil
 	h.dropKept()
-	if first, last := h.log.Segments(); first < last || len(h.kept.byGroup) > 0 {
+	if first, last := h.log.Segments(); first < last || len(h.kept.byGroup) > 0 || slices.ContainsFunc(h.inOrder(), (*replica).strandsMember) {
 		h.measureDisk()
 		h.releaseLog()
 	}

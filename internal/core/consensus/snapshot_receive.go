@@ -83,7 +83,7 @@ func (h *Host) receiveOffer(from NodeID, m *message) {
 func (h *Host) needsSnapshot(offer *message, offered header) bool {
 	r := h.replicas[offer.group]
 	if h.storeBusy[offer.group] || r == nil {
-		return !h.storeBusy[offer.group] && !h.wasRemoved(offer.group, offer.to)
+		return !h.storeBusy[offer.group] && (!h.wasRemoved(offer.group, offer.to) || h.removedBeforeLoss(offer.group, offered.Term))
 	}
 	r.advance()
 	if r.id != offer.to || r.raft == nil || r.removed {

@@ -234,6 +234,9 @@ func (v *vouching) receive(from NodeID, m *message) {
 	if len(m.body) > 0 && json.Unmarshal(m.body, &a.memberships) != nil {
 		return
 	}
+	if LossBetween(a.last.term, v.r.commitTerm()) {
+		a.memberships = nil // They are older than this replica's, or of the lost time.
+	}
 	v.answers[m.from] = a
 	before := v.memberships[0].Index
 	v.gatherMemberships()

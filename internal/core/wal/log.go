@@ -63,6 +63,8 @@ type Log struct {
 	trust    Trust
 	salvaged bool
 	remains  []Run
+	// dropped waits for Start, or is nil.
+	dropped *droppedBatch
 	// spared is as in replay. It is nil unless only damage makes the log Older.
 	spared map[uint32]bool
 

@@ -126,7 +126,7 @@ func (r *rig) openOnlyCopy() error {
 	return nil
 }
 
-func TestTheOnlyCopyDoesNotGuessAtALastBatchThatAnEarlierReleaseWrote(t *testing.T) {
+func TestTheOnlyCopySetsAsideABadLastBatchThatAnEarlierReleaseWrote(t *testing.T) {
 	// After a downgrade, the receipt is that of an earlier segment.
 	downgraded := newOnlyCopy(t)
 	downgraded.write(1)
@@ -143,19 +143,21 @@ func TestTheOnlyCopyDoesNotGuessAtALastBatchThatAnEarlierReleaseWrote(t *testing
 		killed.disk = earlier.copy().disk
 		require.NoError(t, killed.openOnlyCopy(), "the mirror shows that it was torn")
 
-		r, path, end := earlier.rebooted(), "log/"+fmt.Sprintf(segmentPattern, at.Segment), at.Offset-batchHeaderBytes
-		err := r.openOnlyCopy()
-		require.ErrorIs(t, err, ErrDamaged)
-		require.ErrorContains(t, err, fmt.Sprintf("truncate -s %d %s", end, path))
-
-		r, kept := earlier.rebooted(), make([]byte, end)
-		require.NoError(t, readAt(r.disk, path, kept, 0))
-		file, err := r.disk.Create(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(kept)
-		require.NoError(t, err)
+		r, start := earlier.rebooted(), at.Offset-batchHeaderBytes
+		want := make([]byte, at.Offset+at.Size-start)
+		require.NoError(t, readAt(r.disk, "log/"+fmt.Sprintf(segmentPattern, at.Segment), want, int64(start)))
 		require.NoError(t, r.openOnlyCopy())
 		require.Equal(t, confirmed, r.last())
+		require.Equal(t, Unknown, r.log.Trust())
+		var said bytes.Buffer
+		r.log.options.Log = slog.New(slog.NewTextHandler(&said, nil))
+		require.NoError(t, r.log.Start())
+
+		aside, kept := fmt.Sprintf("log/dropped-%d-%d", at.Segment, start), make([]byte, len(want))
+		require.NoError(t, readAt(r.disk.CrashClone(vfs.CrashCloneCfg{}), aside, kept, 0))
+		require.Equal(t, want, kept)
+		require.Regexp(t, "level=ERROR.*kept_in="+aside, said.String())
+		require.NoError(t, r.rebooted().openOnlyCopy(), "the second start")
 	}
 }
 

@@ -19,8 +19,7 @@ func (r *replay) badTail(s *segment) (goesOn bool, err error) {
 	case confirmed && r.hasTraceOfBatch(s):
 		return false, damaged("bad batch at byte %d", s.end)
 	case r.lacksWitness(s) && r.hasTraceOfBatch(s):
-		return false, damaged("its last write is incomplete, and has no receipt, as after an earlier release. If a power cut tore it, "+
-			"nobody was told of it; otherwise it was confirmed. To give it up, run `truncate -s %d %s`", s.end, r.log.segmentPath(s.number))
+		r.log.dropped = r.badBatchAt(s)
 	}
 	return false, nil
 }
