@@ -46,6 +46,9 @@ func slowDisk(r *Rig, nodes []*Node) {
 	r.Logf("a sync takes %v", syncDelay)
 	nodes[0].Set(Conditions{Disk: disk.Condition{SyncDelay: syncDelay}})
 	r.hold()
+	// A sync that has begun takes its whole time. The next fault must not meet it, or two nodes would be out at once.
+	nodes[0].Set(Conditions{})
+	r.sleep(syncDelay)
 }
 
 // nearlyFull refuses outs, so a take that waits for one has no match for the time being.
