@@ -53,7 +53,7 @@ Let both stories have the same requests, addresses and random numbers. Every byt
 So any program fails in one story, and the promise on old disks decides which.
 
 That proves it only for an original that has committed nothing since the cloning. A tester who wrote none of it checked the argument, and showed that it goes no further: an original that has
-confirmed writes since has entries that no old disk of the clones' history can have. There a node could decide, and today none does.
+confirmed writes since has entries that no old disk of the clones' history can have. There a node can decide, and [landmarks](open/93-clones.md) now do for most.
 
 ### Eras, which were tried and undone
 
@@ -69,7 +69,7 @@ That protected an original that had been restarted since the cloning. It failed 
 | Log eras on a timer too | It closes the first gap, and makes every rollback contradict the nodes that it spared. |
 | Have an accepted loss mark the eras as not comparable | The mark must outlive crashes, and reach the log before any leader's next era, though the operator's word goes to one node at a time. A rollback of the catalog's disks that needs no such word would still shut nodes out. Not built. |
 
-A history that an operator takes back forks just as a rehearsal does, so whatever detects forks needs the operator's word on which side is real. Such a design may well exist; it has not been found or ruled out.
+A history that an operator takes back forks just as a rehearsal does, so whatever detects forks needs the operator's word on which side is real. An accepted loss now leaves that word in the terms, which [the second attempt](open/93-clones.md) uses.
 To stop a real cluster in its recovery is worse than to leave this rehearsal unguarded, so eras were removed.
 
 ## What else was considered

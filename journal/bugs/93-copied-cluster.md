@@ -11,7 +11,7 @@ which keeps the original's clients away. A `dev` folder of an earlier release ha
 
 The first fix had only `dev`'s cluster ID and the mirror's lock, and left [191](191-serve-copy.md).
 
-The bug is still open for [clones that keep their addresses](../branches.md#clones-at-the-same-addresses). No node can decide that for an original that has committed nothing since. For any other, the one fix that was tried shut out sound nodes, and was undone.
+The bug is still open for [clones that keep their addresses](../branches.md#clones-at-the-same-addresses). No node can decide that for an original that has committed nothing since. Most others are now protected by [landmarks](../open/93-clones.md).
 
 **Tests.** `cluster/branch_test.go`, and `cli.TestDataFolders`, in "a copied cluster" and "a copy of a running node".
 

@@ -66,6 +66,10 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 			say("The folder of %s was copied or moved, so it takes no part yet, and cannot see the other nodes: %s.", m.Addr, m.Unsettled)
 		}
 	}
+	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Forked != "" }); i >= 0 {
+		say("%s and %s have confirmed different writes, so they ignore each other. One of them may run on a clone of its disk that was used elsewhere. "+
+			"Stop that one, and start it on its own disk or an empty one. Do not vouch for any node while it runs.", members[i].Addr, members[i].Forked)
+	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
 		"if it is gone for good, add another node and run `shardline node remove ADDR`.")

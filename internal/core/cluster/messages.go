@@ -239,6 +239,8 @@ type condition struct {
 	Unstored int
 	// Stranger is the address of a node of another cluster that was heard lately.
 	Stranger string
+	// Forked is the address of a member that is shunned for its other history.
+	Forked string
 	// Unsettled says why a node that may be a copy is waiting, if it is.
 	Unsettled string
 	// Sickness is why the node is slow, if it is.

@@ -219,9 +219,9 @@ func (z *ask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 17
 	// string "ID"
-	o = append(o, 0xde, 0x0, 0x10, 0xa2, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x11, 0xa2, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ID)
 	// string "PID"
 	o = append(o, 0xa3, 0x50, 0x49, 0x44)
@@ -257,6 +257,9 @@ func (z *condition) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Stranger"
 	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x67, 0x65, 0x72)
 	o = msgp.AppendString(o, z.Stranger)
+	// string "Forked"
+	o = append(o, 0xa6, 0x46, 0x6f, 0x72, 0x6b, 0x65, 0x64)
+	o = msgp.AppendString(o, z.Forked)
 	// string "Unsettled"
 	o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x65, 0x74, 0x74, 0x6c, 0x65, 0x64)
 	o = msgp.AppendString(o, z.Unsettled)
@@ -369,6 +372,12 @@ func (z *condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stranger")
 				return
 			}
+		case "Forked":
+			z.Forked, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forked")
+				return
+			}
 		case "Unsettled":
 			z.Unsettled, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -423,7 +432,7 @@ func (z *condition) Msgsize() (s int) {
 	for za0001 := range z.LedGroups {
 		s += z.LedGroups[za0001].Msgsize()
 	}
-	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
+	s += 9 + msgp.IntSize + 9 + msgp.StringPrefixSize + len(z.Stranger) + 7 + msgp.StringPrefixSize + len(z.Forked) + 10 + msgp.StringPrefixSize + len(z.Unsettled) + 9 + msgp.StringPrefixSize + len(z.Sickness) + 9 + msgp.Uint32Size + 8 + msgp.Uint64Size + 14 + msgp.IntSize + 5 + msgp.Uint64Size
 	return
 }
 

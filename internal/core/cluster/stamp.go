@@ -93,6 +93,9 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 		return false
 	}
 	c.host.LearnStart(e.from, s.from)
+	if e.kind != kindRaft && c.host.Shuns(e.from) {
+		return false
+	}
 	p.addr, p.start, p.vouched = addr, s.from, s.vouched
 	p.heard, p.closed = max(c.awake, 1), false
 	return true

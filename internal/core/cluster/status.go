@@ -102,6 +102,9 @@ func (c *Cluster) condition(id uint64) *condition {
 	if c.awake-c.peers.strangerAt <= strangerMemory {
 		m.Stranger = c.peers.stranger
 	}
+	if i := slices.IndexFunc(c.state.Members, func(other catalog.Member) bool { return c.host.Shuns(NodeID(other.ID)) }); i >= 0 {
+		m.Forked = c.state.Members[i].Addr
+	}
 	return m
 }
 

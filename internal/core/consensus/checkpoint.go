@@ -24,6 +24,7 @@ type header struct {
 	Applied    uint64 `json:"applied"`
 	Term       uint64 `json:"term"`
 	Membership `json:"membership"`
+	Landmarks  []landmark `json:"landmarks,omitempty"`
 }
 
 func parseHeader(b []byte) (header, error) {
@@ -122,7 +123,7 @@ func (h *Host) checkpointIfDue() {
 			continue
 		}
 		r.machine.Save()
-		next := header{headerVersion, r.applied.index, r.applied.term, r.members}
+		next := header{headerVersion, r.applied.index, r.applied.term, r.members, r.landmarks(r.applied.index)}
 		b, _ := json.Marshal(next) // It holds only numbers and booleans.
 		replicas, shards = append(replicas, r), append(shards, r.shard)
 		headers, encoded = append(headers, next), append(encoded, b)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"sort"
 
@@ -42,6 +43,8 @@ type entryRef struct {
 	term uint64
 	at   wal.Position
 	kind uint8
+	// sum is the checksum of an entry that may be a landmark.
+	sum uint32
 }
 
 // entryLog is one group's part of the shared log: where every retained entry is,
@@ -88,7 +91,11 @@ func (l *entryLog) firstCached() uint64 { return l.lastIndex() + 1 - uint64(len(
 // add records an entry in place of any from its index on.
 func (l *entryLog) add(e wal.Entry, at wal.Position) {
 	l.truncate(e.Index)
-	l.refs = append(l.refs, entryRef{e.Term, at, e.Type})
+	var sum uint32
+	if l.term(e.Index-2) != e.Term {
+		sum = crc32.Checksum(e.Data, castagnoli)
+	}
+	l.refs = append(l.refs, entryRef{e.Term, at, e.Type, sum})
 	if pb.EntryType(e.Type) != pb.EntryNormal {
 		l.changes = append(l.changes, parseChange(e.Index, e.Data))
 	}

@@ -44,6 +44,7 @@ type Host struct {
 	storeBusy map[uint32]bool
 	unvouched int
 	starts    starts
+	shunned   map[NodeID]shunning
 	// lost holds the groups whose replica waits for a snapshot because its log is damaged.
 	lost map[uint32]bool
 	// offered holds the groups of which a snapshot has been offered since Open.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -242,6 +243,9 @@ func (h *Host) sendBulk(to NodeID, m message) {
 
 func (h *Host) flushOutboxes() {
 	for _, box := range h.filled {
+		if h.Shuns(box.node) {
+			box.messages = slices.DeleteFunc(box.messages, func(m message) bool { return m.kind != msgAsk })
+		}
 		for rest := box.messages; len(rest) > 0; {
 			packet, taken := encodePacket(h.config.Headroom, rest)
 			h.owner.Send(box.node, env.Fast, packet)

@@ -26,6 +26,12 @@ func (h *Host) Receive(from NodeID, msg []byte) {
 }
 
 func (h *Host) receive(from NodeID, m *message) {
+	if m.kind == msgAsk {
+		h.checkLineage(from, m)
+	}
+	if h.Shuns(from) {
+		return
+	}
 	switch m.kind {
 	case msgPing:
 		h.send(from, m.reply(msgPong))

@@ -6,6 +6,6 @@ import "encoding/json"
 // group, and that group's membership. Its only member is on node.
 func SoleHeader(node NodeID) ([]byte, Membership) {
 	members := Membership{Index: firstIndex, Members: []Member{{ID: 1, Node: node}}}
-	encoded, _ := json.Marshal(header{headerVersion, firstIndex, 1, members}) // It holds only numbers and booleans.
+	encoded, _ := json.Marshal(header{headerVersion, firstIndex, 1, members, nil}) // It holds only numbers and booleans.
 	return encoded, members
 }

@@ -183,7 +183,7 @@ func (v *vouching) ask() {
 		committed := !m.Learner || m.ID <= v.memberships[0].Index
 		if committed && !slices.Contains(asked, m.ID) {
 			asked = append(asked, m.ID)
-			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token})
+			r.host.send(m.Node, message{kind: msgAsk, group: r.group, from: r.id, to: m.ID, term: v.fence, token: v.token, body: r.lineage()})
 		}
 	}
 }
