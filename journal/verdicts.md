@@ -91,4 +91,4 @@ with an error, but from other workers than expected. The only wrong verdicts wer
 - A fault that hits exactly the jobs which an earlier fault passed over, and begins before this worker has finished one of those, looks like bad jobs.
 - In a fleet, bad jobs that a broken worker had passed over can lose their evidence when its marks are refuted. If they are then last, the workers end with an error.
 - Marks need cluster version 3. Before it, a worker knows only the jobs that it has failed itself.
-- A Python loop whose jobs run in a pool of processes does not see their failures. It ends with an error only if its last 8 new jobs are all parked.
+- A Python loop whose jobs run in a pool of processes does not see their failures. It ends with an error only if its last 8 new jobs are all parked, or its last 3 and 7 more of their bag after them.

@@ -10,14 +10,35 @@ exactly F, and fail with the same code after the same time. Every worker observe
 | Bug | The broken campaign | Its healthy twin |
 |---|---|---|
 | 293 | A licence expires after 13 of 20 jobs. | The last 7 molecules are bad, as in the model's "a few bad jobs last". |
-| 293 | A disk goes away while the 12 longest of 120 jobs still run. | Those 12 meet their script's time limit, as in the first report of 392. |
-| 392 | A fault begins at one worker's third last job, and reaches the others as their jobs end, as in 244. | That worker's last three jobs are bad, and so are five or more that others are running. |
+| 293 | A disk goes away while the 12 longest of 120 jobs still run. | Those 12 meet their script's time limit, as in the first report of 392. This twin holds only for one try. |
+| 392 | A fault begins at one worker's third last job, and reaches the others as their jobs end, as in 244. | That worker's last three jobs are bad, and so are five or more that others started after its last success. |
 
-Only a run that is known to be good could tell the twins apart. Repeating a finished job would double its program's own writes with no crash. A job that is saved for the end may be bad itself, and makes every campaign one job longer.
+The proof does not cover all that is open:
+
+- **Later tries.** After a lost disk, a retry fails at once, while a job that meets a time limit fails slowly again. An exact twin needs a bad job that leaves a spoiled file behind, which is far less likely.
+  The rules do not use this evidence. So 64 processes with 64 jobs and two tries can park 16 healthy ones and succeed, as in 0.2. Before 392 was narrowed, that was an error.
+- **Older claims.** In the case of 392, the other worker's jobs all start before this one's successes, and half of them succeed after its failures. No fault does that, and the ages of the claims show it. See the attempt below.
+
+Only a run that is known to be good could tell true twins apart. Repeating a finished job would double its program's own writes with no crash. A job that is saved for the end may be bad itself, and makes every campaign one job longer.
 
 ## The answer that was chosen
 
 Neither answer loses a job: in both, F is parked with its errors, the worker says how many jobs are parked, and `parked requeue` brings them back. So the rule goes by which twin is the likelier. It errs towards success,
 since every library has bad molecules, and few faults begin in a campaign's last round. [verdicts.md](../verdicts.md) has the rules that were tried, and how often each was wrong.
 
-With a share p of bad jobs, about one worker in 1/p³ ends with three in a row: one in a thousand at 10%, and one in a million at 1%. That is what remains of 392.
+With a share p of bad jobs, about one worker in 1/p³ ends with three in a row: one in a thousand at 10%, and one in a million at 1%. But every worker's exit code counts, so a fleet meets 392 far more often.
+For 6,000 workers, that is up to 6 false errors in each campaign at 10%, and one in 170 campaigns at 1%. With 128 workers and 10%, the model's other rules included, 2 to 12 of 40 campaigns had one.
+
+## The attempt with the ages of claims
+
+The Go model left out the claims that are older than the start of the worker's last success. It played 40 campaigns for each of five fleets, from 8 × 1 to 128 × 1 and 16 × 8 slots, with two tries:
+in three ways with 10% of the jobs bad, and in four with a late fault. A loop that works ahead claims a job before it starts it, which was modelled by making each claim older.
+
+| Rule | False errors in 600 | Missed faults in 800 |
+|---|--:|--:|
+| As built | 19 | 58 |
+| Allow as many more parked jobs as there are older claims | 19 | 59 |
+| Doubt only if 8 jobs are left without those, also among the fresh ones | 19 | 58 |
+| The same, with claims one job ahead | 19 | 64 |
+
+It would decide the case, but spared no campaign whose bad jobs were scattered at random. A claim's age is not its run's, so the last row also fails "a fleet that breaks with one job each", which is bug 292. It was left out.

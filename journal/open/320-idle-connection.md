@@ -1,7 +1,7 @@
 # 320. A time limit cuts a lone child's successor off from an idle connection
 
 With `processes=1`, a job asks over the program's connection, gets its whole reply, and then hangs. Its successor finds the connection closed, and `work` stops with the cause and parks nothing.
-Release 0.2 went on, and was right here. No rule can do so without giving wrong answers elsewhere.
+Release 0.2 went on, and was right here. No rule that kills the job can do so without giving wrong answers elsewhere.
 
 ## Why
 
@@ -21,6 +21,7 @@ That is [bug 319](../bugs/319-successor-reads-a-dead-jobs-reply.md), which 0.2 h
 | Keep the connection if the peer spoke last, or if the job was not waiting for input | The first was tried, and 20 of 30 results were wrong. The pair above defeats both. |
 | Keep it, and hold the successor's results until a surplus reply shows | That reply may come at any time, so no result could ever be stored. |
 | Connect again to the same address | The new session lacks the login, the TLS keys and the chosen database. Redis would answer from another database in silence. |
+| Raise an exception in the job first, and kill it only if it does not end | Not built. The child would keep the connection as a plain loop does after an exception, which is unsafe in mid-reply, though no more than for any job that raises. It does nothing for crashes. |
 | Let the job run on until its reply is whole | It has passed its time limit, or crashed, and nothing says when a reply is whole. |
 
 A function that opens its own connection does not meet this.

@@ -1,6 +1,6 @@
 # 386 and 387. A signal that a program hides, and that reaches its worker late
 
-A program that is signalled by its process ID alone, handles the signal and exits with 0 leaves its parent nothing that a plain success does not. [late-stops.md](../late-stops.md) lists where evidence was sought.
+A program that is signalled by its process ID alone, handles the signal and exits with 0 leaves its parent nothing that a plain success does not, unless it is traced, which is exact but has side effects. [late-stops.md](../late-stops.md) lists where evidence was sought.
 The worker's own signal is therefore the first difference between a job that was stopped and one that was done.
 
 ## 387: no wait is long enough
@@ -9,6 +9,8 @@ Let a worker store a result W seconds after its program has ended. In one run th
 The worker observes the same until W. It must store the first result at some time, and so it stores the second. A longer wait only moves the bound, and delays every result. This holds for `shardline work` too.
 
 ## 386: any two of three
+
+The third is a speed and no promise. So 386 has a safe fix, which a flag could offer, but none that is free.
 
 1. Without `--ahead`, a program starts only when its slot's last finish is stored. Release 0.2 promised that, and scripts that read the space rely on it.
 2. No finish is stored within 0.25 s of its program's end.

@@ -102,6 +102,30 @@ def test_a_loop_answers_for_the_last_jobs_that_its_pool_parks(space, bad, good_a
     assert space.count("job", int) == (0, 0, bad)
 
 
+@pytest.mark.parametrize(
+    ("bad", "before", "after", "is_error"),
+    [(3, 0, 7, True), (3, 0, 6, False), (2, 0, 20, False), (3, 20, 0, False)],
+)
+def test_a_loop_answers_for_what_the_fleet_parks_after_its_pool(
+    space, bad, before, after, is_error
+):
+    def park_elsewhere(count):
+        for n in range(count):
+            space.out("job", 100 + n)
+            space.claim("job", 100 + n, tries=1).fail("no licence")
+
+    def pass_on(job):
+        pool.submit(failing_negatives, job).result()
+        park_elsewhere({9: before, -1: after}.get(job.tuple[1], 0))
+
+    space.out_many(("job", n) for n in [*range(10), *range(-bad, 0)])
+    ending = pytest.raises(shardline.WorkerFailing, match="passed to other processes are parked")
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+    with pool, ending if is_error else nullcontext():
+        for_each(space, pass_on, tries=1, keep_going=True)
+    assert space.count("job", int) == (0, 0, bad + before + after)
+
+
 def writing_itself_again(job):
     with job:
         job.out(*job.tuple)

@@ -13,7 +13,7 @@ from . import _survey
 from ._call import Steps
 from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed
-from ._health import MANY_JOBS
+from ._health import MANY_JOBS, TRUSTED_FAILURES
 
 # This outlasts the wait of the pool's processes, after which they would park bad jobs.
 STALL_SECONDS = 75.0
@@ -30,6 +30,9 @@ class Comebacks:
         self._look_at = 0.0
         # The latest jobs that had never failed, since one last ended in the loop's own process.
         self.last_new: deque[Claimed] = deque(maxlen=MANY_JOBS)
+        # How many jobs were parked before there were enough of those to doubt.
+        self.parked_before = 0
+        self._has_counted = False
 
     def note_grant(self, job: Claimed) -> Steps[bool]:
         """Return whether every job that is left has come back, while none has ended for long."""
@@ -37,6 +40,10 @@ class Comebacks:
         self._grants[key] += 1
         if self._grants[key] == 1 and not (job.failures or job.streak):
             self.last_new.append(job)
+        if len(self.last_new) == TRUSTED_FAILURES and not self._has_counted:
+            self._has_counted = True
+            if counts := (yield from self._campaign.count()):
+                self.parked_before = counts.parked
         self._came_back += self._grants[key] == 2
         if len(self._grants) > _REMEMBERED_JOBS:
             self._forget()

@@ -15,7 +15,7 @@ from ._evidence import Evidence, Failure, new_streak_id
 from ._operations import Counts
 
 # A worker is believed until it has failed this many new jobs in a row.
-_TRUSTED_FAILURES = 3
+TRUSTED_FAILURES = 3
 # It is broken once others have finished this many of the jobs that it failed.
 _DISPROOFS = 8
 _FIRST_ALLOWANCE, _BASE_ALLOWANCE, _RUNS_PER_ALLOWED_JOB = 7, 100, 10
@@ -99,7 +99,7 @@ class Health:
         self._note_run(failure.seconds)
         self.streak[failure.job] += 1
         times = self.streak[failure.job]
-        trusted = self._new_jobs < _TRUSTED_FAILURES
+        trusted = self._new_jobs < TRUSTED_FAILURES
         by_rule_1 = trusted and self._has_finished
         by_rule_2 = trusted and failure.is_new and not failure.is_last_try
         is_known = self.evidence.note_failure(failure)
@@ -176,7 +176,7 @@ class Health:
         # while many are left.
         ran_alone = self._is_serial or self.evidence.last_end <= failure.started_at
         is_usual = self._has_finished and ran_alone and not self.evidence.has_lingered(failure)
-        is_telling = is_usual or self._unexcused >= _TRUSTED_FAILURES
+        is_telling = is_usual or self._unexcused >= TRUSTED_FAILURES
         is_first = failure.is_new and self.streak[failure.job] == 1
         is_answered_for = stranger is not None and stranger.is_answered_for
         return is_first and is_telling and is_answered_for and self._unexcused < MANY_JOBS
@@ -187,7 +187,7 @@ class Health:
 
     @property
     def spares_a_full_bag(self) -> bool:
-        return len(self.streak) < _TRUSTED_FAILURES
+        return len(self.streak) < TRUSTED_FAILURES
 
     def note_tally(self, job: Hashable, counts: Counts, fresh: int) -> None:
         """Prepare to find a fault that costs each worker only a few jobs.
@@ -198,7 +198,7 @@ class Health:
         stranger = self.evidence.strangers.get(job)
         if stranger is None or counts.waiting + counts.claimed < MANY_JOBS:
             return
-        if self._unexcused >= _TRUSTED_FAILURES:
+        if self._unexcused >= TRUSTED_FAILURES:
             stranger.most_parked_if_doubted = counts.parked + _FIRST_ALLOWANCE
         elif fresh >= MANY_JOBS:
             stranger.most_parked = sum(counts) - 1
@@ -207,14 +207,14 @@ class Health:
     def tolerated(self) -> int:
         """How many of the jobs that the worker answers for may be parked at the campaign's end."""
         earned = 0 if self.evidence.parked_in_faults() else self.evidence.finished
-        return min(_FIRST_ALLOWANCE, max(earned, _TRUSTED_FAILURES - 1))
+        return min(_FIRST_ALLOWANCE, max(earned, TRUSTED_FAILURES - 1))
 
     @property
     def most_parked(self) -> float:
         """How many jobs may be parked in all at the campaign's end."""
         strangers = self.evidence.strangers.values()
         limits = [stranger.most_parked for stranger in strangers]
-        if sum(stranger.is_answered_for for stranger in strangers) >= _TRUSTED_FAILURES:
+        if sum(stranger.is_answered_for for stranger in strangers) >= TRUSTED_FAILURES:
             limits += [stranger.most_parked_if_doubted for stranger in strangers]
         return min(limits, default=math.inf)
 
@@ -296,7 +296,7 @@ class Slots:
     def note_success(self, slot: int, seconds: float, job: Hashable) -> None:
         self.streaks.pop(slot, None)
         for streak in self.streaks.values():
-            if len(streak.jobs) >= _TRUSTED_FAILURES:
+            if len(streak.jobs) >= TRUSTED_FAILURES:
                 streak.is_outdone = True
                 streak.quick_seconds = max(streak.quick_seconds, _QUICK_SECONDS, 2 * seconds)
                 if streak.jobs.get(job):

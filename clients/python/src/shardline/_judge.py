@@ -5,7 +5,8 @@ from __future__ import annotations
 import itertools
 import math
 import time
-from collections.abc import Callable, Collection
+from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from . import _survey, _wire
@@ -14,7 +15,7 @@ from ._campaign import COUNT_SECONDS, Campaign
 from ._claims import Claimed, identity_of
 from ._evidence import Failure
 from ._fields import Tuple
-from ._health import MANY_JOBS, Doubt, Health, Verdict
+from ._health import MANY_JOBS, TRUSTED_FAILURES, Doubt, Health, Verdict
 from ._operations import Counts
 from ._patience import insist
 from .errors import WorkerFailing
@@ -124,23 +125,43 @@ class Judge:
                 f"this machine or program is broken; the last failure was {self._last_reason}"
             )
 
-    def check_passed_on(self, last_jobs: Collection[Claimed]) -> Steps[None]:
-        """Raise if the last new jobs that went to other processes are many, and all parked."""
-        options, unseen = self._campaign.options, {job.identity for job in last_jobs}
-        if len(unseen) <= self._health.tolerated:
+    def check_passed_on(self, last_jobs: Sequence[Claimed], parked_before: int) -> Steps[None]:
+        """Raise if the last new jobs that went to other processes are parked, as after a fault.
+
+        The loop has not seen them fail, but a bag lists its jobs in the order of their parking.
+        """
+        if len(last_jobs) < TRUSTED_FAILURES:
             return
-        spaces = {job.space for job in last_jobs}
-
-        def is_last_of_them(job: Tuple) -> bool:
-            unseen.difference_update(identity_of(space, job) for space in spaces)
-            return not unseen
-
-        find = partial(_survey.find_parked, options.space, options.pattern, is_last_of_them)
-        if (yield from insist(find)) is not None:
+        places, sizes = yield from insist(partial(self._find_places, last_jobs))
+        found = (places.get(job.identity) for job in reversed(last_jobs))
+        streak = list(filter(None, itertools.takewhile(bool, found)))
+        parked_since = [1 + sizes[bag] - place for bag, place in streak]
+        is_in_fleet = sum(count >= MANY_JOBS for count in parked_since) >= TRUSTED_FAILURES
+        if len(streak) == len(last_jobs) > self._health.tolerated or (
+            is_in_fleet and sum(sizes.values()) - parked_before >= MANY_JOBS
+        ):
             raise WorkerFailing(
                 "the last jobs that this loop passed to other processes are parked, so either they "
                 "are bad or their machine or program is broken; `space.parked` gives their errors"
             )
+
+    def _find_places(
+        self, jobs: Sequence[Claimed]
+    ) -> Steps[tuple[dict[int, tuple[int, int]], Counter[int]]]:
+        """Return the bag and place, from 1, of each job that is parked, and each bag's size."""
+        wanted, spaces = {job.identity for job in jobs}, {job.space for job in jobs}
+        places: dict[int, tuple[int, int]] = {}
+        sizes: Counter[int] = Counter()
+
+        def note(job: Tuple) -> bool:
+            sizes[bag := hash((repr(job[0]), *map(type, job)))] += 1
+            for identity in wanted.intersection(identity_of(space, job) for space in spaces):
+                places[identity] = bag, sizes[bag]
+            return False
+
+        options = self._campaign.options
+        yield from _survey.find_parked(options.space, options.pattern, note)
+        return places, sizes
 
     def _ends_in_doubt(self) -> Steps[bool]:
         health, options = self._health, self._campaign.options

@@ -77,7 +77,8 @@ class JobLoop:
             granted = self._resume() or (yield from self._campaign.claim(1, self._terms))
             if not granted:
                 yield from self._judge.check_end()
-                yield from self._judge.check_passed_on(self._comebacks.last_new)
+                passed_on = self._comebacks
+                yield from self._judge.check_passed_on(passed_on.last_new, passed_on.parked_before)
                 break
             job = new_job(granted[0], self)
             if not self._start_at_once(job):
