@@ -56,11 +56,11 @@ A job that reads the state and then sets it may be borrowing the generator for a
 
 | Option | Verdict |
 |---|---|
-| Take every setting for a seed | Tried. Children that restored or jumped the state drew the same numbers. |
 | Take a setting after a jump for a draw | Tried. It spoiled jobs that jump by their own number and restore the state. |
 | Seed anew when a second process sets the same state | A retry or a second round of a job that seeds itself would differ in silence. |
 | Fail the job | It refuses programs that worked in 0.2. |
-| Wait for the job's end, and run it again if it has left the state changed and another process was first | Chosen. In a plain loop a job affects the next only through the state that it leaves, so this needs no guess. |
+| Wait for the job's end, and run it again if it has left the state changed and another process was first | Tried. It spoiled jobs that set a counter, and doubled their own writes. |
+| Take every setting for a seed, and leave a state alone while a job that has read it runs | Chosen. Children that restore or jump the state [draw the same numbers](open/396-restored-state-repeats.md), but no program of 0.2 gets others. |
 
 The program uses its generators too, and its copy still stands at the start of the numbers that the first child drew.
 
@@ -96,10 +96,8 @@ A plain local may keep more beside its connection: a mark of being set up, a set
 | Learn from an `AttributeError` that the connection is missed | Tried. A function may catch it. A descriptor on the local's type now sees the miss itself. |
 | Put back every value of the program's after the function has connected | Right for a setting, but all children would share a scratch folder or a session's ID. |
 | Fail the job if any value then differs | It refuses counters and caches. |
-| Put them back, run the job again, and fail it if it leaves such a value alone | Chosen. Only the set-up writes that value, and nothing shows whether it is a setting or belongs to the connection. |
-
-Only the program's own code is checked, since a user cannot change what a library keeps. The first version also failed jobs over a local that they never used.
-No smaller rule passed all known cases, and both mechanisms grew: generators by about 130 lines, and locals by about 100.
+| Put them back, run the job again, and fail it if it leaves such a value alone | Tried. It still refused caches, and ran jobs twice that had succeeded. |
+| Keep what the child's set-up writes, and repeat only a call that has missed an attribute | Chosen. A default that the program has changed [comes back](open/380-setting-returns-to-its-default.md), as in 0.2. |
 
 ## After a crash
 
@@ -140,8 +138,8 @@ A loop has one more process. A child's death costs a scan of `/proc`. After each
 ## Not covered
 
 A file that native code opened for both reading and writing keeps one position, as do bare socket pairs, datagram sockets and pipes that no file object holds. Generators inside other native libraries are copied.
-A job that sets a state which it has not read itself is taken to mean it. The program's draws after a single job may repeat that job's.
-A setting inside the very object that holds a connection is made anew with it. A value that jobs change in part, such as a dict with a counter and a session's ID, stays the program's.
+A job that draws first, and then sets a state which the program has read, draws from a new seed in every child but one. The program's draws after a single job may repeat that job's.
+A setting inside the very object that holds a connection is made anew with it.
 Native code other than SciPy's samplers that took a generator's pointer in the program is not seen. A mark of being set up that is kept apart from its connection, in a second context variable or local, is not cleared.
 Where `/proc/PID/syscall` cannot be read, only `time_limit` ends a deadlock. If a deadlocked child has another live thread, it is only logged, after 60 s.
 The lines that seed PyTorch and those for macOS were not run.

@@ -3,6 +3,6 @@
 - **Found by.** A tester of the fixes of Python's children.
 - **How it showed.** 9 of 12 results were a plain loop's.
 - **Cause.** Since the fix of 361, any jump made the next draw count as one from the shared stream.
-- **Fix.** That guess is gone. A job that sets the state after reading it is judged by the state that it leaves. See [the design](../python-children.md#random-numbers).
+- **Fix.** That guess is gone. A job that sets the state is taken to mean it. See [the design](../python-children.md#random-numbers).
 - **Test.** `test_jobs_that_borrow_a_generator_for_their_own_stream_repeat`.
-- **Cost.** Such a job's generator is hashed a few times.
+- **Cost.** Such a job's generator is hashed a few times, and part of [361](../open/361-unseen-draws.md) is open again.

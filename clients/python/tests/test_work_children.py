@@ -56,14 +56,10 @@ def work_off(space, compute, jobs, **options):
 
 
 def once_in_each_child(space, compute, children=3):
-    def once_all_have_a_job(n):
-        if n not in begun:  # a job may be run again
-            begun.add(n)
-            together.wait(30)
-        return compute(n)
-
-    together, begun = FORK.Barrier(children), set()
-    return work_off(space, once_all_have_a_job, children, processes=children)
+    together = FORK.Barrier(children)
+    return work_off(
+        space, lambda n: (together.wait(30), compute(n))[1], children, processes=children
+    )
 
 
 @pytest.fixture

@@ -22,10 +22,11 @@ import numpy
 import pytest
 
 import shardline
-from shardline._work import inheritance, procfs
+from shardline._work import inheritance, procfs, reports
 from shardline._work.nursery import Nursery
+from shardline._work.supervisor import Supervisor
 from support import assert_all_back
-from test_work_children import JOB, load, once_in_each_child, results, run, work_off
+from test_work_children import FORK, JOB, load, once_in_each_child, results, run, work_off
 
 __all__ = ["run"]
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="only Linux forks the children")
@@ -83,27 +84,48 @@ def test_a_function_that_catches_every_error_sets_itself_up_again(space, guard):
         assert once_in_each_child(space, score) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("guard", ["settings", "database", "a subclass"])
-def test_no_job_runs_with_a_default_that_the_program_has_changed(space, guard):
+@pytest.mark.parametrize("guard", ["radii", "database", "a subclass"])
+def test_a_job_runs_once_whatever_it_keeps_beside_its_connection(space, guard):
     def set_up(local):
-        local.settings = SimpleNamespace(lock=threading.Lock(), temperature=300)
+        local.radii, local.owner, local.calls = {}, os.getpid(), 0
         local.database = sqlite3.connect(":memory:")
 
-    def engine():
+    def score(n):
         if guard != "a subclass" and not hasattr(local, guard):
             set_up(local)
-        local.database.execute("select 1")
-        return local.settings
+        local.calls += 1
+        radius = local.radii.setdefault(n, local.database.execute("select 2").fetchone()[0])
+        space.out("ran", n)
+        return n * radius if local.owner == os.getpid() else "the program's value"
 
     own_kind = type("Engine", (threading.local,), {"__init__": set_up})
     local = own_kind() if guard == "a subclass" else threading.local()
-    engine().temperature = 310
-    load(space, 1)
-    with closing(local.database), suppress(shardline.WorkerFailing):
-        space.work(lambda job: job.out("result", 0, engine().temperature), *JOB, tries=1, limit=1)
-    assert results(space) == []
-    (parked,) = space.parked(*JOB)
-    assert "'settings' of a threading.local" in parked.error
+    local.unread = 1
+    expected = list(map(score, range(6)))
+    with closing(local.database):
+        assert work_off(space, score, 6, processes=2) == expected
+    assert space.count("ran", int).waiting == 12
+
+
+def test_a_repeat_starts_the_time_limit_anew(space, monkeypatch):
+    def score(n):
+        if not hasattr(local, "model"):
+            local.model, local.database = 2, sqlite3.connect(":memory:")
+        return local.database.execute("select ?", (n,)).fetchone()[0]
+
+    def hear(supervisor, child, heard):
+        for report in heard:
+            child.reported_at = before = child.reported_at - 1
+            original(supervisor, child, [report])
+            if report[0] == reports.REPEATING:
+                restarts.append(child.reported_at > before)
+
+    local, restarts, original = threading.local(), [], Supervisor._on_reports
+    monkeypatch.setattr(Supervisor, "_on_reports", hear)
+    score(0)
+    with closing(local.database):
+        assert work_off(space, score, 2) == [0, 1]
+    assert restarts == [True]
 
 
 def test_each_child_opens_its_own_connection_in_a_context_variable(space):
@@ -362,14 +384,7 @@ def test_no_way_to_draw_from_a_shared_generator_repeats(space):
     legacy.normal(), normal.gauss(0, 1)  # each has now kept a number back
     for_native, advanced, bits = (numpy.random.PCG64(n) for n in range(3))
     spawn = numpy.random.SeedSequence(1).spawn
-    jumper = numpy.random.PCG64(3)
-
-    def jump():
-        jumper.state = jumper.jumped().state
-        return jumper.random_raw()
-
     draws = (
-        jump,
         Moves(3).angle,
         legacy.normal,
         native,
@@ -414,23 +429,32 @@ def test_jobs_that_borrow_a_generator_for_their_own_stream_repeat(space):
         assert once_in_each_child(space, simulate) == list(map(simulate, range(3)))
 
 
-@pytest.mark.parametrize("between", ["nothing", "a draw", "a stream of its own"])
-def test_jobs_that_restore_a_state_draw_different_numbers(space, between):
+def test_jobs_that_set_a_counter_or_put_a_state_back_get_a_plain_loop_s_numbers(space):
     def simulate(n):
-        drawn = []
-        for draw, read, write, derive in kinds:
+        state = keyed.state
+        state["state"]["counter"][:], state["buffer_pos"] = (0, 0, 0, n), 4
+        keyed.state = state
+        drawn = [keyed.random_raw()]
+        for draw, read, write, _ in kinds:
             before = read()
-            if between == "a stream of its own":
-                write(derive(n))
-            first = between != "nothing" and draw()
-            write(before)
             drawn.append(draw())
-            if between == "a draw" and first != drawn[-1]:
-                return "unrepeated"
-        return " ".join(map(str, drawn))
+            write(before)
+        return repr(drawn)
 
-    kinds = states_to_keep()
-    assert len(set(" ".join(once_in_each_child(space, simulate)).split())) == 9
+    keyed, kinds = numpy.random.Philox(key=1), states_to_keep()
+    for _ in range(2):
+        assert once_in_each_child(space, simulate) == list(map(simulate, range(3)))
+
+
+def test_children_part_after_a_job_that_has_read_a_state_and_drawn(space):
+    def simulate(_):
+        together.wait(30)
+        calls.append([(read(), draw())[1] for draw, read, _, _ in kinds])
+        return " ".join(map(str, calls[-1])) if calls[1:] else ""
+
+    kinds, calls = states_to_keep(), []
+    together = FORK.Barrier(3)
+    assert len(set(" ".join(work_off(space, simulate, 6, processes=3)).split())) == 9
 
 
 @pytest.mark.parametrize("processes", [1, 2])

@@ -1,8 +1,8 @@
 """Keeps children from drawing each other's random numbers, by one rule.
 
 The first process to draw from one of the program's generators goes on from its state, and each
-later one, the program included, seeds its copy anew just before it draws. A job that reads the
-state, sets it and leaves it changed has drawn too, which shows only at its end, so it runs again.
+later one, the program included, seeds its copy anew just before it draws. A job that has read the
+state may rely on it, so it keeps that state to its end, and after that if it has also set one.
 Nothing else changes a generator, but that the program steps away from what its jobs have shared.
 """
 
@@ -24,7 +24,6 @@ from contextlib import contextmanager, suppress
 from types import BuiltinMethodType, MethodType
 from typing import Any, NamedTuple
 
-from .._log import warn
 from ..errors import Invalid
 from . import hooks
 from .queue import temporary_file
@@ -145,17 +144,13 @@ def enter_child(is_alone: bool, keeps_globals: bool) -> None:
         torch.default_generator.seed()
 
 
-def must_repeat() -> bool:
-    """Call this after each call of the function. Return whether it had another's numbers."""
-    if not _in_use:
-        return False
-    with _lock:
-        ending = [*_in_use]
-        _in_use.clear()
-        repeats = [each for each in ending if each.end_job()]
-    if repeats:
-        warn("a job runs again, since it took the state of a generator that another has changed")
-    return bool(repeats)
+def end_job() -> None:
+    if _in_use:
+        with _lock:
+            ending = [*_in_use]
+            _in_use.clear()
+            for each in ending:
+                each.end_job()
 
 
 def _guard_all(
@@ -295,8 +290,8 @@ class _Guard:
     # How many running loops watch the program through this. A child's guards have none.
     loops = 0
     _is_watching = _has_own_stream = _was_unclaimed = False
-    # What has happened since the watch began: a read of the state, a setting after that, a seeding.
-    _was_read = _was_rewritten = _was_reseeded = False
+    # Whether the state has been read, and set, since the watch began.
+    _was_read = _was_rewritten = False
     # The thread that is inside this guard, whose calls it must not take for the program's.
     _own_thread: int | None = None
     _start: bytes
@@ -348,7 +343,6 @@ class _Guard:
             _in_use.add(self)
 
     def before_set(self, is_seed: bool) -> None:
-        """A state that is set after a read may be the one that was read, or follow from it."""
         if self._own_thread == threading.get_ident():
             return
         if self.loops and not is_seed:  # the program has no job's end, so its next draw decides
@@ -359,32 +353,24 @@ class _Guard:
                         self._is_watching = True
                         self._hook()
             return
-        self._was_rewritten |= self._was_read and not is_seed
+        self._was_rewritten |= self._was_read
         if self._is_watching:
             with self._inside():
                 self._stand_down()
 
-    def end_job(self) -> bool:
-        """Return whether the job must run again, on the stream that this process now has."""
+    def end_job(self) -> None:
         with self._inside():
             is_changed = self._start != (now := self.digest(self._generator))
-            must_repeat = False
             if self.stored_method:
                 self._start = now
                 if not is_changed or _count_job(*self._byte):
                     _in_use.add(self)
-                return False
-            if self._was_rewritten and (is_changed or self._was_reseeded):
-                if self._was_reseeded or not self._has_own_stream:
-                    must_repeat = self._was_reseeded or not _claim(*self._byte)
-                if must_repeat:
-                    self._reseed()
-                self._has_own_stream = True
-                _count_job(*self._byte)
+                return
+            if is_changed and self._was_read and not self._was_rewritten:  # it has only drawn
+                self._take_stream()
             if self._has_own_stream or not is_changed:
                 self._watch()
-            self._was_read = self._was_rewritten = self._was_reseeded = False
-            return must_repeat
+            self._was_read = self._was_rewritten = False
 
     def has_clashed(self) -> bool:
         marks, known = _marks(self._byte[1]), _offered.get(self._keys[0])
@@ -439,12 +425,16 @@ class _Guard:
                 if not self._has_own_stream:
                     self._step_away()
         elif self._start == self.digest(self._generator):
-            if not self._has_own_stream and not _claim(*self._byte):
-                self._reseed()
-                self._was_reseeded = self._was_read
-            self._has_own_stream = True
-            if _count_job(*self._byte):
+            is_first = not self._was_read and self._take_stream()
+            if is_first:
                 _in_use.add(self)
+
+    def _take_stream(self) -> bool:
+        """Return whether this is the first job of all to use the generator."""
+        if not self._has_own_stream and not _claim(*self._byte):
+            self._reseed()
+        self._has_own_stream = True
+        return _count_job(*self._byte)
 
     def _step_away(self) -> None:
         """The new state follows from the old, so a seeded program's numbers repeat in each run."""

@@ -8,26 +8,22 @@ from __future__ import annotations
 
 import contextvars
 import gc
-import hashlib
 import io
 import logging
 import mmap
 import os
-import pickle
 import socket
 import stat
 import sys
 from _thread import _local as Local
 from collections import defaultdict
-from collections.abc import AsyncGenerator, Coroutine, Generator, Mapping
-from contextlib import suppress
+from collections.abc import AsyncGenerator, Coroutine, Generator, Iterable
 from multiprocessing.connection import Connection
-from types import FunctionType, ModuleType, SimpleNamespace
+from types import FunctionType, ModuleType
 from typing import Any
 
 from .._client import Client
 from .._log import warn
-from ..errors import Invalid
 from . import hooks
 from .channels import is_standard_stream
 
@@ -41,17 +37,12 @@ _HANDLE_METHODS = "close", "disconnect", "finish", "fileno"
 _NO_HANDLES = io.IOBase, mmap.mmap, Generator, AsyncGenerator, Coroutine
 # What these keep for a thread is their event loop and nothing of the program's.
 _EVENT_LOOP_PACKAGES = "asyncio", "gevent", "uvloop"
-_AMBIGUOUS = (
-    "as it connects, the function gives the attribute {!r} of a threading.local another value "
-    "than the program's, so jobs could need either; keep it apart from the connection, "
-    "or clear the local before space.work"
-)
 
 # A finalizer could end the program's session with its server.
 _kept_alive: list[object] = []
 _announced: set[str] = set()
-# By a local's ID: what this call has asked it for, and whether the program's own code did.
-_asked: defaultdict[int, dict[str, bool]] = defaultdict(dict)
+# By a local's ID: the attributes that this call has asked for in vain.
+_missed: defaultdict[int, set[str]] = defaultdict(set)
 
 
 class PerThread:
@@ -60,7 +51,7 @@ class PerThread:
     def __init__(self, thread_locals: list[Any]) -> None:
         found = [(local, _connections(local)) for local in thread_locals]
         self._locals = [(local, names) for local, names in found if names]
-        self._checks: list[Generator[bool | Invalid, bool, None]] = []
+        self._checks: list[Generator[bool, bool, None]] = []
         self._variables = [
             variable
             for variable, value in contextvars.copy_context().items()
@@ -79,8 +70,12 @@ class PerThread:
     def enter_child(self) -> contextvars.Context:
         """Forget those values, and return the context for jobs."""
         for local, names in self._locals:
-            self._checks.append(check := _set_up_again(local, names))
-            next(check)
+            _kept_alive.append(_values(local).copy())
+            if type(local) is Local:
+                self._checks.append(check := _set_up_again(local, names))
+                next(check)
+            else:  # a class's attributes belong together
+                _start_anew(local)
         context = contextvars.Context()
         for variable, value in contextvars.copy_context().items():
             if variable not in self._variables:
@@ -88,65 +83,39 @@ class PerThread:
         return context
 
     def must_repeat(self, error: BaseException | None) -> bool:
-        """Return whether a call's results do not count. Raise if no call's can."""
+        """Return whether a call has gone without an attribute that was taken from it."""
         verdicts = [check.send(error is not None) for check in self._checks]
-        _asked.clear()
-        for verdict in verdicts:
-            if isinstance(verdict, Invalid):
-                raise Invalid(*verdict.args)
+        _missed.clear()
         if any(verdicts):
-            _announce_once("a job runs again, now that a threading.local is as in the program")
+            _announce_once("a job runs again, since it missed an attribute of a threading.local")
         return any(verdicts)
 
 
-def _set_up_again(local: Any, connections: set[str]) -> Generator[bool | Invalid, bool, None]:
-    """Take away a local's connections, and see that the function makes only those anew.
+def _set_up_again(local: Any, connections: set[str]) -> Generator[bool, bool, None]:
+    """Take away a local's connections, and the rest too if the function then misses one.
 
     It is sent whether each call of the function has raised, and yields whether to repeat it.
     """
-    values, is_plain = _values(local), type(local) is Local
-    _kept_alive.append(values.copy())
-    kept = {name: value for name, value in values.items() if name not in connections}
-    if is_plain:
-        for name in connections:
-            values.pop(name, None)
-            hooks.put(Local, name, _Absent(name))
-    else:  # a class's attributes belong together
-        _start_anew(local)
-        _note_reads(type(local))
-    may_clear = is_plain
-    while connections:
-        kept = values.copy() if is_plain else kept
-        yield False
-        asked = _asked[id(local)]
-        is_cleared = bool(connections & asked.keys() - values.keys() and kept and may_clear)
-        if is_cleared:  # one of the rest may say that the function is set up
-            _kept_alive.append(values.copy())
-            values.clear()
-            may_clear = yield True
-        if is_plain:
-            made = connections & values.keys()
-        else:  # a flag beside a connection that is closed again must differ
-            is_closed = any(values.get(name) is None for name in connections & asked.keys())
-            made = connections.copy() if asked and not is_closed else set()
-        connections -= made
-        is_compared = any(asked.values()) and (is_cleared or bool(made))
-        changed = {
-            name: before
-            for name in (kept.keys() & values.keys() if is_compared else ())
-            if values[name] is not kept[name]
-            and (before := _fingerprint(kept[name])) != _fingerprint(values[name])
-        }
-        lost = kept.keys() - values.keys() if is_cleared or is_compared else set()
-        if lost or changed:
-            values.update({name: kept[name] for name in (*lost, *changed)})
-            yield True
-        # What a call changes anyway is the function's own, as a counter is.
-        for name, before in changed.items():
-            while before == _fingerprint(values.get(name)):
-                yield Invalid(_AMBIGUOUS.format(name))
+    values, may_clear = _values(local), True
+    _take_away(values, connections)
     while True:
         yield False
+        connections -= values.keys()
+        if may_clear and values and connections & _missed[id(local)]:
+            _kept_alive.append(kept := values.copy())
+            _take_away(values, kept)  # one of these may say that the function is set up
+            may_clear = yield True
+            connections -= values.keys()
+            settings = kept.keys() - values.keys()
+            values.update({name: kept[name] for name in settings})
+            if settings & _missed[id(local)]:
+                yield True
+
+
+def _take_away(values: dict[str, object], names: Iterable[str]) -> None:
+    for name in names:
+        values.pop(name, None)
+        hooks.put(Local, name, _Absent(name))
 
 
 class _Absent:
@@ -156,48 +125,12 @@ class _Absent:
         self._name = name
 
     def __get__(self, local: object, kind: type) -> object:
-        _asked[id(local)][self._name] = _is_own(sys._getframe(1).f_globals)
+        _missed[id(local)].add(self._name)
         raise AttributeError(f"{kind.__name__!r} object has no attribute {self._name!r}")
-
-
-def _note_reads(kind: type) -> None:
-    def read(local: object, name: str) -> object:
-        _asked[id(local)][name] = True
-        return original(local, name)
-
-    original: Any = kind.__getattribute__
-    module = sys.modules.get(kind.__module__)
-    if module and _is_own(vars(module)) and not _is_for_event_loops(kind):
-        kind.__getattribute__ = read  # type: ignore[assignment,method-assign]
-
-
-def _is_own(namespace: Mapping[str, Any]) -> bool:
-    """What an installed library keeps beside its connection is its own business."""
-    return "-packages" not in str(namespace.get("__file__"))
 
 
 def _is_for_event_loops(kind: type) -> bool:
     return kind.__module__.partition(".")[0] in _EVENT_LOOP_PACKAGES
-
-
-class _Describer(pickle.Pickler):
-    """Writes the name of its kind in place of whatever cannot be pickled."""
-
-    def reducer_override(self, value: Any) -> Any:
-        if value is str:
-            return NotImplemented
-        if not isinstance(value, (type, FunctionType)):
-            with suppress(Exception):
-                if not isinstance(reduced := value.__reduce_ex__(4), str):
-                    return str, (), (type(value).__name__, *reduced[1:3]), *reduced[3:5]
-        return str, (getattr(value, "__qualname__", type(value).__name__),)
-
-
-def _fingerprint(value: object) -> bytes:
-    digest = hashlib.sha256()
-    with suppress(Exception):
-        _Describer(SimpleNamespace(write=digest.update)).dump(value)
-    return digest.digest()
 
 
 def _connections(local: Any) -> set[str]:

@@ -26,7 +26,8 @@ import msgpack
     CUT_OFF,  # Its jobs keep failing on a connection that a crash has closed.
     HAD_PROGRAM,  # The job of the next report did.
     HAD_HELPER,  # That job only ran beside a process that its child has not collected.
-) = range(12)
+    REPEATING,  # The function is called again, so the job's time limit starts anew.
+) = range(13)
 
 
 class Reporter:

@@ -444,6 +444,8 @@ class Supervisor:
                 self._active[serial].had_only_helpers = kind == reports.HAD_HELPER
                 continue
             child.reported_at = self._last_start = now
+            if kind == reports.REPEATING:
+                continue
             if kind == reports.READY:
                 child.is_ready = True
                 self._ready += 1
