@@ -33,12 +33,18 @@ func NewBest(r Ranking, kind Kind) *Best { return &Best{Ranking: r, wanted: Ever
 // Wanted returns the values that could still be among the best. It only narrows, and never has NaN.
 func (b *Best) Wanted() Interval { return b.wanted }
 
+// negativeZero is the ordinal just below that of 0.0. No float has it, and as a bound it would be read back as 0.0.
+const negativeZero = Ordinal(signBit - 1)
+
 // Narrow returns an encoded pattern for those matches of p that could still be among the best, or else p's own.
 func (b *Best) Narrow(p *Pattern) []byte {
 	field := p.Fields[b.Field]
 	wanted := b.wanted
 	if field.IsRange() {
 		wanted = wanted.Intersect(field.Interval())
+	}
+	if field.Kind == Float && wanted.High == negativeZero {
+		wanted.High--
 	}
 	if !field.Wild || wanted.IsEmpty() || b.wanted == EveryNumber(field.Kind) {
 		return p.Encoded

@@ -100,3 +100,34 @@ func TestBadRangesAreRefused(t *testing.T) {
 		require.Equal(t, -1, tuple.Size(p.Encoded[:size]))
 	}
 }
+
+func TestANarrowedPatternMatchesJustWhatCanStillBeBest(t *testing.T) {
+	var floats []float64
+	for _, number := range awkwardNumbers {
+		if x, ok := number.(float64); ok {
+			floats = append(floats, x)
+		}
+	}
+	encoded := func(value any) []byte {
+		t, _ := tuple.Append(nil, "a", value)
+		return t
+	}
+	for _, bound := range floats {
+		where := tuple.Where(tuple.Float)
+		for _, bounded := range []any{where.Lt(bound), where.Le(bound), where.Gt(bound), where.Ge(bound)} {
+			pattern := tuple.MustParsePattern(encoded(bounded))
+			for i := range 2 * len(floats) {
+				best, kept := tuple.NewBest(tuple.Ranking{Field: 1, Most: 1, Lowest: i%2 == 0}, tuple.Float), encoded(floats[i/2])
+				if !pattern.Matches(kept) || !best.Offer(kept) {
+					continue
+				}
+				narrowed := tuple.MustParsePattern(best.Narrow(pattern))
+				for _, x := range floats {
+					if other := encoded(x); !pattern.Matches(other) || best.Wanted().Has(tuple.OrdinalAt(other, 1)) {
+						require.Equal(t, pattern.Matches(other), narrowed.Matches(other), "%v in %v after %v", x, bounded, floats[i/2])
+					}
+				}
+			}
+		}
+	}
+}
