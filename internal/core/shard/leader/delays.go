@@ -22,6 +22,9 @@ import (
 // apply as many again for each other replica, and other requests wait for all of that.
 var promotedPerTick = threshold.Of(10240, 2)
 
+// mostPromoting bounds a shard's Promotes that are under way while it is behind. With only one, a slow commit would slow them as much.
+const mostPromoting = 8
+
 // longestSleep is how soon a leader notices that the tuples of all its timers have been cancelled.
 const longestSleep = time.Second
 
@@ -34,6 +37,8 @@ type delays struct {
 	// lookAt is when a timer may be due, and promoting counts the Promotes that are not applied yet.
 	lookAt    time.Duration
 	promoting int
+	// isBehind says that the last Promote has left tuples that were due.
+	isBehind bool
 	// moving are the spaces of the latest Promotes that move tuples, until all are applied.
 	moving []uint64
 	starts timerStarts
@@ -64,7 +69,8 @@ func (l *leader) shardTime() command.ShardTime {
 // dueSpaces returns the spaces that need a Promote now.
 func (l *leader) dueSpaces() []uint64 {
 	d := &l.delays
-	if d.promoting > 0 || l.now() < d.lookAt {
+	mayOverlap := d.isBehind && d.promoting < mostPromoting && !l.host.majorityOutOfRoom(l.shard)
+	if d.promoting > 0 && !mayOverlap || l.now() < d.lookAt {
 		return nil
 	}
 	now, sleep := l.shardNow(), uint64(longestSleep.Milliseconds())

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -89,6 +90,22 @@ func TestTuplesThatFallDueTogetherArePromotedALittleInEachTick(t *testing.T) {
 		waiting = counts.Outcome.Count
 	}
 	require.Equal(t, []item{{"job", 0, 0}}, itemsOf(r.claim(1)))
+}
+
+func TestSlowCommitsDoNotSlowTuplesThatFallDueTogether(t *testing.T) {
+	const count = 50_000
+	r := newRig(t, 1)
+	r.startCampaign(0, 0)
+	r.do(r.request(delayedOut(time.Second, count, bytes.Repeat(encode("job", 1, 0), count))))
+	for r.waitingJobs() == 0 {
+		r.pass(env.TickInterval, env.TickInterval)
+	}
+	for range 20 { // ticks in which nothing commits
+		r.now += env.TickInterval
+		r.host.Tick()
+		r.host.Flush()
+	}
+	require.Equal(t, 8, len(r.log)-r.applied, "several Promotes are under way, but not one for each tick")
 }
 
 func TestAWaitHearsOfATupleThatIsDelayedAfterItBegan(t *testing.T) {

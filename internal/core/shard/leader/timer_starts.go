@@ -74,7 +74,9 @@ func (l *leader) promoted(c *call) {
 		s.promotes = slices.Delete(s.promotes, i, i+1)
 		s.release()
 	} else {
+		promote := c.Command.(*command.Promote)
 		l.delays.promoting--
+		l.delays.isBehind = l.machine.HasDelayed(promote.Space) && l.machine.NextDue(promote.Space) <= promote.At.Now
 	}
 }
 
