@@ -65,6 +65,9 @@ Two minutes of wrong clocks, restarts of all, copied folders and filling disks p
 
 The two long stalls were not traced further. Every kind of request was slow in them.
 
+**Seed 13 of `TestAnUpgradeUnderFaults` fails, and that is not mended.** It is not among the ten that run by default, and the other 49 of `-upgrades 50` pass. It fails in the same way without the changes
+to the simulation above and without the clock of bug 427. The cluster never counts as whole for half a second, although its last status is sound and every node is ready at the end. A readiness that comes and goes would fit, but that was not shown.
+
 ## Cost
 
 With no faults, `abandons` and `steady` each added about 5% to the processor time of a cluster of the short form. Their rates were then cut to half or less.

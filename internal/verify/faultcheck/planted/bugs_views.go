@@ -3,7 +3,7 @@ package planted
 import "github.com/shardline/shardline/internal/verify/faultcheck/verdict"
 
 // Small thresholds make a count or top take many steps.
-var steadyOnly = []string{"--workloads=steady", "--shards=16", "--small-thresholds"}
+var steadyOnly = []string{"--workloads=steady", "--ops=8000", "--shards=16", "--small-thresholds"}
 
 var (
 	scanMissesReplaced = []edit{{"internal/core/shard/leader/views.go", "if !areReplaced ||", "if true ||"}}
