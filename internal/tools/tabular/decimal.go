@@ -86,7 +86,7 @@ func (s *survey) hasPointsThroughout() bool {
 }
 
 // listsPositions matches the name of a column in which 0,1 is a list that counts from 0.
-var listsPositions = regexp.MustCompile(`(?i)(atoms|bonds?|residues|positions|sites|indices|indexes|idxs?|ids|pairs?|match(es)?|list|gpus|cpus|devices)$`)
+var listsPositions = regexp.MustCompile(`(?i)(atoms|bonds?|residues|positions|sites|indices|indexes|idxs?|(^|\PL)ids|(?-i:I[Dd]s)|pairs?|match(es)?|list|gpus|cpus|devices)$`)
 
 // hasPlainDecimalCommas reports whether some column's commas are decimal by the user's word, or by a start such as -7,5 or 0,5.
 // A column of 1,2 and 2,6 may list positions in a ring, and says nothing about the others.

@@ -7,7 +7,7 @@ import (
 )
 
 // Any word can stand in a row whose number could not be had, so aspirin,oops is built as drug,potency is.
-// A row is therefore left out unasked only if it has a usual name, or more odd words than a spoiled row would.
+// A row is therefore left out unasked only if it has a usual name, two likely ones, or more odd words than a spoiled row would.
 
 // provingWords is how many different odd words make a header of any width.
 const provingWords = 3
@@ -18,35 +18,50 @@ func provesHeader(row sampled, body []sampled) bool {
 	if len(body) == 0 || row.hashed() || isMarkedHeader(row, body) {
 		return true
 	}
-	odd := map[string]bool{}
+	odd, likely := map[string]bool{}, map[string]bool{}
 	for i := range row.cells {
 		text := strings.ToLower(row.cell(i))
+		isUnlikeColumn := func() bool { return share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0 }
+		mayBeRemark := holdsValues(body, i) || i > 0 && holdsMolecules(body, i)
 		switch {
 		case isMissing([]byte(row.cell(i))), isValue(text), failureMark.MatchString(text), slices.Contains(failureWords, text):
-		case isUsualName(text, holdsValues(body, i) || i > 0 && holdsMolecules(body, i)) && share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0:
+		case isNameOf(isUsualWord, text, mayBeRemark) && isUnlikeColumn():
 			return true
 		case holdsValues(body, i) && (text == "n" || quantityShape.MatchString(row.cell(i)) && !opensRemark(text)):
 			return true
-		case holdsValues(body, i), holdsMolecules(body, i), i == 0 && headsTupleNames(text, body):
-			odd[text] = true
+		default:
+			if isLikelyName(text, mayBeRemark) && isUnlikeColumn() {
+				likely[text] = true
+			}
+			if holdsValues(body, i) || holdsMolecules(body, i) || i == 0 && headsTupleNames(text, body) {
+				odd[text] = true
+			}
 		}
 	}
 	filled, _ := row.filled()
-	return len(odd) >= max(2, min(filled, provingWords))
+	return len(likely) >= max(1, min(filled, 2)) || len(odd) >= max(2, min(filled, provingWords))
 }
 
-// isUsualName reports whether text in lower case, without its unit, has only usual words, or ends in one as an
-// identifier does. A phrase such as "no value" or "test compound" may be a cell, and so may a subject
-// that stands where a remark would.
-func isUsualName(text string, mayBeRemark bool) bool {
+func isUsualWord(word string) bool {
+	return isPlainName(word) || quantityWords[word] || strings.HasSuffix(word, "score")
+}
+
+// isLikelyName also allows the rarer words, but no subject that stands where a remark would.
+func isLikelyName(text string, mayBeRemark bool) bool {
+	return isNameOf(func(word string) bool {
+		return isUsualWord(word) || likelyWords[word] || !mayBeRemark && subjectWords[word] ||
+			slices.ContainsFunc(gluedEndings, func(ending string) bool { return strings.HasSuffix(word, ending) })
+	}, text, mayBeRemark)
+}
+
+// isNameOf reports whether text in lower case, without its unit, has only known words, or ends in one as an
+// identifier does. A phrase such as "no value" or "test compound" may be a cell.
+func isNameOf(isKnown func(word string) bool, text string, mayBeRemark bool) bool {
 	if unit := strings.IndexAny(text, "(["); unit > 0 {
 		text = strings.TrimSpace(text[:unit])
 	}
 	words := wordsOf(text)
-	isRare := func(word string) bool {
-		return !isPlainName(word) && !quantityWords[word] && (mayBeRemark || !subjectWords[word]) &&
-			!slices.ContainsFunc(gluedEndings, func(ending string) bool { return strings.HasSuffix(word, ending) })
-	}
+	isRare := func(word string) bool { return !isKnown(word) }
 	if len(words) == 0 || opensRemark(text) {
 		return false
 	}
@@ -69,7 +84,7 @@ func opensRemark(text string) bool {
 
 // isAbbreviation reports whether text is no usual name, and is in capitals or has a digit inside, as JAK2, H2O and sto-3g do.
 func isAbbreviation(text string) bool {
-	return (text == strings.ToUpper(text) || hasDigit(strings.TrimRight(text, "0123456789"))) && len(strings.Join(wordsOf(text), "")) > 1 && !isUsualName(strings.ToLower(text), false)
+	return (text == strings.ToUpper(text) || hasDigit(strings.TrimRight(text, "0123456789"))) && len(strings.Join(wordsOf(text), "")) > 1 && !isLikelyName(strings.ToLower(text), false)
 }
 
 // namesAlike reports whether a cell differs from text in lower case only by its digits, as ligand2 does from ligand1.

@@ -6,16 +6,17 @@ import (
 )
 
 // These words are common in the names of columns, but say too little to find a table's top by.
-// None may be a word that people put for a number which they could not get, such as "low" or "trace".
 
-// quantityWords name a column wherever they stand.
+// quantityWords name a column wherever they stand. None may be a word that people put for a number
+// which they could not get, such as "low" or "trace".
 var quantityWords = wordSet(`drug sample target protein receptor gene chain batch plate well run seed step index idx number num
 	count rank size length width height mass weight mw molwt logp clogp tpsa charge energy affinity potency activity solubility
 	concentration dose time duration temperature price cost amount quantity age year ic pic ec pec ki kd binding docking molecular
 	cid sid cas chembl zinc pubchem uniprot pdb pdbid molid molname cmpd cpd lig entry complex pose conformer conf model frame replica cluster
-	residue atom method basis mult rmsd rmsf resolution dg ddg exp pred predicted experimental vina glide gscore docked qed sa
+	residue atom method basis mult rmsd rmsf resolution dg ddg exp pred predicted experimental vina glide gscore docked qed sa`)
 
-	yield conversion selectivity purity ee de dr equiv equivalents eq loading ton tof conc molarity molality ph pka pkb pi logd logs logk
+// likelyWords name a quantity too, but some are also remarks, as "rt" and "variable" are.
+var likelyWords = wordSet(`yield conversion selectivity purity ee de dr equiv equivalents eq loading ton tof conc molarity molality ph pka pkb pi logd logs logk
 	psa sasa hba hbd rotb fsp bp mp tm tg tc td rt rf km kcat vmax kon koff ksp keq ka kb kp pki pkd ld lc gi cc ed mic mbc auc cmax tmax
 	le lle inhibition viability response efficacy efficiency permeability clearance bioavailability toxicity stability fitness expression
 	abundance coverage identity similarity tanimoto distance angle dihedral torsion phi psi chi theta omega alpha beta gamma delta lambda
@@ -32,7 +33,7 @@ var quantityWords = wordSet(`drug sample target protein receptor gene chain batc
 	val col column var variable field feature attribute descriptor property measurement output outcome class group
 	result results total sum uptake adsorption retention roughness hydrophobicity lipophilicity polarity acidity basicity reactivity
 	sensitivity specificity susceptibility mobility diffusivity capacitance impedance luminescence amplitude magnitude period growth
-	survival recovery content copies calories bde ptm iptm pae od of per
+	survival recovery content copies calories bde ptm iptm pae od of per turnover
 	e g h k m p q r s t v y z
 	masse gewicht menge wert anzahl preis ausbeute temperatur energie dichte konzentration zeit poids valeur prix rendement
 	masa massa peso valor precio cantidad temperatura energia`)
@@ -51,10 +52,10 @@ var subjectWords = wordSet(`chemical substance material species element isotope 
 	substanz stoff verbindung probe bezeichnung nom composé produit nombre nome compuesto sustancia muestra`)
 
 // gluedEndings make a name of any word that ends in them, such as cmpdname or xlogp.
-var gluedEndings = strings.Fields("name score logp energy mass weight index")
+var gluedEndings = strings.Fields("name logp energy mass weight index")
 
 // remarkOpeners start a phrase that says why a number is missing.
-var remarkOpeners = wordSet("no not low high poor bad wrong")
+var remarkOpeners = wordSet("no not low high poor bad wrong out below above over under off")
 
 // quantityShape is a symbol such as dE, pKa, ΔG or DT50, or a name with its unit.
 var quantityShape = regexp.MustCompile(`^([dp]|dd|log|ln|[Δδ∆]+)\p{Lu}\w{0,4}$|^[A-Z]{2,3}[59]0$|` +

@@ -125,11 +125,17 @@ func TestNoWordForANumberMakesARowAHeader(t *testing.T) {
 	}
 }
 
+func TestOneLikelyNameMakesNoHeader(t *testing.T) {
+	for _, first := range []string{"aspirin,rt", "aspirin,OUT_OF_MEMORY", "aspirin,walltime", "aspirin,below-threshold", "aspirin,variable", "aspirin,overweight", "aspirin,off-target", "sugar,decomposes", "solvent,oops"} {
+		checkOutcomes(t, []outcome{{file: first + "\ncaffeine,60\nibuprofen,80\n", refusal: askHeader}})
+	}
+}
+
 func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	for body, headers := range map[string][]string{
 		"caffeine,6.5\nnaproxen,7.2\n": {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
 		"urea,1.5\nbenzene,2.5\n": {
-			"cmpdname,xlogp", "iupac,expt", "system,dE", "hit,LE", "Variant,fitness", "solvent,yield", "catalyst,ee", "element,Z", "T,P",
+			"cmpdname,xlogp", "iupac,expt", "system,dE", "hit,LE", "Variant,fitness", "solvent,yield", "catalyst,ee", "element,Z",
 			"mutant,Tm", "peptide,MIC", "inhibitor,IC50", "Substanz,Masse", "thing,ΔG", "thing,uptake (mg/g)", "enzyme,turnover",
 		},
 		"Z1,-6.5\nZ2,-7.2\n": {
@@ -137,7 +143,7 @@ func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 		},
 		"2244\n3672\n":                        {"CID", "cid", "n", "frame", "replica"},
 		"hf,sto3g,1\nmp2,ccpvdz,3\n":          {"method,basis,mult"},
-		"1,6.5\n2,7.2\n":                      {"x,y"},
+		"1,6.5\n2,7.2\n":                      {"x,y", "T,P"},
 		"setosa,5.1,3,1\nvirginica,6.3,2,6\n": {"species,sepal,petal,stem"},
 	} {
 		want, _, err := read(t, body, Options{})
@@ -184,6 +190,7 @@ func TestACommaInACommaFileIsNotTakenForThousands(t *testing.T) {
 		{file: "180.159,\"1,2\"\n181.159,4\n", rows: `(180.159, "1,2")(181.159, "4")`},
 		{file: "0.5,\"2,125\",\"1,2\"\n1.5,950,\"2,6\"\n", rows: `(0.5, 2125, "1,2")(1.5, 950, "2,6")`},
 		{file: "mw,atoms\n180.159,\"0,1\"\n46.069,\"1,2\"\n", rows: `(180.159, "0,1")(46.069, "1,2")`},
+		{file: "mw,lipids\n1.200,\"0,5\"\n2.400,\"1,5\"\n", refusal: askDecimal},
 		{file: "180.159,\"1,200\"\n46.069,950\n", rows: "(180.159, 1200)(46.069, 950)"},
 		{file: "1.250,\"-7,523\"\n950,-2\n", refusal: askDecimal},
 		{file: "1,2.125\n2,3.250\n", rows: "(1, 2.125)(2, 3.25)"},
