@@ -6,7 +6,6 @@ import multiprocessing
 import signal
 import subprocess
 import sys
-import tempfile
 import threading
 
 import numpy
@@ -39,26 +38,45 @@ def test_a_file_loads_once(either_api, tmp_path, caplog):
     assert list(space.scan(*JOB)) == [("job", 3, "CCC"), ("job", 1, "CCO"), ("job", 2, "CCN")]
 
 
-def test_a_temporary_file_loads_whole_while_it_is_open(either_api):
-    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-        file.write("id,smiles\n1,CCO\n2,C")
-        file.flush()
-        file.write("CN")
-        assert either_api.load(file.name, "job") == (JOB, 2, 0)
-    assert list(either_api.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
+@pytest.mark.parametrize(
+    "load", ["space.load(file.name, 'job')", "asyncio.run(load_async(file.name))"]
+)
+def test_a_temporary_file_loads_whole_while_it_is_open(space, spawn, load):
+    program = spawn(f"""
+        import asyncio, tempfile, threading, shardline.aio
+        async def load_async(path):
+            async with await shardline.aio.connect(space=space.name) as other:
+                return await other.load(path, "job")
+        threading.Thread(target=threading.Event().wait, daemon=True).start()  # as in a notebook
+        with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+            file.write("id,smiles\\n1,CCO\\n2,C")
+            file.flush()
+            file.write("CN")
+            print({load}.rows)
+    """)
+    assert program.stdout.read() == "2\n"
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
-def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(space, spawn, tmp_path):
+@pytest.mark.parametrize("opened", ["open(path, 'w')", "tempfile.NamedTemporaryFile('w')"])
+def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(
+    space, spawn, tmp_path, opened
+):
     program = spawn(f"""
-        import threading
-        with open({str(tmp_path / "jobs.csv")!r}, "w") as file:
+        import tempfile, threading
+        path, started = {str(tmp_path / "jobs")!r}, threading.Event()
+        def download():
+            started.set()
+            threading.Event().wait()
+        with {opened} as file:
             file.write("id,smiles\\n1,CCO")
-            print(space.load(file.name, "job").rows)
+            print(space.load(file.name, "job", format="csv").rows)
             print("\\n2,CC", end="", file=file, flush=True)
-            threading.Thread(target=threading.Event().wait, daemon=True).start()
+            threading.Thread(target=download, daemon=True).start()
+            started.wait()
             try:
-                space.load(file.name, "job")
+                space.load(file.name, "job", format="csv")
             except shardline.OutcomeUnknown:
                 print("held back")
     """)
