@@ -44,3 +44,18 @@ Three nodes and 64 shards on four cores of a busy machine, where equal runs diff
 
 My first guess was that dropping the rounds would make small moves quick. Under the fault check's load it did not: two commits cost as much as the rounds had.
 The batches were small because a take stops where its search's budget ends. A shipment now searches on for up to 100 ms.
+
+## A batch that never comes
+
+The source's leader always ends a shipment, but I had assumed that the outbox always moves. A full target and a chain partition both stop it (bugs 432 and 435). Only the last option was built.
+
+| Option | What speaks against it |
+|---|---|
+| A full shard lets in the ends of shipments, in order | A parcel that has no room may stand before one. |
+| The target believes the answer to its reminder | The reminder cannot cross a chain. A late answer could also end a shipment that has been announced again. |
+| An announcement runs out | The target cannot tell a batch that never left from one that is held up. |
+| The probe's call counts as stalled | A `wait` stays for hours after its shipment has ended, and so would its carrier. |
+| **The probe's gateway carries the outbox, or its ends alone, while notices repeat** | A withdrawal must count out of order. Its number shows whether it is out of date. |
+
+The announcement also hid the planted bug `move-ends-before-its-tuples-arrive-under-load`: it waits out the slow and failed targets that used to expose it.
+A slow link between the two leaders delays the tuples as much as the announcement, so the bug's run now has that fault. Probes that ignore announcements are planted by themselves.

@@ -11,9 +11,16 @@ import (
 // Two leaders may be out of each other's reach, even through a relay, while a gateway reaches both. So a
 // gateway whose call waits for an outbox carries the messages itself. They are numbered, so any number of
 // carriers and the leader's own sender store each of them once.
+//
+// The same goes for a probe that waits for an overdue shipment, whose mover may be gone. If the target has no room
+// for the outbox, the probe's carrier brings only the messages that end shipments. See machine/shipments.go.
 
-// carrierRest is the pause after there was nothing to carry, or no room for it.
-const carrierRest = 200 * time.Millisecond
+const (
+	// carrierRest is the pause after there was nothing to carry, or no room for it.
+	carrierRest = 200 * time.Millisecond
+	// overdueLapse is how long a carrier outlives the last notice of an overdue shipment. Those repeat sooner while a probe waits.
+	overdueLapse = 2 * time.Second
+)
 
 // carrier takes the messages of one stall across, a delivery at a time.
 type carrier struct {
@@ -21,19 +28,32 @@ type carrier struct {
 	gateway    *Gateway
 	call       *link.Call
 	restsUntil time.Duration
+	// A probe counts as waiting for it until overdueUntil.
+	overdueUntil time.Duration
 }
 
-func (g *Gateway) startCarrier(stall link.Stall) {
-	if !slices.ContainsFunc(g.carriers, func(c *carrier) bool { return c.Stall == stall }) {
-		c := &carrier{Stall: stall, gateway: g}
-		g.carriers = append(g.carriers, c)
-		c.begin()
-	}
+func (g *Gateway) startCarrier(stall link.Stall) { g.carrierOf(stall) }
+
+func (g *Gateway) carryOverdue(stall link.Stall) {
+	g.carrierOf(stall).overdueUntil = g.env.Now() + overdueLapse
 }
+
+// carrierOf starts one if there is none.
+func (g *Gateway) carrierOf(stall link.Stall) *carrier {
+	if at := slices.IndexFunc(g.carriers, func(c *carrier) bool { return c.Stall == stall }); at >= 0 {
+		return g.carriers[at]
+	}
+	c := &carrier{Stall: stall, gateway: g}
+	g.carriers = append(g.carriers, c)
+	c.begin()
+	return c
+}
+
+func (c *carrier) servesProbe() bool { return c.gateway.env.Now() < c.overdueUntil }
 
 func (g *Gateway) tickCarriers() {
 	g.carriers = slices.DeleteFunc(g.carriers, func(c *carrier) bool {
-		if !g.links.IsStalled(c.Stall) {
+		if !g.links.IsStalled(c.Stall) && !c.servesProbe() {
 			g.links.Withdraw(c.call, nil)
 			return true
 		}
@@ -44,7 +64,7 @@ func (g *Gateway) tickCarriers() {
 	})
 }
 
-// begin delivers nothing, so no message is fetched for a shard that is down or full.
+// begin delivers nothing, so no parcel is fetched for a shard that is down or full.
 func (c *carrier) begin() { c.deliver(&command.Deliver{From: c.From}) }
 
 func (c *carrier) deliver(delivery command.Command) {
@@ -52,6 +72,8 @@ func (c *carrier) deliver(delivery command.Command) {
 		c.restsUntil = c.gateway.env.Now() + carrierRest
 		if a.Outcome.Status == command.Done {
 			c.fetch(a.Outcome.Count)
+		} else if c.servesProbe() {
+			c.carryEnds(1)
 		}
 	})
 }
@@ -60,6 +82,18 @@ func (c *carrier) fetch(arrived uint64) {
 	c.call = c.gateway.call(c.From, &command.Carry{To: c.To, Arrived: arrived}, func(a *command.Answer) {
 		if delivery, _, err := command.Decode(a.Body); err == nil { // an empty body has none
 			c.deliver(delivery)
+		}
+	})
+}
+
+// carryEnds takes across the messages from this number on that end shipments.
+func (c *carrier) carryEnds(from uint64) {
+	c.call = c.gateway.call(c.From, &command.Carry{To: c.To, EndsFrom: from}, func(a *command.Answer) {
+		c.restsUntil = c.gateway.env.Now() + carrierRest
+		decoded, _, _ := command.Decode(a.Body) // an empty body has none
+		if end, ok := decoded.(*command.Deliver); ok {
+			next := end.First + 1
+			c.call = c.gateway.call(c.To, end, func(*command.Answer) { c.carryEnds(next) })
 		}
 	})
 }

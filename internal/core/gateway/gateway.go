@@ -120,6 +120,7 @@ func New(e env.Env, links *link.Links, c Cluster, memoryBytes int64) *Gateway {
 	g.requests.limit, g.fanned.limit, g.stocked.limit = limits.WaitingBytes(memory), memory/8, memory/16
 	g.places.limit, g.places.queueLimit = limits.OpenPatternBytes(memory), queuedTurns*(memory/4)
 	g.reads, links.OnMemo, links.OnStall = newReads(g, memory/64), g.receiveMemo, g.startCarrier
+	links.OnOverdue = g.carryOverdue
 	return g
 }
 

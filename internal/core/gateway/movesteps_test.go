@@ -233,3 +233,32 @@ func TestANamedOpenMoveTriesTheDigestOfTheLastRelease(t *testing.T) {
 	first := answerNext[*command.Home](r, command.Refuse(errcode.New(errcode.IDMismatch, "other arguments")))
 	require.NotEqual(t, first.Digest, answerNext[*command.Home](r, doneOutcome).Digest)
 }
+
+func TestAProbeThatWaitsForAShipmentHasItsEndCarried(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		r := newRig(t, wire.Version3)
+		w := r.connect(1)
+		w.send(wire.Request{Op: wire.OpInp, Pattern: encode("job", tuple.Int)})
+		_, probe := expectCall[*command.Take](r)
+		source := (probe.shard + 1) % r.view.Shards
+		probe.answer(command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: source}, Expects: true})
+		greeting, want := command.Outcome{Status: command.Done, Count: 4}, &command.Carry{To: probe.shard, Arrived: 4}
+		if isFull {
+			greeting, want = command.Outcome{Status: command.Missed}, &command.Carry{To: probe.shard, EndsFrom: 1}
+		}
+		require.Equal(t, source, answerNext[*command.Deliver](r, greeting).From)
+		carry, call := expectCall[*command.Carry](r)
+		require.Equal(t, want, carry)
+		require.Equal(t, source, call.shard)
+		end := &command.Deliver{From: source, First: 5, Messages: []command.Message{(&command.Announcement{Stage: command.Withdrawn}).Message(probe.shard, 1)}}
+		call.answer(command.Answer{Outcome: doneOutcome, Body: command.Append(nil, end, wire.Version3)})
+		require.Equal(t, end, answerNext[*command.Deliver](r, command.Outcome{Status: command.Done, Count: 5}))
+		next := answerNext[*command.Carry](r, doneOutcome)
+		require.Equal(t, isFull, next.EndsFrom == 6)
+
+		probe.answer(status(command.None))
+		require.Empty(t, w.expectReply().Code)
+		r.pass(2 * overdueLapse)
+		require.Empty(t, r.gateway.carriers)
+	}
+}

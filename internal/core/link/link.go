@@ -42,6 +42,8 @@ type Links struct {
 	OnMemo func(from topology.NodeID, memo []byte)
 	// OnStall, if set, hears of each call that has stalled. See stalls.go.
 	OnStall func(Stall)
+	// OnOverdue, if set, hears again and again of the outboxes whose shipments keep a call waiting.
+	OnOverdue func(Stall)
 
 	callers
 	servers  map[uint32]*Server

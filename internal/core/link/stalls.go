@@ -13,6 +13,11 @@ func (t Ticket) AnswerStalled(shard uint32) {
 	t.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: shard}, Stalled: true})
 }
 
+// AnswerOverdue sends the notice that the call waits for a shipment from this shard, which does not stall it. It needs cluster version 3.
+func (t Ticket) AnswerOverdue(shard uint32) {
+	t.Answer(&command.Answer{Outcome: command.Outcome{Status: command.Dry, Shard: shard}, Expects: true})
+}
+
 // IsStalled reports whether one of this node's calls waits for a stall to end.
 func (l *Links) IsStalled(stall Stall) bool { return l.stalls[stall] > 0 }
 

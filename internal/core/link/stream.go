@@ -307,6 +307,10 @@ func (l *Links) receiveAnswers(from topology.NodeID, h *header, items []byte) {
 		case call == nil:
 		case l.answer.Stalled:
 			l.noteStall(call, l.answer.Outcome.Shard)
+		case l.answer.Expects:
+			if l.OnOverdue != nil {
+				l.OnOverdue(Stall{l.answer.Outcome.Shard, s.shard})
+			}
 		case isNotice && call.check != nil:
 			l.hearVersions(call, l.answer.Versions)
 		default:

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,6 +31,7 @@ func TestNoSilentWrongAnswers(t *testing.T) {
 		},
 		"two readings": twoReadingsCostNoTry, "overflow": sumOverflows, "lost notice": lostNoticeIsNoTuple,
 		"notices' shard": noticesNeedNoOtherShard, "repeated finish": repeatedFinishGetsItsAnswer,
+		"suspended int": suspendedIntFailsNoFinish,
 	})
 }
 
@@ -62,6 +64,27 @@ func firstFloatWaitsForAnIntOnItsWay(s *shell, better shardline.Tuple, byHand bo
 	s.prints(`("best", -11.0, 0.0)`, "scan", `("best", ?, ?)`)
 	require.NotContains(s, s.ok("status"), wire.MergeNotice)
 }
+
+func suspendedIntFailsNoFinish(s *shell) {
+	client, err := shardline.Connect(s.Context(), s.cluster.Addrs(), shardline.WithSpace(s.space))
+	require.NoError(s, err)
+	defer client.Close()
+	rules := worker.Rules{KeepMin: map[string]int{"best": 1}}
+	s.ok("out", `("job", 1, "a")`, `("best", -9)`)
+	claim, err := client.ResumeClaim(s.claimID(jobs))
+	require.NoError(s, err)
+	defer worker.NewMerger(client, rules).Widen(s.Context(), []shardline.Tuple{{"best", int64(-3)}})()
+
+	require.NoError(s, worker.NewMerger(client, rules).Finish(shortOfTime{s.Context()}, claim, []shardline.Tuple{{"best", -7.5}}))
+	require.Contains(s, s.ok("count", `(?string, ?string, false)`, "--json"), `"claimed":1`, "the finish outwaited the notice")
+	s.counts(jobs, 0, 0, 0)
+	s.prints(`("best", -9.0)`, "scan", `("best", ?)`)
+}
+
+// shortOfTime always has a second left, so that no slow machine makes it run out.
+type shortOfTime struct{ context.Context }
+
+func (shortOfTime) Deadline() (time.Time, bool) { return time.Now().Add(time.Second), true }
 
 func (s *shell) claimID(pattern string) string {
 	return strings.Fields(s.ok("claim", pattern, "--lease", "1h"))[0]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline"
 	"github.com/shardline/shardline/internal/protocol/limits"
@@ -14,7 +15,11 @@ import (
 const mostRetriedFields = 10
 
 // Finish ends a claim that another process made, with its results widened as a worker's are. [Merger.Settle] must follow if it succeeds.
+// It waits for other workers during at most half of ctx's time, and must not run beside another call.
 func (m *Merger) Finish(ctx context.Context, claim *shardline.Claim, results []shardline.Tuple, opts ...shardline.Option) (err error) {
+	if deadline, ok := ctx.Deadline(); ok {
+		m.waitsUntil = time.Now().Add(time.Until(deadline) / 2)
+	}
 	families, widened, done := m.note(ctx, results), cloneAll(results), func() {}
 	if len(m.known()) > 0 && claim.Renew(ctx) == nil { // a lost claim must change nothing
 		renewing, stop := context.WithCancel(ctx)

@@ -39,6 +39,8 @@ const (
 type Merger struct {
 	client *shardline.Client
 	rules  Rules
+	// waitsUntil, unless zero, ends the waits for other workers' ints.
+	waitsUntil time.Time
 
 	mu       sync.Mutex
 	families map[string]*family // by shape

@@ -211,10 +211,11 @@ func (m *Merger) isSettled(ctx context.Context, f *family, floats uint64) bool {
 }
 
 // awaitInts waits until no int is on its way to these fields. It gives up if another field is widened, since
-// the worker that does so waits for this one's notice in turn.
+// the worker that does so waits for this one's notice in turn. An int that outlasts waitsUntil is like one whose
+// notice has run out: its worker merges it after its finish.
 func (m *Merger) awaitInts(ctx context.Context, f *family, floats uint64) bool {
 	for _, n := range f.notices {
-		for n.isIn(floats) && n.ints.anyHeld(ctx, m.client) {
+		for n.isIn(floats) && (m.waitsUntil.IsZero() || time.Now().Before(m.waitsUntil)) && n.ints.anyHeld(ctx, m.client) {
 			if pace.Sleep(ctx, moveWait/10); !m.heedFloats(ctx, f, floats) {
 				return false
 			}

@@ -89,6 +89,8 @@ type Answer struct {
 	Noticed bool `msg:"n,omitempty"`
 	// Stalled marks a Dry notice which says that the call waits for messages to reach Outcome.Shard.
 	Stalled bool `msg:"stalled,omitempty"`
+	// Expects marks a Dry notice which says that the call waits for an overdue shipment from Outcome.Shard.
+	Expects bool `msg:"expects,omitempty"`
 	// Others are the outcomes of a Settle's requests after the first.
 	Others []Outcome `msg:"others,omitempty"`
 	// Versions answer a BagVersions, or a Read that has WantVersion.

@@ -407,8 +407,8 @@ func (z *Announcement) Msgsize() (s int) {
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(19)
-	var zb0001Mask uint32 /* 19 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Stock == 0 {
 		zb0001Len--
@@ -470,17 +470,21 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Others == nil {
+	if z.Expects == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Versions == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Shown == nil {
+	if z.Versions == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000
+	}
+	if z.Shown == nil {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -582,6 +586,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Stalled)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "expects"
+			o = append(o, 0xa7, 0x65, 0x78, 0x70, 0x65, 0x63, 0x74, 0x73)
+			o = msgp.AppendBool(o, z.Expects)
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "others"
 			o = append(o, 0xa6, 0x6f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -593,7 +602,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "v"
 			o = append(o, 0xa1, 0x76)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Versions)))
@@ -604,7 +613,7 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Versions[za0006].Live)
 			}
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "shown"
 			o = append(o, 0xa5, 0x73, 0x68, 0x6f, 0x77, 0x6e)
 			if z.Shown == nil {
@@ -787,6 +796,12 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Stalled")
 				return
 			}
+		case "expects":
+			z.Expects, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Expects")
+				return
+			}
 		case "others":
 			var zb0006 uint32
 			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -875,7 +890,7 @@ func (z *Answer) Msgsize() (s int) {
 	for za0001 := range z.Later {
 		s += msgp.BytesPrefixSize + len(z.Later[za0001])
 	}
-	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	s += 2 + msgp.ArrayHeaderSize + (len(z.Claims) * (msgp.Uint64Size)) + 2 + msgp.BytesPrefixSize + len(z.Body) + 6 + msgp.ArrayHeaderSize + (len(z.Moved) * (msgp.Uint64Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Stayed) * (msgp.Uint64Size)) + 2 + msgp.BoolSize + 8 + msgp.BoolSize + 8 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
 	for za0005 := range z.Others {
 		s += z.Others[za0005].Msgsize()
 	}
@@ -1185,10 +1200,11 @@ func (z *BagVersions) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Carry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, z.To)
 	o = msgp.AppendUint64(o, z.Arrived)
+	o = msgp.AppendUint64(o, z.EndsFrom)
 	return
 }
 
@@ -1200,8 +1216,8 @@ func (z *Carry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.To, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1214,13 +1230,18 @@ func (z *Carry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Arrived")
 		return
 	}
+	z.EndsFrom, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "EndsFrom")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Carry) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

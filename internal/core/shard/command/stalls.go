@@ -18,6 +18,8 @@ type Standby struct {
 type Carry struct {
 	To      uint32
 	Arrived uint64
+	// EndsFrom, unless 0, is for a shard that has no room. It asks only for the first message from this number on that ends a shipment.
+	EndsFrom uint64
 }
 
 //revive:disable:exported

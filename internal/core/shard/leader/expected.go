@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/shard/machine"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -18,6 +19,16 @@ import (
 // remindEvery is how often the sources of overdue shipments are asked whether they still know of them.
 const remindEvery = 5 * time.Second
 
+// tellEvery is how often a waiting probe's gateway is told of the shipments that have lasted as long. Their sources may be
+// unable to deliver, so it tries that itself (gateway/carriers.go).
+const tellEvery = 500 * time.Millisecond
+
+// telling is a notice to one gateway of one source.
+type telling struct {
+	caller topology.NodeID
+	source uint32
+}
+
 type expecting struct {
 	// groups have probes that wait, and were listed when the leader had counted this many inserts.
 	groups   []*group
@@ -27,6 +38,10 @@ type expecting struct {
 	remindAt  time.Duration
 	overdue   uint64
 	reminders []*link.Call
+	// A round of tellings lasts until tellAt, and is of the shipments up to the serial `late`. The next is of those up to lateNext.
+	tellAt         time.Duration
+	late, lateNext uint64
+	told           map[telling]bool
 }
 
 // awaitsShipment reports whether a call that has no match must not be told so yet.
@@ -39,7 +54,16 @@ func (l *leader) awaitsShipment(c *call) bool {
 		c.lastAwaited = expected[len(expected)-1].Serial
 	}
 	g := c.group
-	awaits := slices.ContainsFunc(expected, func(e machine.Expected) bool { return e.Serial <= c.lastAwaited && e.MayBring(g.space, g.pattern) })
+	awaits := false
+	for _, e := range expected {
+		if e.Serial <= c.lastAwaited && e.MayBring(g.space, g.pattern) {
+			awaits = true
+			if e.Serial > l.expecting.late {
+				break
+			}
+			l.tellOfOverdue(c, e.From)
+		}
+	}
 	if x := &l.expecting; awaits && !x.isListed[g] {
 		if len(x.groups) == 0 {
 			x.isListed, x.inserts = map[*group]bool{}, l.inserts
@@ -47,6 +71,13 @@ func (l *leader) awaitsShipment(c *call) bool {
 		x.isListed[g], x.groups = true, append(x.groups, g)
 	}
 	return awaits
+}
+
+func (l *leader) tellOfOverdue(c *call, source uint32) {
+	if t := (telling{c.ticket.Caller(), source}); !l.expecting.told[t] {
+		l.expecting.told[t] = true
+		c.ticket.AnswerOverdue(source)
+	}
 }
 
 // expectsMatch reports whether a shipment may bring a match.
@@ -73,10 +104,16 @@ func (l *leader) wakeExpectingIfStored() {
 
 func (l *leader) tickExpecting() {
 	x := &l.expecting
+	if l.now() >= x.tellAt {
+		x.tellAt, x.late, x.told = l.now()+tellEvery, x.lateNext, map[telling]bool{}
+		if expected := l.machine.ExpectedShipments(); len(expected) > 0 {
+			x.lateNext = expected[len(expected)-1].Serial
+		}
+		l.wakeExpecting() // which also forgets the groups whose probes have left
+	}
 	if l.now() < x.remindAt {
 		return
 	}
-	l.wakeExpecting() // which forgets the groups whose probes have left
 	l.withdrawReminders()
 	overdue := x.overdue
 	for _, e := range l.machine.ExpectedShipments() {

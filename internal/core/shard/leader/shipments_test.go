@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/link"
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
@@ -89,6 +90,27 @@ func TestAShipmentToAFullShardIsRefused(t *testing.T) {
 	require.EqualValues(t, 20, r.countItems())
 }
 
+func TestAMoveThatAnEarlierCopyHasWonIsNotRefusedForAFullShard(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	move := shipAll(r, false)
+	require.EqualValues(t, 20, r.do(move).Outcome.Count)
+	r.do(r.request(someItems()))
+	r.far.full = true
+	other := r.do(shipAll(r, false))
+	r.pass(3*env.TickInterval, env.TickInterval)
+	require.EqualValues(t, errcode.DiskFull, other.Outcome.Code)
+
+	// The Close is what a copy logs that was still waiting for its announcement.
+	for _, late := range []command.Command{move, &command.Close{Request: *command.RequestOf(move), Ending: command.TargetFull}, move} {
+		answer := r.do(late)
+		r.pass(3*env.TickInterval, env.TickInterval)
+		require.Equal(t, command.Done, answer.Outcome.Status)
+		require.EqualValues(t, 20, answer.Outcome.Count)
+	}
+	require.EqualValues(t, 20, r.countItems())
+}
+
 // announce delivers the far shard's message with this number.
 func (r *rig) announce(number uint64, a command.Announcement) {
 	r.do(&command.Deliver{From: farShard, First: number, Messages: []command.Message{a.Message(0, space)}})
@@ -122,6 +144,81 @@ func TestProbesWaitForTheShipmentsThatWereAnnounced(t *testing.T) {
 	r.announce(3, command.Announcement{Stage: command.Complete, Shipment: 7})
 	require.Equal(t, []command.Status{command.None, command.None, command.Dry}, []command.Status{read.Outcome.Status, take.Outcome.Status, wait.Outcome.Status})
 	require.Equal(t, command.Undecided, probe(absent).Outcome.Status)
+}
+
+func (r *rig) probeItems() *command.Answer {
+	return r.do(&command.Read{Query: queryOf(anyItem), IfNone: command.Probe})
+}
+
+func TestAFullShardHearsThatAShipmentHasEnded(t *testing.T) {
+	for name, test := range map[string]struct {
+		number uint64
+		stage  command.Stage
+		want   command.Status
+	}{
+		"withdrawn":                   {4, command.Withdrawn, command.None},
+		"complete":                    {4, command.Complete, command.None},
+		"withdrawn behind a parcel":   {5, command.Withdrawn, command.None},
+		"complete behind its tuples":  {5, command.Complete, command.Undecided},
+		"a copy of an old withdrawal": {2, command.Withdrawn, command.Undecided},
+	} {
+		for _, isFull := range []bool{true, false} {
+			r := newRig(t, 1)
+			for i, stage := range []command.Stage{command.Coming, command.Withdrawn, command.Coming} {
+				r.announce(uint64(i+1), command.Announcement{Stage: stage, Shipment: 7, Pattern: anyItem})
+			}
+			r.diskFull = isFull
+			waiting := r.probeItems()
+			r.announce(test.number, command.Announcement{Stage: test.stage, Shipment: 7})
+			require.Equal(t, test.want, waiting.Outcome.Status, name)
+			r.restart()
+			require.Equal(t, test.want, r.probeItems().Outcome.Status, name)
+		}
+	}
+}
+
+func TestAFullShardExpectsNoNewShipment(t *testing.T) {
+	r := newRig(t, 1)
+	r.announce(1, command.Announcement{Stage: command.Coming, Shipment: 7, Pattern: anyItem})
+	r.diskFull = true
+	end, coming := command.Announcement{Stage: command.Withdrawn, Shipment: 7}, command.Announcement{Stage: command.Coming, Shipment: 8, Pattern: anyItem}
+	both := &command.Deliver{From: farShard, First: 2, Messages: []command.Message{end.Message(0, space), coming.Message(0, space)}}
+	require.Equal(t, command.Missed, r.do(both).Outcome.Status)
+}
+
+func TestAProbeTellsItsGatewayOfAnOverdueShipmentForAsLongAsItWaits(t *testing.T) {
+	r := newRig(t, 1)
+	var told []link.Stall
+	r.links.OnOverdue = func(stall link.Stall) { told = append(told, stall) }
+	r.announce(1, command.Announcement{Stage: command.Coming, Shipment: 7, Pattern: anyItem})
+	waiting := r.probeItems()
+	for range 3 {
+		require.Empty(t, told)
+		r.pass(1500*time.Millisecond, env.TickInterval)
+		require.Contains(t, told, link.Stall{From: farShard, To: 0})
+		told = nil
+	}
+	r.announce(2, command.Announcement{Stage: command.Withdrawn, Shipment: 7})
+	r.pass(2*time.Second, env.TickInterval)
+	require.Equal(t, command.None, waiting.Outcome.Status)
+	require.Empty(t, told)
+}
+
+func TestASourceHandsOutTheEndsOfItsShipments(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.down = true
+	r.do(shipAll(r, false))
+	r.pass(2*time.Second, env.TickInterval)
+	decoded, _, err := command.Decode(r.do(&command.Carry{To: farShard, EndsFrom: 1}).Body)
+	require.NoError(t, err)
+	end := decoded.(*command.Deliver)
+	require.EqualValues(t, 2, end.First)
+	require.Len(t, end.Messages, 1)
+	announcement, err := end.Messages[0].Announcement()
+	require.NoError(t, err)
+	require.Equal(t, command.Withdrawn, announcement.Stage)
+	require.Empty(t, r.do(&command.Carry{To: farShard, EndsFrom: 3}).Body)
 }
 
 func TestASourceWithdrawsAShipmentThatItHasForgotten(t *testing.T) {

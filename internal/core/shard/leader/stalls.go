@@ -147,7 +147,11 @@ func (l *leader) serveCarry(c *call, carry *command.Carry) {
 	s := l.sender(carry.To)
 	l.noteArrival(s, carry.Arrived)
 	answer := command.Answer{Outcome: command.Outcome{Status: command.Done}}
-	if _, posted := l.machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
+	if carry.EndsFrom > 0 {
+		if end := l.machine.NextEnd(s.shard, carry.EndsFrom); end != nil {
+			answer.Body = command.Append(nil, end, wire.Version3)
+		}
+	} else if _, posted := l.machine.Outbox(s.shard); s.stall.on && s.arrived < posted {
 		delivery := l.machine.Delivery(s.shard, s.arrived, deliveryBytes)
 		if carry.Arrived+1 < delivery.First { // See sendSkip. If the count is only out of date, a skip changes nothing.
 			delivery.Messages = nil

@@ -47,6 +47,9 @@ func (m *Machine) deliver(c *command.Deliver) uint64 {
 	}
 	for i := range c.Messages {
 		if c.First+uint64(i) != received+1 {
+			if overtakes(&c.Messages[i], c.First+uint64(i), received) {
+				m.hear(c.From, &c.Messages[i])
+			}
 			continue
 		}
 		received++

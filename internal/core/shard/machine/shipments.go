@@ -14,6 +14,9 @@ import (
 // stored an announcement, and that shard says no "none" for their pattern until it is told that the shipment has
 // ended. All three messages go through the outbox, which orders them, and a Delivered proves the first one's arrival.
 // So the Take is logged twice: the first time it only announces, and stays undecided.
+//
+// A withdrawal also counts ahead of its turn, since the messages before it may have to wait for room. That is safe:
+// no tuples belong to what it withdraws, and a later announcement of the same shipment cannot have been stored yet.
 
 // announce is the first step of a shipment's Take. It returns the messages that must arrive before the picked tuples may leave.
 func (m *Machine) announce(c *command.Take, pick *command.Pick) (awaited []command.Receipt) {
@@ -123,6 +126,46 @@ func stageOf(message *command.Message) command.Stage {
 	a, err := message.Announcement()
 	mustDecode(err)
 	return a.Stage
+}
+
+func endsShipment(message *command.Message) bool {
+	return message.IsAnnouncement() && stageOf(message) != command.Coming
+}
+
+// overtakes reports whether a message with this number counts although earlier ones are missing.
+func overtakes(message *command.Message, number, received uint64) bool {
+	return number > received+1 && stageOf(message) == command.Withdrawn
+}
+
+// NextEnd returns a delivery of the first message for a shard, from this number on, that ends a shipment, or nil.
+func (m *Machine) NextEnd(shard uint32, from uint64) *command.Deliver {
+	delivered, posted := m.Outbox(shard)
+	for after := max(delivered, m.PositionOf(shard, from-1)); after < posted; after++ {
+		if endsShipment(&m.posted(command.Receipt{Shard: shard, Position: after + 1}).Message) {
+			return m.Delivery(shard, after, 0)
+		}
+	}
+	return nil
+}
+
+// OnlyEndsShipments reports whether a delivery would end an expected shipment, and store nothing.
+func (m *Machine) OnlyEndsShipments(c *command.Deliver) (endsOne bool) {
+	received := m.ledger.received[c.From]
+	for i := range c.Messages {
+		message, number := &c.Messages[i], c.First+uint64(i)
+		if !endsShipment(message) {
+			return false
+		}
+		a, err := message.Announcement()
+		mustDecode(err)
+		if number == received+1 {
+			received++
+		} else if !overtakes(message, number, received) {
+			continue
+		}
+		endsOne = endsOne || slices.ContainsFunc(m.ledger.expected, func(e Expected) bool { return e.From == c.From && e.Shipment == a.Shipment })
+	}
+	return endsOne
 }
 
 // Expected is a shipment that has been announced to this shard.

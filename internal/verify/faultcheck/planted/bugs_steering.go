@@ -59,9 +59,14 @@ var steeringBugs = []Bug{
 		edits: []edit{
 			{machineDir + "move.go", "return outcome\n}\n\n// place", "outcome.Receipts = nil\nreturn outcome\n}\n\n// place"},
 			{"internal/core/shard/leader/moves.go", ", Receipts: l.machine.MovedTo(c.Space)", ""},
-			{"internal/core/shard/leader/expected.go", "if len(expected) == 0 ||", "if true ||"},
 		},
-		faults: "slow-node,failovers", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
+		// The announcement waits out a slow or failed target. Only a slow link between two leaders delays the tuples more than a count.
+		faults: "slow-links", flags: []string{"--workloads=moves", "--ops=20000"}, breaks: lost,
+	},
+	{
+		Name:  "probe-ignores-an-announced-batch",
+		edits: []edit{{leaderDir + "expected.go", "if len(expected) == 0 ||", "if true ||"}},
+		test:  goTest{"./internal/core/shard/leader", "TestProbesWaitForTheShipmentsThatWereAnnounced", "Not equal"},
 	},
 	{
 		Name:  "move-ends-after-one-batch",
