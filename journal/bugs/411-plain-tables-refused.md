@@ -8,4 +8,4 @@
 - **What is still asked.** `herb,extract` and `aspirin,oops` have one shape, so only knowing a word tells them apart. Taking unknown words for names would drop rows again, also with a long column of numbers below, since a spreadsheet's descending sort puts the one odd row first.
   The 29 headers all load, but they were known when the lists were written. Of 30 more, chosen to be rare, 13 loaded before their words were added.
 - **Test.** `tabular.TestOrdinaryHeadersNeedNoFlag`, `TestAnAbbreviationWithADigitIsData`, `TestACommaInACommaFileIsNotTakenForThousands`, and more words in `TestNoWordForANumberMakesARowAHeader`.
-- **Cost.** As in 0.2, a first row `solvent,oops` is a header, and a lone column that is headed by an unknown abbreviation such as `XYZ1` loads its header.
+- **Cost.** Since [433](433-one-likely-word-made-a-header.md), it takes two of the new words to make a header. As in 0.2, a lone column that is headed by an unknown abbreviation such as `XYZ1` loads its header.
