@@ -14,6 +14,24 @@ type readAhead struct {
 
 const leastReadAhead = 4
 
+// ownRun is the blocks that one reader has waited for outside the bag's window, which follows only one reader at a time.
+type ownRun struct {
+	bag    BagKey
+	end    uint64
+	blocks int
+}
+
+// mostOwnBlocks bounds an ownRun, since any number of readers may have one.
+const mostOwnBlocks = 16
+
+// nextRun returns how many blocks to read from seq on. That doubles while a scan goes on from where its last run ended.
+func (r *Reader) nextRun(b *bag, seq uint64) int {
+	if !r.scanning || r.run.bag != b.key || seq < r.run.end {
+		return 1
+	}
+	return min(2*r.run.blocks, mostOwnBlocks, b.shard().engine.tuning.readAheadBlocks)
+}
+
 // sequentialBags counts the bags that are being read in order, so that they can share the cache.
 // With a whole window each, the bags of many shards would evict one another's blocks unread.
 type sequentialBags struct {
@@ -62,7 +80,7 @@ func (b *bag) noteColdRead(i int) {
 
 // fetchBlock makes r wait for the block at seq, which lies before blocks[i].
 func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
-	a, limit := &b.ahead, b.holeEnd(i)
+	a, limit, blockBytes := &b.ahead, b.holeEnd(i), b.shard().engine.tuning.blockBytes
 	if b.widen(seq) && (!a.busy || a.from == seq) {
 		r.pause(b.key, seq+1)
 		a.waiting = append(a.waiting, r)
@@ -71,14 +89,15 @@ func (b *bag) fetchBlock(r *Reader, i int, seq uint64) {
 		}
 		return
 	}
-	var end uint64
+	run := ownRun{bag: b.key, blocks: r.nextRun(b, seq)}
+	room := run.blocks
 	read := b.readBlocks(seq, limit, func(blk *block) bool {
-		end = blk.end
-		return false
+		run.end, room = blk.end, room-max(len(blk.data)/blockBytes, 1)
+		return room > 0
 	})
 	r.await(b.shard().engine, b.key, seq+1, func(v *view) (func(), error) {
 		keep, err := read(v)
-		return func() { keep(); a.lastEnd = end }, err
+		return func() { keep(); a.lastEnd, r.run = run.end, run }, err
 	})
 }
 

@@ -26,6 +26,9 @@ type Reader struct {
 	// the tuples that a large span had found when it last had to wait.
 	lacking amount
 	spanned int
+	// scanning is set while a search goes through the blocks in order, and run is what it last had read by itself.
+	scanning bool
+	run      ownRun
 }
 
 type amount struct{ tuples, bytes int }

@@ -185,3 +185,16 @@ func TestReadsOffTheLoopReuseAViewOnlyWhileItIsCurrent(t *testing.T) {
 	r.settle()
 	require.NotSame(t, first, used())
 }
+
+func TestAScanReadsAheadWhileAnotherHasTheBagsWindow(t *testing.T) {
+	r, k := newWideRig(t)
+	r.shard.liveBag(k).ahead.busy = true
+	var reader Reader
+	waits := 0
+	for from := uint64(1000); from < 2000; waits++ {
+		budget := math.MaxInt
+		from, _ = reader.Find(r.shard, k, pattern("w", tuple.Int, tuple.Bytes), from, &budget, func(uint64, []byte) bool { return true })
+		r.settle()
+	}
+	require.Less(t, waits, 200)
+}
