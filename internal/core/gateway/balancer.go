@@ -3,7 +3,6 @@ package gateway
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,8 +29,6 @@ type Balancer struct {
 	moves []move
 	// moved is set if a client has been asked to move since the last census.
 	moved bool
-	// lookedAt is when it last looked for stuck clients.
-	lookedAt time.Duration
 }
 
 type move struct {
@@ -44,8 +41,6 @@ type roamer struct {
 	// listens is set if the client follows advice. One that is still here after it was asked to move cannot.
 	listens, asked bool
 	machine        topology.Machine
-	// crossAgainAt is the first time at which it may be advised to cross a partition.
-	crossAgainAt time.Duration
 }
 
 func newRoamer(hello *wire.Hello) roamer {

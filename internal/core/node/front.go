@@ -40,12 +40,6 @@ func (f *front) tick() {
 	f.links.Tick()
 	f.gateway.Tick()
 	f.balancer.Tick(f.reportCensus)
-	if f.balancer.MayHaveStuckClients() {
-		f.post(func() {
-			unheard := f.cluster.Unheard(gateway.CrossAfter)
-			f.back.post(func() { f.balancer.SendAcross(unheard) })
-		})
-	}
 }
 
 func (f *front) leaderChanged(shard uint32, leader cluster.NodeID) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 	"github.com/shardline/shardline/internal/verify/sim/world"
@@ -41,10 +42,39 @@ func TestEveryNodeOfARingWithAGatewayServes(t *testing.T) {
 	}
 }
 
-func TestAStuckClientIsAdvisedToCrossThePartition(t *testing.T) {
+// A large cluster has no detours, so only a neighbour can relay for a node that sees no replica of a shard.
+func TestANodeOfALargeClusterReachesAShardThroughItsNeighbour(t *testing.T) {
 	t.Parallel()
 	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
-		s.shape = shape{nodes: 7, gateways: 1, replicas: 3, shards: 16, logBytes: 1 << 20, rebuildAfter: time.Hour}
+		s.shape = shape{nodes: 6, gateways: topology.LargeCluster, replicas: 3, shards: 16, logBytes: 1 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(task)
+		task.Sleep(5*time.Second, 5*time.Second)
+		s.space = 1
+		v := s.servers[0]
+		view, shard := v.node.Cluster().View(), uint32(0)
+		for slices.Contains(view.Replicas(shard), v.id) {
+			shard++
+		}
+		for _, other := range s.servers {
+			if slices.Contains(view.Replicas(shard), other.id) {
+				s.Net.Split([]*world.Machine{v.Machine}, []*world.Machine{other.Machine})
+			}
+		}
+		call := s.newClientAt(v).start(wire.Request{Op: wire.OpRdp, Space: 1, Pattern: s.tupleOn(shard)}, forever)
+		s.require(task.Await(5*time.Second, func() bool { return !call.open() }), "a request is stuck", s.openCalls)
+		if call.reply.Code != "" {
+			s.unexpected("a request through the neighbour", call.reply)
+		}
+	})
+	require.NoError(t, err)
+}
+
+// Advice outlives the wait that prompted it, so it would part a worker from a job that it has got meanwhile.
+func TestNoClientIsAdvisedToCrossAPartition(t *testing.T) {
+	t.Parallel()
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: 6, replicas: 3, shards: 16, logBytes: 1 << 20, rebuildAfter: time.Hour}
 		s.startServers()
 		s.mend(task)
 		task.Sleep(5*time.Second, 5*time.Second)
@@ -53,26 +83,20 @@ func TestAStuckClientIsAdvisedToCrossThePartition(t *testing.T) {
 			sides[i%2] = append(sides[i%2], v.Machine)
 		}
 		s.Net.Split(sides[0], sides[1])
-		task.Sleep(3*time.Second, 3*time.Second)
-
-		for i, v := range s.servers {
-			var calls []*call
-			for name := range 32 {
-				c := &client{s: s, id: s.Rand.Uint64() | 1, only: v, machine: "worker"}
-				s.clients = append(s.clients, c)
-				c.watch()
-				calls = append(calls, c.start(wire.Request{Op: wire.OpRdp, Space: 1, Pattern: encode(name, "absent")}, forever))
+		var calls []*call
+		for _, v := range s.servers {
+			c := &client{s: s, id: s.Rand.Uint64() | 1, only: v, machine: v.Addr()}
+			s.clients = append(s.clients, c)
+			c.watch()
+			calls = append(calls, c.start(wire.Request{Op: wire.OpClaim, Space: 1, Pattern: encode(tuple.Any, "absent")}, forever))
+		}
+		task.Sleep(10*time.Second, 10*time.Second)
+		for _, call := range calls {
+			if !call.open() {
+				s.unexpected("a claim without a match", call.reply)
 			}
-			task.Sleep(1200*time.Millisecond, 1200*time.Millisecond)
-			if !slices.ContainsFunc(calls, (*call).open) {
-				s.Failf("%s reaches every shard", v.Addr())
-			}
-			for _, call := range calls {
-				to := call.client.advisedTo
-				crosses := slices.ContainsFunc(sides[(i+1)%2], func(m *world.Machine) bool { return m.Addr() == to })
-				if call.open() && !crosses {
-					s.Failf("a client that is stuck on %s was advised to go to %q", v.Addr(), to)
-				}
+			if to := call.client.advisedTo; to != "" {
+				s.Failf("a waiting worker was advised to go to %s", to)
 			}
 		}
 	})

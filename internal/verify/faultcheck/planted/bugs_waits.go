@@ -13,12 +13,9 @@ var waitBugs = []Bug{
 		test:  goTest{"./internal/verify/sim", "TestASilentNodesTakersHoldUpAMatchOnlyOnce", "the live taker got"},
 	},
 	{
-		Name: "gateway-has-no-neighbour",
-		edits: []edit{
-			{"internal/core/node/front.go", "f.neighbour.Store(uint64(f.cluster.Neighbour()))", ""},
-			{"internal/core/link/relay.go", "view.Detours(self, l.env.Random())", "[]topology.NodeID{}"},
-		},
-		test: goTest{"./internal/verify/sim", "TestEveryNodeOfARingServes", "a request"},
+		Name:  "gateway-has-no-neighbour",
+		edits: []edit{{"internal/core/node/front.go", "f.neighbour.Store(uint64(f.cluster.Neighbour()))", ""}},
+		test:  goTest{"./internal/verify/sim", "TestANodeOfALargeClusterReachesAShardThroughItsNeighbour", "a request is stuck"},
 	},
 	{
 		Name:  "next-leader-misses-a-renewal",
