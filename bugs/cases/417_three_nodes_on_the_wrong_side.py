@@ -6,8 +6,9 @@ import os
 import subprocess
 import time
 
-import shardline
 from harness.cluster import Cluster, threads, verdict
+
+import shardline
 
 CLIENTS, IPS = 300, [f"127.0.1.{i + 1}" for i in range(6)]
 CUT = 1 if os.environ.get("CONTROL") else 3
