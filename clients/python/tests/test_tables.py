@@ -6,7 +6,9 @@ import multiprocessing
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy
 import pandas
@@ -38,49 +40,54 @@ def test_a_file_loads_once(either_api, tmp_path, caplog):
     assert list(space.scan(*JOB)) == [("job", 3, "CCC"), ("job", 1, "CCO"), ("job", 2, "CCN")]
 
 
-@pytest.mark.parametrize(
-    "load", ["space.load(file.name, 'job')", "asyncio.run(load_async(file.name))"]
-)
-def test_a_temporary_file_loads_whole_while_it_is_open(space, spawn, load):
-    program = spawn(f"""
-        import asyncio, tempfile, threading, shardline.aio
-        async def load_async(path):
-            async with await shardline.aio.connect(space=space.name) as other:
-                return await other.load(path, "job")
-        threading.Thread(target=threading.Event().wait, daemon=True).start()  # as in a notebook
-        with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
-            file.write("id,smiles\\n1,CCO\\n2,C")
-            file.flush()
-            file.write("CN")
-            print({load}.rows)
-    """)
-    assert program.stdout.read() == "2\n"
-    assert list(space.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
+def test_a_temporary_file_loads_whole_while_it_is_open(either_api):
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file:
+        file.write("id,smiles\n1,CCO\n2,C")
+        file.flush()
+        file.write("CN")
+        assert either_api.load(file.name, "job") == (JOB, 2, 0)
+    assert list(either_api.scan(*JOB)) == [("job", 1, "CCO"), ("job", 2, "CCN")]
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
-@pytest.mark.parametrize("opened", ["open(path, 'w')", "tempfile.NamedTemporaryFile('w')"])
-def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(
-    space, spawn, tmp_path, opened
-):
+def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(space, spawn, tmp_path):
     program = spawn(f"""
-        import tempfile, threading
-        path, started = {str(tmp_path / "jobs")!r}, threading.Event()
-        def download():
-            started.set()
-            threading.Event().wait()
-        with {opened} as file:
+        import threading
+        with open({str(tmp_path / "jobs.csv")!r}, "w") as file:
             file.write("id,smiles\\n1,CCO")
-            print(space.load(file.name, "job", format="csv").rows)
+            print(space.load(file.name, "job").rows)
             print("\\n2,CC", end="", file=file, flush=True)
-            threading.Thread(target=download, daemon=True).start()
-            started.wait()
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
             try:
-                space.load(file.name, "job", format="csv")
+                space.load(file.name, "job")
             except shardline.OutcomeUnknown:
                 print("held back")
     """)
     assert program.stdout.read() == "1\nheld back\n"
+    assert list(space.scan(*JOB)) == [("job", 1, "CCO")]
+
+
+def test_a_temporary_file_loads_whole_from_a_pool(space):
+    with tempfile.NamedTemporaryFile("w", suffix=".csv") as file, ThreadPoolExecutor() as pool:
+        file.write("id,smiles\n1,CCO\n2,CCN")
+        assert pool.submit(space.load, file.name, "job").result().rows == 2
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
+def test_under_asyncio_an_open_files_last_row_is_held_back(space, spawn, tmp_path):
+    program = spawn(f"""
+        import asyncio, shardline.aio
+        async def load(path):
+            async with await shardline.aio.connect(space=space.name) as other:
+                await other.load(path, "job")
+        with open({str(tmp_path / "jobs.csv")!r}, "w") as file:
+            print("id,smiles\\n1,CCO\\n2,CC", end="", file=file, flush=True)
+            try:
+                asyncio.run(load(file.name))
+            except shardline.OutcomeUnknown:
+                print("held back")
+    """)
+    assert program.stdout.read() == "held back\n"
     assert list(space.scan(*JOB)) == [("job", 1, "CCO")]
 
 

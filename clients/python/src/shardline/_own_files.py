@@ -1,58 +1,40 @@
 """Whether the program that calls `load` has finished with a file that it still has open."""
 
-import asyncio
 import fcntl
 import gc
 import io
 import os
-import sys
 import tempfile
 import threading
-import traceback
-from collections.abc import Iterator
 from contextlib import suppress
-from types import FrameType
 from typing import Any
 
-from ._installed import is_installed
-
 _BUFFERED = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
-_FILES = (*_BUFFERED, io.FileIO, tempfile._TemporaryFileWrapper)
 
 
 def flush_if_finished(path: str) -> bool:
     """Flush the program's files at path, and return True, if it cannot be in the middle of a row.
 
-    It cannot unless another thread or task is at work for the program, or has such a file in hand.
-    Those that a notebook or a library keeps for itself do neither.
+    It cannot if its only thread is the one that waits for the load. A temporary file counts as
+    finished too, since it cannot be closed first.
     """
     descriptors = _writing_descriptors(path)
-    if not descriptors or any(
-        _may_write(frame, descriptors) for frame in _frames_beside_the_caller()
+    if not descriptors:
+        return False
+    objects = gc.get_objects()
+    is_alone = all(
+        thread is threading.current_thread() or thread.name == "shardline"
+        for thread in threading.enumerate()
+    )
+    if not is_alone and not any(
+        type(each) is tempfile._TemporaryFileWrapper and _descriptor(each) in descriptors
+        for each in objects
     ):
         return False
-    for each in gc.get_objects():
+    for each in objects:
         if issubclass(type(each), _BUFFERED) and _descriptor(each) in descriptors:
             each.flush()
     return True
-
-
-def _frames_beside_the_caller() -> Iterator[FrameType]:
-    for thread, innermost in sys._current_frames().items():
-        if thread != threading.get_ident():
-            yield from (frame for frame, _ in traceback.walk_stack(innermost))
-    with suppress(RuntimeError):  # the caller has no event loop
-        for task in asyncio.all_tasks() - {asyncio.current_task()}:
-            yield from task.get_stack()
-
-
-def _may_write(frame: FrameType, descriptors: set[int]) -> bool:
-    if frame.f_globals.get("__package__") == __package__:
-        return False
-    return not is_installed(frame.f_code.co_filename) or any(
-        issubclass(type(each), _FILES) and _descriptor(each) in descriptors
-        for each in list(frame.f_locals.values())
-    )
 
 
 def _writing_descriptors(path: str) -> set[int]:

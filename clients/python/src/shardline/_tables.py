@@ -68,26 +68,23 @@ def load_arguments(
     return ["load", "--json", *(f"--{k}={v}" for k, v in flags.items() if v is not None)]
 
 
-def prepare_load(command: Command, source: Source, arguments: list[str]) -> Callable[[], Loaded]:
-    """Call this on the caller's own thread. What it returns may run on any."""
+def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
+    feed: Feed | None = None
     if isinstance(source, (str, os.PathLike)):
         # Unlike abspath, this keeps a `..`, which leads elsewhere after a symbolic link.
         path = os.path.expanduser(source)
         path = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
         os.stat(path)  # for Python's own FileNotFoundError
+        arguments = [*arguments, path]
         if flush_if_finished(path):
             command.variables["SHARDLINE_FINISHED_WRITER"] = str(os.getpid())
-        return partial(_load, command, None, [*arguments, path])
-    if hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
-        feed, flags = partial(_write_frame, source), ["--format=parquet"]
+    elif hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
+        feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
     elif isinstance(source, Iterable) and not isinstance(source, (bytes, Mapping, io.IOBase)):
-        feed, flags = partial(_write_rows, source), ["--format=jsonl", "--notes=load"]
+        feed = partial(_write_rows, source)
+        arguments = [*arguments, "--format=jsonl", "--notes=load"]
     else:
         raise Invalid(f"load takes a path, a data frame or rows, not {type(source).__name__}")
-    return partial(_load, command, feed, [*arguments, *flags])
-
-
-def _load(command: Command, feed: Feed | None, arguments: list[str]) -> Loaded:
     try:
         with command.run(arguments, feed) as (output, _):
             report = json.load(output)

@@ -112,7 +112,7 @@ class Space:
         options = {"number": number, "columns": columns, "types": types, "again": again}
         arguments = _tables.load_arguments(name, options, priority, delay, layout)
         command = _tables.Command(self._client, self.name, timeout)
-        return await _in_thread(command, _tables.prepare_load(command, source, arguments))
+        return await _in_thread(command, partial(_tables.load, command, source, arguments))
 
     async def take(
         self, *pattern: object, id: str | None = None, timeout: float | None = None

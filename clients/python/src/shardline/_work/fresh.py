@@ -10,8 +10,10 @@ import decimal
 import io
 import os
 import pickle
+import site
 import subprocess
 import sys
+import sysconfig
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -21,7 +23,6 @@ from typing import Any
 
 import cloudpickle
 
-from .._installed import is_installed
 from ..errors import Invalid
 from . import child, generators, inheritance
 from .child import Ends, Task
@@ -103,11 +104,13 @@ def _is_own(name: str, module: object) -> bool:
     """Return whether a module is a part of the program, and not of an installed library."""
     facts = vars(module) if type(module) is ModuleType else {}
     file = facts.get("__file__") or ""
+    libraries = sysconfig.get_path("stdlib"), site.getusersitepackages(), *site.getsitepackages()
     return (
         file.endswith(".py")
         and facts["__name__"] == name
         and name.partition(".")[0] not in ("__main__", "shardline")
-        and not is_installed(file)
+        and not file.startswith(libraries)
+        and f"{os.sep}site-packages{os.sep}" not in file
     )
 
 
