@@ -45,6 +45,15 @@ func startMoves(r *Run) (audit func()) {
 			r.Add("moves between spaces", 1)
 		})
 	}
+	var round int
+	r.repeat(r.OpsPerSecond/2000, func() {
+		round++
+		s := &shipment{layout: pick(r.layouts("shipped")), run: r, name: fmt.Sprint("counted-shipment-", round), from: plain, to: keyed, priority: samePriority, size: 12}
+		if oneIn(2) {
+			s.from, s.to = keyed, plain
+		}
+		s.shipCountingBatches()
+	})
 	return func() {
 		all := shardline.Pattern{shardline.Any, shardline.Int, shardline.String, shardline.Int, shardline.Bytes}
 		for _, c := range []*client{plain[0], keyed[0]} {
@@ -65,7 +74,7 @@ func (s *shipment) tuple(id int64) shardline.Tuple {
 	return shardline.Tuple{s.first(key), key, s.name, id, payload(id, 40)}
 }
 
-func (s *shipment) ship() {
+func (s *shipment) store() {
 	for priority := range shipmentPriorities {
 		var tuples []shardline.Tuple
 		for id := priority; id < s.size; id += shipmentPriorities {
@@ -74,7 +83,33 @@ func (s *shipment) ship() {
 		pick(s.from).outScheduled(tuples, schedule{priority: priority})
 	}
 	pick(s.from).out(s.tuple(-1))
+}
 
+// shipCountingBatches counts in the new space as soon as each batch is acknowledged. The last steps of a whole move
+// take about as long as a delivery, and so would hide a batch that is acknowledged early.
+func (s *shipment) shipCountingBatches() {
+	at := slices.IndexFunc(s.from, func(c *client) bool { _, ok := c.door.(httpDoor); return ok })
+	if at < 0 {
+		return
+	}
+	s.store()
+	c, pattern, to := s.from[at], shipped(s.name), s.destination()
+	for moved, n := 0, -1; n != 0 && moved <= s.size; {
+		c.insist("move", []any{pattern, to}, func(ctx context.Context) (_ any, err error) {
+			n, err = c.door.(httpDoor).moveBatch(ctx, pattern, to)
+			moved += n
+			return n, err
+		})
+		if counts := pick(s.to).count(pattern); int(counts.Waiting) < moved {
+			s.run.Violate(verdict.Durable, "%s: batches of %d tuples were acknowledged as moved, but the count is %+v", s.name, moved, counts)
+		}
+		s.run.Add("batches counted at once", 1)
+	}
+	s.receive(false)
+}
+
+func (s *shipment) ship() {
+	s.store()
 	var watching sync.WaitGroup
 	watching.Go(s.lookInBoth)
 	interrupted := pick([]func() bool{func() bool { return false }, s.giveUp, s.kill})()
