@@ -1,8 +1,8 @@
 """The disks of a running cluster are cloned, and a rehearsal runs on the clones in a closed network
 with the same addresses. It empties the space twice. The original, which has a gateway, runs all
 the while, and confirms 100 results afterwards. Then the power fails, and one machine comes back
-with its clone. Right: the original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 has no
-gateway."""
+with its clone. Right: the original keeps exactly its own tuples (P1, P5, P103). CONTROL=1 brings
+its own disk back."""
 
 import ctypes
 import multiprocessing
@@ -74,9 +74,8 @@ with tempfile.TemporaryDirectory(dir=os.environ.get("CASE_DIR")) as top:
             dirs={i: Path(top, "ab"[i // 3], f"node{i % 3}") for i in ORIGINAL + CLONES},
         ) as c:
             write(c.http(), "job", 100)
-            if not os.environ.get("CONTROL"):
-                place = "--listen", "127.0.0.1:8209", "--memory-dir", c.dir / "mem9"
-                c.start(9, "--gateway-only", "--join", ",".join(c.addrs), *place)
+            place = "--listen", "127.0.0.1:8209", "--memory-dir", c.dir / "mem9"
+            c.start(9, "--gateway-only", "--join", ",".join(c.addrs), *place)
             time.sleep(2)
             sh("fsfreeze -f a; cp --sparse=always a.img b.img; fsfreeze -u a", top)
             sh("mount -o loop b.img b", top)
@@ -88,7 +87,7 @@ with tempfile.TemporaryDirectory(dir=os.environ.get("CASE_DIR")) as top:
             time.sleep(2)
             assert census(c.http(), RIGHT) == RIGHT
             stop(c, ORIGINAL)
-            mixed = (0, 1, 5)
+            mixed = ORIGINAL if os.environ.get("CONTROL") else (0, 1, 5)
             say("ready after the power cut:", start(c, mixed), census(c.http(), RIGHT))
             stop(c, mixed, reboot=False)
             start(c, ORIGINAL)

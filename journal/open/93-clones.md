@@ -29,7 +29,7 @@ Those two then stop serving until the third has its own disk, since the clone's 
 | The original is not protected if | Why |
 |---|---|
 | It has committed nothing since | Proved. That an entry is committed reaches the disk only with the next write or checkpoint, so one write just before a power cut may not show either. |
-| A node that shares no written shard with the clone hears it, such as a gateway | That node has no proof. It takes the clone's newer catalog and passes it on, so a space that the rehearsal emptied is emptied. A rehearsal that emptied it twice did so in 5 of 5 runs, and in none of 4 without a gateway. One that emptied it once did not in 3 runs, which I did not trace. |
+| A node that shares no written shard with the clone hears it, such as a gateway | That node has no proof. It takes the clone's newer catalog and passes it on, so a space that the rehearsal emptied is emptied. A rehearsal that emptied it twice did so in 5 of 5 runs, and without a gateway in 7 of 42 rounds in which the clone was up first (found as 441): nothing orders the clone's catalog behind the request that shows it up. One that emptied it once did not in 3 runs, which I did not trace. |
 | The rehearsal accepted a loss, or an operator vouches for every node while the clone runs | That is the operator's word, and nothing says that it was given in a rehearsal. |
 | The original accepted a loss in its last 64 terms, or the two histories' landmarks do not overlap | Nothing is compared. |
 | The nodes run 0.2, or no shard has a second replica | Nobody compares. |
@@ -42,3 +42,8 @@ Those two then stop serving until the third has its own disk, since the clone's 
 | Take the catalog only from nodes that have been vouched for | One shard that waits would keep a node's news from all others, and recovery reads the copies of just such nodes. |
 | Take back a catalog that came from a shunned node | A space's tuples are deleted as soon as the news comes, which may be before any proof. |
 | Keep aside what a snapshot or an emptied space replaces | A node cannot tell these from the ordinary ones, so it would keep all, and emptying a space would free no disk. |
+
+## A clone stops a running original
+
+Found as 442, by the tester of this fix. A node believes the clone's word that it has been superseded before it has any proof against the clone. So two running originals restart, and wait for the third's own disk.
+`status` first advised an empty disk too, which cannot join then. It now names `node vouch --accept-loss`, which brought back every tuple in 6 of 6 runs.

@@ -68,7 +68,7 @@ func advise(state *catalog.State, members []surveyed, groups []admin.ShardStatus
 	}
 	if i := slices.IndexFunc(members, func(m surveyed) bool { return m.condition != nil && m.Forked != "" }); i >= 0 {
 		say("%s and %s have confirmed different writes, so they ignore each other. One of them may run on a clone of its disk that was used elsewhere. "+
-			"Stop that one, and start it on its own disk or an empty one. Do not vouch for any node while it runs.", members[i].Addr, members[i].Forked)
+			"Stop that one, and start it on its own disk. If that is gone, vouch for the others once the clone has stopped, with --accept-loss if they ask for it.", members[i].Addr, members[i].Forked)
 	}
 	down := func(m surveyed) bool { return m.condition == nil && m.State < catalog.Removed }
 	each(down, "Not answering: %s. Start it again with `shardline serve --data DIR`; "+
