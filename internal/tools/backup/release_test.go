@@ -1,10 +1,13 @@
 package backup_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"flag"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +21,8 @@ import (
 
 const releases = "../../../testdata/release"
 
+const fixtureShards = 4
+
 var release = flag.String("release", "", "write this version's fixture into testdata/release/`NAME`, replacing it")
 
 // fixture is what a release's folder holds. Logged was written after the last checkpoint,
@@ -29,11 +34,26 @@ type fixture struct{ Spilled, Saved, Logged part }
 type part struct {
 	sample
 	V2       *sampleV2   `json:",omitempty"`
+	V3       *sampleV3   `json:",omitempty"`
 	Campaign cutCampaign `json:",omitempty"`
+	Move     cutMove     `json:",omitempty"`
 }
 
 func writePart(t *testing.T, client *shardline.Client, name string) part {
-	return part{sample: writeSample(t, client, name), V2: writeSampleV2(t, client, name+"-v2")}
+	p := writeNewestPart(t, client, name)
+	p.sample, p.V2 = writeSample(t, client, name), writeSampleV2(t, client, name+"-v2")
+	return p
+}
+
+// writeNewestPart leaves out the samples that released folders hold, which wait for leases to run out.
+func writeNewestPart(t *testing.T, client *shardline.Client, name string) part {
+	return part{V3: writeSampleV3(t, client, name+"-v3")}
+}
+
+// cutOff calls cut in the middle of a campaign and of a move.
+func (p *part) cutOff(t *testing.T, client *shardline.Client, name string, cut func()) {
+	p.Campaign, p.Move = cutCampaign(name+"-campaign"), cutMove(name+"-move")
+	p.Move.run(t, client, func() { p.Campaign.run(t, client, cut) })
 }
 
 func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
@@ -44,6 +64,12 @@ func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
 		if p.V2 != nil {
 			p.V2.check(t, client)
 		}
+		if p.V3 != nil {
+			p.V3.check(t, client)
+		}
+		if p.Move != "" {
+			p.Move.check(t, client)
+		}
 		if p.Campaign != "" {
 			p.Campaign.check(t, client)
 		}
@@ -52,11 +78,10 @@ func checkParts(t *testing.T, client *shardline.Client, parts ...part) {
 
 func TestEveryReleaseOpensWhole(t *testing.T) {
 	if *release != "" {
-		// Only some cuts of a campaign fall between a finish and its delivery.
+		// Only some cuts of a campaign fall between a finish and its delivery, and only some of a move inside a shipment.
 		dir := filepath.Join(releases, filepath.Base(*release))
-		for tries := 0; tries == 0 || !hasUndeliveredResults(t, dir); tries++ {
+		for tries := 0; !writeFixture(t, dir, writePart) || !expectsShipment(t, dir) || !hasUndeliveredResults(t, dir); tries++ {
 			require.Less(t, tries, 30)
-			writeFixture(t, dir)
 		}
 	}
 	t.Parallel()
@@ -64,18 +89,46 @@ func TestEveryReleaseOpensWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, found)
 	for _, path := range found {
-		dir := filepath.Dir(path)
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
-		var f fixture
-		require.NoError(t, json.Unmarshal(text, &f))
-		t.Run(filepath.Base(dir)+" data folder", func(t *testing.T) {
-			checkParts(t, connect(t, openFolder(t, dir)), f.Spilled, f.Saved, f.Logged)
-		})
-		t.Run(filepath.Base(dir)+" backup", func(t *testing.T) {
-			checkParts(t, connect(t, restore(t, filepath.Join(dir, "backup"), 3)), f.Spilled, f.Saved)
-		})
+		checkFixture(t, filepath.Dir(path))
 	}
+	current := filepath.Join(t.TempDir(), "this build's")
+	writeFixture(t, current, writeNewestPart)
+	checkFixture(t, current)
+}
+
+func checkFixture(t *testing.T, dir string) {
+	text, err := os.ReadFile(filepath.Join(dir, "samples.json"))
+	require.NoError(t, err)
+	var f fixture
+	require.NoError(t, json.Unmarshal(text, &f))
+	t.Run(filepath.Base(dir)+" data folder", func(t *testing.T) {
+		checkParts(t, connect(t, openFolder(t, dir)), f.Spilled, f.Saved, f.Logged)
+	})
+	t.Run(filepath.Base(dir)+" backup", func(t *testing.T) {
+		checkParts(t, connect(t, restore(t, filepath.Join(dir, "backup"), 3)), f.Spilled, f.Saved)
+	})
+}
+
+// backupHolds reports whether one shard of a backup has all these bytes. No request shows the things that it looks for.
+func backupHolds(t *testing.T, backup string, wanted ...[]byte) bool {
+	shards, _ := filepath.Glob(filepath.Join(backup, "shard-*")) // the pattern is valid
+	return slices.ContainsFunc(shards, func(path string) bool {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return !slices.ContainsFunc(wanted, func(one []byte) bool { return !bytes.Contains(data, one) })
+	})
+}
+
+// expectsShipment reports whether a ledger in a fixture's backup, and so in its checkpoint, lists an expected shipment.
+func expectsShipment(t *testing.T, dir string) bool {
+	return backupHolds(t, filepath.Join(dir, "backup"), []byte("\xa2ex\x91\x94")) // the field "ex", with one record of four values
+}
+
+// awaitShelf returns once the shard that keeps a sample's large answer has a shelf for its space.
+func awaitShelf(t *testing.T, cluster *localcluster.Cluster, s *sampleV3) {
+	listed := binary.BigEndian.AppendUint64([]byte("u"), rawSpace(t, connect(t, cluster), s.Space).ID)
+	taker := newTaker(t, cluster.Addrs()...)
+	until(t, "records are spilled", func() bool { return backupHolds(t, take(t, taker), listed, encode(t, largeAnswer...)) })
 }
 
 func openFolder(t *testing.T, dir string) *localcluster.Cluster {
@@ -85,7 +138,7 @@ func openFolder(t *testing.T, dir string) *localcluster.Cluster {
 }
 
 // hasUndeliveredResults reports whether a fixture's folder and backup both store tuples once they are opened.
-// Delayed tuples do that too, so it takes more than there are of those.
+// Delayed and moved tuples do that too, so it takes more than there are of those.
 func hasUndeliveredResults(t *testing.T, dir string) bool {
 	const delayed = 3
 	stores := func(cluster *localcluster.Cluster) bool {
@@ -98,43 +151,44 @@ func hasUndeliveredResults(t *testing.T, dir string) bool {
 			return bags.Outbox == 0 && len(bags.Missing) == 0
 		})
 		t.Logf("%d tuples were stored on opening", bags.Inserts)
-		return bags.Inserts > delayed
+		return bags.Inserts > delayed+movers
 	}
 	return stores(openFolder(t, dir)) && stores(restore(t, filepath.Join(dir, "backup"), 1))
 }
 
-func writeFixture(t *testing.T, dir string) {
-	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: 4, Wrap: []string{"env", threshold.Variable + "=1"}}
+// writeFixture reports whether its last part is only in the log. A checkpoint may have come in between.
+func writeFixture(t *testing.T, dir string, write func(*testing.T, *shardline.Client, string) part) (isLogged bool) {
+	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1, Shards: fixtureShards, Wrap: []string{"env", threshold.Variable + "=1"}}
 	cluster := clustertest.Start(t, options)
-	f := fixture{Spilled: writePart(t, connect(t, cluster), "spilled")}
+	f := fixture{Spilled: write(t, connect(t, cluster), "spilled")}
+	awaitShelf(t, cluster, f.Spilled.V3)
 	cluster.Stop()
 
 	options.Wrap = nil
 	cluster = clustertest.Start(t, options)
 	client, taker := connect(t, cluster), newTaker(t, cluster.Addrs()...)
-	f.Saved = writePart(t, client, "saved")
-	f.Saved.Campaign = "saved-campaign"
+	f.Saved = write(t, client, "saved")
 	var backup string
-	f.Saved.Campaign.run(t, client, func() { backup = take(t, taker) }) // this also makes a checkpoint
+	f.Saved.cutOff(t, client, "saved", func() { backup = take(t, taker) }) // this also makes a checkpoint
 	tables := func() []string {
 		names, _ := filepath.Glob(filepath.Join(cluster.DataDir(0), "data", "store", "*.sst")) // the pattern is valid
 		return names
 	}
 	saved := tables()
-	f.Logged = writePart(t, client, "logged")
-	f.Logged.Campaign = "logged-campaign"
-	f.Logged.Campaign.run(t, client, func() { cluster.Kill(0) })
+	f.Logged = write(t, client, "logged")
+	f.Logged.cutOff(t, client, "logged", func() { cluster.Kill(0) })
 	require.NotEmpty(t, saved)
-	require.Equal(t, saved, tables(), "a later checkpoint left no log to replay")
 
 	require.NoError(t, os.RemoveAll(dir))
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "backup"), os.DirFS(backup)))
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "node"), os.DirFS(cluster.DataDir(0))))
-	spares, _ := filepath.Glob(filepath.Join(dir, "node", "data", "log", "*.spare")) // only zeros
-	for _, spare := range spares {
+	spares, _ := filepath.Glob(filepath.Join(dir, "node", "data", "log", "*.spare"))     // only zeros
+	ballast, _ := filepath.Glob(filepath.Join(dir, "node", "data", "store", "BALLAST*")) // megabytes that a start deletes
+	for _, spare := range slices.Concat(spares, ballast) {
 		require.NoError(t, os.Remove(spare))
 	}
 	text, err := json.MarshalIndent(f, "", "  ")
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "samples.json"), append(text, '\n'), 0o644))
+	return slices.Equal(saved, tables())
 }

@@ -2,8 +2,10 @@ package backup_test
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,7 +37,7 @@ func (c cutCampaign) run(t *testing.T, client *shardline.Client, cut func()) {
 	require.NoError(t, err)
 	client = client.Space(string(c))
 	outJobs(t, client, "dock", cutJobs)
-	for range 3 {
+	for range 8 {
 		workers.Go(func() {
 			// An error is the cut, or the stop after it.
 			claim, _ := client.Claim(ctx, cutJob, longLease...)
@@ -46,6 +48,8 @@ func (c cutCampaign) run(t *testing.T, client *shardline.Client, cut func()) {
 	}
 	_, err = client.Rd(ctx, shardline.Pattern{"docked", 5, 0})
 	require.NoError(t, err)
+	// The workers are in step, and that read ends just as all their results have arrived. So the cut is put at a random point of their round.
+	time.Sleep(rand.N(5 * time.Millisecond))
 	cut()
 }
 

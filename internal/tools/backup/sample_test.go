@@ -115,22 +115,29 @@ func (s sample) makeRequests(t *testing.T, keyed *shardline.Client) {
 
 // libraryOut sends an unnamed request as one client's first, as a library does when it retries.
 func (s sample) libraryOut(t *testing.T, keyed *shardline.Client) {
-	conn, err := net.Dial("tcp", keyed.Addr())
+	space := s.find(t, keyed)
+	out := &wire.Request{Op: wire.OpOut, Seq: 1, Stamp: 1, Space: space.ID, Tuples: encodedUnnamed}
+	require.NoError(t, sendAs(t, keyed.Addr(), space.ID, out).Err())
+}
+
+// sendAs sends a request as it is, on a new connection of the given client.
+func sendAs(t *testing.T, addr string, client uint64, request *wire.Request) *wire.Reply {
+	conn, err := net.Dial("tcp", addr)
 	require.NoError(t, err)
 	defer func() { _ = conn.Close() }()
 	require.NoError(t, conn.SetDeadline(time.Now().Add(maxWait)))
-	space := s.find(t, keyed)
-	out := &wire.Request{Op: wire.OpOut, Seq: 1, Stamp: 1, Space: space.ID, Tuples: encodedUnnamed}
-	_, err = conn.Write(wire.AppendFrame(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: space.ID}), out))
+	_, err = conn.Write(wire.AppendFrame(wire.AppendFrame([]byte(wire.ClientPreamble), &wire.Hello{Version: wire.Version, Client: client}), request))
 	require.NoError(t, err)
-	frames := bufio.NewReader(conn)
-	var reply wire.Reply
-	for !reply.Final() || reply.Seq == 0 { // the welcome comes first
+	for frames := bufio.NewReader(conn); ; {
 		body, err := wire.ReadFrame(frames, limits.FrameBytes)
 		require.NoError(t, err)
-		reply = wire.Reply{}
-		require.NoError(t, wire.Decode(body, &reply))
-		require.NoError(t, reply.Err())
+		reply := new(wire.Reply)
+		require.NoError(t, wire.Decode(body, reply))
+		if reply.Seq == 0 { // the welcome comes first
+			require.NoError(t, reply.Err())
+		} else if reply.Final() {
+			return reply
+		}
 	}
 }
 

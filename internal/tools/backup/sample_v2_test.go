@@ -79,12 +79,16 @@ func (*sampleV2) setCutoff(t *testing.T, client *shardline.Client) {
 	require.NoError(t, err)
 }
 
-// raw reaches the sample's space without the library, which hides some of what is stored.
 func (s *sampleV2) raw(t *testing.T, client *shardline.Client) bulk.Space {
+	return rawSpace(t, client, s.Space)
+}
+
+// rawSpace reaches a space without the library, which hides some of what is stored.
+func rawSpace(t *testing.T, client *shardline.Client, name string) bulk.Space {
 	conn, err := session.Dial(bounded(t), session.Config{Addrs: []string{client.Addr()}})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
-	id, err := conn.SpaceID(bounded(t), s.Space)
+	id, err := conn.SpaceID(bounded(t), name)
 	require.NoError(t, err)
 	return bulk.Space{Session: conn, ID: id, MaxWait: maxWait}
 }
