@@ -189,8 +189,12 @@ func (s sample) check(t *testing.T, client *shardline.Client) {
 	s.checkJobs(t, keyed)
 	for kind := range poseKinds {
 		pattern := shardline.Pattern{fmt.Sprint("pose", kind), shardline.Int, shardline.Float, shardline.String}
-		poses, err := client.Space(s.Space).InpMany(bounded(t), pattern, 100)
-		require.NoError(t, err)
+		var poses []shardline.Tuple
+		for more := true; more; { // a batch may end early, at a block that is not in memory
+			batch, err := client.Space(s.Space).InpMany(bounded(t), pattern, 100)
+			require.NoError(t, err)
+			poses, more = append(poses, batch...), len(batch) > 0
+		}
 		require.ElementsMatch(t, s.poses(kind), poses)
 	}
 }
