@@ -15,13 +15,14 @@ var memberFaults = []mishap{
 	{"older disk, vouched for in haste", (*simulation).vouchHastily},
 }
 
-// loseReplacement wipes v's disk, and again just as it has taken over a vote.
+// loseReplacement wipes v's disk, and again just as it has taken over a vote. Only from cluster version 3 on
+// is a group promised to outlive the second loss.
 func (s *simulation) loseReplacement(t *world.Task, v *server) {
 	if v.lost() {
 		return
 	}
 	s.harm(t, v, v.Disk.Wipe)
-	if v.lost() && v.awaitVote(t) {
+	if v.lost() && v.awaitVote(t) && v.node.Cluster().View().ClusterVersion >= wire.Version3 {
 		v.outage(t, func() {
 			v.PowerOff()
 			world.Pick(s.World, v.Disk.Wipe, v.loseMachine)()
@@ -41,8 +42,7 @@ func (s *simulation) loseNewNode(t *world.Task, _ *server) {
 	}
 }
 
-// awaitVote returns true while v votes in a group whose old voter has yet to go. Only from cluster version 3 on
-// is a group promised to outlive a successor that is lost then.
+// awaitVote returns true while v votes in a group whose old voter has yet to go.
 func (v *server) awaitVote(t *world.Task) bool {
 	s := v.s
 	if s.shape.replicas < 3 || v.gatewayOnly {
@@ -52,9 +52,6 @@ func (v *server) awaitVote(t *world.Task) bool {
 		for group := uint32(0); v.node != nil && int(group) <= s.shape.shards; group++ {
 			replica, _ := v.node.Cluster().Replica(group)
 			if self, ok := replica.On(v.id); ok && !self.Learner && len(replica.Members) > s.shape.replicas {
-				if v.node.Cluster().View().ClusterVersion < wire.Version3 {
-					return false
-				}
 				s.counts["successors caught at their vote"]++
 				return !v.leaving && !v.gone
 			}
