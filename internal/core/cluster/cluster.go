@@ -140,7 +140,9 @@ func (c *Cluster) Receive(fromAddr string, msg []byte) {
 		c.noteStranger(fromAddr, "it speaks another version of the protocol between nodes")
 	case c.receiveBranching(fromAddr, e, body):
 	case e.cluster != 0 && c.me.Cluster != 0 && e.cluster != c.me.branchID():
-		c.noteStranger(fromAddr, "it belongs to another cluster, or to a copy of this one")
+		if !c.isProvocation(e, body) {
+			c.noteStranger(fromAddr, "it belongs to another cluster, or to a copy of this one")
+		}
 		if e.kind != kindStranger {
 			c.env.Send(fromAddr, env.Fast, c.seal(kindStranger, 0, 0)[stampBytes:])
 		}

@@ -214,6 +214,11 @@ func (s *settler) provokeOriginal() {
 	}
 }
 
+// isProvocation reports whether a message with another cluster's ID is from provokeOriginal, and so from no stranger.
+func (c *Cluster) isProvocation(e envelope, body []byte) bool {
+	return e.kind == kindPull && e.from == c.me.ID && len(body) == 0
+}
+
 // newBranch returns one if this node is to found it now. On an
 // operator's word, most of the voters of each group stand for all.
 func (s *settler) newBranch() *branch {

@@ -65,12 +65,13 @@ func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
 
 // admit notes a message from a node of this cluster, and reports whether to act on it.
 func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
-	c.peers.heardStamp = c.peers.heardStamp || s.present
+	// Starts come only with stamps, and the log may have kept one through a crash that cost the catalog its version.
+	latest := c.host.StartOf(e.from)
+	c.peers.heardStamp = c.peers.heardStamp || s.present || latest != 0
 	if own, _ := c.host.Start(); e.to == c.me.ID && s.to > own {
 		c.host.LearnStart(c.me.ID, s.to)
 		return false
 	}
-	latest := c.host.StartOf(e.from)
 	if s.from < latest || c.stamps() && !s.present {
 		if e.kind != kindRefused {
 			c.sendAt(addr, e.from, env.Fast, c.seal(kindRefused, e.from, 0))
