@@ -107,3 +107,20 @@ partial damage to Pebble's files. Requests that a shard has forgotten have one s
 
 With faults every 60 to 150 ms, seed 51743 of 1,800 failed because a node stopped with "this node was removed". Its folder had been restored from a copy of an identity that the operator had since removed. Stopping is
 the documented answer, since a removed node must not rejoin by itself, so here the test was wrong. Its operator now empties the folder, as the message says. [The final check](final-check.md) reviewed that change.
+
+## Four seeds of the upgrade
+
+CI runs ten seeds of `TestAnUpgradeUnderFaults`. Four more of the first 200 failed: 13 and 174 on 6ed34e6, and 104 and 139 on 45e748e. Later changes shifted those two, so they were traced on that commit.
+
+| Seed | How it showed | Cause |
+|---|---|---|
+| 174 | Two vouched voters never made contact. | [Bug 440](bugs/440-power-cut-as-the-version-rises.md), a real hang. A power cut left a node at version 1 with its peer's start in its log, and it refused the peer's unstamped messages with unstamped refusals. |
+| 139 | The cluster was whole only 0.25 s before the limit. | [Bug 444](bugs/444-status-names-the-wrong-node.md). Most nodes showed a lost member at a sound one's address. The operator asks a random node every 4 s, and removed the member only when it met one that showed the catalog's. The seed passes on 45e748e with that fix alone. |
+| 13 | The cluster never counted as whole for half a second. | [Bug 443](bugs/443-copy-reported-as-stranger.md). From 7.55 s to 37.55 s, `status` warned of a stranger that was a member's copy, and had been destroyed by 7.81 s. |
+| 104 | A space was listed after its drop. | A limit of version 1, shown below. |
+
+In seed 104, a client sent one `space create`, with request ID 14631260842077997861, to two nodes. One ran it at 4.91 s under version 1, and so logged it without the ID. The space was dropped at 5.51 s, and the version rose at 5.76 s.
+The copy reached the other node at 6.09 s with the same ID, of which the catalog had no record, and made the space again. Version 1 cannot keep that record: a replica of release 0.1 has no field for it and would apply
+a repeat that the others skip. The guarantee that a create runs once therefore starts at version 2. The check in `raceSpaces` asks for it at every version, and was left so, which means that a rare even seed may fail in this way again.
+
+The fault "replacement lost at its vote" strikes its second blow only from version 3 on, since older versions move a replica through four voters (bug 1). "New node lost at its vote" costs one disk, and strikes at every version.

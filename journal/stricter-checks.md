@@ -65,8 +65,7 @@ Two minutes of wrong clocks, restarts of all, copied folders and filling disks p
 
 The two long stalls were not traced further. Every kind of request was slow in them.
 
-**Seed 13 of `TestAnUpgradeUnderFaults` fails, and that is not mended.** It is not among the ten that run by default, and the other 49 of `-upgrades 50` pass. It fails in the same way without the changes
-to the simulation above and without the clock of bug 427. The cluster never counts as whole for half a second, although its last status is sound and every node is ready at the end. A readiness that comes and goes would fit, but that was not shown.
+Seed 13 of `TestAnUpgradeUnderFaults` failed, with or without the changes to the simulation above. The first guess, a readiness that comes and goes, was wrong: it was [bug 443](bugs/443-copy-reported-as-stranger.md).
 
 ## Cost
 

@@ -157,7 +157,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 		if m.condition == nil && c.superseded(&member) {
 			continue
 		}
-		m.Addr = c.addrOf(NodeID(member.ID))
+		m.Addr = c.shownAddr(&member, conditions)
 		members = append(members, m)
 		if m.condition == nil {
 			continue
@@ -171,7 +171,7 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 	copying := map[uint64]bool{}
 	for i, group := range c.state.Groups {
 		voters, others := holdersOf(&group, &led[i])
-		groups[i].ID, groups[i].Replicas, groups[i].Learners = uint32(i), c.addrsOf(voters), c.addrsOf(others)
+		groups[i].ID, groups[i].Replicas, groups[i].Learners = uint32(i), c.addrsOf(voters, conditions), c.addrsOf(others, conditions)
 		for _, id := range group.Voters {
 			arrived := slices.Contains(led[i].Voters, id) && !slices.Contains(led[i].Copying, id)
 			if !arrived && (led[i].Term != 0 || group.Moving()) {
@@ -242,13 +242,23 @@ func (c *Cluster) listMembers() []admin.Member {
 	return members
 }
 
-func (c *Cluster) addrsOf(ids []uint64) (addrs []string) {
+func (c *Cluster) addrsOf(ids []uint64, conditions map[NodeID]*condition) (addrs []string) {
 	for _, id := range ids {
 		if member := c.state.Member(id); member != nil && !c.superseded(member) {
-			addrs = append(addrs, c.addrOf(NodeID(id)))
+			addrs = append(addrs, c.shownAddr(member, conditions))
 		}
 	}
 	return addrs
+}
+
+// shownAddr is a member's address in a status. A silent one has the catalog's, by which `node remove`
+// finds it. The address at which it was last heard may be another member's by now.
+func (c *Cluster) shownAddr(member *catalog.Member, conditions map[NodeID]*condition) string {
+	id := NodeID(member.ID)
+	if conditions[id] == nil && member.State != catalog.Replaced {
+		return member.Addr
+	}
+	return c.addrOf(id)
 }
 
 // surveyed is a member and its answer, which is nil if it gave none.
