@@ -2,7 +2,7 @@
 road). One of three nodes has a full disk, and takes with IDs have used up what it lends them. The
 links of some clients hold up their named takes with open patterns, so they move to other nodes, and
 are refused there. Then the disk gets room and the links deliver. The refused takes must remove
-nothing. CONTROL=1 leaves the links whole."""
+nothing. The third node still runs release 0.2. CONTROL=1 runs this release there too."""
 
 import os
 import shutil
@@ -15,6 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from harness.cluster import Cluster, threads, verdict
+from harness.release import released_program
 
 import shardline
 
@@ -58,8 +59,7 @@ def fill():
 def take(n):
     with shardline.connect(links[n].addr) as client:
         client.try_read("nothing")
-        if not os.environ.get("CONTROL"):
-            links[n].flows.clear()
+        links[n].flows.clear()
         try:
             client.take(str, n, bytes, id=f"take-{n}", timeout=10)
         except shardline.DiskFull:
@@ -68,10 +68,14 @@ def take(n):
             unknown.append(n)
 
 
+bins = None if os.environ.get("CONTROL") else {2: released_program()}
 disk = Path(tempfile.mkdtemp(dir=os.environ.get("CASE_DIR")))
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "disk", disk], check=True)
 try:
-    with Cluster(shards=8, dirs={0: disk / "node"}) as c, shardline.connect(c.addrs) as space:
+    with (
+        Cluster(shards=8, dirs={0: disk / "node"}, bins=bins) as c,
+        shardline.connect(c.addrs) as space,
+    ):
         large = os.urandom(100_000)
         space.out_many([("job", n, b"") for n in range(12)] + [("job", -1, large)] * 60)
         fill()

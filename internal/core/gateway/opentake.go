@@ -103,10 +103,15 @@ func (t *openTake) cancel() {
 	}
 }
 
-// giveUp ends a take that has no undecided attempt, with a time-out or for lack of room. A fresh request has no other copy.
+// endsOtherCopies reports whether an ending must go through the name's home shard. A fresh request has no other copy.
+func (t *openTake) endsOtherCopies() bool {
+	return t.Name != "" && !t.Fresh && t.gateway.clusterVersion() >= wire.Version3
+}
+
+// giveUp ends a take that has no undecided attempt, with a time-out or for lack of room.
 func (t *openTake) giveUp(ending command.Status) {
 	switch {
-	case t.Name != "" && !t.Fresh && t.gateway.clusterVersion() >= wire.Version3:
+	case t.endsOtherCopies():
 		t.stopListening()
 		t.callHome(casSent, &command.Advance{Request: t.lastAttempt(), Ending: ending}, nil)
 	case ending == command.Cancelled:
@@ -217,7 +222,19 @@ func (t *openTake) commit(attempt wire.Attempt) {
 	if t.Cancel && t.ships() {
 		asked = &command.Close{Request: take.Request, Ending: command.Missed}
 	}
+	t.decide(attempt, asked)
+}
+
+// decide asks the attempt's shard to make or close it. A refusal for lack of room leaves the attempt
+// open to other copies, so it is closed as missed before the take gives up.
+func (t *openTake) decide(attempt wire.Attempt, asked command.Command) {
 	t.callWrite(attempt.Shard, asked, func(a *command.Answer) {
+		code := errcode.Code(a.Outcome.Code)
+		if (code == errcode.DiskFull || code == errcode.Overloaded) && asked.Kind() != command.KindClose && t.endsOtherCopies() {
+			t.unwelcome = errcode.New(code, "%s", a.Outcome.Message)
+			t.decide(attempt, &command.Close{Request: *command.RequestOf(asked), Ending: command.Missed})
+			return
+		}
 		if t.stock != nil {
 			t.stock.hear(attempt.Shard, a.Stock)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/protocol/errcode"
 	"github.com/shardline/shardline/internal/protocol/tuple"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
@@ -96,4 +97,46 @@ func TestANamedTakeThatMayHaveACopyElsewhereTimesOutThroughItsHome(t *testing.T)
 		take.answer(command.Answer{Outcome: granted(0, encode("job", 7))})
 		require.Equal(t, encode("job", 7), w.expectReply().Tuples)
 	})
+}
+
+func TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded(t *testing.T) {
+	secondAttempt := command.Answer{Outcome: command.Outcome{Status: command.Done, Attempt: 2, Shard: 9}}
+	for _, code := range []errcode.Code{errcode.DiskFull, errcode.Overloaded} {
+		refused := func(t *testing.T, isFresh bool) (*rig, *worker) {
+			r := newRig(t, wire.Version3)
+			w := r.connect(1)
+			w.send(wire.Request{Op: wire.OpIn, Name: "a", Pattern: encode("job", tuple.Any), Fresh: isFresh})
+			_, home := expectCall[*command.Home](r)
+			home.answer(secondAttempt)
+			_, take := expectCall[*command.Take](r)
+			take.answer(command.Answer{Outcome: command.Refuse(errcode.New(code, "no room"))})
+			return r, w
+		}
+		t.Run(string(code)+", fresh", func(t *testing.T) {
+			_, w := refused(t, true)
+			require.EqualValues(t, code, w.expectReply().Code)
+		})
+		t.Run(string(code)+", resent", func(t *testing.T) {
+			r, w := refused(t, false)
+			w.expectNoReply()
+			miss, shard := expectCall[*command.Close](r)
+			require.Equal(t, command.Missed, miss.Ending)
+			require.EqualValues(t, 2, miss.Attempt)
+			require.EqualValues(t, 9, shard.shard)
+			shard.answer(status(command.Missed))
+			w.expectNoReply()
+			ending, home := expectCall[*command.Advance](r)
+			require.Equal(t, command.Refused, ending.Ending)
+			home.answer(command.Answer{Outcome: command.Refuse(errcode.New(errcode.Overloaded, "ended"))})
+			reply := w.expectReply()
+			require.EqualValues(t, code, reply.Code)
+			require.Equal(t, "no room", reply.Message)
+		})
+		t.Run(string(code)+", the other copy has won", func(t *testing.T) {
+			r, w := refused(t, false)
+			_, shard := expectCall[*command.Close](r)
+			shard.answer(command.Answer{Outcome: granted(0, encode("job", 7))})
+			require.Equal(t, encode("job", 7), w.expectReply().Tuples)
+		})
+	}
 }
