@@ -11,7 +11,14 @@ import pytest
 import shardline
 from driven import Driven
 from proxy import Proxy
+from shardline._neighbours import neighbours
 from support import ROOT
+
+
+@pytest.fixture(autouse=True)
+def no_neighbours():
+    """A traceback can keep an earlier test's job alive, and a suspect would wait for that."""
+    neighbours.forget_all()
 
 
 @pytest.fixture(scope="session")

@@ -58,10 +58,10 @@ def test_a_job_s_table_has_the_results_of_its_process_s_earlier_jobs(space, monk
             job.out("seen", len(space.table("score", int)))
         job.out("score", job.tuple[1])
 
-    async def send_slowly(finisher, request):
+    async def send_slowly(finisher, request, *rest):
         if b"score\xcd\x01\x2b" in request.get("tuples", b""):  # the result of job 299
             await asyncio.sleep(1.5)
-        return await send(finisher, request)
+        return await send(finisher, request, *rest)
 
     send = Finisher._send
     monkeypatch.setattr(Finisher, "_send", send_slowly)
