@@ -25,6 +25,26 @@ An earlier try at the last run ended in [bug 377](bugs/377-lost-claim-looked-lik
 No one function is to blame. In two profiles of all nodes, the loops took 26 to 33%, the collector 10 to 17%, cold reads 10 to 13%, the store's writes 10 to 11%, and the rig's undo of file names 6 to 12%. These overlap a little.
 Heaps stayed under 40 MiB after 100 s. Whether the heap still fills at the full rate could not be seen.
 
+## Runs on 32 shared cores
+
+Other tests ran beside all of these. The first eleven ran at the lowest priority, with `--max-stall 90s` and partly with unfinished changes, so a pass says only that no answer was wrong. They left 12 to 26% of the machine idle.
+
+| Runs | Result |
+|---|---|
+| Eight, of 50 s to 8 min | No wrong answer |
+| 60 s of `slow-node` | A scan failed with `scan_lost` beside steering. Not traced here. |
+| 200 s | Requests ended as unknown: bug [427](bugs/427-wrong-calendar-fails-writes.md) |
+| 8 min | Bug [439](bugs/439-top-below-zero-gives-zero.md), after 40 s |
+| **The check as it stands**, at normal priority | **Failed in its first fault, `two-disks`, after 17 s.** An `inp` of the deep bag had no answer for 5 s, and 427 answers were owed. Not traced. Other work took about 45% of the machine, and 16 to 44% was idle. |
+
+Three stalls were found and mended on the way.
+
+- An update began its search at the highest priority after each wait for the disk, so it never ended while the cache could not hold them all.
+- A move within its space ended its batch at the first such wait.
+- A leader kept one `Promote` under way at a time, so slow commits made delayed tuples late.
+
+The check has still never run on an idle machine since 0.2.
+
 ## Causes in the product
 
 Only the first has been worked on. Each is worse with small thresholds, and changing those would change the check.
