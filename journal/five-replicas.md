@@ -31,23 +31,31 @@ Other tests ran beside all of these. The first eleven ran at the lowest priority
 
 | Runs | Result |
 |---|---|
-| Eight, of 50 s to 8 min | No wrong answer |
-| 60 s of `slow-node` | A scan failed with `scan_lost` beside steering. Not traced here. |
+| Eight, of 50 s to 8 min | No wrong answer. The longest stalls were 15.8 and 55.2 s before any change, 13 to 38.5 s while the host took a third of the cores, and then 19.3, 11.7 and 10.2 s. |
+| 60 s of `slow-node` | A scan failed with `scan_lost` although its tuples were never updated. Not traced. |
 | 200 s | Requests ended as unknown: bug [427](bugs/427-wrong-calendar-fails-writes.md) |
 | 8 min | Bug [439](bugs/439-top-below-zero-gives-zero.md), after 40 s |
-| **The check as it stands**, at normal priority | **Failed in its first fault, `two-disks`, after 17 s.** An `inp` of the deep bag had no answer for 5 s, and 427 answers were owed. Not traced. Other work took about 45% of the machine, and 16 to 44% was idle. |
+| **The check as it stands**, at normal priority | **Failed in its first fault, `two-disks`, after 17 s.** An `inp` of the deep bag had no answer for 5 s, and hundreds of answers were owed. Not traced; a guess is a cold search before the new leader has an index. Other work took about 45% of the machine, and 16 to 44% was idle. |
 
-Three stalls were found and mended on the way.
+From the ninth run on, [stricter checks](stricter-checks.md) had changed this seed's load and order of faults. These stalls were mended on the way.
 
 - An update began its search at the highest priority after each wait for the disk, so it never ended while the cache could not hold them all.
 - A move within its space ended its batch at the first such wait.
 - A leader kept one `Promote` under way at a time, so slow commits made delayed tuples late.
+- A cold search waited for the disk too often. One by a range took 504 turns, and now takes under 25.
+- Counts and tops queued behind the walks of other bags.
+- Fan-outs, pools and large tops never widened, or did so slowly.
+- A page of a scan had no bound in time, and now ends after 500 ms.
+- A drain asked one shard at a time for priorities.
+- A full heap was collected without a pause. It now gets up to 16 MiB more, so peak memory can rise by that much.
+
+The stalls that remain come mostly during rebuilds, when one node leads most shards.
 
 The check has still never run on an idle machine since 0.2.
 
 ## Causes in the product
 
-Only the first has been worked on. Each is worse with small thresholds, and changing those would change the check.
+These were seen on eight cores, before the changes above. Each is worse with small thresholds, and changing those would change the check.
 
 | Request | Seen | Cause | What might mend it |
 |---|---|---|---|
