@@ -13,8 +13,10 @@ import (
 // gives way when that one answers that it has them. Elections know nothing of this.
 
 const (
-	// A leader that can stay waits this long for a successor's indexes, and one that must go waits only for an answer.
+	// A leader that can stay waits at most this long for a successor's indexes, and one that must go waits only for an answer.
 	plannedTimeout, resigningTimeout = 5 * time.Minute, 60 * time.Millisecond
+	// It waits only as long as a build can need. Bags that turn over fast keep getting new indexes, which are never all ready.
+	leastPatience, patiencePerTuple = 15 * time.Second, 100 * time.Microsecond
 	// askGap is the least time between questions. After a pause of askMemory, the wait starts anew.
 	askGap, askMemory = 100 * time.Millisecond, time.Minute
 )
@@ -49,7 +51,11 @@ func (r *replica) awaitsIndexes(successors []uint64) bool {
 	if c.replicas.resigning {
 		return c.awake-s.began < resigningTimeout
 	}
-	return c.awake-s.began < plannedTimeout
+	return c.awake-s.began < patienceFor(c.engine.IndexedTuples(r.group, inUse))
+}
+
+func patienceFor(tuples uint64) time.Duration {
+	return min(plannedTimeout, leastPatience+time.Duration(tuples)*patiencePerTuple)
 }
 
 func (c *Cluster) onSuccession(from NodeID, m *succession) {
