@@ -19,9 +19,11 @@ func (c *Client) Cancel(ctx context.Context, p Pattern) (removed int, err error)
 	} else if err != nil {
 		return 0, err
 	}
-	for len(areas) > 0 && err == nil {
+	for space := uint64(0); len(areas) > 0 && err == nil; {
 		var reply wire.Reply
-		reply, err = c.match(ctx, &wire.Request{Op: wire.OpInp, Area: areas[0], Max: limits.BatchTuples, Discard: true}, p, nil)
+		request := wire.Request{Op: wire.OpInp, Space: space, Area: areas[0], Max: limits.BatchTuples, Discard: true}
+		reply, err = c.match(ctx, &request, p, nil)
+		space = request.Space
 		if reply.Count == 0 {
 			areas = areas[1:]
 		}

@@ -130,11 +130,12 @@ func (c *Client) Count(ctx context.Context, p Pattern) (Counts, error) {
 // Requeue puts back every match that is parked when it begins, with a clean record, and returns how many it
 // moved. It ends even if workers park them again at once. If it fails after moving some, the error is [ErrOutcomeUnknown].
 func (c *Client) Requeue(ctx context.Context, p Pattern) (int, error) {
-	counts, err := c.Count(ctx, p)
+	counting := wire.Request{Op: wire.OpCount}
+	counts, err := c.match(ctx, &counting, p, nil)
 	moved, reply := 0, wire.Reply{}
 	// Below cluster version 3 there is no cursor, and only the count can end the loop.
 	for err == nil && (len(reply.Cursor) > 0 || moved < int(counts.Parked)) {
-		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor}, p, nil)
+		reply, err = c.match(ctx, &wire.Request{Op: wire.OpRequeue, Space: counting.Space, Max: limits.BatchClaims, Walk: true, Cursor: reply.Cursor}, p, nil)
 		moved += int(reply.Count)
 		if reply.Walked || reply.Count == 0 && len(reply.Cursor) == 0 {
 			break

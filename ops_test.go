@@ -427,3 +427,64 @@ func TestCloseEndsBlockedCalls(t *testing.T) {
 	s.out("job", 1)
 	s.requireCounts(sl.Pattern{"job", sl.Int}, sl.Counts{Waiting: 1})
 }
+
+// refill replaces the space with one that has these tuples, and lets s learn its ID.
+func (s *space) refill(tuples ...sl.Tuple) {
+	require.NoError(s.t, s.EmptySpace(s.ctx, s.name))
+	require.NoError(s.t, s.OutMany(s.ctx, tuples))
+}
+
+func TestAPagedScanStaysInTheSpaceThatItBeganIn(t *testing.T) {
+	routes(t, func(t *testing.T, s *space, jobs sl.Pattern) {
+		require.NoError(t, s.OutMany(s.ctx, manyJobs(20)))
+		_, cursor, err := s.ScanPage(s.ctx, jobs, nil, 1)
+		require.NoError(t, err)
+		s.refill(manyJobs(20)...)
+		_, _, err = s.ScanPage(s.ctx, jobs, cursor, 1)
+		require.ErrorIs(t, err, sl.ErrNoSpace)
+	})
+}
+
+func TestLaterBatchesStayInTheFirstOnesSpace(t *testing.T) {
+	all := sl.Pattern{sl.String, sl.Any}
+	for name, call := range map[string]func(*sl.Client, context.Context, sl.Pattern) (int, error){
+		"cancel": (*sl.Client).Cancel, "requeue": (*sl.Client).Requeue,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpace(t, nil)
+			fill := func() {
+				s.refill(job(1), sl.Tuple{"job", 1.5}) // one request puts back jobs with the same types
+				for range 2 {
+					_, err := s.claim(all, sl.WithTries(1)).Fail(s.ctx, "poison")
+					require.NoError(t, err)
+				}
+				s.out("job", 2)
+			}
+			fill()
+			other := s.another()
+			before, err := other.Count(s.ctx, all)
+			require.NoError(t, err)
+			isRefilled := false
+			count, err := call(s.Client, beforeRequests{s.ctx, func() {
+				if now, _ := other.Count(s.ctx, all); now != before && !isRefilled {
+					isRefilled = true
+					fill()
+				}
+			}}, all)
+			require.Equal(t, 1, count)
+			require.ErrorIs(t, err, sl.ErrOutcomeUnknown)
+			s.requireCounts(all, before)
+		})
+	}
+}
+
+// beforeRequests is a context that calls do when it is asked for a value, as it is before a request is given its space.
+type beforeRequests struct {
+	context.Context
+	do func()
+}
+
+func (c beforeRequests) Value(key any) any {
+	c.do()
+	return c.Context.Value(key)
+}

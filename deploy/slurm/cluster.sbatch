@@ -30,7 +30,8 @@ flock 9
 echo "$addr" >"$dir/addrs/$server"
 addrs=$(cat "$dir"/addrs/* | paste -sd,)
 if [[ -e $dir/credentials/node.json ]]; then
-  shardline credentials renew "$dir/credentials" --addr "$addrs"
+  # If ca.key has been put away, this changes only the connection files, and exits with 4.
+  shardline credentials renew "$dir/credentials" --addr "$addrs" || [[ $? == 4 && ! -r $dir/credentials/ca.key ]]
 else
   # The folder appears whole or not at all, even if this job is killed.
   rm -rf "$dir/credentials.new"

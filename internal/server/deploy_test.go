@@ -96,6 +96,41 @@ func TestSlurmScriptsOutliveARequeueAndANewAllocation(t *testing.T) {
 	require.Equal(t, `("result", 42)`, f.mustRun("inp", `("result", ?int)`, credentials))
 }
 
+func TestASlurmServerMovesWithoutTheAuthoritysKey(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs more than one loopback address")
+	}
+	t.Parallel()
+	f, dir := newFixture(t), t.TempDir()
+	_, port, err := net.SplitHostPort(f.freeAddr())
+	require.NoError(t, err)
+	folder := filepath.Join(dir, "credentials")
+	batch := func(host string) *exec.Cmd {
+		command := exec.CommandContext(f.ctx, "bash", "../../deploy/slurm/cluster.sbatch", dir, "--memory-dir", t.TempDir(), "--replicas", "1", "--shards", "4")
+		command.Env = []string{
+			"PATH=" + filepath.Dir(clustertest.Binary(t)) + ":" + os.Getenv("PATH"), "SHARDLINE_PORT=" + port,
+			"SLURM_ARRAY_TASK_ID=0", "SLURMD_NODENAME=" + host,
+		}
+		return command
+	}
+	runJob := func(host string, request ...string) {
+		server := f.background(batch(host))
+		f.eventually(func() bool { return listening(net.JoinHostPort(host, port)) })
+		f.mustRun(append(request, "--credentials", filepath.Join(folder, "worker.json"))...)
+		require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, server.Wait())
+	}
+
+	runJob("127.0.0.40", "out", `("job", 1)`)
+	require.NoError(t, os.Remove(filepath.Join(folder, "ca.key")))
+	runJob("127.0.0.41", "inp", `("job", 1)`)
+
+	output, err := f.command("credentials", "renew", folder, "--addr", "a:7400").CombinedOutput()
+	require.ErrorContains(t, err, "exit status 4")
+	require.Contains(t, string(output), "the certificate was not renewed")
+	require.Contains(t, f.mustRefuse("credentials", "renew", folder), "ca.key")
+}
+
 func TestSlurmServersFoundOrJoinInAnyOrderAfterAFailedJob(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs more than one loopback address")

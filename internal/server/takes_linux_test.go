@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +15,7 @@ import (
 	"github.com/shardline/shardline"
 )
 
-// fallSilent drops all that reaches the connection's socket, as the death of its machine would. It needs no privilege.
+// fallSilent drops all that reaches the connection's socket, as the death of its machine would. Some kernels let only root do that.
 func (c *rawConn) fallSilent() *net.TCPConn {
 	socket := c.Conn.(*tls.Conn).NetConn().(*net.TCPConn)
 	require.NoError(c.t, socket.SetKeepAlive(false))
@@ -24,6 +25,9 @@ func (c *rawConn) fallSilent() *net.TCPConn {
 	require.NoError(c.t, raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	}))
+	if errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		c.t.Skip("this kernel lets only root filter a socket")
+	}
 	require.NoError(c.t, err)
 	return socket
 }

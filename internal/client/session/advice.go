@@ -33,15 +33,11 @@ func (s *Session) heed(reply *wire.Reply) {
 // moveTo leaves conn for the node at addr, but only after a trial has shown that it would serve this
 // client. So advice that cannot be followed costs no request any time, and no claim its lease.
 func (s *Session) moveTo(addr string, conn *connection, hello wire.Hello) {
-	ctx, cancel := context.WithTimeout(context.Background(), trialWait)
-	defer cancel()
-	trial, welcome, err := s.open(ctx, addr, &hello)
-	if err != nil {
+	if !s.wouldServe(addr, hello, trialWait) {
 		return
 	}
-	_ = trial.raw.Close()
 	s.mu.Lock()
-	moving := s.conn == conn && s.err == nil && welcome.Cluster == s.cluster
+	moving := s.conn == conn && s.err == nil
 	if moving {
 		s.prefer([]string{addr}) // the node that it leaves stays last, since both may be cut off
 	}
@@ -49,4 +45,18 @@ func (s *Session) moveTo(addr string, conn *connection, hello wire.Hello) {
 	if moving {
 		s.drop(conn, errAdvised)
 	}
+}
+
+// wouldServe greets the node at addr on a connection of its own, and hangs up.
+func (s *Session) wouldServe(addr string, hello wire.Hello, wait time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), wait)
+	defer cancel()
+	trial, welcome, err := s.open(ctx, addr, &hello)
+	if err != nil {
+		return false
+	}
+	_ = trial.raw.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return welcome.Cluster == s.cluster
 }

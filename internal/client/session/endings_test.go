@@ -96,3 +96,29 @@ func TestANamedTakeThatWasResentTimesOutOnlyWhereEveryCopyEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestANamedTakeThatWasResentIsRefusedOnlyWhereEveryCopyEnds(t *testing.T) {
+	for _, refusal := range []errcode.Code{errcode.DiskFull, errcode.Overloaded} {
+		for version, code := range map[uint32]errcode.Code{wire.Version2: errcode.OutcomeUnknown, wire.Version3: refusal} {
+			script(t, twoNodes, func(t *testing.T, all *nodes, s *Session, n *node) {
+				take, refused := wire.Request{Op: wire.OpIn, Name: "a"}, wire.Reply{Code: string(refusal), Message: "no room", ClusterVersion: version}
+				done := begin(t.Context(), s, take)
+				n.reply(n.expect(wire.OpIn), refused)
+				requireCode(t, refusal, (<-done).err)
+
+				done = begin(t.Context(), s, take)
+				n.expect(wire.OpIn)
+				unnamed := begin(t.Context(), s, wire.Request{Op: wire.OpClaim})
+				n.expect(wire.OpClaim)
+				n.crash()
+				n = <-all.accepted
+				n.reply(n.expect(wire.OpIn), refused)
+				n.reply(n.expect(wire.OpClaim), refused)
+				err := (<-done).err
+				requireCode(t, code, err)
+				require.ErrorContains(t, err, "no room")
+				requireCode(t, refusal, (<-unnamed).err)
+			})
+		}
+	}
+}

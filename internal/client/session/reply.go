@@ -88,7 +88,7 @@ func (s *Session) receive(reply *wire.Reply) {
 		c.onCutOff()
 	case reply.Move:
 		s.noteTrouble(errMoved)
-		s.move(c)
+		s.move(c, reply.Toward)
 	case reply.Again:
 		s.send(c)
 	case !c.request.Cancel:
@@ -138,7 +138,7 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	}
 	c.reply = *reply
 	switch {
-	case code == errcode.Timeout && c.sentOn != s.conn && s.version < wire.Version3 && isNamedTake(request):
+	case leavesNameOpen(code) && c.sentOn != s.conn && s.version < wire.Version3 && isNamedTake(request):
 		s.end(c, outcomeUnknown(cmp.Or(c.cause, reply.Err()))) // Such a cluster does not end the copy at the earlier node.
 	case code == errcode.Timeout && c.cause != nil:
 		s.end(c, TimedOut(c.cause))
@@ -151,6 +151,11 @@ func (s *Session) conclude(c *call, reply *wire.Reply) {
 	default:
 		s.end(c, reply.Err())
 	}
+}
+
+// leavesNameOpen reports whether a named request can still run after a reply with this code.
+func leavesNameOpen(code errcode.Code) bool {
+	return code == errcode.Timeout || code == errcode.DiskFull || code == errcode.Overloaded
 }
 
 // saysNothingOfEarlierCopy reports whether a node refuses a change with this code before it looks for a copy that has already run.

@@ -28,7 +28,14 @@ type asks struct {
 	open   []*openAsk
 	// syncing is set while a read is in flight. Callers that come meanwhile need a later one.
 	syncing bool
-	waiting []func(error)
+	// reading are the callers of that read, and waiting those of the next. Both have the oldest first.
+	reading, waiting []syncCaller
+}
+
+// syncCaller has a deadline of its own, since its wait for an earlier read counts too.
+type syncCaller struct {
+	deadline time.Duration
+	done     func(error)
 }
 
 type openAsk struct {
@@ -53,18 +60,19 @@ func (c *Cluster) Sync(done func(error)) {
 		done(errNotJoined)
 		return
 	}
-	c.asks.waiting = append(c.asks.waiting, done)
+	c.asks.waiting = append(c.asks.waiting, syncCaller{c.awake + askTimeout, done})
 	if !c.asks.syncing {
 		c.startSync()
 	}
 }
 
 func (c *Cluster) startSync() {
-	callers := c.asks.waiting
-	c.asks.waiting, c.asks.syncing = nil, true
+	c.asks.reading, c.asks.waiting, c.asks.syncing = c.asks.waiting, nil, true
 	c.startAsk(nil, func(_ catalog.Space, err error) {
-		for _, done := range callers {
-			done(err)
+		callers := c.asks.reading
+		c.asks.reading = nil
+		for _, caller := range callers {
+			caller.done(err)
 		}
 		c.asks.syncing = false
 		if len(c.asks.waiting) > 0 {
@@ -120,6 +128,11 @@ func (c *Cluster) tickAsks() {
 		}
 	}
 	c.finishAsks()
+	for len(c.asks.reading) > 0 && c.awake >= c.asks.reading[0].deadline {
+		late := c.asks.reading[0]
+		c.asks.reading = c.asks.reading[1:]
+		late.done(errcode.New(errcode.Timeout, errcode.CatalogSilent))
+	}
 }
 
 func (c *Cluster) finishAsks() {
@@ -131,7 +144,6 @@ func (c *Cluster) finishAsks() {
 		}
 		return over
 	})
-	const silent = "a majority of the nodes that keep the catalog cannot be reached; see `shardline status`"
 	for _, a := range ended {
 		switch answered := a.answer != nil && a.answer.News.Version <= c.state.Version; {
 		case answered && a.answer.Code == "":
@@ -139,9 +151,9 @@ func (c *Cluster) finishAsks() {
 		case answered:
 			a.done(catalog.Space{}, &errcode.Error{Code: errcode.Code(a.answer.Code), Message: a.answer.Message})
 		case a.Change == nil:
-			a.done(catalog.Space{}, errcode.New(errcode.Timeout, silent))
+			a.done(catalog.Space{}, errcode.New(errcode.Timeout, errcode.CatalogSilent))
 		default:
-			a.done(catalog.Space{}, errcode.New(errcode.OutcomeUnknown, "the change may or may not have been made, and is safe to repeat: "+silent))
+			a.done(catalog.Space{}, errcode.New(errcode.OutcomeUnknown, "the change may or may not have been made, and is safe to repeat: "+errcode.CatalogSilent))
 		}
 	}
 }

@@ -103,6 +103,28 @@ func TestShardsServeWhileTheCatalogIsDown(t *testing.T) {
 	assert.Contains(t, strings.Join(r.status(gateway).Advice, "\n"), "catalog has no leader")
 }
 
+func TestEachReadOfASilentCatalogEndsAfterItsOwnFiveSeconds(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 2})
+	r.whole(2 * time.Second)
+	r.nodes[0].Kill()
+	r.nodes[1].Kill()
+	asker, failed := r.nodes[2], 0
+	for range 3 {
+		asker.Life().Post(func() {
+			asker.Admin(admin.ListMembers, nil, func(_ []byte, err error) {
+				assert.ErrorContains(t, err, "catalog cannot be reached")
+				failed++
+			})
+		})
+		r.Run(time.Second)
+	}
+	r.Run(1500 * time.Millisecond)
+	for want := range 4 { // at 4.5 s, 5.5 s, 6.5 s and 7.5 s
+		require.Equal(t, want, failed)
+		r.Run(time.Second)
+	}
+}
+
 // Whichever node leads the catalog, one of these cuts hides it from the asker.
 func TestANodeCutOffFromTheCatalogsLeaderAsksThroughAnother(t *testing.T) {
 	r := found(t, 5, cluster.Config{Shards: 10})

@@ -145,12 +145,15 @@ func inLastMajorities(groups []admin.ShardStatus, members []surveyed) map[string
 	return addrs
 }
 
-// liveCopies counts a shard's voters that answered. members is sorted by compareAddrs.
+// liveCopies counts a shard's voters that answered. members is sorted by compareAddrs, and a silent one that shares an address is not listed by it.
 func liveCopies(shard admin.ShardStatus, members []surveyed) (copies int) {
 	for _, addr := range shard.Replicas {
-		i, found := slices.BinarySearchFunc(members, addr, func(m surveyed, addr string) int { return compareAddrs(m.Addr, addr) })
-		if found && members[i].condition != nil {
-			copies++
+		i, _ := slices.BinarySearchFunc(members, addr, func(m surveyed, addr string) int { return compareAddrs(m.Addr, addr) })
+		for ; i < len(members) && members[i].Addr == addr; i++ {
+			if members[i].condition != nil {
+				copies++
+				break
+			}
 		}
 	}
 	return copies

@@ -49,7 +49,8 @@ func (c *Cluster) nextGeneration(founders []uint64, conditions map[NodeID]*condi
 	for _, id := range founders {
 		boots = append(boots, conditions[NodeID(id)].Boot)
 	}
-	next := c.state.Rebuilt(founders, boots, uint16(c.env.Random()), wire.Version3)
+	generation := c.state.NextGeneration(uint64(c.me.ID), c.env.Wall(), c.env.Random())
+	next := c.state.Rebuilt(generation, founders, boots, wire.Version3)
 	if amend := c.config.AmendSetting; amend != nil && c.version() < wire.Version3 {
 		next.Settings = nil
 		for _, setting := range c.View().Settings() {

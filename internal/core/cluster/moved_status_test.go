@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -33,5 +34,33 @@ func TestStatusNamesALostNodeByTheAddressThatRemovesIt(t *testing.T) {
 
 	for _, n := range r.nodes {
 		require.Contains(t, strings.Join(r.status(n).Advice, "\n"), "Not answering: "+listed+".", "through %s", n.Addr())
+	}
+}
+
+func TestStatusTellsALostNodeFromTheOneThatHasItsAddress(t *testing.T) {
+	for lost := range 2 { // Either may have the lower ID.
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 4})
+			dead, mover := r.nodes[lost], r.nodes[1-lost]
+			shared := dead.Addr()
+			dead.Kill()
+			dead.Move(addr(10))
+			mover.Kill()
+			mover.Move(shared)
+			mover.config.Addr = shared
+			mover.Start()
+			r.Run(6 * time.Second)
+
+			status := r.status(r.nodes[2])
+			advice := strings.Join(status.Advice, "\n")
+			require.Contains(t, advice, "4 of 4 shards have fewer than their 3 replicas")
+			require.Contains(t, advice, "Do not reboot "+shared+", "+r.nodes[2].Addr())
+			var names []string
+			for _, node := range status.Nodes {
+				require.Equal(t, node.Up, node.Name() == node.Addr)
+				names = append(names, node.Name())
+			}
+			require.ElementsMatch(t, names, status.Shards[0].Replicas)
+		})
 	}
 }

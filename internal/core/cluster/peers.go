@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/core/consensus"
@@ -44,6 +45,7 @@ type peers struct {
 
 	health  health
 	silence silenceWatch
+	unheard atomic.Pointer[map[NodeID]string]
 
 	stranger   string
 	strangerAt time.Duration
@@ -227,6 +229,7 @@ func (c *Cluster) tickPeers() {
 	}
 	if beat {
 		c.timePeers()
+		c.listUnheard()
 	}
 	c.tickHealth()
 }

@@ -1,9 +1,12 @@
 package cluster_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -204,4 +207,40 @@ func TestAnAcceptedLossOfAShardRaisesTheClusterVersion(t *testing.T) {
 	require.EqualValues(t, wire.Version2, holders[1].View().ClusterVersion)
 	require.NoError(t, r.admin(holders[1], admin.VouchNode, acceptLoss, nil))
 	r.within(5*time.Second, "the version is raised", func() bool { return holders[1].View().ClusterVersion == wire.Version3 })
+}
+
+func TestTheLaterOfTwoRenewalsFromOneSnapshotPrevails(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 1})
+	kept := keptCatalog{rig: r, keepers: slices.Clone(r.nodes)}
+	gateway := r.add(func(c *cluster.Config) { c.GatewayOnly = true })
+	r.whole(10 * time.Second)
+	older, pair := map[*testNode]func(){}, kept.keepers[:2]
+	for _, n := range pair {
+		snapshot := n.Disk.Backup()
+		older[n] = func() { n.Disk.Restore(snapshot.CrashClone(vfs.CrashCloneCfg{})) }
+	}
+	kept.keepers[2].PowerOff()
+
+	var last admin.Space
+	for round := range 6 { // The gateway knows only the round before, which the disks have forgotten.
+		r.kill(gateway)
+		for _, n := range pair {
+			n.PowerOff()
+			older[n]()
+		}
+		r.start(pair...)
+		r.Run(2 * time.Second)
+		for _, n := range pair {
+			require.NoError(t, r.admin(n, admin.VouchNode, acceptLoss, nil))
+		}
+		r.Run(3 * time.Second)
+		space := kept.createSpace(pair[0], fmt.Sprint("round", round))
+		require.Greater(t, space.ID, last.ID)
+		last = space
+		gateway.Start()
+		r.Run(3 * time.Second)
+		for _, n := range r.running() {
+			require.Equal(t, space.Name, n.View().Spaces()[1].Name, n.Addr())
+		}
+	}
 }

@@ -168,10 +168,11 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 			}
 		}
 	}
-	copying := map[uint64]bool{}
+	slices.SortStableFunc(members, func(a, b surveyed) int { return compareAddrs(a.Addr, b.Addr) })
+	copying, names := map[uint64]bool{}, namesOf(members)
 	for i, group := range c.state.Groups {
 		voters, others := holdersOf(&group, &led[i])
-		groups[i].ID, groups[i].Replicas, groups[i].Learners = uint32(i), c.addrsOf(voters, conditions), c.addrsOf(others, conditions)
+		groups[i].ID, groups[i].Replicas, groups[i].Learners = uint32(i), c.listHolders(voters, names), c.listHolders(others, names)
 		for _, id := range group.Voters {
 			arrived := slices.Contains(led[i].Voters, id) && !slices.Contains(led[i].Copying, id)
 			if !arrived && (led[i].Term != 0 || group.Moving()) {
@@ -185,9 +186,12 @@ func (c *Cluster) describe(conditions map[NodeID]*condition) *admin.Status {
 			}
 		}
 	}
-	slices.SortStableFunc(members, func(a, b surveyed) int { return compareAddrs(a.Addr, b.Addr) })
 	for _, m := range members {
-		status.Nodes = append(status.Nodes, m.describe(copying[m.Member.ID]))
+		node := m.describe(copying[m.Member.ID])
+		if name := names[m.Member.ID]; name != m.Addr {
+			node.ListedAs = name
+		}
+		status.Nodes = append(status.Nodes, node)
 	}
 	status.Shards, status.Advice = groups[:c.state.Shards], advise(c.state, members, groups)
 	return status
@@ -242,13 +246,27 @@ func (c *Cluster) listMembers() []admin.Member {
 	return members
 }
 
-func (c *Cluster) addrsOf(ids []uint64, conditions map[NodeID]*condition) (addrs []string) {
-	for _, id := range ids {
-		if member := c.state.Member(id); member != nil && !c.superseded(member) {
-			addrs = append(addrs, c.shownAddr(member, conditions))
+// namesOf returns what stands for each member in a shard's status. That is its address, unless it is silent and shares that with another.
+func namesOf(members []surveyed) map[uint64]string {
+	sharers, names := map[string]int{}, map[uint64]string{}
+	for _, m := range members {
+		sharers[m.Addr]++
+	}
+	for _, m := range members {
+		if names[m.Member.ID] = m.Addr; m.condition == nil && sharers[m.Addr] > 1 {
+			names[m.Member.ID] = catalog.MemberName(m.Member.ID)
 		}
 	}
-	return addrs
+	return names
+}
+
+func (c *Cluster) listHolders(ids []uint64, names map[uint64]string) (holders []string) {
+	for _, id := range ids {
+		if member := c.state.Member(id); member != nil && !c.superseded(member) {
+			holders = append(holders, names[id])
+		}
+	}
+	return holders
 }
 
 // shownAddr is a member's address in a status. A silent one has the catalog's, by which `node remove`

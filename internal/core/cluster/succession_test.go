@@ -22,22 +22,25 @@ type deepBag struct {
 	absent *tuple.Pattern
 }
 
-func newDeepBag(t *testing.T) deepBag {
+func newDeepBag(t *testing.T) deepBag { return newDeepBagOf(t, deepTuples) }
+
+// newDeepBagOf ends each tuple with the padding.
+func newDeepBagOf(t *testing.T, tuples int, padding ...any) deepBag {
 	r := found(t, 4, cluster.Config{Shards: 1})
 	r.count(0)
 	var batch []byte
-	for id := range deepTuples {
-		batch, _ = tuple.Append(batch, "result", id)
+	for id := range tuples {
+		batch, _ = tuple.Append(batch, append([]any{"result", id}, padding...)...)
 	}
-	absent, _ := tuple.Append(nil, "result", -1)
+	absent, _ := tuple.Append(nil, append([]any{"result", -1}, padding...)...)
 	d := deepBag{r, store.NewBagKey(1, 0, tuple.AppendSignature(nil, tuple.Fields(batch, nil))), tuple.MustParsePattern(absent)}
 	for _, n := range r.nodes {
 		if replica := n.counters[0]; replica != nil {
-			replica.shard.Append(d.key, deepTuples, batch)
+			replica.shard.Append(d.key, tuples, batch)
 		}
 	}
 	r.count(0) // The tuples went in past the log, and only an entry calls for the checkpoint that saves them.
-	r.within(20*time.Second, "the leader has an index", func() bool { return d.lookupCost(r.leader(0)) < deepTuples/100 })
+	r.within(20*time.Second, "the leader has an index", func() bool { return d.lookupCost(r.leader(0)) < tuples/100 })
 	return d
 }
 
@@ -58,6 +61,25 @@ func TestAPlannedTransferWaitsForTheSuccessorsIndexes(t *testing.T) {
 	old := d.leader(0)
 	require.NoError(t, d.admin(old, admin.DrainNode, admin.NodeRef{Addr: old.config.Addr}, nil))
 	require.Less(t, d.successor(old, time.Minute), deepTuples/10)
+}
+
+func TestAPlannedTransferGivesUpOnIndexesThatNeverGetReady(t *testing.T) {
+	const tuples, patience = 50_000, 20 * time.Second
+	d := newDeepBagOf(t, tuples, 0, 0, 0)
+	old := d.leader(0)
+	require.NoError(t, d.admin(old, admin.DrainNode, admin.NodeRef{Addr: old.config.Addr}, nil))
+	waited := d.within(patience+2*time.Second, "another leads", func() bool {
+		for _, n := range d.nodes {
+			if replica := n.counters[0]; replica != nil && n != old {
+				// Indexes on other fields push out the one that the leader asks for.
+				for fields := range uint64(10) {
+					replica.shard.WantIndex(d.key, (fields+1)<<1)
+				}
+			}
+		}
+		return d.leader(0) != nil && d.leader(0) != old
+	})
+	require.Greater(t, waited, patience-time.Second)
 }
 
 func TestAnElectionWaitsForNoIndex(t *testing.T) {

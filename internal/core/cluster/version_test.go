@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/core/cluster"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
+	"github.com/shardline/shardline/internal/verify/sim/world"
 )
 
 var (
@@ -102,6 +103,33 @@ func TestTheVersionWaitsUntilEveryFolderIsMarked(t *testing.T) {
 	require.True(t, r.allHaveVersion(wire.Version1), "the version rose while the old program could still open a folder")
 	full.Disk.Full--
 	r.awaitRaise()
+}
+
+// closedProcess stands for a process that has closed itself.
+type closedProcess struct{ world.Process }
+
+func (closedProcess) Close() error { return nil }
+
+func TestANodeDeletesItsKeptSnapshotsAtItsExitOnlyWhileItMayGoBack(t *testing.T) {
+	r := found(t, 3, cluster.Config{Shards: 4, Supports: wire.Version2})
+	keepsSnapshot := func(n *testNode) bool {
+		const path = logDir + "/0.snapshot"
+		n.plant(t, path)
+		require.NoError(t, n.Close())
+		n.Life().Process = closedProcess{}
+		n.Kill()
+		_, err := n.Disk.FS().Stat(path)
+		return err == nil
+	}
+	r.nodes[0].runProgram(wire.Version3)
+	r.whole(5 * time.Second)
+	require.False(t, keepsSnapshot(r.nodes[0]), "release 0.2 would never delete it")
+
+	for _, n := range r.nodes {
+		n.runProgram(wire.Version3)
+	}
+	r.within(raiseTime, "the version is raised", func() bool { return r.allHaveVersion(wire.Version3) })
+	require.True(t, keepsSnapshot(r.nodes[0]))
 }
 
 // A node goes back to the old program, or an old one joins, at each stage of a raise.

@@ -319,3 +319,31 @@ func TestSnapshotsThatRestoreAMajorityGoFirst(t *testing.T) {
 	w.until("all to agree", 10*time.Second, w.settled)
 	require.LessOrEqual(t, len(offers), groups+maxSending, "before every group had had one")
 }
+
+// More would let large ones fill a slow link with their resends.
+func TestSmallSnapshotsOpenNoFurtherStreams(t *testing.T) {
+	const groups = 48
+	w := newWorld(t, 1, 3, 3, groups, func(c *Config) { c.RetainBytes = 16 << 10 })
+	leader, away := w.nodes[0], w.nodes[1]
+	for group := range uint32(groups) {
+		require.NoError(t, w.leader(group).host.Transfer(group, leader.id))
+	}
+	w.run(time.Second)
+	away.kill()
+	for range 2 {
+		for group := range uint32(groups) {
+			w.write(group, 10, 4000)
+		}
+	}
+	w.run(checkpointTicks * 20 * ms)
+
+	most := 0
+	w.drop = func(_, _ *node, _ *message) bool {
+		most = max(most, len(leader.host.sending))
+		return false
+	}
+	away.syncTime = 20 * ms
+	away.start()
+	w.until("all to agree", 30*time.Second, w.settled)
+	require.Equal(t, maxSending, most)
+}

@@ -118,8 +118,11 @@ func (r *replica) receive(from NodeID, m *message) {
 func (r *replica) meet(stranger Member, m *message) {
 	leads := m.isFromLeader()
 	runs := m.kind == pb.MsgVote || m.kind == pb.MsgPreVote
-	// A replica that awaits vouching cannot tell anyone of its higher term, so it asks them all the same.
-	stale := m.term < r.state.Term && r.vouching == nil
+	// One in an earlier term may be the only one that can lead, and nobody else may be left to tell it the term.
+	// So it is ignored only if a later leader is known. A replica that awaits vouching cannot tell
+	// anyone of its higher term, so it asks them all the same.
+	superseded := r.leader != 0 || m.term < r.log.last().term
+	stale := m.term < r.state.Term && superseded && r.vouching == nil
 	if r.stranger == stranger || stale || !leads && !runs {
 		return
 	}

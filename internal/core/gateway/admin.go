@@ -61,7 +61,7 @@ func (o *catalogCommand) ask(command string, body []byte, done func([]byte, erro
 		case o.ended:
 		case err != nil && waits && slices.Contains([]errcode.Code{errcode.Timeout, errcode.OutcomeUnknown}, errcode.From(err).Code):
 			o.mayHaveRun = admin.ChangesCatalog(o.Name)
-			o.suggestMove()
+			o.suggestMoveToCatalog()
 			o.ask(command, body, done)
 		default:
 			done(reply, err)

@@ -33,6 +33,7 @@ type Conn interface {
 type Cluster interface {
 	Self() topology.NodeID
 	View() *topology.View
+	Unheard() map[topology.NodeID]string
 	Sync(done func(error))
 	Admin(command string, body []byte, done func(reply []byte, err error))
 }

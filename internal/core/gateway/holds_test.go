@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardline/shardline/internal/core/shard/command"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -78,4 +79,69 @@ func TestASilentWorkerIsCalledDeadOnceALeaderHasTakenBackItsTakeover(t *testing.
 	w.client.Close()
 	r.pass(2 * holdEvery)
 	require.Equal(t, &command.Hold{Orphans: secrets}, r.holds[len(r.holds)-1])
+}
+
+func TestAWorkerThatHangsUpWhenToldToMoveIsNotCalledDead(t *testing.T) {
+	for name, c := range map[string]struct {
+		end    func(*rig, *worker, []wire.ClaimID)
+		isDead bool
+	}{
+		"it moves": {func(r *rig, w *worker, _ []wire.ClaimID) {
+			r.pass(time.Second)
+			w.client.Close()
+		}, false},
+		"it stays, and dies later": {func(r *rig, w *worker, _ []wire.ClaimID) {
+			w.cancel()
+			r.pass(leavesWithin + holdEvery)
+			w.client.Close()
+		}, true},
+		"it comes back, and dies": {func(r *rig, w *worker, claims []wire.ClaimID) {
+			w.client.Close()
+			again, _ := r.gateway.Connect(w, &wire.Hello{Version: wire.Version, Client: 1, Claims: claims})
+			r.pass(holdEvery)
+			again.Close()
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, wire.Version3)
+			w := r.connect(1)
+			w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+			_, call := expectCall[*command.Take](r)
+			call.answer(command.Answer{Outcome: granted(5, encode("job", 1))})
+			claims, elsewhere := w.expectReply().Claims, encode("elsewhere", 1)
+			require.NotEqual(t, claims[0].Shard, r.shardOf(elsewhere))
+			r.servers[r.shardOf(elsewhere)].Close()
+			w.send(wire.Request{Op: wire.OpRd, Pattern: elsewhere})
+			r.pass(unreachableAfter + 2*moveEvery)
+			require.True(t, w.expectReply().Move)
+
+			c.end(r, w, claims)
+			r.endTurn()
+			r.holds = nil
+			r.pass(3 * holdEvery)
+			if c.isDead {
+				require.Contains(t, r.holds, &command.Hold{Orphans: []uint64{claims[0].Secret}})
+			} else {
+				require.Empty(t, r.holds)
+			}
+		})
+	}
+}
+
+func TestAWorkerThatFollowsTheBalancersAdviceIsNotCalledDead(t *testing.T) {
+	r := newRig(t, wire.Version3)
+	w := r.connect(1)
+	w.send(wire.Request{Op: wire.OpClaim, Pattern: anyJob})
+	_, call := expectCall[*command.Take](r)
+	call.answer(command.Answer{Outcome: granted(5, encode("job", 1))})
+	require.Len(t, w.expectReply().Claims, 1)
+	balancer := NewBalancer(r.gateway)
+	balancer.moves = []move{{w.client, "other:7400"}}
+	balancer.Tick(func(topology.Census) {})
+
+	w.client.Close()
+	r.endTurn()
+	r.holds = nil
+	r.pass(3 * holdEvery)
+	require.Empty(t, r.holds)
 }

@@ -21,10 +21,7 @@ func waitsByOffer(r *wire.Request) bool {
 func (t *openTake) reserveAlone() {
 	shard := t.shards[0]
 	t.isDry = false
-	var ask command.Command = &command.Queue{Query: t.query()}
-	if t.gateway.clusterVersion() < command.Needs(ask) {
-		ask = &command.Reserve{Query: t.query()}
-	}
+	ask := command.QueueOrReserve(t.query(), t.gateway.clusterVersion())
 	t.reserving = t.gateway.call(shard, ask, func(a *command.Answer) {
 		switch a.Outcome.Status {
 		case command.Dry:

@@ -90,8 +90,24 @@ func (r *Request) timeOut() { r.reply(&wire.Reply{Code: string(errcode.Timeout),
 
 func (r *Request) fail(err error) { r.reply(errorReply(err)) }
 
-// suggestMove tells the client that this node cannot reach what the request needs.
-func (r *Request) suggestMove() { r.client.send(r.Request, &wire.Reply{Move: true}) }
+// suggestMove tells the client that this node cannot reach the group that the request needs, and names
+// those of its replicas that this node does not hear. They are rotated, so that clients spread over them.
+func (r *Request) suggestMove(group uint32) {
+	var toward []string
+	if unheard := r.gateway.cluster.Unheard(); len(unheard) > 0 {
+		replicas := r.gateway.cluster.View().Replicas(group)
+		for i := range uint64(len(replicas)) {
+			if addr, ok := unheard[replicas[(r.client.id+i)%uint64(len(replicas))]]; ok {
+				toward = append(toward, addr)
+			}
+		}
+	}
+	r.client.mayLeaveUntil = r.gateway.env.Now() + leavesWithin
+	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward})
+}
+
+// suggestMoveToCatalog is suggestMove for the catalog, whose group follows the shards'.
+func (r *Request) suggestMoveToCatalog() { r.suggestMove(r.gateway.cluster.View().Shards) }
 
 // reply ends the request, unless it has ended already. Claimed jobs first get their reads.
 func (r *Request) reply(reply *wire.Reply) { r.replyAfter(nil, reply) }

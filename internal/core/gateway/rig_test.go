@@ -67,6 +67,8 @@ func (r *rig) Now() time.Duration    { return r.now }
 func (r *rig) View() *topology.View  { return r.view }
 func (r *rig) Sync(done func(error)) { done(r.syncErr) }
 
+func (r *rig) Unheard() map[topology.NodeID]string { return nil }
+
 func (r *rig) Admin(command string, _ []byte, done func([]byte, error)) {
 	require.NotNil(r.t, r.catalog, "a script asked the catalog")
 	done(nil, r.catalog(command))

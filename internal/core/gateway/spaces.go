@@ -80,7 +80,7 @@ func (r *Request) afterSync(next func()) {
 		switch {
 		case r.ended:
 		case err != nil:
-			r.suggestMove()
+			r.suggestMoveToCatalog()
 			r.after(catalogTimeout, func() { r.afterSync(next) })
 		default:
 			next()
@@ -94,7 +94,7 @@ func (r *Request) moveIfUnanswered() (answered func()) {
 	waiting := true
 	r.after(unreachableAfter*r.gateway.cluster.View().TimeoutScale(), func() {
 		if waiting {
-			r.suggestMove()
+			r.suggestMoveToCatalog()
 		}
 	})
 	return func() { waiting = false }

@@ -81,7 +81,7 @@ func (g *Gateway) moveAStandby() {
 	if i := slices.IndexFunc(g.standbys, func(o *standby) bool { return g.links.IsStuck(o.shard) }); i >= 0 {
 		o := g.standbys[i]
 		g.standbys = append(slices.Delete(g.standbys, i, i+1), o)
-		o.suggestMove()
+		o.suggestMove(o.shard)
 	}
 }
 

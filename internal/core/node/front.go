@@ -17,7 +17,7 @@ type front struct {
 	links    *link.Links
 	gateway  *gateway.Gateway
 	balancer *gateway.Balancer
-	// cluster belongs to the back. Only View may be called from here.
+	// cluster belongs to the back. Only View and Unheard may be called from here.
 	cluster *cluster.Cluster
 	back    *back
 
@@ -55,6 +55,8 @@ func (f *front) Self() cluster.NodeID { return cluster.NodeID(f.self.Load()) }
 func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
 }
+
+func (f *front) Unheard() map[cluster.NodeID]string { return f.cluster.Unheard() }
 
 func (f *front) Neighbour() cluster.NodeID { return cluster.NodeID(f.neighbour.Load()) }
 

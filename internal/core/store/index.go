@@ -24,9 +24,6 @@ type index struct {
 	// At most one is set.
 	exact  *exactIndex
 	coarse *coarseIndex
-	// goal is how far a successor must have built it; see isPrepared.
-	goal       uint64
-	hasMetGoal bool
 }
 
 const (

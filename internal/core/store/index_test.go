@@ -121,22 +121,3 @@ func TestASuccessorsIndexGetsReadyAlthoughTheNewestTuplesAreGone(t *testing.T) {
 	}
 	require.True(t, r.engine.PrepareIndexes(1, wanted))
 }
-
-func TestASuccessorsIndexGetsReadyAlthoughItsBagOutrunsTheBuild(t *testing.T) {
-	r := memoryRig(t, 8<<20)
-	var batch []byte
-	for id := range 30_000 {
-		batch = append(batch, encode("r", id)...)
-	}
-	k := keyOf(1, batch)
-	r.shard.Append(k, 30_000, batch)
-	wanted := []IndexName{{k, 2}}
-	require.False(t, r.engine.PrepareIndexes(1, wanted))
-	for range 20 {
-		r.tick()
-	}
-	for range 20 {
-		r.shard.Append(k, 30_000, batch)
-	}
-	require.True(t, r.engine.PrepareIndexes(1, wanted))
-}

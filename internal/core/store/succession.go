@@ -42,20 +42,10 @@ func (e *Engine) PrepareIndexes(group uint32, names []IndexName) (ready bool) {
 	for _, name := range names {
 		s.WantIndex(name.Bag, name.Fields)
 		if b := s.liveBag(name.Bag); b != nil && b.weight() > e.tuning.smallBagTuples {
-			ready = b.index(name.Fields).isPrepared() && ready
+			ready = ready && b.index(name.Fields).coarse.hasCaughtUp()
 		}
 	}
 	return ready
-}
-
-// isPrepared reports whether the index has covered what its bag held when this was first asked.
-// The bag's present end would be no goal, since updates may keep that ahead of an unhurried build for ever.
-func (x *index) isPrepared() bool {
-	if x.goal == 0 {
-		x.goal = x.bag.sealedEnd()
-	}
-	x.hasMetGoal = x.hasMetGoal || max(x.coarse.covered, x.bag.head) >= x.goal || x.coarse.hasCaughtUp()
-	return x.hasMetGoal
 }
 
 // hasCaughtUp reports whether little is left to index. A build stops short of the tail if the last tuples have been taken.

@@ -3,6 +3,7 @@
 // A threshold picks between two ways to the same answer, such as searching a bag at once or a
 // little in each turn. Tests seldom have enough data to pass the real ones, so they also run
 // with small ones. Nodes of one cluster may differ in this, since no outcome depends on it.
+// So a limit that decides what a logged command does must be a constant.
 package threshold
 
 import "os"

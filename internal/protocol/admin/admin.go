@@ -2,7 +2,10 @@
 // bodies of each. Every command is safe to repeat.
 package admin
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The commands, each with its request and reply body.
 const (
@@ -84,7 +87,12 @@ type NodeStatus struct {
 	Slow string `json:"slow,omitempty"`
 	// Supports is the highest cluster version that the node's program can follow, if it is up.
 	Supports uint32 `json:"supports,omitempty"`
+	// ListedAs is the ID of a silent node that shares its address with another. Shards list it by that.
+	ListedAs string `json:"listed_as,omitempty"`
 }
+
+// Name returns what stands for the node in a ShardStatus.
+func (n NodeStatus) Name() string { return cmp.Or(n.ListedAs, n.Addr) }
 
 // ShardStatus is one Raft group. Leader is empty while it has none.
 type ShardStatus struct {

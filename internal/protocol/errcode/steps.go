@@ -17,3 +17,6 @@ type laterStep struct{ error }
 
 func (e laterStep) Error() string { return withoutPromise.Replace(e.error.Error()) }
 func (e laterStep) Unwrap() error { return e.error }
+
+// CatalogSilent is the message of a command that the catalog has not answered in time.
+const CatalogSilent = "a majority of the nodes that keep the catalog cannot be reached; see `shardline status`"

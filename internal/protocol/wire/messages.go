@@ -321,6 +321,8 @@ type Reply struct {
 	// Move says that this node cannot reach what the request needs. A client that
 	// knows another node reconnects there; the request stays alive here otherwise.
 	Move bool `msg:"move,omitempty"`
+	// Toward may come with Move. These nodes hold what the request needs, and are beyond a partition or dead.
+	Toward []string `msg:"toward,omitempty"`
 	// Again asks for the same request once more. The node had no room to keep it while its shard could not take it.
 	Again bool `msg:"again,omitempty"`
 	// ClusterVersion is set in a connection's first reply after the version has risen.

@@ -1152,8 +1152,8 @@ func (z Refusal) Msgsize() (s int) {
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(34)
-	var zb0001Mask uint64 /* 34 bits */
+	zb0001Len := uint32(35)
+	var zb0001Mask uint64 /* 35 bits */
 	_ = zb0001Mask
 	if z.Code == "" {
 		zb0001Len--
@@ -1171,117 +1171,121 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x20
 	}
-	if z.Again == false {
+	if z.Toward == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.ClusterVersion == 0 {
+	if z.Again == false {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Hint == nil {
+	if z.ClusterVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Stamp == 0 {
+	if z.Hint == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.Space == 0 {
+	if z.Stamp == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400
 	}
-	if z.Tuples == nil {
+	if z.Space == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800
 	}
-	if z.Count == 0 {
+	if z.Tuples == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000
 	}
-	if z.Claims == nil {
+	if z.Count == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000
 	}
-	if z.Notes == nil {
+	if z.Claims == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.Changed == false {
+	if z.Notes == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
-	if z.Claimed == 0 {
+	if z.Changed == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000
 	}
-	if z.Parked == 0 {
+	if z.Claimed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
 	}
-	if z.Cursor == nil {
+	if z.Parked == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x40000
 	}
-	if z.Body == nil {
+	if z.Cursor == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000
 	}
-	if z.Delayed == 0 {
+	if z.Body == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000
 	}
-	if z.Past == 0 {
+	if z.Delayed == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000
 	}
-	if z.Priority == 0 {
+	if z.Past == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000
 	}
-	if z.Reads == nil {
+	if z.Priority == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000
 	}
-	if z.Refusals == nil {
+	if z.Reads == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.ParkedGroups == nil {
+	if z.Refusals == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Later == nil {
+	if z.ParkedGroups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Walked == false {
+	if z.Later == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.FromLoad == false {
+	if z.Walked == false {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.TakenBack == false {
+	if z.FromLoad == false {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Held == nil {
+	if z.TakenBack == false {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Addrs == nil {
+	if z.Held == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.Redirect == false {
+	if z.Addrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Receipt == false {
+	if z.Redirect == false {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
+	}
+	if z.Receipt == false {
+		zb0001Len--
+		zb0001Mask |= 0x400000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1323,16 +1327,24 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Move)
 		}
 		if (zb0001Mask & 0x40) == 0 { // if not omitted
+			// string "toward"
+			o = append(o, 0xa6, 0x74, 0x6f, 0x77, 0x61, 0x72, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Toward)))
+			for za0001 := range z.Toward {
+				o = msgp.AppendString(o, z.Toward[za0001])
+			}
+		}
+		if (zb0001Mask & 0x80) == 0 { // if not omitted
 			// string "again"
 			o = append(o, 0xa5, 0x61, 0x67, 0x61, 0x69, 0x6e)
 			o = msgp.AppendBool(o, z.Again)
 		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "cluster_version"
 			o = append(o, 0xaf, 0x63, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x5f, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "hint"
 			o = append(o, 0xa4, 0x68, 0x69, 0x6e, 0x74)
 			if z.Hint == nil {
@@ -1345,108 +1357,108 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Hint.Reservation)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "stamp"
 			o = append(o, 0xa5, 0x73, 0x74, 0x61, 0x6d, 0x70)
 			o = msgp.AppendUint64(o, z.Stamp)
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "space"
 			o = append(o, 0xa5, 0x73, 0x70, 0x61, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.Space)
 		}
-		if (zb0001Mask & 0x800) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000) == 0 { // if not omitted
 			// string "tuples"
 			o = append(o, 0xa6, 0x74, 0x75, 0x70, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBytes(o, z.Tuples)
 		}
-		if (zb0001Mask & 0x1000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000) == 0 { // if not omitted
 			// string "count"
 			o = append(o, 0xa5, 0x63, 0x6f, 0x75, 0x6e, 0x74)
 			o = msgp.AppendUint64(o, z.Count)
 		}
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "claims"
 			o = append(o, 0xa6, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
-			for za0001 := range z.Claims {
+			for za0002 := range z.Claims {
 				// array header, size 2
 				o = append(o, 0x92)
-				o = msgp.AppendUint32(o, z.Claims[za0001].Shard)
-				o = msgp.AppendUint64(o, z.Claims[za0001].Secret)
+				o = msgp.AppendUint32(o, z.Claims[za0002].Shard)
+				o = msgp.AppendUint64(o, z.Claims[za0002].Secret)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "notes"
 			o = append(o, 0xa5, 0x6e, 0x6f, 0x74, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Notes)))
-			for za0002 := range z.Notes {
-				o, err = z.Notes[za0002].MarshalMsg(o)
+			for za0003 := range z.Notes {
+				o, err = z.Notes[za0003].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0002)
+					err = msgp.WrapError(err, "Notes", za0003)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "changed"
 			o = append(o, 0xa7, 0x63, 0x68, 0x61, 0x6e, 0x67, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Changed)
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "claimed"
 			o = append(o, 0xa7, 0x63, 0x6c, 0x61, 0x69, 0x6d, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Claimed)
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
 			// string "parked"
 			o = append(o, 0xa6, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Parked)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
 			// string "cursor"
 			o = append(o, 0xa6, 0x63, 0x75, 0x72, 0x73, 0x6f, 0x72)
 			o = msgp.AppendBytes(o, z.Cursor)
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000) == 0 { // if not omitted
 			// string "body"
 			o = append(o, 0xa4, 0x62, 0x6f, 0x64, 0x79)
 			o = msgp.AppendBytes(o, z.Body)
 		}
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "delayed"
 			o = append(o, 0xa7, 0x64, 0x65, 0x6c, 0x61, 0x79, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Delayed)
 		}
-		if (zb0001Mask & 0x200000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000) == 0 { // if not omitted
 			// string "past"
 			o = append(o, 0xa4, 0x70, 0x61, 0x73, 0x74)
 			o = msgp.AppendUint8(o, z.Past)
 		}
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "priority"
 			o = append(o, 0xa8, 0x70, 0x72, 0x69, 0x6f, 0x72, 0x69, 0x74, 0x79)
 			o = msgp.AppendUint8(o, z.Priority)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "reads"
 			o = append(o, 0xa5, 0x72, 0x65, 0x61, 0x64, 0x73)
 			o = msgp.AppendBytes(o, z.Reads)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "refusals"
 			o = append(o, 0xa8, 0x72, 0x65, 0x66, 0x75, 0x73, 0x61, 0x6c, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Refusals)))
-			for za0003 := range z.Refusals {
+			for za0004 := range z.Refusals {
 				// check for omitted fields
 				zb0002Len := uint32(3)
 				var zb0002Mask uint8 /* 3 bits */
 				_ = zb0002Mask
-				if z.Refusals[za0003].Index == 0 {
+				if z.Refusals[za0004].Index == 0 {
 					zb0002Len--
 					zb0002Mask |= 0x1
 				}
-				if z.Refusals[za0003].Message == "" {
+				if z.Refusals[za0004].Message == "" {
 					zb0002Len--
 					zb0002Mask |= 0x4
 				}
@@ -1458,76 +1470,76 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 					if (zb0002Mask & 0x1) == 0 { // if not omitted
 						// string "index"
 						o = append(o, 0xa5, 0x69, 0x6e, 0x64, 0x65, 0x78)
-						o = msgp.AppendUint32(o, z.Refusals[za0003].Index)
+						o = msgp.AppendUint32(o, z.Refusals[za0004].Index)
 					}
 					// string "code"
 					o = append(o, 0xa4, 0x63, 0x6f, 0x64, 0x65)
-					o = msgp.AppendString(o, z.Refusals[za0003].Code)
+					o = msgp.AppendString(o, z.Refusals[za0004].Code)
 					if (zb0002Mask & 0x4) == 0 { // if not omitted
 						// string "message"
 						o = append(o, 0xa7, 0x6d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
-						o = msgp.AppendString(o, z.Refusals[za0003].Message)
+						o = msgp.AppendString(o, z.Refusals[za0004].Message)
 					}
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "parked_groups"
 			o = append(o, 0xad, 0x70, 0x61, 0x72, 0x6b, 0x65, 0x64, 0x5f, 0x67, 0x72, 0x6f, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.ParkedGroups)))
-			for za0004 := range z.ParkedGroups {
-				o = msgp.AppendUint32(o, z.ParkedGroups[za0004])
-			}
-		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "later"
-			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
-			for za0005 := range z.Later {
-				o = msgp.AppendBytes(o, z.Later[za0005])
+			for za0005 := range z.ParkedGroups {
+				o = msgp.AppendUint32(o, z.ParkedGroups[za0005])
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "later"
+			o = append(o, 0xa5, 0x6c, 0x61, 0x74, 0x65, 0x72)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Later)))
+			for za0006 := range z.Later {
+				o = msgp.AppendBytes(o, z.Later[za0006])
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "walked"
 			o = append(o, 0xa6, 0x77, 0x61, 0x6c, 0x6b, 0x65, 0x64)
 			o = msgp.AppendBool(o, z.Walked)
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "from_load"
 			o = append(o, 0xa9, 0x66, 0x72, 0x6f, 0x6d, 0x5f, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendBool(o, z.FromLoad)
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "taken_back"
 			o = append(o, 0xaa, 0x74, 0x61, 0x6b, 0x65, 0x6e, 0x5f, 0x62, 0x61, 0x63, 0x6b)
 			o = msgp.AppendBool(o, z.TakenBack)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "held"
 			o = append(o, 0xa4, 0x68, 0x65, 0x6c, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
-			for za0006 := range z.Held {
-				o, err = z.Held[za0006].MarshalMsg(o)
+			for za0007 := range z.Held {
+				o, err = z.Held[za0007].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006)
+					err = msgp.WrapError(err, "Held", za0007)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "addrs"
 			o = append(o, 0xa5, 0x61, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Addrs)))
-			for za0007 := range z.Addrs {
-				o = msgp.AppendString(o, z.Addrs[za0007])
+			for za0008 := range z.Addrs {
+				o = msgp.AppendString(o, z.Addrs[za0008])
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "redirect"
 			o = append(o, 0xa8, 0x72, 0x65, 0x64, 0x69, 0x72, 0x65, 0x63, 0x74)
 			o = msgp.AppendBool(o, z.Redirect)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "receipt"
 			o = append(o, 0xa7, 0x72, 0x65, 0x63, 0x65, 0x69, 0x70, 0x74)
 			o = msgp.AppendBool(o, z.Receipt)
@@ -1621,6 +1633,25 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Move")
 				return
 			}
+		case "toward":
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Toward")
+				return
+			}
+			if cap(z.Toward) >= int(zb0003) {
+				z.Toward = (z.Toward)[:zb0003]
+			} else {
+				z.Toward = make([]string, zb0003)
+			}
+			for za0001 := range z.Toward {
+				z.Toward[za0001], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Toward", za0001)
+					return
+				}
+			}
 		case "again":
 			z.Again, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -1644,14 +1675,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Hint == nil {
 					z.Hint = new(Attempt)
 				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Hint")
 					return
 				}
-				if zb0003 != 3 {
-					err = msgp.ArrayError{Wanted: 3, Got: zb0003}
+				if zb0004 != 3 {
+					err = msgp.ArrayError{Wanted: 3, Got: zb0004}
 					return
 				}
 				z.Hint.Number, bts, err = msgp.ReadUint32Bytes(bts)
@@ -1695,55 +1726,55 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "claims":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Claims")
 				return
 			}
-			if cap(z.Claims) >= int(zb0004) {
-				z.Claims = (z.Claims)[:zb0004]
+			if cap(z.Claims) >= int(zb0005) {
+				z.Claims = (z.Claims)[:zb0005]
 			} else {
-				z.Claims = make([]ClaimID, zb0004)
+				z.Claims = make([]ClaimID, zb0005)
 			}
-			for za0001 := range z.Claims {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0002 := range z.Claims {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001)
+					err = msgp.WrapError(err, "Claims", za0002)
 					return
 				}
-				if zb0005 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0005}
+				if zb0006 != 2 {
+					err = msgp.ArrayError{Wanted: 2, Got: zb0006}
 					return
 				}
-				z.Claims[za0001].Shard, bts, err = msgp.ReadUint32Bytes(bts)
+				z.Claims[za0002].Shard, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Shard")
+					err = msgp.WrapError(err, "Claims", za0002, "Shard")
 					return
 				}
-				z.Claims[za0001].Secret, bts, err = msgp.ReadUint64Bytes(bts)
+				z.Claims[za0002].Secret, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Claims", za0001, "Secret")
+					err = msgp.WrapError(err, "Claims", za0002, "Secret")
 					return
 				}
 			}
 		case "notes":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Notes")
 				return
 			}
-			if cap(z.Notes) >= int(zb0006) {
-				z.Notes = (z.Notes)[:zb0006]
+			if cap(z.Notes) >= int(zb0007) {
+				z.Notes = (z.Notes)[:zb0007]
 			} else {
-				z.Notes = make([]Note, zb0006)
+				z.Notes = make([]Note, zb0007)
 			}
-			for za0002 := range z.Notes {
-				bts, err = z.Notes[za0002].UnmarshalMsg(bts)
+			for za0003 := range z.Notes {
+				bts, err = z.Notes[za0003].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Notes", za0002)
+					err = msgp.WrapError(err, "Notes", za0003)
 					return
 				}
 			}
@@ -1802,94 +1833,94 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "refusals":
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Refusals")
 				return
 			}
-			if cap(z.Refusals) >= int(zb0007) {
-				z.Refusals = (z.Refusals)[:zb0007]
+			if cap(z.Refusals) >= int(zb0008) {
+				z.Refusals = (z.Refusals)[:zb0008]
 			} else {
-				z.Refusals = make([]Refusal, zb0007)
+				z.Refusals = make([]Refusal, zb0008)
 			}
-			for za0003 := range z.Refusals {
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			for za0004 := range z.Refusals {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Refusals", za0003)
+					err = msgp.WrapError(err, "Refusals", za0004)
 					return
 				}
-				for zb0008 > 0 {
-					zb0008--
+				for zb0009 > 0 {
+					zb0009--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Refusals", za0003)
+						err = msgp.WrapError(err, "Refusals", za0004)
 						return
 					}
 					switch msgp.UnsafeString(field) {
 					case "index":
-						z.Refusals[za0003].Index, bts, err = msgp.ReadUint32Bytes(bts)
+						z.Refusals[za0004].Index, bts, err = msgp.ReadUint32Bytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0003, "Index")
+							err = msgp.WrapError(err, "Refusals", za0004, "Index")
 							return
 						}
 					case "code":
-						z.Refusals[za0003].Code, bts, err = msgp.ReadStringBytes(bts)
+						z.Refusals[za0004].Code, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0003, "Code")
+							err = msgp.WrapError(err, "Refusals", za0004, "Code")
 							return
 						}
 					case "message":
-						z.Refusals[za0003].Message, bts, err = msgp.ReadStringBytes(bts)
+						z.Refusals[za0004].Message, bts, err = msgp.ReadStringBytes(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0003, "Message")
+							err = msgp.WrapError(err, "Refusals", za0004, "Message")
 							return
 						}
 					default:
 						bts, err = msgp.Skip(bts)
 						if err != nil {
-							err = msgp.WrapError(err, "Refusals", za0003)
+							err = msgp.WrapError(err, "Refusals", za0004)
 							return
 						}
 					}
 				}
 			}
 		case "parked_groups":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "ParkedGroups")
 				return
 			}
-			if cap(z.ParkedGroups) >= int(zb0009) {
-				z.ParkedGroups = (z.ParkedGroups)[:zb0009]
+			if cap(z.ParkedGroups) >= int(zb0010) {
+				z.ParkedGroups = (z.ParkedGroups)[:zb0010]
 			} else {
-				z.ParkedGroups = make([]uint32, zb0009)
+				z.ParkedGroups = make([]uint32, zb0010)
 			}
-			for za0004 := range z.ParkedGroups {
-				z.ParkedGroups[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+			for za0005 := range z.ParkedGroups {
+				z.ParkedGroups[za0005], bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "ParkedGroups", za0004)
+					err = msgp.WrapError(err, "ParkedGroups", za0005)
 					return
 				}
 			}
 		case "later":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Later")
 				return
 			}
-			if cap(z.Later) >= int(zb0010) {
-				z.Later = (z.Later)[:zb0010]
+			if cap(z.Later) >= int(zb0011) {
+				z.Later = (z.Later)[:zb0011]
 			} else {
-				z.Later = make([][]byte, zb0010)
+				z.Later = make([][]byte, zb0011)
 			}
-			for za0005 := range z.Later {
-				z.Later[za0005], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0005])
+			for za0006 := range z.Later {
+				z.Later[za0006], bts, err = msgp.ReadBytesBytes(bts, z.Later[za0006])
 				if err != nil {
-					err = msgp.WrapError(err, "Later", za0005)
+					err = msgp.WrapError(err, "Later", za0006)
 					return
 				}
 			}
@@ -1912,40 +1943,40 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "held":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Held")
 				return
 			}
-			if cap(z.Held) >= int(zb0011) {
-				z.Held = (z.Held)[:zb0011]
+			if cap(z.Held) >= int(zb0012) {
+				z.Held = (z.Held)[:zb0012]
 			} else {
-				z.Held = make([]Holding, zb0011)
+				z.Held = make([]Holding, zb0012)
 			}
-			for za0006 := range z.Held {
-				bts, err = z.Held[za0006].UnmarshalMsg(bts)
+			for za0007 := range z.Held {
+				bts, err = z.Held[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Held", za0006)
+					err = msgp.WrapError(err, "Held", za0007)
 					return
 				}
 			}
 		case "addrs":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0013 uint32
+			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Addrs")
 				return
 			}
-			if cap(z.Addrs) >= int(zb0012) {
-				z.Addrs = (z.Addrs)[:zb0012]
+			if cap(z.Addrs) >= int(zb0013) {
+				z.Addrs = (z.Addrs)[:zb0013]
 			} else {
-				z.Addrs = make([]string, zb0012)
+				z.Addrs = make([]string, zb0013)
 			}
-			for za0007 := range z.Addrs {
-				z.Addrs[za0007], bts, err = msgp.ReadStringBytes(bts)
+			for za0008 := range z.Addrs {
+				z.Addrs[za0008], bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Addrs", za0007)
+					err = msgp.WrapError(err, "Addrs", za0008)
 					return
 				}
 			}
@@ -1981,31 +2012,35 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
-	s += 5 + msgp.BoolSize + 6 + msgp.BoolSize + 16 + msgp.Uint32Size + 5
+	s += 5 + msgp.BoolSize + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Toward {
+		s += msgp.StringPrefixSize + len(z.Toward[za0001])
+	}
+	s += 6 + msgp.BoolSize + 16 + msgp.Uint32Size + 5
 	if z.Hint == nil {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
 	}
 	s += 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Tuples) + 6 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize + (len(z.Claims) * (14 + msgp.Uint32Size + msgp.Uint64Size)) + 6 + msgp.ArrayHeaderSize
-	for za0002 := range z.Notes {
-		s += z.Notes[za0002].Msgsize()
+	for za0003 := range z.Notes {
+		s += z.Notes[za0003].Msgsize()
 	}
 	s += 8 + msgp.BoolSize + 8 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.BytesPrefixSize + len(z.Cursor) + 5 + msgp.BytesPrefixSize + len(z.Body) + 8 + msgp.Uint64Size + 5 + msgp.Uint8Size + 9 + msgp.Uint8Size + 6 + msgp.BytesPrefixSize + len(z.Reads) + 9 + msgp.ArrayHeaderSize
-	for za0003 := range z.Refusals {
-		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0003].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0003].Message)
+	for za0004 := range z.Refusals {
+		s += 1 + 6 + msgp.Uint32Size + 5 + msgp.StringPrefixSize + len(z.Refusals[za0004].Code) + 8 + msgp.StringPrefixSize + len(z.Refusals[za0004].Message)
 	}
 	s += 14 + msgp.ArrayHeaderSize + (len(z.ParkedGroups) * (msgp.Uint32Size)) + 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Later {
-		s += msgp.BytesPrefixSize + len(z.Later[za0005])
+	for za0006 := range z.Later {
+		s += msgp.BytesPrefixSize + len(z.Later[za0006])
 	}
 	s += 7 + msgp.BoolSize + 10 + msgp.BoolSize + 11 + msgp.BoolSize + 5 + msgp.ArrayHeaderSize
-	for za0006 := range z.Held {
-		s += z.Held[za0006].Msgsize()
+	for za0007 := range z.Held {
+		s += z.Held[za0007].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0007 := range z.Addrs {
-		s += msgp.StringPrefixSize + len(z.Addrs[za0007])
+	for za0008 := range z.Addrs {
+		s += msgp.StringPrefixSize + len(z.Addrs[za0008])
 	}
 	s += 9 + msgp.BoolSize + 8 + msgp.BoolSize
 	return

@@ -108,7 +108,8 @@ func (f Folder) addFirstToken(file *nodeFile, grant Grant, addrs []string, fileN
 
 // Renew gives the node file a new key and certificate, for the same hosts and any
 // further ones. Connection files stay valid. With addrs, the nodes have moved there, and the
-// folder's two connection files say so.
+// folder's two connection files say so. They do even if the authority's key has been put away, since
+// the libraries can reach a node at a host that its certificate does not name.
 func (f Folder) Renew(addrs, moreHosts []string, validity time.Duration) error {
 	moreHosts, err := appendHosts(slices.Clone(moreHosts), addrs)
 	if err != nil {
@@ -119,7 +120,9 @@ func (f Folder) Renew(addrs, moreHosts []string, validity time.Duration) error {
 		return err
 	}
 	authorityKey, err := os.ReadFile(f.Path(AuthorityKeyFile))
-	if err != nil {
+	if err != nil && len(addrs) > 0 {
+		return partlyWritten(f.setAddrs(WorkerFile, addrs), f.setAddrs(AdminFile, addrs), fmt.Errorf("the certificate was not renewed: %w", err))
+	} else if err != nil {
 		return err
 	}
 	hosts, err := keyPair{[]byte(file.Certificate), []byte(file.Key)}.hosts()

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"errors"
 
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -11,16 +10,10 @@ import (
 // A library keeps a listing's space from page to page. Over HTTP the cursor must do that, since a name
 // may stand for another space by the next page, and each session remembers its own ID for it.
 
-// inSpace starts a cursor that has a space's ID before the gateway's cursor, whose first byte is zero.
-const inSpace = 0xff
-
 // readCursor leaves the cursor's space in Space, if it has one.
 func readCursor(m *members, r *wire.Request) {
 	cursor, err := base64.RawURLEncoding.DecodeString(m.text("cursor"))
-	if len(cursor) > 9 && cursor[0] == inSpace {
-		r.Space, cursor = binary.BigEndian.Uint64(cursor[1:]), cursor[9:]
-	}
-	if r.Cursor = cursor; err != nil {
+	if r.Space, r.Cursor = wire.UnpinCursor(cursor); err != nil {
 		m.fail("cursor", errors.New("it is not one that an earlier page returned"))
 	}
 }
@@ -33,7 +26,7 @@ func readWalk(m *members, r *wire.Request) {
 
 // pinCursor adds the space to a reply's cursor, once no node is of a release that would refuse that.
 func (x *exchange) pinCursor(request *wire.Request, reply *wire.Reply) {
-	if len(reply.Cursor) > 0 && x.session.ClusterVersion() >= wire.Version3 {
-		reply.Cursor = append(binary.BigEndian.AppendUint64([]byte{inSpace}, request.Space), reply.Cursor...)
+	if x.session.ClusterVersion() >= wire.Version3 {
+		reply.Cursor = wire.PinCursor(request.Space, reply.Cursor)
 	}
 }

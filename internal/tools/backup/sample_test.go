@@ -189,14 +189,18 @@ func (s sample) check(t *testing.T, client *shardline.Client) {
 	s.checkJobs(t, keyed)
 	for kind := range poseKinds {
 		pattern := shardline.Pattern{fmt.Sprint("pose", kind), shardline.Int, shardline.Float, shardline.String}
-		var poses []shardline.Tuple
-		for more := true; more; { // a batch may end early, at a block that is not in memory
-			batch, err := client.Space(s.Space).InpMany(bounded(t), pattern, 100)
-			require.NoError(t, err)
-			poses, more = append(poses, batch...), len(batch) > 0
-		}
-		require.ElementsMatch(t, s.poses(kind), poses)
+		require.ElementsMatch(t, s.poses(kind), takeAll(t, client.Space(s.Space), pattern))
 	}
+}
+
+// takeAll takes until there is no match, since a batch may end early, at a block that is not in memory.
+func takeAll(t *testing.T, client *shardline.Client, pattern shardline.Pattern) (taken []shardline.Tuple) {
+	for more := true; more; {
+		batch, err := client.InpMany(bounded(t), pattern, 100)
+		require.NoError(t, err)
+		taken, more = append(taken, batch...), len(batch) > 0
+	}
+	return taken
 }
 
 func (s sample) checkJobs(t *testing.T, keyed *shardline.Client) {

@@ -367,10 +367,8 @@ func (s *sampleV3) writeMovedNumbers(t *testing.T, in sampleSpace) {
 func (s *sampleV3) checkMovedNumbers(t *testing.T, in sampleSpace) {
 	target := s.open(t, in.Client, movedTo)
 	require.True(t, target.call(t, wire.Request{Op: wire.OpMove, Pattern: encode(t, loadedRows...), ToSpace: in.raw.ID, StopAtLoads: true}).FromLoad)
-	moved, err := target.InpMany(bounded(t), loadedRows, 3)
-	require.NoError(t, err)
-	require.Equal(t, []shardline.Tuple{{"row", int64(0), "CCO"}, {"row", int64(1), "CCN"}}, moved)
-	_, err = target.load(bounded(t), t, "more.csv", "smiles\nCCCl\n", numberedRows)
+	require.Equal(t, []shardline.Tuple{{"row", int64(0), "CCO"}, {"row", int64(1), "CCN"}}, takeAll(t, target.Client, loadedRows))
+	_, err := target.load(bounded(t), t, "more.csv", "smiles\nCCCl\n", numberedRows)
 	require.NoError(t, err)
 	require.Equal(t, []shardline.Tuple{{"row", int64(2), "CCCl"}}, scan(t, target.Client, loadedRows...))
 }

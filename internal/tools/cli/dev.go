@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,8 @@ stays down until "shardline serve --data DIR/node<i>" starts it again.`,
 		}
 		outliveClosedPipes()
 		options.Args = args
-		if credentials != "" {
+		// The probes of readiness need TLS whenever the nodes do.
+		if credentials = cmp.Or(credentials, options.Credentials()); credentials != "" {
 			node, err := auth.LoadNode(credentials)
 			if err != nil {
 				return err

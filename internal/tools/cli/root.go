@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -16,8 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/errcode"
 )
 
-// Version is set by release builds with -ldflags "-X". Other builds report the module's version.
-var Version string
+// version is the release's number, which clients/python/pyproject.toml states too.
+const version = "0.3.0"
 
 // The exit codes. docs/cli.md lists them.
 const (
@@ -86,7 +85,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shardline",
 		Short:         "A sharded, replicated tuple space for parallel programs",
-		Version:       version(),
+		Version:       version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -114,11 +113,4 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		cmd.GroupID = title
 		root.AddCommand(cmd)
 	}
-}
-
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && Version == "" {
-		return info.Main.Version
-	}
-	return Version
 }

@@ -131,7 +131,7 @@ func (o *serveOptions) serve(cmd *cobra.Command, kept *pflag.FlagSet) error {
 	if damage != nil {
 		log.Warn("using only the flags that were given", "cause", damage)
 	}
-	node.Log, o.config.Version = log, version()
+	node.Log, o.config.Version = log, version
 	hasStarted := false
 	o.config.Opened = func() error {
 		if err := checkFolders(); err != nil { // Another user may have made a missing folder meanwhile.

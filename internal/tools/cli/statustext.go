@@ -70,7 +70,7 @@ func (r *statusReport) nodesText() string {
 			state += ", disk full"
 		}
 		*rows = append(*rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%d\t%.0f",
-			node.Addr, state, cmp.Or(indent(node.Zone), "-"), leads[node.Addr], holds[node.Addr], load[node.Addr]))
+			node.Addr, state, cmp.Or(indent(node.Zone), "-"), leads[node.Name()], holds[node.Name()], load[node.Name()]))
 	}
 	return fmt.Sprintf("%d of %d nodes are up, and %d of %d shards have a leader. The cluster version is %d.%s\n\n%s",
 		len(up), len(r.Nodes), len(r.Shards)-leads[""], len(r.Shards), wire.OrVersion1(r.ClusterVersion), caveat,

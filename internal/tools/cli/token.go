@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,16 +66,36 @@ func (f *clientFlags) withTokens(cmd *cobra.Command, do func(context.Context, *t
 
 var errTokensChanged = errors.New("another command changed the tokens first")
 
-// list turns to other nodes while the catalog is silent, since it may be only this node that is cut off.
-func (m *tokenManager) list(ctx context.Context) error {
-	const mostNodes = 4
-	err := m.Admin(ctx, admin.ListSettings, nil, &m.settings)
-	for tried := 1; tried < mostNodes && ctx.Err() == nil && errors.Is(err, &errcode.Error{Code: errcode.Timeout}); tried++ {
-		m.Leave()
-		if again := m.Admin(ctx, admin.ListSettings, nil, &m.settings); again == nil || ctx.Err() == nil {
-			err = again
+// adminSession is the part of a session that listSettings uses.
+type adminSession interface {
+	Admin(ctx context.Context, command string, request, reply any) error
+	Leave()
+}
+
+// listSettings turns to other nodes while the catalog is silent, since it may be only this node that is cut off.
+// The tries share the 5 s after which a command says so, and the last is the longest, for a catalog that is only slow.
+func listSettings(ctx context.Context, nodes adminSession) (settings []admin.Setting, err error) {
+	var failure error
+	for i, wait := range []time.Duration{time.Second, time.Second, time.Second, 2 * time.Second} {
+		if i > 0 {
+			nodes.Leave()
+		}
+		try, cancel := context.WithTimeout(ctx, wait)
+		err = nodes.Admin(try, admin.ListSettings, nil, &settings)
+		inTime := try.Err() == nil
+		cancel()
+		switch {
+		case err == nil || inTime || ctx.Err() != nil:
+			return settings, err
+		case errors.Is(err, &errcode.Error{Code: errcode.OutcomeUnknown}): // a node has had the request
+			failure = errcode.New(errcode.Timeout, errcode.CatalogSilent)
 		}
 	}
+	return nil, cmp.Or(failure, err)
+}
+
+func (m *tokenManager) list(ctx context.Context) (err error) {
+	m.settings, err = listSettings(ctx, m.Session)
 	m.records = auth.Records(m.settings)
 	for _, record := range m.records {
 		if !record.Revoked() {

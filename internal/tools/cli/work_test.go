@@ -135,7 +135,10 @@ func badProgram(s *shell) {
 
 func wrongPattern(s *shell) {
 	s.ok("out", `("job", "1", "a")`, `("late", 1)`)
-	// Each of these waits half a minute for a first job.
+	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
+	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
+	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
+	// Each of these waits half a minute for a first job. The last would name the late job if that still waited.
 	waiting := map[string]*process{}
 	for pattern, advice := range map[string]string{
 		jobs:                        `the tuples there are ("job", ?string, ?string)`,
@@ -144,9 +147,6 @@ func wrongPattern(s *shell) {
 	} {
 		waiting[advice] = s.start("work", pattern, "--until-done", "--", "true")
 	}
-	// Once the pattern has had a job, a worker that comes late has only missed the campaign.
-	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
-	s.ok("work", `("late", ?int)`, "--until-done", "--", "true")
 	for advice, worker := range waiting {
 		require.Empty(s, worker.exits(1))
 		require.Contains(s, worker.stderr.String(), advice)

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shardline/shardline/internal/client/session"
@@ -9,12 +10,14 @@ import (
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
+// Each bag costs five probes of every shard for each further field, so beyond mostProbedBags a scan finds the bags.
+const mostProbedBags = 32
+
+var errManyBags = errors.New("too many bags to probe")
+
 // FindBags makes the export cover the waiting tuples that differ from its pattern only by
 // int against float, as a score of -11 does from one of -7.5. It returns a tuple for each
 // bag that stays left out because a field has another type than the pattern's.
-//
-// It settles one field at a time with probes that leave the later ones open, so the
-// number of requests grows with the bags that exist, and not with those that could.
 func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 	var typed []int
 	open := slices.Clone(e.Pattern.Fields)
@@ -25,9 +28,32 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 			open[i] = tuple.Field{Kind: f.Kind, Wild: true} // a value would make the probe build an index
 		}
 	}
-	found := [][]tuple.Field{open}
+	found, strays, err := e.probeBags(ctx, open, typed)
+	if errors.Is(err, errManyBags) {
+		found, strays, err = e.scanBags(ctx, open, typed)
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.Bags, e.widened = nil, true
+	for _, fields := range found {
+		bag := slices.Clone(e.Pattern.Fields)
+		for _, i := range typed {
+			bag[i].Kind = fields[i].Kind
+		}
+		e.Bags = append(e.Bags, tuple.AppendFields(nil, bag))
+	}
+	return strays, nil
+}
+
+// probeBags settles one typed field at a time with probes that leave the later ones open, so the
+// number of requests grows with the bags that exist, and not with those that could.
+func (e *Export) probeBags(ctx context.Context, open []tuple.Field, typed []int) (found [][]tuple.Field, strays [][]byte, err error) {
+	found = [][]tuple.Field{open}
 	for _, i := range typed {
-		wanted := e.Pattern.Fields[i].Kind
+		if len(found) > mostProbedBags {
+			return nil, nil, errManyBags
+		}
 		var probes, narrowed [][]tuple.Field
 		var replies []session.Awaited
 		for _, fields := range found {
@@ -41,9 +67,9 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 		for n, probe := range probes {
 			switch reply, err := replies[n](); {
 			case err != nil:
-				return nil, err
+				return nil, nil, err
 			case len(reply.Tuples) == 0:
-			case probe[i].Kind == wanted, isNumber(probe[i].Kind) && isNumber(wanted):
+			case e.covers(i, probe[i].Kind):
 				narrowed = append(narrowed, probe)
 			default:
 				strays = append(strays, reply.Tuples)
@@ -51,15 +77,57 @@ func (e *Export) FindBags(ctx context.Context) (strays [][]byte, err error) {
 		}
 		found = narrowed
 	}
-	e.Bags, e.widened = nil, true
-	for _, fields := range found {
-		bag := slices.Clone(e.Pattern.Fields)
+	return found, strays, nil
+}
+
+// scanBags finds what probeBags would, by reading every match of open.
+func (e *Export) scanBags(ctx context.Context, open []tuple.Field, typed []int) (found [][]tuple.Field, strays [][]byte, err error) {
+	seen := map[string]bool{}
+	var fields []tuple.Field
+	var kinds []byte
+	note := func(match []byte) {
+		fields, kinds = tuple.Fields(match, fields), kinds[:0]
+		isStray := false
 		for _, i := range typed {
-			bag[i].Kind = fields[i].Kind
+			kinds = append(kinds, byte(fields[i].Kind))
+			if isStray = !e.covers(i, fields[i].Kind); isStray {
+				break
+			}
 		}
-		e.Bags = append(e.Bags, tuple.AppendFields(nil, bag))
+		switch {
+		case seen[string(kinds)]:
+			return
+		case isStray:
+			strays = append(strays, slices.Clone(match))
+		default:
+			found = append(found, slices.Clone(fields))
+		}
+		seen[string(kinds)] = true
 	}
-	return strays, nil
+	scan := func() error {
+		for page, err := range e.Space.Scan(ctx, wire.Waiting, tuple.AppendFields(nil, open)) {
+			if err != nil {
+				return err
+			}
+			for rest := page.Tuples; len(rest) > 0; {
+				var match []byte
+				match, rest = tuple.Cut(rest)
+				note(match)
+			}
+		}
+		return nil
+	}
+	for tries := 1; ; tries++ {
+		if err := scan(); !mayScanAgain(err, tries) {
+			return found, strays, err
+		}
+	}
+}
+
+// covers reports whether the export takes tuples that have this kind in a field.
+func (e *Export) covers(field int, kind tuple.Kind) bool {
+	wanted := e.Pattern.Fields[field].Kind
+	return kind == wanted || isNumber(kind) && isNumber(wanted)
 }
 
 func isNumber(kind tuple.Kind) bool { return kind == tuple.Int || kind == tuple.Float }

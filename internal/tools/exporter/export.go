@@ -73,8 +73,12 @@ func (e Export) Write(ctx context.Context, w io.Writer) (count uint64, err error
 	return count, writer.Close()
 }
 
-// scanTries is how often an export to a file may lose its place before it fails.
+// scanTries is how often a scan that can start again may lose its place before it fails.
 const scanTries = 5
+
+func mayScanAgain(err error, tries int) bool {
+	return tries < scanTries && errors.Is(err, &errcode.Error{Code: errcode.ScanLost})
+}
 
 // WriteFile is Write to a file that appears only once it is whole. If its scan is lost, it starts again.
 func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err error) {
@@ -88,7 +92,7 @@ func (e Export) WriteFile(ctx context.Context, path string) (count uint64, err e
 			count, err = e.Write(ctx, w)
 			return err
 		})
-		if !canRepeat || tries == scanTries || !errors.Is(err, &errcode.Error{Code: errcode.ScanLost}) {
+		if !canRepeat || !mayScanAgain(err, tries) {
 			return count, err
 		}
 	}

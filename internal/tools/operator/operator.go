@@ -146,7 +146,13 @@ func (o Operator) find(name string) (member machine, up bool, err error) {
 	if len(nodes) == 1 {
 		named = func(m admin.Member) bool { return m.ID == nodes[0].ID }
 	}
+	silent := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool {
+		return !node.Up && slices.ContainsFunc(members, func(m admin.Member) bool { return m.ID == node.ID && m.Replicas > 0 })
+	})
 	switch i := slices.IndexFunc(members, named); {
+	case i >= 0 && members[i].State == admin.Removed && len(nodes) == 0 && isAddr(name) && silent >= 0:
+		return member, false, fmt.Errorf("node %s at %s has been removed already, but the node that is listed at %s does not answer, and may have moved there since; "+
+			"name the one that you mean by that address or ID", members[i].ID, name, status.Nodes[silent].Addr)
 	case i >= 0:
 		// The name may be the address that the node has just left, so its ID decides whether it is up.
 		up = slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == members[i].ID && node.Up })

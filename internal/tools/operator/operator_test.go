@@ -25,3 +25,21 @@ func TestALiveNodeIsNotRemovedByEitherOfItsAddresses(t *testing.T) {
 		require.ErrorContains(t, moved.Remove(addr), "is up and not drained", addr)
 	}
 }
+
+func TestARemovedNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere(t *testing.T) {
+	const former, other = "00000000000000a1", "00000000000000b2"
+	var otherIsUp bool
+	o := Operator{Ask: func(command string, _, reply any) error {
+		switch command {
+		case admin.ListMembers:
+			*reply.(*[]admin.Member) = []admin.Member{{ID: other, Addr: "b:7400", State: admin.Active, Replicas: 3}, {ID: former, Addr: "a:7400", State: admin.Removed}}
+		case admin.GetStatus:
+			*reply.(*admin.Status) = admin.Status{Nodes: []admin.NodeStatus{{ID: other, Addr: "b:7400", Up: otherIsUp}}}
+		}
+		return nil
+	}}
+	require.ErrorContains(t, o.Remove("a:7400"), "b:7400")
+	require.NoError(t, o.Remove(former))
+	otherIsUp = true
+	require.NoError(t, o.Remove("a:7400"))
+}

@@ -153,7 +153,7 @@ func judgeHeader(row sampled, body []sampled) verdict {
 	case seen.certain > 0 && seen.telling > 0 && seen.values == 0:
 		return unsure
 	case seen.certain > 0:
-		return isData
+		return seen.dataUnlessAbbreviated(row, body)
 	case seen.constant > 0:
 		return seen.judgeExport(row)
 	case seen.gaps > 0 && seen.telling == 0 && seen.known < 2 && !isPlainName(row.cell(0)):
@@ -163,12 +163,41 @@ func judgeHeader(row sampled, body []sampled) verdict {
 	case seen.known+seen.overValues+seen.misplaced > 0:
 		return unsure
 	case asData || seen.irregular > 0:
-		return isData
+		return seen.dataUnlessAbbreviated(row, body)
 	case seen.overCodes > 0 && len(row.cells) > 1:
 		return isHeader
 	default:
 		return unsure
 	}
+}
+
+// dataUnlessAbbreviated doubts a row of text that looks like data only by its spelling, as drug,BBB does.
+// No cell of such a row is built as most of its column is, and one is a likely name or all are plain words.
+func (seen *evidence) dataUnlessAbbreviated(row sampled, body []sampled) verdict {
+	isName := func(text string) bool {
+		return nameShape.MatchString(text) && isLikelyName(strings.ToLower(text), false)
+	}
+	hasName := false
+	for i := range row.cells {
+		text := row.cell(i)
+		if seen.values > 0 || share(body, i, func(cell string) bool { return isBuiltAs(text, cell) }) >= 0.5 {
+			return isData
+		}
+		hasName = hasName || isName(text) && share(body, i, isName) < 0.5
+	}
+	if hasName || !slices.ContainsFunc(row.cells, isIrregular) {
+		return unsure
+	}
+	return isData
+}
+
+// isBuiltAs reports whether text and cell differ only by digits, or are both molecules, files of one type, or codes
+// that could name no column. The answers N and no are only spelled like molecules.
+func isBuiltAs(text, cell string) bool {
+	return namesAlike(cell, strings.ToLower(text)) ||
+		isMolecule(text) && isMolecule(cell) && !strings.EqualFold(cell, "n") && !strings.EqualFold(cell, "no") ||
+		path.Ext(text) != "" && path.Ext(text) == path.Ext(cell) ||
+		isIrregular(text) && isIrregular(cell) && !nameShape.MatchString(text)
 }
 
 // isMarkedHeader knows the header of an export that calls its first column by the tuples' name. It has that name in quotes.

@@ -22,18 +22,19 @@ func provesHeader(row sampled, body []sampled) bool {
 	for i := range row.cells {
 		text := strings.ToLower(row.cell(i))
 		isUnlikeColumn := func() bool { return share(body, i, func(cell string) bool { return namesAlike(cell, text) }) == 0 }
-		mayBeRemark := holdsValues(body, i) || i > 0 && holdsMolecules(body, i)
+		overValues, overMolecules := holdsValues(body, i), holdsMolecules(body, i)
+		mayBeRemark := overValues || i > 0 && overMolecules
 		switch {
-		case isMissing([]byte(row.cell(i))), isValue(text), failureMark.MatchString(text), slices.Contains(failureWords, text):
-		case isNameOf(isUsualWord, text, mayBeRemark) && isUnlikeColumn():
+		case isMissing([]byte(row.cell(i))), isValue(text), isFailure(text):
+		case isNameOf(isUsualWord, text, mayBeRemark) && (!mayBeRemark || !opensWithFailure(text)) && isUnlikeColumn():
 			return true
-		case holdsValues(body, i) && (text == "n" || quantityShape.MatchString(row.cell(i)) && !opensRemark(text)):
+		case overValues && (text == "n" || quantityShape.MatchString(row.cell(i)) && !opensRemark(text)):
 			return true
 		default:
 			if isLikelyName(text, mayBeRemark) && isUnlikeColumn() {
 				likely[text] = true
 			}
-			if holdsValues(body, i) || holdsMolecules(body, i) || i == 0 && headsTupleNames(text, body) {
+			if overValues || overMolecules || i == 0 && headsTupleNames(text, body) {
 				odd[text] = true
 			}
 		}
@@ -80,6 +81,16 @@ func wordsOf(text string) []string {
 func opensRemark(text string) bool {
 	words := wordsOf(text)
 	return len(words) > 0 && remarkOpeners[words[0]]
+}
+
+func isFailure(text string) bool {
+	return failureMark.MatchString(text) || slices.Contains(failureWords, text)
+}
+
+// opensWithFailure reports whether text in lower case is built as invalid_smiles is.
+func opensWithFailure(text string) bool {
+	words := wordsOf(text)
+	return len(words) > 0 && isFailure(words[0])
 }
 
 // isAbbreviation reports whether text is no usual name, and is in capitals or has a digit inside, as JAK2, H2O and sto-3g do.

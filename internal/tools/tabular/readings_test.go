@@ -131,6 +131,19 @@ func TestOneLikelyNameMakesNoHeader(t *testing.T) {
 	}
 }
 
+func TestARemarkThatOpensWithAFailureIsNoUsualName(t *testing.T) {
+	for _, remark := range []string{"invalid_smiles", "missing_file", "FAILED_RUN", "unknown-atom"} {
+		checkOutcomes(t, []outcome{
+			{file: "aspirin," + remark + "\ncaffeine,60\nibuprofen,80\n", refusal: askHeader},
+			{file: "aspirin," + remark + "\ncaffeine,CCO\nibuprofen,CCN\n", refusal: askHeader},
+		})
+	}
+	checkOutcomes(t, []outcome{
+		{file: "algorithm,error_count\nnewton,60\nsecant,80\n", rows: `("newton", 60)("secant", 80)`},
+		{file: "fruit,unit_price\npear,60\nplum,80\n", rows: `("pear", 60)("plum", 80)`},
+	})
+}
+
 func TestOrdinaryHeadersNeedNoFlag(t *testing.T) {
 	for body, headers := range map[string][]string{
 		"caffeine,6.5\nnaproxen,7.2\n": {"drug,potency", "Generic name,Half life", "inhibitor,IC50 (nM)", "inhibitor,vina_score", "hit,binding energy", "name,y"},
@@ -165,6 +178,35 @@ func TestAnAbbreviationWithADigitIsData(t *testing.T) {
 		{file: "GENE1\nEGFR\nBRAF\n", refusal: askHeader},
 		{file: "V1\nEGFR\nBRAF\n", refusal: askHeader},
 	})
+}
+
+func TestAnAbbreviationDoesNotMakeAHeaderData(t *testing.T) {
+	for _, file := range []string{
+		"drug,BBB\ndiazepam,yes\natenolol,no\ncaffeine,yes\n",
+		"drug,BBB\ndiazepam,Y\natenolol,N\nsotalol,N\n",
+		"drug,CYP3A4\naspirin,weak\nritonavir,strong\n",
+		"drug,dose/day\naspirin,twice\nritonavir,once\n",
+		"gene,SNP\nTP53,rs1042522\nEGFR,rs2227983\n",
+		"drug,CNS\naspirin,PTGS\ncaffeine,FOS\nimatinib,ABL\n",
+		"antibody,CDR3\nmab1,ARDYW\nmab2,ARGGW\n",
+		"INN,ATC\naspirin,B01AC06\ncaffeine,N06BC01\n",
+		"pdb1,pdb2\n1abc,2xyz\n3def,4ghi\n",
+	} {
+		checkOutcomes(t, []outcome{{file: file, refusal: askHeader}})
+	}
+	for _, file := range []string{
+		"amine,CCN\nethanol,CCO\n",
+		"zinc,ZN1\niron,ZN2\n",
+		"zinc,7440-66-6\niron,7439-89-6\n",
+		"receptor,a.pdb\ndecoy,b.pdb\n",
+		"kinase,JAK2\nreceptor,EGFR\n",
+		"aspirin,COX1\nimatinib,ABL\n",
+		"CO2\nNO2\nargon\n",
+	} {
+		want, _, err := read(t, file, Options{Header: new(bool)})
+		require.NoError(t, err)
+		checkOutcomes(t, []outcome{{file: file, rows: want}})
+	}
 }
 
 func TestAClosedRowOfJSONIsEnded(t *testing.T) {

@@ -41,6 +41,8 @@ type client struct {
 	servesHTTP bool
 	// machine, if set, makes it ask for advice. It only notes where it was last advised to go.
 	machine, advisedTo string
+	// toward is what its last move has named.
+	toward []string
 
 	stamp, lastStamp uint64
 	stampAt          time.Duration
@@ -218,6 +220,7 @@ func (c *client) receive(reply *wire.Reply) {
 		}
 		call.end(reply)
 	case reply.Move:
+		c.toward = reply.Toward
 		if c.only == nil && c.s.Now()-c.conn.since > watchGap {
 			c.reconnect()
 		}

@@ -102,3 +102,45 @@ func TestNoClientIsAdvisedToCrossAPartition(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+func TestAMoveNamesTheReplicasBeyondAPartition(t *testing.T) {
+	t.Parallel()
+	_, err := perform(1, nil, func(s *simulation, task *world.Task) {
+		s.shape = shape{nodes: 6, replicas: 3, shards: 16, logBytes: 1 << 20, rebuildAfter: time.Hour}
+		s.startServers()
+		s.mend(task)
+		task.Sleep(5*time.Second, 5*time.Second)
+		s.space = 1
+		var sides [2][]*world.Machine
+		for i, v := range s.servers {
+			sides[i%2] = append(sides[i%2], v.Machine)
+		}
+		s.Net.Split(sides[0], sides[1])
+		task.Sleep(3*time.Second, 3*time.Second)
+		view := s.servers[0].node.Cluster().View()
+		for _, group := range []uint32{0, view.Shards} {
+			request := wire.Request{Op: wire.OpRdp, Space: 1, Pattern: s.tupleOn(0)}
+			if group == view.Shards {
+				request = wire.Request{Op: wire.OpSpace, Name: "absent"}
+			}
+			for i, v := range s.servers {
+				var beyond []string
+				for j, other := range s.servers {
+					if i%2 != j%2 && slices.Contains(view.Replicas(group), other.id) {
+						beyond = append(beyond, other.Addr())
+					}
+				}
+				if len(beyond) < 2 {
+					continue
+				}
+				c := s.newClientAt(v)
+				c.start(request, forever)
+				task.Sleep(2*time.Second, 2*time.Second)
+				if !slices.Equal(slices.Sorted(slices.Values(c.toward)), slices.Sorted(slices.Values(beyond))) {
+					s.Failf("a move for group %d named %v, and not %v", group, c.toward, beyond)
+				}
+			}
+		}
+	})
+	require.NoError(t, err)
+}

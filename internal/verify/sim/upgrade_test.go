@@ -29,7 +29,7 @@ type upgrade struct {
 
 func newUpgrade(s *simulation, from uint32) *upgrade {
 	u := &upgrade{s: s, from: from, programs: map[*server]uint32{}}
-	s.supports = u.program
+	s.supports, s.beganAtVersion1 = u.program, from == wire.Version1
 	return u
 }
 
@@ -82,14 +82,6 @@ func (u *upgrade) waver(t *world.Task) {
 		u.install(v, wire.LatestVersion)
 	}
 	u.finish()
-}
-
-// versionAt is the cluster version that a server knows of, or zero.
-func versionAt(v *server) uint32 {
-	if v.node == nil || v.node.Cluster().View() == nil {
-		return 0
-	}
-	return v.node.Cluster().View().ClusterVersion
 }
 
 // watch fails the run if a raised cluster has a member with the old program. An old copy of a

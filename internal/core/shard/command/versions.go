@@ -95,3 +95,11 @@ func FitTo(command Command, version uint32) {
 		c.WantVersion = false
 	}
 }
+
+// QueueOrReserve returns a Queue, or a Reserve if the cluster version lacks that.
+func QueueOrReserve(query Query, version uint32) Command {
+	if queue := (&Queue{query}); version >= Needs(queue) {
+		return queue
+	}
+	return &Reserve{query}
+}

@@ -124,12 +124,12 @@ func (l *leader) compareOffers(a, b *reservation) int {
 func (l *leader) offersBefore(g *group, p place, onlyForemost bool) (ahead []*reservation) {
 	for _, offered := range l.reservations.offers {
 		switch {
-		case offered.count != 1 || offered.isFirm:
+		case offered.count != 1 || offered.isFirm || l.order(offered.last(), p) >= 0:
 		case onlyForemost && len(ahead) > 0:
 			if l.compareOffers(offered, ahead[0]) < 0 && l.holdsMatch(offered, g) {
 				ahead[0] = offered
 			}
-		case l.order(offered.last(), p) < 0 && l.holdsMatch(offered, g):
+		case l.holdsMatch(offered, g):
 			ahead = append(ahead, offered)
 		}
 	}

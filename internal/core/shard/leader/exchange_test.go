@@ -86,6 +86,17 @@ func TestATakeGetsAnOfferedUrgentMatchOfAnotherSignature(t *testing.T) {
 	require.Equal(t, urgent, r.do(r.request(&command.Take{Pattern: anyItem})).Outcome.Tuples)
 }
 
+func TestATakeExchangesOnlyWithOffersThatAreAheadOfItsMatch(t *testing.T) {
+	for range 50 { // The offers are visited in a map's order, which must not matter.
+		r := newRig(t, 1)
+		r.do(r.request(outOf(item{"a", 1, 1}, item{"a", 1, 2}, item{"b", 1, 3}, item{"b", 1, 4})))
+		for _, tag := range []string{"a", "b", "a"} {
+			r.do(&command.Reserve{Query: queryOf(query{tag, -1}.pattern())})
+		}
+		require.Equal(t, []item{{"b", 1, 3}}, itemsOf(r.do(r.request(&command.Take{Pattern: anyItem}))))
+	}
+}
+
 func TestABatchWithOfferedMatchesKeepsToItsSize(t *testing.T) {
 	r := newRig(t, 1)
 	const large, small = 8, 20

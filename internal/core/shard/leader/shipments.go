@@ -61,7 +61,7 @@ func (l *leader) stopsAtLoad(c *call, held *reservation) bool {
 func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 	s := c.shipping
 	if outcome.Status != command.Undecided {
-		delete(l.shipments.endsAt, s.shipment)
+		l.stopShipping(c)
 	}
 	if outcome.Status != command.Undecided || len(outcome.Receipts) == 0 {
 		return false
@@ -82,6 +82,13 @@ func (l *leader) awaitsAnnouncements(c *call, outcome *command.Outcome) bool {
 	}
 	l.shipments.waiting = append(l.shipments.waiting, c)
 	return true
+}
+
+// stopShipping has the next tick abandon whatever a call that is ending has announced and not sent.
+func (l *leader) stopShipping(c *call) {
+	if c.shipping != nil {
+		delete(l.shipments.endsAt, c.shipping.shipment)
+	}
 }
 
 // followShipments goes on with the waiting Takes that can.
@@ -111,7 +118,6 @@ func (l *leader) followShipment(c *call) (stopsWaiting bool) {
 	}
 	switch {
 	case c.withdrawn:
-		delete(l.shipments.endsAt, s.shipment)
 		c.answer(command.Outcome{Status: command.Cancelled})
 	case isFull:
 		l.proposeEnding(c, command.TargetFull)

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -250,4 +251,48 @@ func TestAShipmentStopsOnlyWhereNumberedJobsMayHaveCome(t *testing.T) {
 			require.EqualValues(t, 20, r.do(withName("move", shipAll(r, false))).Outcome.Count, name)
 		}
 	}
+}
+
+func TestAShipmentGetsATupleThatIsUpdatedAllTheTime(t *testing.T) {
+	for field := uint32(1); field <= 2; field++ { // The first is the key in the new space.
+		r := newRig(t, 1)
+		r.do(r.request(outOf(item{"a", 1, 0})))
+		add := func() {
+			r.send(r.request(&command.Update{Update: wire.Update{Kind: wire.Add, Pattern: encode("a", tuple.Int, tuple.Int), Field: field, Operand: encode(1)}}))
+		}
+		add()
+		move := r.send(shipAll(r, false))
+		for range 50 { // Each entry is applied two rounds after it was proposed.
+			add()
+			r.links.Flush()
+			r.host.Flush()
+			if len(r.log) > r.applied+1 {
+				r.replica.Apply(0, r.log[r.applied])
+				r.applied++
+			}
+			r.host.EndTurn()
+		}
+		require.EqualValues(t, 1, move.Outcome.Count)
+		r.pass(3*env.TickInterval, env.TickInterval)
+		require.Equal(t, 2*countStage(r.far.stages, command.Coming), len(r.far.stages))
+		require.Len(t, r.far.items, countStage(r.far.stages, command.Complete))
+	}
+}
+
+func TestAShipmentIsWithdrawnAsSoonAsItsCallIsAnswered(t *testing.T) {
+	r := newRig(t, 1)
+	r.do(r.request(someItems()))
+	r.far.down = true
+	move := shipAll(r, false)
+	first := r.do(move)
+	r.pass(600*time.Millisecond, env.TickInterval) // The tuples are free again, so the twin announces them too.
+	twin := r.do(move)
+	r.far.down = false
+	r.pass(10*env.TickInterval, env.TickInterval)
+	require.Equal(t, []uint64{20, 20}, []uint64{first.Outcome.Count, twin.Outcome.Count})
+	require.Equal(t, []command.Stage{command.Coming, command.Coming, command.Complete, command.Withdrawn}, r.far.stages)
+}
+
+func countStage(stages []command.Stage, wanted command.Stage) int {
+	return len(slices.DeleteFunc(slices.Clone(stages), func(stage command.Stage) bool { return stage != wanted }))
 }

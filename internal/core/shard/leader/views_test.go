@@ -2,6 +2,7 @@ package leader_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -343,6 +344,36 @@ func TestAScanOutlivesItsLeaderIfOnlyOtherTuplesOfItsBagWereReplaced(t *testing.
 		scan := command.Scan{Query: queryOf(encode("b", tuple.Int, 0)), Max: 9}
 		scan.Cursor = s.do(&scan).Cursor
 		test.meanwhile(s)
+		s.checkpoint()
+		s.restart()
+		require.EqualValues(t, test.code, s.do(&scan).Outcome.Code, name)
+	}
+}
+
+func TestAScanOutlivesItsLeaderBesideCountersThatItCannotMatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		pattern  []byte
+		counters int
+		moved    []byte
+		code     errcode.Code
+	}{
+		"an open scan and one of its length": {encode(tuple.Any, tuple.Int, 0), 1, nil, ""},
+		"thousands of other types":           {encode("b", tuple.Int, 0), 8000, nil, ""},
+		"those, and no match of its bag":     {encode("b", tuple.Int, 0), 8000, encode("b", tuple.Int, 7), ""},
+		"those, and a match":                 {encode("b", tuple.Int, 0), 8000, encode("b", tuple.Int, tuple.Int), errcode.ScanLost},
+	} {
+		s := newSteered(t, 1, 30)
+		s.do(s.request(outOf(item{"b", 1000, 7})))
+		scan := command.Scan{Query: queryOf(test.pattern), Max: 9}
+		scan.Cursor = s.do(&scan).Cursor
+		if test.moved != nil {
+			require.NotZero(t, s.do(s.request(moveTo(1, test.moved, 1))).Outcome.Count)
+		}
+		for i := range 2 * test.counters { // The first add makes each.
+			counter := fmt.Sprint("done", i/2)
+			add := wire.Update{Kind: wire.Add, Pattern: encode(counter, tuple.String, tuple.Int), Field: 2, Operand: encode(1), Initial: encode(counter, "", 0)}
+			s.do(s.request(&command.Update{Update: add}))
+		}
 		s.checkpoint()
 		s.restart()
 		require.EqualValues(t, test.code, s.do(&scan).Outcome.Code, name)

@@ -67,19 +67,22 @@ const NoReplacements = 1
 // Replacements returns a number that grows whenever a match of a pattern is replaced, and at some other times.
 // It is zero while the shard does not count them.
 func (m *Machine) Replacements(space uint64, area wire.Area, pattern *tuple.Pattern) uint64 {
-	listed := NoReplacements + m.ledger.replacers.overlapping(space, pattern)
-	switch bag := store.OnlyBag(space, area, pattern); {
+	switch {
 	case area != wire.Waiting:
 		return NoReplacements
 	case m.Version() < wire.Version3:
 		return 0
-	case bag != "":
-		return listed + m.ledger.replacements.get(signatureBucket(bag))
-	case !pattern.Fields[0].Wild:
-		return listed + m.ledger.replacements.get(nameBucket(space, len(pattern.Fields), pattern.Fields[0].AppendKey(nil)))
-	default:
-		return listed + m.ledger.replacements.get(shapeBucket(space, shapeOf(pattern)))
 	}
+	// Each of these buckets counts every unlisted replacement of a match, so the least of them grows with those too.
+	buckets := &m.ledger.replacements
+	unlisted := buckets.get(shapeBucket(space, shapeOf(pattern)))
+	if first := &pattern.Fields[0]; !first.Wild {
+		unlisted = min(unlisted, buckets.get(nameBucket(space, len(pattern.Fields), first.AppendKey(nil))))
+	}
+	if bag := store.OnlyBag(space, area, pattern); bag != "" {
+		unlisted = min(unlisted, buckets.get(signatureBucket(bag)))
+	}
+	return NoReplacements + m.ledger.replacers.overlapping(space, pattern) + unlisted
 }
 
 func (m *Machine) dropReplacements(space uint64) {

@@ -8,8 +8,8 @@ import (
 	"github.com/shardline/shardline/internal/protocol/tuple"
 )
 
-// The buckets of replacements.go are blind to later fields. So replacements by a pattern that looks at those are
-// counted under that pattern, and concern only the scans that it overlaps. When the list is full, counts move
+// The buckets of replacements.go are hashed, and blind to later fields. So replacements are
+// counted under their pattern, and concern only the scans that it overlaps. When the list is full, counts move
 // to the buckets, so no scan's count ever falls.
 
 const (
@@ -46,23 +46,36 @@ func (r *replacers) drop(bag store.BagKey) {
 
 // noteReplacement counts that a match of a pattern is about to be replaced.
 func (m *Machine) noteReplacement(bag store.BagKey, pattern []byte) {
-	if len(bag)+len(pattern) > replacerBytes || !m.target(bag.Space(), pattern).pattern.Selective() {
+	if len(bag)+len(pattern) > replacerBytes {
 		m.countInBuckets(bag, 1)
 		return
 	}
 	r := &m.ledger.replacers
 	if r.add(bag, pattern, 1); r.count > mostReplacers {
-		if m.forgetReplacers(replacersPerBag); r.count > mostReplacers/2 {
-			m.forgetReplacers(0)
+		if m.forgetReplacers(isCheapToForget); r.count > mostReplacers/2 {
+			m.forgetReplacers(func(map[string]*uint64) bool { return true })
 		}
 	}
 }
 
-// forgetReplacers moves to the buckets the counts of each bag that has more than this many patterns.
-func (m *Machine) forgetReplacers(most int) {
+// isCheapToForget reports whether a bag's patterns are many, or say no more than its signature does.
+func isCheapToForget(patterns map[string]*uint64) bool {
+	if len(patterns) > replacersPerBag {
+		return true
+	}
+	for encoded := range patterns {
+		if tuple.MustParsePattern([]byte(encoded)).Selective() {
+			return false
+		}
+	}
+	return true
+}
+
+// forgetReplacers moves to the buckets the counts of each bag whose patterns pass a test.
+func (m *Machine) forgetReplacers(test func(patterns map[string]*uint64) bool) {
 	r := &m.ledger.replacers
 	for _, bag := range slices.Sorted(maps.Keys(r.byBag)) {
-		if len(r.byBag[bag]) > most {
+		if test(r.byBag[bag]) {
 			var sum uint64
 			for _, times := range r.byBag[bag] {
 				sum += *times

@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/core/shard/command"
 	"github.com/shardline/shardline/internal/core/store"
-	"github.com/shardline/shardline/internal/core/threshold"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -24,7 +23,7 @@ const (
 )
 
 // returnedSpans bounds the lists, which every checkpoint saves whole.
-var returnedSpans = threshold.Of(16384, 8)
+const returnedSpans = 16384
 
 // returned lists each bag's returned jobs, in order. Every number in a span is a waiting job.
 type returned struct {

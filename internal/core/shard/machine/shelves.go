@@ -14,8 +14,12 @@ import (
 // a generation keeps only the rest of such a record, and has the whole of it on a shelf. That is one more space ID for
 // each user's space, which one range deletion frees when either the space or the generation ends.
 
+// freedBytes is the size of answer that is worth freeing with its space. That renews a record in memory,
+// which decides when it is forgotten, so all replicas must agree on the size.
+const freedBytes = 256
+
 // shelvedBytes is the size of answer from which a shelf frees much more than it costs.
-var shelvedBytes = threshold.Of(256, 16)
+var shelvedBytes = threshold.Of(freedBytes, 16)
 
 // shelfPrefix lists, among a generation's records, the spaces for which it has a shelf.
 const shelfPrefix = "u"
@@ -62,7 +66,7 @@ func (m *Machine) dropAnswers(space uint64) {
 	}
 	var kept []*slotRecord
 	for record := range m.slots.values() {
-		if record.Space == space && record.answerBytes() >= shelvedBytes {
+		if record.Space == space && record.answerBytes() >= freedBytes {
 			kept = append(kept, record)
 		}
 	}

@@ -65,8 +65,18 @@ func (m *Machine) shardsOfPick(c *command.Take, pick *command.Pick) []uint32 {
 	return slices.Sorted(maps.Keys(shards))
 }
 
-// ship is take for a shipment. It takes no other tuples than the picked ones, since those could belong on other shards.
+// ship is take for a shipment. A stand-in could belong on another shard than the picked tuples, so it is found first, and announced as they would be.
 func (m *Machine) ship(c *command.Take, pick command.Pick) command.Outcome {
+	bag := m.bag(c.Space, c.Area.At(pick.Priority), pick.Signature)
+	remains := func(span command.Span) bool {
+		first, _, count, _ := m.store.Span(bag, span.First, 1, math.MaxInt32)
+		return count > 0 && first < span.End
+	}
+	if !slices.ContainsFunc(pick.Spans, remains) {
+		if seq, ok := m.standIn(bag, c.Pattern, &pick); ok {
+			pick.Spans = []command.Span{{First: seq, End: seq + 1}}
+		}
+	}
 	if awaited := m.announce(c, &pick); len(awaited) > 0 {
 		return command.Outcome{Receipts: awaited}
 	}

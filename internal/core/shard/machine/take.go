@@ -87,8 +87,7 @@ func (m *Machine) takeFromBag(c *command.Take, pick *command.Pick) command.Outco
 
 const allPicked = math.MaxInt
 
-// takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes the
-// match that the pick names in their place, unless that may pass over a higher priority.
+// takePicked moves up to `most` of a pick's tuples to haul. If all of them are gone, it takes their stand-in.
 func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pick, most int, haul *command.Outcome) {
 	m.comebacks = m.comebacks[:0]
 	if m.hauls.current == nil {
@@ -107,15 +106,20 @@ func (m *Machine) takePicked(bag store.BagKey, pattern []byte, pick *command.Pic
 	if haul.Count > 0 {
 		return
 	}
+	if seq, ok := m.standIn(bag, pattern, pick); ok {
+		m.remove(bag, command.Span{First: seq, End: seq + 1}, haul)
+	}
+}
+
+// standIn finds the match that a pick names in place of its tuples, unless that may pass over a higher priority.
+func (m *Machine) standIn(bag store.BagKey, pattern []byte, pick *command.Pick) (seq uint64, found bool) {
 	parsed := m.target(bag.Space(), pattern).pattern
 	// A leader that names tuples has found no free match of a higher priority, and a later one may be passed over.
 	isForemost := len(pick.Spans) > 0 && m.Version() >= wire.Version3
 	if !isForemost && m.MayBeOutranked(bag, parsed) || m.isLongSearch(bag, parsed, pick) {
-		return
+		return 0, false
 	}
-	if seq, ok := m.firstMatch(bag, parsed, pick.From); ok {
-		m.remove(bag, command.Span{First: seq, End: seq + 1}, haul)
-	}
+	return m.firstMatch(bag, parsed, pick.From)
 }
 
 // From version 3 on, no take whose pick has gone searches more than about this at apply.
@@ -126,7 +130,7 @@ const fallbackTuples, fallbackBytes = 1 << 15, 32 << 20
 func (m *Machine) isLongSearch(bag store.BagKey, pattern *tuple.Pattern, pick *command.Pick) bool {
 	info := m.store.Bag(bag)
 	ahead := min(info.Live, info.Tail-min(pick.From, info.Tail))
-	if len(pattern.LaterRanges()) > 0 && ahead > searchedAtApply {
+	if len(pattern.LaterRanges()) > 0 && ahead > fallbackTuples {
 		return true
 	}
 	if !pattern.Selective() || m.Version() < wire.Version3 {

@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // When most of the catalog's own replicas are gone, an operator has it founded again from the newest
 // copy. That begins a generation, which is in the high bits of Version. So every copy of the new
@@ -8,22 +11,40 @@ import "slices"
 
 const (
 	generationShift = 32
-	// A generation is a count and some chance, so that one of two simultaneous rebuilds prevails.
-	generationChanceBits = 16
+	// A generation is a period of the calendar, so that it passes one that all the copies at hand have forgotten.
+	// Its low bits are the rebuilding node's place among the members, so that one of two simultaneous rebuilds prevails.
+	periodLength, placeBits = 4 * time.Second, 4
+	// The periods above lastPeriod, which is in 2042, are left for steps by chance, so that differences of versions fit an int64.
+	lastPeriod, mostPeriodsByChance = 1<<(63-generationShift-placeBits) - 1<<22, 1 << 12
+	// spaceShift gives each period skippedSpaces IDs, so that generations from one copy share none.
+	spaceShift = 24 - placeBits
 	// These are more space IDs and epochs than the changes that no copy has heard of can have used.
 	skippedSpaces, skippedEpochs = 1 << 24, 1 << 16
 )
+
+var firstPeriod = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Base returns the version before the first of version's generation. It is zero until the first rebuild.
 // The catalog's group numbers its entries, terms and replicas from there too.
 func Base(version uint64) uint64 { return version >> generationShift << generationShift }
 
-// Rebuilt returns the first version of the next generation, whose own group these nodes must found.
-func (s *State) Rebuilt(founders, boots []uint64, chance uint16, clusterVersion uint32) *State {
-	const countShift = generationShift + generationChanceBits
+// NextGeneration returns a generation after this copy's, for a member to begin now.
+// If the clock is of no use, chance keeps two attempts of that member apart.
+func (s *State) NextGeneration(member uint64, now time.Time, chance uint64) uint64 {
+	period := uint64(max(now.Sub(firstPeriod)/periodLength, 0))
+	if present := s.Version >> (generationShift + placeBits); period <= present || period > lastPeriod {
+		period = present + 1 + chance%mostPeriodsByChance
+	}
+	place := slices.IndexFunc(s.Members, func(m Member) bool { return m.ID == member })
+	return period<<placeBits | uint64(place)%(1<<placeBits)
+}
+
+// Rebuilt returns the first version of a later generation, whose own group these nodes must found.
+func (s *State) Rebuilt(generation uint64, founders, boots []uint64, clusterVersion uint32) *State {
 	next := *s
-	next.Version = (s.Version>>countShift+1)<<countShift | uint64(chance)<<generationShift | 1
-	next.LastSpace, next.ClusterVersion = s.LastSpace+skippedSpaces, max(s.ClusterVersion, clusterVersion)
+	next.Version = generation<<generationShift | 1
+	next.LastSpace = max(s.LastSpace+skippedSpaces, generation<<spaceShift)
+	next.ClusterVersion = max(s.ClusterVersion, clusterVersion)
 	next.Groups, next.FounderBoots = slices.Clone(s.Groups), boots
 	own := &next.Groups[s.OwnGroup()]
 	*own = Group{Voters: founders, Epoch: own.Epoch, Settled: foundedBy(founders)}

@@ -13,6 +13,7 @@ let shards = [];
 let pointedAt;
 
 const loadOf = (group) => group.reduce((sum, shard) => sum + shard.load, 0);
+const nameOf = (node) => node.listed_as ?? node.addr;
 
 export function showCluster(status) {
   shards = status.shards;
@@ -47,7 +48,7 @@ function showNodes(nodes, led) {
   const row = (node) => [
     html("span", { class: "located" }, html("code", {}, node.addr), node.zone && badge("", node.zone)),
     [node.up ? badge("good", "up") : badge("bad", "down"), node.state !== "active" && badge("", node.state), node.disk_full && badge("bad", "disk full")],
-    count(led.get(node.addr)?.length ?? 0), count(held.get(node.addr)?.length ?? 0), rate(loadOf(led.get(node.addr) ?? [])),
+    count(led.get(nameOf(node))?.length ?? 0), count(held.get(nameOf(node))?.length ?? 0), rate(loadOf(led.get(nameOf(node)) ?? [])),
   ];
   show(byId("nodes"), heading("Nodes"), table(["Address", "State", "Leads", "Replicas", "Commands/s"], nodes.map(row)));
 }

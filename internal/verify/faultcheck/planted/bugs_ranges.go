@@ -19,7 +19,7 @@ var rangeBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard",
-		edits: []edit{{"internal/core/gateway/top.go", "pending == 0 {", "pending == 0 || best.Bytes() > 0 {"}},
+		edits: []edit{{"internal/core/gateway/top.go", "pending == 0 {", "pending == 0 || o.best.Bytes() > 0 {"}},
 		test:  goTest{"./internal/verify/sim", "TestSimulation", "left out"},
 	},
 	{

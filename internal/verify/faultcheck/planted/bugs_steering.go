@@ -80,7 +80,7 @@ var steeringBugs = []Bug{
 	},
 	{
 		Name:  "top-stops-at-the-first-shard-under-load",
-		edits: []edit{{gatewayDir + "top.go", "pending == 0 {", "pending == 0 || best.Bytes() > 0 {"}},
+		edits: []edit{{gatewayDir + "top.go", "pending == 0 {", "pending == 0 || o.best.Bytes() > 0 {"}},
 		flags: []string{"--workloads=ladders"}, breaks: notLinearizable,
 	},
 	{
