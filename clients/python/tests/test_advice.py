@@ -11,6 +11,7 @@ import pytest
 import shardline
 from shardline import _watchdog, _wire
 from shardline._dial import _read
+from shardline._link import Link
 
 
 class Node:
@@ -116,6 +117,39 @@ def test_the_old_node_is_left_only_once_the_new_one_has_every_claim():
             old.connection.recv(1)
         new.send({"cluster": 1})
         new.serve(_wire.OUT)
+        client.result()
+
+
+@pytest.mark.parametrize("answers", [True, False])
+def test_a_move_goes_toward_a_named_node_only_once_it_has_answered(answers, monkeypatch):
+    monkeypatch.setattr("shardline._engine._STAY_AT_LEAST", 0)
+    monkeypatch.setattr("shardline._link._ANSWER_LASTS", 60)
+    tried, try_toward = threading.Event(), Link._try_toward
+    monkeypatch.setattr(Link, "_try_toward", lambda *args: (try_toward(*args), tried.set()))
+    with ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        given, named = Node(stack), Node(stack)
+        refusing = stack.enter_context(socket.socket())
+        refusing.bind(("127.0.0.1", 0))
+        addresses = [given.address, f"127.0.0.1:{refusing.getsockname()[1]}"]
+
+        def run_client():
+            with shardline.connect(addresses, timeout=30) as space:
+                job = space.claim("job")
+                space.out(job.id)
+
+        client = pool.submit(run_client)
+        given.greet()
+        given.grant(1)
+        given.serve(_wire.OUT, move=True, toward=[named.address])
+        assert given.greet()["claims"]
+        assert "claims" not in named.accept()
+        if answers:
+            named.send({"cluster": 1})
+            assert tried.wait(30)
+        given.serve(_wire.OUT, move=True, toward=[named.address])
+        last = named if answers else given
+        assert last.greet()["claims"]
+        last.serve(_wire.OUT)
         client.result()
 
 

@@ -124,10 +124,13 @@ def test_a_revoked_token_stops_working_in_the_library_and_over_http(secured, pro
     eventually(lambda: {http_status("rdp", saved["token"]) for _ in range(8)} == {401})
 
 
-def test_a_certificate_that_runs_out_is_an_outage_for_a_client_that_has_connected(secured):
-    def expired(*_args, **_options):
-        error = ssl.SSLCertVerificationError("certificate has expired")
-        error.verify_code, error.verify_message = 10, "certificate has expired"
+@pytest.mark.parametrize(("code", "reason"), [(9, "is not yet valid"), (10, "has expired")])
+def test_a_certificate_outside_its_dates_is_an_outage_for_a_client_that_has_connected(
+    secured, code, reason
+):
+    def refuse(*_args, **_options):
+        error = ssl.SSLCertVerificationError(f"certificate {reason}")
+        error.verify_code, error.verify_message = code, f"certificate {reason}"
         raise error
 
     address, folder = secured
@@ -136,6 +139,6 @@ def test_a_certificate_that_runs_out_is_an_outage_for_a_client_that_has_connecte
     hello = {"version": 1, "client": 1}
     used.open(address, hello)[0].close()
     for dialer, outcome in (new, shardline.Unauthorized), (used, OSError):
-        dialer._tls.wrap_socket = expired
-        with pytest.raises(outcome, match="expired"):
+        dialer._tls.wrap_socket = refuse
+        with pytest.raises(outcome, match=reason):
             dialer.open(address, hello)

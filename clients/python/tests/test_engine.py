@@ -572,6 +572,21 @@ def test_a_resent_named_take_times_out_only_where_every_copy_ends(script, versio
     assert type(call.error) is ending
 
 
+@pytest.mark.parametrize("code", ["disk_full", "overloaded"])
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("is_resent", [False, True])
+def test_a_resent_named_take_is_refused_only_where_every_copy_ends(
+    script, code, version, is_resent
+):
+    call = script.take("a")
+    request = script.sent_one()
+    if is_resent:
+        script.reconnect()
+    script.reply(request, code=code, message="no room", cluster_version=version)
+    assert call.error.code == ("outcome_unknown" if is_resent and version == 2 else code)
+    assert "no room" in str(call.error)
+
+
 def test_calls_past_the_spare_slots_wait_for_one_in_order(script):
     allow_spare_slots(script)
     for number in range(20_482):

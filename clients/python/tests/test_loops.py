@@ -2,8 +2,11 @@
 
 import json
 import multiprocessing
+import pickle
+import queue
 import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import TimeoutError as FutureTimeout
 from contextlib import nullcontext, suppress
 from urllib.request import urlopen
 
@@ -265,6 +268,74 @@ def test_suspects_of_different_threads_run_one_at_a_time(space, monkeypatch):
     for thread in threads:
         thread.join()
     assert seen == [1] * 20
+
+
+@pytest.mark.parametrize("first_is_suspect", [False, True])
+def test_a_job_that_was_passed_on_holds_up_nobody_once_the_program_lets_go(
+    shardline_space, monkeypatch, first_is_suspect
+):
+    space, passed = shardline_space, queue.SimpleQueue()
+
+    def feed():
+        for job in space.jobs("first", int, limit=2):
+            passed.put([job])
+
+    def run_second():
+        run(space, ("second", int), limit=1)
+
+    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
+    space.out("first", 1)
+    with ThreadPoolExecutor(2) as threads:
+        threads.submit(feed)
+        held = passed.get(timeout=10)
+        try:
+            with pickle.loads(pickle.dumps(held[0])):
+                pass
+            monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
+            space.out("second", 2)
+            second = threads.submit(run_second)
+            with pytest.raises(FutureTimeout):  # a pool that still has the job may be running it
+                second.result(0.3)
+            held.clear()
+            second.result(10)
+        finally:
+            held.clear()
+            monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2)
+            space.out("first", 2)
+            passed.get(timeout=10).pop().finish()
+
+
+def test_a_job_that_is_pickled_after_its_loop_has_moved_on_stays_claimed(
+    shardline_space, monkeypatch
+):
+    note_dropped, given, pickled = shardline._client.Client.note_dropped, [], []
+
+    def pickle_late(client, *arguments):
+        """A pool's thread may get to the job only after the loop has begun to watch it."""
+        pickled.append(pickle.dumps(given.pop()))
+        note_dropped(client, *arguments)
+
+    monkeypatch.setattr(shardline._client.Client, "note_dropped", pickle_late)
+    shardline_space.out("job", 1)
+    for job in shardline_space.jobs("job", int, lease=1, idle_timeout=2):
+        assert not pickled, "the job was failed, and has come again"
+        given.append(job)
+    monkeypatch.undo()
+    pickle.loads(pickled[0]).finish()
+
+
+def test_a_later_fork_does_not_keep_a_skipped_job_claimed(shardline_space, monkeypatch):
+    note_dropped = shardline._client.Client.note_dropped
+
+    def fork_late(client, *arguments):
+        monkeypatch.setattr(shardline._client, "forks", shardline._client.forks + 1)
+        note_dropped(client, *arguments)
+
+    monkeypatch.setattr(shardline._client.Client, "note_dropped", fork_late)
+    shardline_space.out("job", 1)
+    for _job in shardline_space.jobs("job", int, lease=1, tries=1, idle_timeout=4):
+        continue
+    eventually(lambda: shardline_space.count("job", int).parked == 1)
 
 
 KILLED_BY_JOB_3 = {

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import shardline
-from shardline import ANY, _wire, aio
+from shardline import ANY, _operations, _wire, aio
 from shardline._link import Link
 
 
@@ -47,6 +47,18 @@ def test_a_scan_keeps_its_order_when_its_pages_shrink_and_grow(space):
     space.out_many(rows)
     assert next(space.scan("row", int, str)) == rows[0]
     assert list(space.scan("row", int, str)) == rows
+
+
+def test_a_scan_stays_in_the_space_that_it_began_in(space):
+    rows = [(f"row{i % 8}", i, "x" * 20_000) for i in range(1000)]
+    space.out_many(rows)
+    scan = space.scan(str, int, str)
+    next(scan)
+    space.drop_space(space.name)
+    space.create_space(space.name)
+    space.out("new", 1, "x")
+    with pytest.raises(shardline.NoSpace):
+        list(scan)
 
 
 def test_batches_larger_than_a_request(space):
@@ -263,3 +275,26 @@ def test_refused_results_are_not_written_with_the_job(space, last):
     with space.claim("job", int) as job, pytest.raises(shardline.Refused):
         job.out_many([("result", 1), *last])
     assert space.count("result", ANY).waiting == 0
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        lambda name: _operations.requeue(name, ("job", int), None),
+        lambda name: _operations.move(name, ("job", int), 5, None, None),
+        lambda name: _operations.cancel(name, ("job", int), None),
+    ],
+    ids=["requeue", "move", "cancel"],
+)
+def test_later_batches_stay_in_the_first_ones_space(shardline_space, begin):
+    space = shardline_space
+    space.out_many([("job", 0), ("job", 1)])
+    space.claim("job", int, tries=1).fail("bad")
+    steps = begin(space.name)
+    second = steps.send(space._run(next(steps), None))
+    space.drop_space(space.name)
+    space.create_space(space.name)
+    space.out("job", 2)
+    with pytest.raises(shardline.NoSpace):
+        space._run(second, None)
+    assert space.count("job", int).waiting == 1

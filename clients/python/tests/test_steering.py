@@ -126,6 +126,15 @@ def test_nothing_is_sent_that_release_0_1_would_ignore_or_misread(old_space, pro
     assert not [each for each in sent if "delay_ms" in each or each.get("area") == _wire.DELAYED]
 
 
+def test_after_is_refused_at_once_under_cluster_version_1(old_space):
+    old_space.out_many([("job", 1), ("rescore", 1)])
+    with pytest.raises(shardline.VersionMismatch, match="after="):
+        old_space.wait("rescore", int, after=JOB, timeout=5)
+    with pytest.raises(shardline.VersionMismatch, match="after="):
+        next(old_space.jobs("rescore", int, after=JOB, until_done=True))
+    assert old_space.count("rescore", int) == (1, 0, 0)
+
+
 def test_cancel_asks_for_the_version_before_it_skips_delayed_jobs(old_space, proxy, space):
     def tell_of_the_raise(reply):
         reply["cluster_version"] = _wire.SETTLE_VERSION

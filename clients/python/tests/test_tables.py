@@ -1,8 +1,10 @@
 """`load` and `table`, and files that other libraries must be able to read."""
 
 import asyncio
+import io
 import math
 import multiprocessing
+import os
 import signal
 import subprocess
 import sys
@@ -65,6 +67,19 @@ def test_a_row_is_held_back_only_if_another_thread_may_be_writing_it(space, spaw
     """)
     assert program.stdout.read() == "1\nheld back\n"
     assert list(space.scan(*JOB)) == [("job", 1, "CCO")]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux shows who has a file open")
+def test_buffered_rows_load_beside_another_thread(either_api, tmp_path):
+    with open(tmp_path / "jobs.csv", "w") as file, ThreadPoolExecutor() as pool:
+        pool.submit(int).result()  # which leaves an idle thread
+        print("id,smiles\n1,CCO", file=file, flush=True)
+        file.write("2,CCN\n")
+        assert either_api.load(file.name, "job").rows == 2
+        file.write("3,CCC\n4,C")
+        with pytest.raises(shardline.OutcomeUnknown):
+            either_api.load(file.name, "job")
+    assert [job[1] for job in either_api.scan(*JOB)] == [1, 2, 3]
 
 
 def test_a_temporary_file_loads_whole_from_a_pool(space):
@@ -360,3 +375,18 @@ def test_exports_with_nan_open_in_pyarrow_and_polars(
     for read in READERS[suffix]:
         scores = numpy.asarray(read(path)["score"])
         numpy.testing.assert_array_equal(scores, numpy.array([math.nan, -7.0]), strict=True)
+
+
+@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="this Python has no files in memory")
+def test_a_table_on_a_full_disk_is_refused_with_the_cause(shardline_space, monkeypatch):
+    shardline_space.out("result", 1, "CCO", 1.5)
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda: FullFile("/dev/full", "r+b"))
+    with pytest.raises(shardline.Refused, match="no space left"):
+        shardline_space.table(*RESULT)
+
+
+class FullFile(io.FileIO):
+    """It takes no bytes, and so has none to give, where /dev/full would give zeros for ever."""
+
+    def read(self, size=-1):
+        return b""

@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 DEFAULT_ADDRESS = "127.0.0.1:7400"
 # Every node's certificate carries this name, whatever its address.
 _CERTIFICATE_NAME = "shardline"
-_EXPIRED = 10  # OpenSSL's X509_V_ERR_CERT_HAS_EXPIRED
+_BAD_DATES = (9, 10)  # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED
 _REDIRECT_TRIES = 4
 # A node gets this long for each step of connecting, doubling with each one that fails to.
 _LEAST_WAIT = 0.5
@@ -122,6 +122,8 @@ class Dialer:
         # The number of the only cluster that may serve, once that is known.
         self.cluster = cluster
         self._last = ""
+        # An address that the next round of tries begins with.
+        self.preferred = ""
         # The addresses that have been tried, the latest last.
         self._tried: tuple[str, ...] = ()
         self._wait = _LEAST_WAIT
@@ -139,7 +141,8 @@ class Dialer:
         order = sorted(self.addresses, key=lambda each: (turns.get(each, -1), os.urandom(4)))
         free = 1 if self._last else 0
         order[free:] = sorted(order[free:], key=lambda each: each not in self._target.addresses)
-        return order
+        preferred, self.preferred = self.preferred, ""
+        return list(dict.fromkeys((preferred, *order))) if preferred else order
 
     def learn(self, addresses: Sequence[str]) -> None:
         """Replace the addresses that nodes have named."""
@@ -163,6 +166,16 @@ class Dialer:
         trial = copy.copy(self)
         trial.socket, trial._wait = None, _TRIAL_WAIT
         return trial
+
+    def first_to_answer(self, addresses: Sequence[str], hello: _wire.Message) -> str:
+        """Greet the nodes in turn, and return the first that would serve, or an empty string."""
+        for address in addresses[:_REDIRECT_TRIES]:
+            self._wait = _LEAST_WAIT  # so that a dead one does not hide the next
+            with contextlib.suppress(OSError, errors.ShardlineError):
+                sock = self._open(address, hello)[0]
+                sock.close()
+                return address
+        return ""
 
     def open(self, address: str, hello: _wire.Message) -> tuple[socket.socket, _wire.Message]:
         """Connect and exchange greetings. Raises OSError, or a refusal that will not pass."""
@@ -203,8 +216,8 @@ class Dialer:
             self._accept(welcome)
         except Exception as error:
             sock.close()
-            # A certificate that runs out is an outage, which its renewal will end.
-            is_outage = self.cluster is not None and getattr(error, "verify_code", 0) == _EXPIRED
+            # A certificate outside its dates is an outage, which time or a renewal will end.
+            is_outage = self.cluster is not None and getattr(error, "verify_code", 0) in _BAD_DATES
             if not is_outage and (reason := getattr(error, "verify_message", None)):
                 message = f"{address}: {reason}; is the connection file this cluster's?"
                 raise Untrusted(message) from None

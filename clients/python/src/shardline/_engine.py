@@ -38,6 +38,7 @@ _LOOK_FOR_SLOTS_AFTER = 0.01
 _MAX_HINTS = 256
 # Room for the keys that a request gains when it is offered a match or cancelled.
 _LATER_BYTES = 128
+_NO_STAGES = "after= needs cluster version 2; upgrade every node"
 _NO_SCHEDULES = "priorities, delays and moves need cluster version 2; upgrade every node"
 # Stopping these half way could lose work that is already done.
 _RUN_TO_THE_END = _wire.CLAIM_ENDINGS | {_wire.OUT}
@@ -249,7 +250,8 @@ class Engine:
                 self._send(call)
             elif reply.get("move"):
                 stay = self.stream.opened_at + _STAY_AT_LEAST - self.clock.now
-                self.clock.after(stay, partial(self._move, self.stream, call))
+                toward = reply.get("toward", [])
+                self.clock.after(stay, partial(self._move, self.stream, call, toward))
             else:
                 if "notes" in reply:
                     reply["stamp_at_zero"] = self._stamp_at_zero
@@ -270,9 +272,9 @@ class Engine:
             due = min(due, self.stream.check(bool(self._slots), bool(self.holdings.claims)))
         return self.clock.sleep_until(due)
 
-    def _move(self, stream: Stream, call: Call[Any]) -> None:
+    def _move(self, stream: Stream, call: Call[Any], toward: list[str]) -> None:
         if self._can_move and not call.ended:
-            stream.broken = "the node is cut off from the cluster"
+            stream.broken, stream.toward = "the node is cut off from the cluster", toward
 
     def _reconnect(self) -> None:
         if self.stream is not None:
@@ -337,7 +339,7 @@ class Engine:
                 # A greeting: reaching this point is its answer.
                 self._end(call, {})
                 continue
-            if call.needs_version > self.cluster_version:
+            if self._lacks_version(call):
                 self._check_version(call)
                 continue
             slot = self._free_slots.pop() if self._free_slots else self._slots_in_use
@@ -366,10 +368,16 @@ class Engine:
             message = f"a frame of {size} bytes is over the limit of {_wire.MAX_FRAME_BYTES}"
             self._end(call, errors.TooLarge(message))
 
+    def _lacks_version(self, call: Call[Any]) -> bool:
+        if self.cluster_version < _wire.SETTLE_VERSION and _has_stages(call):
+            return True
+        return call.needs_version > self.cluster_version
+
     def _check_version(self, call: Call[Any]) -> None:
         """Refuse a call for its version only after a ping. An idle client hears of a raise late."""
         if call.knows_version:
-            self._end(call, errors.VersionMismatch(_NO_SCHEDULES))
+            why = _NO_STAGES if _has_stages(call) else _NO_SCHEDULES
+            self._end(call, errors.VersionMismatch(why))
         else:
             call.knows_version = True
             self._queue.remove(call)
@@ -442,7 +450,7 @@ class Engine:
             message = "the token was revoked, and the request may have taken effect before that"
             self._end(call, errors.OutcomeUnknown(message))
         elif "after" in request and self.cluster_version < _wire.SETTLE_VERSION:
-            self._end(call, errors.VersionMismatch("after= needs cluster version 2"))
+            self._end(call, errors.VersionMismatch(_NO_STAGES))
         elif code is None:
             self._end(call, reply)
         elif request["op"] == _wire.SETTLE and self.cluster_version < _wire.SETTLE_VERSION:
@@ -456,13 +464,15 @@ class Engine:
             self._end(call, lost)
         elif code == "timeout" and self._may_run_elsewhere(call):
             self._end(call, errors.OutcomeUnknown(_LEFT_AT_A_NODE))
+        elif code in ("disk_full", "overloaded") and self._may_run_elsewhere(call):
+            self._end(call, errors.OutcomeUnknown(f"{_LEFT_AT_A_NODE}: {reply.get('message')}"))
         elif code == "timeout" and call.if_cancelled is not None:
             self._end(call, call.if_cancelled)
         else:
             self._end(call, errors.from_code(code, reply.get("message", "")))
 
     def _may_run_elsewhere(self, call: Call[Any]) -> bool:
-        """Whether a cancel may have missed the copy at an earlier node."""
+        """Whether a cancel or a refusal may have missed the copy at an earlier node."""
         is_old = self.cluster_version < _ENDS_ALL_COPIES_VERSION
         return is_old and call.resent and _is_named_take(call.request)
 
@@ -601,6 +611,11 @@ class Engine:
         wait.space, wait.notify = claim.space, answered
         claim.companion = wait
         self._start(wait)
+
+
+def _has_stages(call: Call[Any]) -> bool:
+    """Whether it is a wait for earlier stages, or a claim that such a wait would end."""
+    return "after" in (call.until_done or call.request)
 
 
 def _why_too_new(request: Message) -> str | None:

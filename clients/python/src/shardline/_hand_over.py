@@ -9,11 +9,16 @@ from types import CodeType, FrameType
 
 from . import _callers, _client, _wire
 from ._claims import BaseJob
+from ._neighbours import neighbours
 
 
 def _caller() -> FrameType | None:
     """Return the frame that runs the generator whose call of a method below has called this."""
     return sys._getframe(2).f_back
+
+
+def _is_passed_on(job: BaseJob | None) -> bool:
+    return job is not None and (job._is_handed_on or job._forks_before != _client.forks)
 
 
 class HandOver:
@@ -32,19 +37,26 @@ class HandOver:
         """The loop is asked for another job. If its last was skipped, that will fail.
 
         It would once it was dropped, but a `for` variable keeps it until another job comes.
+        For the same reason, one that was passed on would still count as running here.
         """
-        job = self._unended()
-        if job is None or job._client is None:
+        job = self.job()
+        if job is None or job._ended or job._client is None:
             return
         watched = weakref.ref(job)
         frames = self._frames = _callers.consumers(_caller())
 
+        def is_let_go() -> bool:
+            return _callers.is_only_in_loop_variables(watched, frames.copy())
+
         def fate() -> int | None:
-            is_skipped = _callers.is_only_in_loop_variables(watched, frames.copy())
+            # A pool's thread may pickle it late, but a later fork is no sign that it was passed on.
+            is_skipped = is_let_go() and not getattr(watched(), "_is_handed_on", False)
             return _wire.FAIL if is_skipped else None
 
-        claimed = job._claimed
-        job._client.note_dropped(claimed.claim, claimed.lease, repr(job.tuple), fate)
+        neighbours.left_behind[id(job)] = lambda: _is_passed_on(watched()) and is_let_go()
+        if not _is_passed_on(job):
+            claimed = job._claimed
+            job._client.note_dropped(claimed.claim, claimed.lease, repr(job.tuple), fate)
 
     def end(self) -> None:
         self._frames.clear()
@@ -59,6 +71,4 @@ class HandOver:
 
     def _unended(self) -> BaseJob | None:
         job = self.job()
-        if job is None or job._ended or job._is_handed_on or job._forks_before != _client.forks:
-            return None
-        return job
+        return None if job is None or job._ended or _is_passed_on(job) else job

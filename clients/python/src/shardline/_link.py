@@ -38,6 +38,7 @@ _LONGEST_BACKOFF = 2.0
 # A token that once worked may be refused for a moment by a node that is catching up.
 _REFUSALS_TOLERATED = 5
 
+_ANSWER_LASTS = 5.0
 _LOG_OUTAGE_AFTER = 5.0
 # A close ends by itself, unless its thread waits for a lock of the caller's, as in `logging`.
 _JOIN_SECONDS = 2 * SETTLE_SECONDS
@@ -80,6 +81,10 @@ class Link:
     def __init__(self, target: Target, cluster: int | None, book: AddressBook) -> None:
         self.pid = os.getpid()
         self._dialer = self._trial_dialer = Dialer(target, cluster, book)
+        # It is set while the nodes that a move has named are being tried.
+        self._toward_dialer: Dialer | None = None
+        # The one that last answered, and until when that is believed.
+        self._answered = "", 0.0
         # Until then the client may leave its cluster, since another's stray node serves nothing.
         self._is_bound = cluster is not None
         self._is_trying = False
@@ -170,7 +175,8 @@ class Link:
 
     def disown(self) -> None:
         """In a forked child: close its copies of the sockets, and say nothing on them."""
-        dialing = self._dialer.socket, self._trial_dialer.socket
+        dialers = self._dialer, self._trial_dialer, self._toward_dialer
+        dialing = [dialer.socket for dialer in dialers if dialer is not None]
         for sock in (self._socket, *dialing, self._wake_reader, self._wake_writer):
             if sock is not None:
                 sock.close()
@@ -233,6 +239,7 @@ class Link:
         if stream is None or sock is None:
             return
         if stream.broken:
+            self._head_toward(stream.toward)
             self._drop(stream.broken)
             return
         while stream.outgoing:
@@ -311,6 +318,23 @@ class Link:
             self._dialer = self._trial_dialer
             self._connected(hello, *opened)
 
+    def _head_toward(self, addresses: list[str]) -> None:
+        """Go out of turn only to a named node that has just answered, since the others may be dead.
+
+        They are tried while the client moves as it would without them, so its next move gains.
+        """
+        answered, until = self._answered
+        if answered in addresses and time.monotonic() < until:
+            self._dialer.preferred, self._answered = answered, ("", 0.0)
+        elif addresses and self._toward_dialer is None:
+            hello = {k: v for k, v in self._hello().items() if k not in ("claims", "machine")}
+            dialer = self._toward_dialer = self._dialer.for_trial()
+            try:
+                trial = partial(self._try_toward, dialer, addresses, hello)
+                start_thread(partial(_as_link_thread, trial))
+            except RuntimeError:
+                self._toward_dialer = None
+
     def _drop(self, trouble: str) -> None:
         assert self._engine.stream is not None
         if self._engine.clock.now - self._engine.stream.opened_at > _LONGEST_BACKOFF:
@@ -388,6 +412,13 @@ class Link:
                 opened = self._trial_dialer.open(address, hello)
         finally:
             self._post(partial(self._move, address, hello, stream, opened))
+
+    def _try_toward(self, dialer: Dialer, addresses: list[str], hello: _wire.Message) -> None:
+        try:
+            answered = dialer.first_to_answer(addresses, hello)
+            self._answered = answered, time.monotonic() + _ANSWER_LASTS
+        finally:
+            self._toward_dialer = None
 
     def _dial(self, delay: float, hello: _wire.Message) -> None:
         time.sleep(delay)

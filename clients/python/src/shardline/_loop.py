@@ -25,6 +25,8 @@ Job = TypeVar("Job", bound=BaseJob)
 # A loop that asks for its next job within this long of ending one is prompt.
 _PROMPT_SECONDS = 0.02
 _TURN_POLL_SECONDS = 0.02
+# Looking for jobs that have been passed on may search the whole heap.
+_PASSED_POLL_SECONDS = 1.0
 # A job whose turn has not come after this long goes back in the bag.
 TURN_SECONDS = 60.0
 # A running job may be waiting for this loop's work, so a loop gives way for only this long.
@@ -155,11 +157,14 @@ class JobLoop:
         """Wait while a suspect runs, or as a suspect until alone, and then for the job's reads."""
         if self._may_feed_pool():
             yield from self._refuse_broken_pool(job)
-        claimed_at = time.monotonic()
+        look_at = claimed_at = time.monotonic()
         who = id(job), job._runner, id(self), job._claimed.is_suspect
         while not neighbours.try_start(*who, regardless=time.monotonic() > gives_way_until):
             if time.monotonic() > claimed_at + min(TURN_SECONDS, self.options.patience or math.inf):
                 raise Timeout("the job's turn did not come")
+            if time.monotonic() >= look_at:
+                neighbours.forget_passed_jobs()
+                look_at = time.monotonic() + _PASSED_POLL_SECONDS
             yield _TURN_POLL_SECONDS
         if job._claimed.is_suspect:
             yield from insist_on(lambda: _claims.renew_alone(job._claimed))

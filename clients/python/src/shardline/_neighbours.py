@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 import threading
+from collections.abc import Callable
 
 
 class Neighbours:
@@ -23,6 +24,8 @@ class Neighbours:
         self._running: dict[int, tuple[int, int]] = {}
         # The runner of each suspect that waits or runs, oldest first.
         self._suspects: dict[int, int] = {}
+        # For each job whose loop has moved on: whether the program has passed it on and let it go.
+        self.left_behind: dict[int, Callable[[], bool]] = {}
 
     def is_crowded(self, ending: int) -> bool:
         """Return whether a new claim may run beside another job, once `ending` jobs have ended."""
@@ -51,7 +54,15 @@ class Neighbours:
     def leave(self, job: int) -> bool:
         """Return whether the job had been running. A finalizer may call it at any point."""
         self._suspects.pop(job, None)
+        self.left_behind.pop(job, None)
         return self._running.pop(job, None) is not None
+
+    def forget_passed_jobs(self) -> None:
+        """Such a job ends elsewhere, so it leaves when it is freed, which a `for` can put off."""
+        with self._lock:
+            for job, is_let_go in self.left_behind.copy().items():
+                if is_let_go():
+                    self.leave(job)
 
     def count_running(self, loop: int) -> int:
         return sum(its_loop == loop for _, its_loop in self._running.copy().values())

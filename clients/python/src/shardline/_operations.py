@@ -271,9 +271,24 @@ def _both_kinds(ranked: object) -> Fields:
     return (float, int) if ranked is float or ranked is ANY else ()
 
 
+class _Batches:
+    """Makes the requests of one call. They stay in the space that answered the first."""
+
+    def __init__(self, space: str) -> None:
+        self._space = space
+        self._first: Call[Any] | None = None
+
+    def call(self, request: Message, parse: Callable[[Message], T]) -> Call[T]:
+        if self._first is not None and self._first.reply is not None:
+            return new_call(None, request | {"space": self._first.request["space"]}, parse)
+        self._first = first = new_call(self._space, dict(request), parse)
+        return first
+
+
 def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     """Put back the jobs that are parked now, and pass over those that are parked again."""
-    counting = count(space, pattern)
+    batches = _Batches(space)
+    counting = batches.call(count(space, pattern).request, counts)
     counting.timeout = None if timeout is None else seconds("timeout", timeout)
     parked = (yield counting).parked
     request = {"op": _wire.REQUEUE, "pattern": encode_pattern(pattern), "walk": True}
@@ -282,7 +297,7 @@ def requeue(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     with Progress("jobs were put back") as moved:
         # Below cluster version 3 there is no cursor, and only the count can end the loop.
         while cursor or moved.count < parked:
-            call = new_call(space, request | {"cursor": cursor}, dict)
+            call = batches.call(request | {"cursor": cursor}, dict)
             call.timeout = counting.timeout
             reply = yield call
             batch, cursor = reply.get("count", 0), reply.get("cursor", b"")
@@ -299,6 +314,7 @@ def move(
     request: Message = {"op": _wire.MOVE, "pattern": encode_pattern(pattern), "max": _MOVED_AT_ONCE}
     if priority is not None:
         request["to_priority"] = _schedule.check_priority(priority)
+    batches = _Batches(space)
     with Progress("tuples were moved") as moved:
         if to_space is not None:
             finding = lookup(to_space)
@@ -312,28 +328,33 @@ def move(
                 return call
 
             if to_space != space and _numbers.may_match(request["pattern"]):
-                last = yield from _repeat(space, request | {"stop_at_loads": True}, timeout, moved)
+                last = yield from _repeat(
+                    batches, request | {"stop_at_loads": True}, timeout, moved
+                )
                 if not last.get("from_load"):
                     return moved.count
                 yield from _numbers.bring(ask, space, to_space, request["pattern"])
-        yield from _repeat(space, request, timeout, moved)
+        yield from _repeat(batches, request, timeout, moved)
     return moved.count
 
 
 def cancel(space: str, pattern: Fields, timeout: float | None) -> Steps[int]:
     """Remove the delayed matches first, so that none escapes by falling due, and then the rest."""
     request = {"op": _wire.INP, "pattern": encode_pattern(pattern), "max": _wire.MAX_BATCH_TUPLES}
+    batches = _Batches(space)
     with Progress("tuples were removed") as removed:
         with suppress(VersionMismatch):  # such a cluster has no delays
-            yield from _repeat(space, request | {"area": _wire.DELAYED}, timeout, removed)
-        yield from _repeat(space, request, timeout, removed)
+            yield from _repeat(batches, request | {"area": _wire.DELAYED}, timeout, removed)
+        yield from _repeat(batches, request, timeout, removed)
     return removed.count
 
 
-def _repeat(space: str, request: Message, timeout: float | None, done: Progress) -> Steps[Message]:
+def _repeat(
+    batches: _Batches, request: Message, timeout: float | None, done: Progress
+) -> Steps[Message]:
     """Make a request again and again, and return the first reply that has no tuple."""
     while True:
-        call = new_call(space, dict(request), lambda reply: reply)
+        call = batches.call(request, lambda reply: reply)
         call.timeout = None if timeout is None else seconds("timeout", timeout)
         call.discards = True
         if request.get("area") == _wire.DELAYED:

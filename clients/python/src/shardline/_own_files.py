@@ -1,9 +1,10 @@
-"""Whether the program that calls `load` has finished with a file that it still has open."""
+"""The files that the program which calls `load` still has open for writing."""
 
 import fcntl
 import gc
 import io
 import os
+import stat
 import tempfile
 import threading
 from contextlib import suppress
@@ -12,11 +13,12 @@ from typing import Any
 _BUFFERED = (io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 
 
-def flush_if_finished(path: str) -> bool:
-    """Flush the program's files at path, and return True, if it cannot be in the middle of a row.
+def flush_own_files(path: str) -> bool:
+    """Flush the program's files at path, and return whether it cannot be in the middle of a row.
 
     It cannot if its only thread is the one that waits for the load. A temporary file counts as
-    finished too, since it cannot be closed first.
+    finished too, since it cannot be closed first. Otherwise the flush may write half a row, which
+    the command holds back.
     """
     descriptors = _writing_descriptors(path)
     if not descriptors:
@@ -26,20 +28,30 @@ def flush_if_finished(path: str) -> bool:
         thread is threading.current_thread() or thread.name == "shardline"
         for thread in threading.enumerate()
     )
-    if not is_alone and not any(
+    is_finished = is_alone or any(
         type(each) is tempfile._TemporaryFileWrapper and _descriptor(each) in descriptors
         for each in objects
-    ):
-        return False
+    )
     for each in objects:
         if issubclass(type(each), _BUFFERED) and _descriptor(each) in descriptors:
-            each.flush()
-    return True
+            with suppress(ValueError):  # another thread has closed it
+                if is_finished or _has_lock(each):
+                    each.flush()
+    return is_finished
+
+
+def _has_lock(file: Any) -> bool:
+    """A compressor has none, so a flush could damage what another thread is writing through it."""
+    buffer = file.buffer if isinstance(file, io.TextIOWrapper) else file
+    return isinstance(getattr(buffer, "raw", None), io.FileIO)
 
 
 def _writing_descriptors(path: str) -> set[int]:
     """Find none where there is no /proc, since `shardline load` sees no writers there either."""
-    found, wanted = set(), os.stat(path)
+    found: set[int] = set()
+    wanted = os.stat(path)
+    if not stat.S_ISREG(wanted.st_mode):  # the flush of a full pipe would wait for the load
+        return found
     with suppress(FileNotFoundError):
         for descriptor in map(int, os.listdir("/proc/self/fd")):
             with suppress(OSError):  # it has been closed

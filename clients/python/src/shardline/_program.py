@@ -54,6 +54,13 @@ def _installed_program() -> str | None:
     return None
 
 
+def _file_for_messages() -> IO[bytes]:
+    """Keep them in memory where the system can, since they may have to say that $TMPDIR is full."""
+    with suppress(AttributeError, OSError):
+        return open(os.memfd_create("shardline-messages"), "r+b")
+    return tempfile.TemporaryFile()
+
+
 class Command:
     """One run of the program against a space. Any thread may `stop` it."""
 
@@ -96,7 +103,7 @@ class Command:
             Command.before_run(self._space, self._timeout)
         with ExitStack() as stack:
             output = stack.enter_context(tempfile.TemporaryFile())
-            messages = stack.enter_context(tempfile.TemporaryFile())
+            messages = stack.enter_context(_file_for_messages())
             ours, theirs = map(stack.enter_context, socket.socketpair())
             environment = stack.enter_context(self._environment())
             _client.before_closing[self.interrupt] = self._client

@@ -27,7 +27,10 @@ class _Asked(Generic[Signal]):
 
 
 class Scan(Generic[Signal]):
-    """Until `done`, wait on `next_signal` and then `pop` a page. Always `close` it."""
+    """Until `done`, wait on `next_signal` and then `pop` a page. Always `close` it.
+
+    Later pages stay in the first one's space, so they fail if that is emptied.
+    """
 
     def __init__(
         self,
@@ -57,6 +60,7 @@ class Scan(Generic[Signal]):
         call = self._asked.pop(self._rest[0]).call
         if (reply := call.reply) is None:
             raise call.failure()
+        self._request["space"] = call.request["space"]
         self._rest[:1] = filter(None, (reply.get("cursor"), *reply.get("later", ())))
         self._ask_ahead()
         return reply
@@ -77,7 +81,7 @@ class Scan(Generic[Signal]):
                 break
             if cursor not in self._asked:
                 request = {**self._request, "cursor": cursor} if cursor else dict(self._request)
-                call = new_call(self._space, request, dict)
+                call = new_call(None if cursor else self._space, request, dict)
                 call.timeout = self._timeout
                 ended, call.notify = self._new_signal()
                 self._asked[cursor] = _Asked(call, link, ended)

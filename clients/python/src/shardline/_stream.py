@@ -25,6 +25,8 @@ class Stream:
         self.opened_at = clock.now
         # Why the owner should now close the socket and connect again.
         self.broken: str | None = None
+        # The nodes that were named by the `move` that broke it.
+        self.toward: list[str] = []
         # Whether the cluster has answered a request, or may have been changed by one.
         self.binds = False
         self._incoming = bytearray()

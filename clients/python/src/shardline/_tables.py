@@ -17,7 +17,7 @@ from . import _schedule
 from ._fields import as_fields, as_value
 from ._log import warn
 from ._operations import Fields, Loaded, check_name
-from ._own_files import flush_if_finished
+from ._own_files import flush_own_files
 from ._program import Command as Command
 from ._program import Feed, field_to_json, kind_name, pattern_from_json, pattern_to_json
 from .errors import Invalid, InvalidField, ScanLost, ShardlineError
@@ -76,7 +76,7 @@ def load(command: Command, source: Source, arguments: list[str]) -> Loaded:
         path = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
         os.stat(path)  # for Python's own FileNotFoundError
         arguments = [*arguments, path]
-        if flush_if_finished(path):
+        if flush_own_files(path):
             command.variables["SHARDLINE_FINISHED_WRITER"] = str(os.getpid())
     elif hasattr(source, "__arrow_c_stream__") or hasattr(source, "to_parquet"):
         feed, arguments = partial(_write_frame, source), [*arguments, "--format=parquet"]
