@@ -16,7 +16,7 @@ Such a leader confirms no read and takes no change. It asks every member for its
 
 I had not seen that a snapshot from before a generation has no replica of it. The case of bug 374 showed that. The command then founds the next generation directly, if most of the catalog's voters answer.
 
-**Limits,** which `rebuild-catalog` shares. If every node that answers has forgotten a generation, the next one has the same count, and chance decides between them when a node that knows the first returns.
+**Limits,** which `rebuild-catalog` shares. If every node that answers has forgotten a generation, only the clock puts the next one after it ([451](bugs/451-forgotten-generation-wins.md)).
 And the newest copy is the one with the highest version, even if a remaining log ends in entries that were never confirmed.
 
 ## The shards

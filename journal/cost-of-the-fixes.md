@@ -49,6 +49,20 @@ Commit 45e748e against 0.2, in the same way. The host was contended in the first
 
 The gain of `Work` is the host's noise, since the quiet pair is level. In that pair, plain `out` and `in` were 19% slower, with cores to spare on both sides.
 
+## The release
+
+Commit 18c8c23 against 0.2, in the same way, but with campaigns of 60 s and `single` for 5 s. The host was contended in the first pair, and in the release's second run.
+
+| Work | 0.2 | 0.3 | Medians |
+|---|---|---|--:|
+| The campaign of 6,000 workers, jobs/s | 136,600; 141,500; 140,800 | 136,700; 135,600; 140,700 | −3% |
+| Its p99 of a take, ms | 17.9; 15.2; 14.6 | 19.1; 17.9; 15.3 | +18% |
+| Its p99.9, ms | 37; 35; 35 | 75; 59; 65 | +83% |
+| `Work` with 64 workers, jobs/s | 320,100; 561,400; 559,700 | 523,300; 616,400; 627,600 | +10% |
+| `single`, operations/s | 289,600; 304,200; 316,000 | 220,500; 254,200; 267,100 | −16% |
+
+In the quiet pair the campaign is level, but for its p99.9. That tail was not traced, and neither was the gain of `Work`.
+
 ## Elsewhere
 
 Large moves between spaces take up to twice as long; see [batches between spaces](batches-between-spaces.md).

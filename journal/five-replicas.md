@@ -32,7 +32,7 @@ Other tests ran beside all of these. The first eleven ran at the lowest priority
 | Runs | Result |
 |---|---|
 | Eight, of 50 s to 8 min | No wrong answer. The longest stalls were 15.8 and 55.2 s before any change, 13 to 38.5 s while the host took a third of the cores, and then 19.3, 11.7 and 10.2 s. |
-| 60 s of `slow-node` | A scan failed with `scan_lost` although its tuples were never updated. Not traced. |
+| 60 s of `slow-node` | A scan failed with `scan_lost` although its tuples were never updated, probably by bug [450](bugs/450-scan-lost-to-unrelated-counters.md). |
 | 200 s | Requests ended as unknown: bug [427](bugs/427-wrong-calendar-fails-writes.md) |
 | 8 min | Bug [439](bugs/439-top-below-zero-gives-zero.md), after 40 s |
 | **The check as it stands**, at normal priority | **Failed in its first fault, `two-disks`, after 17 s.** An `inp` of the deep bag had no answer for 5 s, and hundreds of answers were owed. Not traced; a guess is a cold search before the new leader has an index. Other work took about 45% of the machine, and 16 to 44% was idle. |
@@ -51,7 +51,31 @@ From the ninth run on, [stricter checks](stricter-checks.md) had changed this se
 
 The stalls that remain come mostly during rebuilds, when one node leads most shards.
 
-The check has still never run on an idle machine since 0.2.
+
+## Runs on 32 idle cores
+
+Each is the check as it stands, run once. Neither gave a wrong answer.
+
+| Commit | Failed | Late |
+|---|---|---|
+| 0076edf | After 196 s, in `damaged-stores` | A move from 64 shards made no progress that a count could see for 7 s. |
+| 18c8c23 | After 349 s and 110 faults, in its second `greedy-clients` | An open drain and a directed count with later fields, which took 10 s |
+
+**The cause is a saturated loop, and not memory.** With four stores of five wiped, one node leads all 64 shards while it sends 260 snapshots. Its loop was 93% busy, with a flat profile, and the mean request took 0.3 s.
+A search of 16 tuples a turn, or a request of many rounds, then passes 5 s if that state lasts so long. The collector's share was mostly idle cores. So the manual no longer advises 256 MiB.
+
+The snapshots are small, and four at a time they were bound by round trips through that loop. These runs had only that fault, for 40 s, beside some other work.
+
+| Snapshots at a time | From the wipe to a whole cluster | Stalls over 5 s |
+|---|--:|--:|
+| Four | 5.4 and 6.2 s | One in three faults |
+| 16 | 2.6 to 3.0 s | None in six |
+| One more for each snapshot of one chunk in a row | 3.8 to 4.5 s | One in five |
+| One more for each of one window, up to 16 | 3.2 to 4.1 s | None in five |
+
+The last was in 18c8c23, and **was undone,** since large snapshots took the further places and choked slow links ([476](bugs/476-many-snapshots-choke-a-slow-link.md)). So the first failure is back.
+It would need a snapshot's size before it is offered.
+The second failure was not traced. The mean request took 0.2 s there too. More than one loop for a node's shards, or a budget that grows as a search waits, was not tried.
 
 ## Causes in the product
 

@@ -121,6 +121,7 @@ CI runs ten seeds of `TestAnUpgradeUnderFaults`. Four more of the first 200 fail
 
 In seed 104, a client sent one `space create`, with request ID 14631260842077997861, to two nodes. One ran it at 4.91 s under version 1, and so logged it without the ID. The space was dropped at 5.51 s, and the version rose at 5.76 s.
 The copy reached the other node at 6.09 s with the same ID, of which the catalog had no record, and made the space again. Version 1 cannot keep that record: a replica of release 0.1 has no field for it and would apply
-a repeat that the others skip. The guarantee that a create runs once therefore starts at version 2. The check in `raceSpaces` asks for it at every version, and was left so, which means that a rare even seed may fail in this way again.
+a repeat that the others skip. The guarantee that a create runs once therefore starts at version 2. So `raceSpaces` allows a space to return only if a running node had version 1 when its create began, or none knew of a later one, and only under an ID that is neither the first nor its heir's.
+At first a node that was down counted as version 1, which an independent reader found too lax. Seed 104 passes on 45e748e with that first form alone. A planted drop that ignores a heir at version 1 fails the same 7 of 10 seeds as before.
 
 The fault "replacement lost at its vote" strikes its second blow only from version 3 on, since older versions move a replica through four voters (bug 1). "New node lost at its vote" costs one disk, and strikes at every version.

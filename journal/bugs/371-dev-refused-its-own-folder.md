@@ -6,7 +6,7 @@
 
 **Cause.** The fix of 356 compared the address that the node had advertised with the one at which `dev` has it listen.
 
-**Fix.** A node also stays in its place if its `--listen` and `--advertise` are those that its folder has saved (`localcluster/saved_addrs.go`).
+**Fix.** A node also stays in its place if its `--listen` and `--advertise` are those that its folder has saved (`localcluster/saved_flags.go`).
 To compare only the ports was rejected, since a copy that advertises another host would then take over its original.
 
 **Test.** `localcluster.TestANodeStaysOnlyIfItListensAndAdvertisesAsBefore`.

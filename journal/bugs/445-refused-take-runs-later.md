@@ -7,6 +7,9 @@
   If another copy has won meanwhile, the client gets that tuple. The name stays open. Before, 8 of 12 refused takes removed their tuples, and now none does.
 - **Test.** `gateway.TestANamedTakeThatMayHaveACopyElsewhereIsRefusedOnlyOnceEveryCopyHasEnded`.
 - **Cost.** Two more logged commands for a refused named open take that was sent again, or by HTTP or a client of 0.2. The miss is a small record on the full disk. No format changes.
-- **Still open before version 3,** where a home shard cannot record such an ending. The case now keeps one node on 0.2, and 12 of 12 refused takes remove their tuples.
-  Saying `outcome_unknown` there takes two facts that nobody has together. A client knows that it has resent, but not that the pattern is open, so directed takes would lose their refusals.
-  A gateway knows the pattern, but cannot tell a resent copy from the first one of HTTP or of a client of 0.2. A new field in the refusal could tell the client. That was not tried.
+- **Fixed before version 3,** where a home shard cannot record such an ending. As with the `timeout` of [423](423-named-take-wins-after-its-timeout.md), the libraries turn these two refusals of a named take that has changed connections into `outcome_unknown`, with the node's reason.
+  A take that was sent once keeps its refusal. So does one over HTTP, which stays on its node. With one node on 0.2, 12 of 12 refused takes removed their tuples, and now all 12 end as unknown.
+- **Tests of that.** `session.TestANamedTakeThatWasResentIsRefusedOnlyWhereEveryCopyEnds`, and its twin in `test_engine.py`.
+- **Its cost.** Until version 3, a resent directed take with an ID loses its true refusal too. A drain that has just changed nodes may then stop at a full disk, and must be run again.
+  A library of 0.2 behaves as it did in that release until the cluster has version 3, since a gateway cannot tell its resent copies from its first.
+- **Rejected.** A field in the refusal that says that the pattern is open. The node that refuses may run 0.2, so the field's absence would prove nothing.

@@ -1,0 +1,15 @@
+# 457. A late worker of a stage that 0.2 finished exits with 1
+
+This is what [400](../bugs/400-upgrade-denies-a-finished-stage.md) left. It needs a pattern with a value or a range after its first field, such as `("job", "dock", ?int)`, whose jobs were all finished before cluster version 3.
+A worker that starts afterwards with `--until-done` waits 30 s, and fails. That of 0.2 exited with 0. No job is lost or repeated.
+
+Of finished jobs, release 0.2 keeps only a count for each bag, and a bag is named by its types and first field. So take two pasts: it has finished three jobs of `"dock"`, or three of `"DOCK"`.
+Once its log is cut, both leave the same state. The worker for `"dock"` should succeed after the first, and fail after the second, which is bug 253. No rule can do both.
+
+| Option | Why not |
+|---|---|
+| Count a bag's earlier finishes for every pattern | Each misspelt worker of that bag would succeed at once while its jobs wait, for as long as the space lives. A false success is worse than an error that says why. |
+| Do so only while the bag is empty | Stages share the bag, so the worker would still fail while a later stage runs. A misspelt worker that starts before its load would succeed. |
+| Read the values from the log of 0.2 | It has only the latest finishes, and each replica has cut it at another place. |
+
+These were argued, and not built. The changelog has the upgrade step: start no more workers for such a stage, or accept that error from them.
