@@ -4,5 +4,5 @@
 - **How it showed.** A node moved to a removed member's address, and died before the catalog had noted that. The command exited with 0, and six of eight shards still counted on the node.
 - **Cause.** An address that no present member has names the former one, so that the command can be repeated.
 - **Fix.** That is refused while a member with replicas is silent, since nobody can tell where that one last ran. The refusal names both.
-- **Test.** `operator.TestARemovedNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere`.
+- **Test.** `operator.TestAFormerNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere`.
 - **Cost.** Beside another dead node, a finished removal can be repeated only by its ID.

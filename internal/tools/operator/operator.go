@@ -150,13 +150,15 @@ func (o Operator) find(name string) (member machine, up bool, err error) {
 		return !node.Up && slices.ContainsFunc(members, func(m admin.Member) bool { return m.ID == node.ID && m.Replicas > 0 })
 	})
 	switch i := slices.IndexFunc(members, named); {
-	case i >= 0 && members[i].State == admin.Removed && len(nodes) == 0 && isAddr(name) && silent >= 0:
-		return member, false, fmt.Errorf("node %s at %s has been removed already, but the node that is listed at %s does not answer, and may have moved there since; "+
-			"name the one that you mean by that address or ID", members[i].ID, name, status.Nodes[silent].Addr)
 	case i >= 0:
 		// The name may be the address that the node has just left, so its ID decides whether it is up.
 		up = slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == members[i].ID && node.Up })
-		return machineOf(members[i], members), up, nil
+		member = machineOf(members[i], members)
+		if hasLeft := member.State != admin.Active && member.Replicas == 0; hasLeft && !up && isAddr(name) && silent >= 0 {
+			err = fmt.Errorf("node %s at %s holds nothing any more, but the node that is listed at %s does not answer, and may have moved there since; "+
+				"name the one that you mean by that address or ID", member.ID, name, status.Nodes[silent].Addr)
+		}
+		return member, up, err
 	case isAddr(name):
 		return member, false, fmt.Errorf("no node has the address %.300q; `shardline status` lists them", name)
 	default:

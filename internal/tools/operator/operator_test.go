@@ -26,20 +26,29 @@ func TestALiveNodeIsNotRemovedByEitherOfItsAddresses(t *testing.T) {
 	}
 }
 
-func TestARemovedNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere(t *testing.T) {
+func TestAFormerNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere(t *testing.T) {
 	const former, other = "00000000000000a1", "00000000000000b2"
-	var otherIsUp bool
-	o := Operator{Ask: func(command string, _, reply any) error {
-		switch command {
-		case admin.ListMembers:
-			*reply.(*[]admin.Member) = []admin.Member{{ID: other, Addr: "b:7400", State: admin.Active, Replicas: 3}, {ID: former, Addr: "a:7400", State: admin.Removed}}
-		case admin.GetStatus:
-			*reply.(*admin.Status) = admin.Status{Nodes: []admin.NodeStatus{{ID: other, Addr: "b:7400", Up: otherIsUp}}}
-		}
-		return nil
-	}}
-	require.ErrorContains(t, o.Remove("a:7400"), "b:7400")
-	require.NoError(t, o.Remove(former))
-	otherIsUp = true
-	require.NoError(t, o.Remove("a:7400"))
+	for _, state := range []admin.MemberState{admin.Removed, admin.Replaced, admin.Draining} {
+		t.Run(string(state), func(t *testing.T) {
+			var otherIsUp bool
+			o := Operator{Ask: func(command string, _, reply any) error {
+				switch command {
+				case admin.ListMembers:
+					*reply.(*[]admin.Member) = []admin.Member{{ID: other, Addr: "b:7400", State: admin.Active, Replicas: 3}, {ID: former, Addr: "a:7400", State: state}}
+				case admin.GetStatus:
+					nodes := []admin.NodeStatus{{ID: other, Addr: "b:7400", Up: otherIsUp}}
+					if state == admin.Draining {
+						nodes = append(nodes, admin.NodeStatus{ID: former, Addr: "a:7400"})
+					}
+					*reply.(*admin.Status) = admin.Status{Nodes: nodes}
+				}
+				return nil
+			}}
+			require.ErrorContains(t, o.Remove("a:7400"), "b:7400")
+			require.ErrorContains(t, o.Drain("a:7400"), "b:7400")
+			require.NoError(t, o.Remove(former))
+			otherIsUp = true
+			require.NoError(t, o.Remove("a:7400"))
+		})
+	}
 }
