@@ -5,4 +5,4 @@
 - **Cause.** Only a `move` reply made the next hang-up count as a move, and advice did not.
 - **Fix.** Advice to move does so too. None of the 99 now loses its claim.
 - **Test.** `gateway.TestAWorkerThatFollowsTheBalancersAdviceIsNotCalledDead`.
-- **Cost.** The job of a worker that dies within 3 s of such advice, before it has moved, is back after six leases. A move whose trial takes longer than 3 s is not covered.
+- **Cost.** The job of a worker that dies within 3 s of such advice, before it has moved, is back after six leases. [487](487-slow-advised-move-loses-claims.md) made that 8 s.

@@ -95,7 +95,7 @@ func (b *Balancer) Tick(report func(topology.Census)) {
 	for range min(len(b.moves), movesPerTick) {
 		m := b.moves[0]
 		b.moves, b.moved, m.client.roamer.asked = b.moves[1:], true, true
-		m.client.mayLeaveUntil = b.gateway.env.Now() + leavesWithin
+		m.client.mayLeaveUntil = b.gateway.env.Now() + followsAdviceWithin
 		m.client.advise(&wire.Reply{Addrs: []string{m.to}, Redirect: true})
 	}
 	for range min(len(b.news), newsPerTick) {

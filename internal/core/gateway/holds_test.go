@@ -139,6 +139,7 @@ func TestAWorkerThatFollowsTheBalancersAdviceIsNotCalledDead(t *testing.T) {
 	balancer.moves = []move{{w.client, "other:7400"}}
 	balancer.Tick(func(topology.Census) {})
 
+	r.pass(5 * time.Second) // the longest trial of the advised node
 	w.client.Close()
 	r.endTurn()
 	r.holds = nil

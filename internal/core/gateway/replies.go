@@ -102,7 +102,7 @@ func (r *Request) suggestMove(group uint32) {
 			}
 		}
 	}
-	r.client.mayLeaveUntil = r.gateway.env.Now() + leavesWithin
+	r.client.mayLeaveUntil = max(r.client.mayLeaveUntil, r.gateway.env.Now()+leavesWithin)
 	r.client.send(r.Request, &wire.Reply{Move: true, Toward: toward})
 }
 
