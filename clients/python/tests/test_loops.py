@@ -14,6 +14,7 @@ import pytest
 
 import shardline
 from shardline import ANY, _campaign, _comebacks, _health, _judge, _survey
+from shardline._neighbours import neighbours
 from support import assert_all_back, eventually
 
 
@@ -289,8 +290,7 @@ def test_a_job_that_was_passed_on_holds_up_nobody_once_the_program_lets_go(
         threads.submit(feed)
         held = passed.get(timeout=10)
         try:
-            with pickle.loads(pickle.dumps(held[0])):
-                pass
+            copy = pickle.dumps(held[0])
             monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
             space.out("second", 2)
             second = threads.submit(run_second)
@@ -298,11 +298,52 @@ def test_a_job_that_was_passed_on_holds_up_nobody_once_the_program_lets_go(
                 second.result(0.3)
             held.clear()
             second.result(10)
+            pickle.loads(copy).finish()
         finally:
             held.clear()
             monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2)
             space.out("first", 2)
             passed.get(timeout=10).pop().finish()
+
+
+@pytest.mark.parametrize("first_is_suspect", [False, True])
+@pytest.mark.parametrize("ending", ["finish", "close", "block"])
+def test_a_passed_job_that_the_program_keeps_holds_up_others_only_until_it_ends(
+    shardline_space, shardline_cluster, monkeypatch, first_is_suspect, ending
+):
+    inquiries, inquire = [], neighbours.inquire_about_obstacles
+
+    def count_inquiry(*arguments):
+        inquire(*arguments)
+        inquiries.append(arguments)
+
+    def assert_held_up():
+        enough = len(inquiries) + 10
+        eventually(lambda: len(inquiries) > enough or second.done())
+        assert not second.done()
+
+    monkeypatch.setattr(shardline._loop, "_PASSED_POLL_SECONDS", 0)
+    monkeypatch.setattr(neighbours, "inquire_about_obstacles", count_inquiry)
+    monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 0 if first_is_suspect else 2)
+    shardline_space.out_many([("first", 1), ("second", 2)])
+    with shardline_cluster.connect(shardline_space.name) as own, ThreadPoolExecutor(1) as thread:
+        (kept,) = own.jobs("first", int, limit=1)
+        copy = pickle.dumps(kept)
+        monkeypatch.setattr(shardline._claims, "_SUSPECT_LOSSES", 2 if first_is_suspect else 0)
+        second = thread.submit(run, shardline_space, ("second", int), limit=1)
+        try:
+            assert_held_up()
+            if ending == "finish":
+                pickle.loads(copy).finish()
+            elif ending == "close":
+                own.close()
+            else:
+                with kept:
+                    assert shardline_space.take_back(shardline_space.held("first", int)) == 1
+                    assert_held_up()
+            second.result(30)
+        finally:
+            neighbours.leave(id(kept))
 
 
 def test_a_job_that_is_pickled_after_its_loop_has_moved_on_stays_claimed(

@@ -7,6 +7,7 @@ import enum
 import math
 import struct
 import time
+import weakref
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
@@ -21,12 +22,13 @@ from ._health import Verdict
 from ._log import warn
 from ._neighbours import neighbours
 from ._operations import Fields, new_call
-from ._patience import LONGEST_PAUSE, Doubt, insist, insist_on
+from ._patience import DROPS_JOB, LONGEST_PAUSE, Doubt, insist, insist_on
 from ._reads import Answer, Reads
 from ._results import Results
 from ._wire import ClaimID, Message
 from .errors import (
     ClaimLost,
+    Closed,
     Invalid,
     OutcomeUnknown,
     Refused,
@@ -272,6 +274,8 @@ class BaseJob(Results):
     """A tuple for each pattern of `reads=`. Outside a loop, it is None if nothing matched."""
     # It is set last, so a job whose construction was interrupted has none.
     _client: Client | None = None
+    # The latest request that asked whether another process has ended the job.
+    _inquiry: Call[None] | None = None
 
     def __init__(
         self,
@@ -299,7 +303,7 @@ class BaseJob(Results):
 
     def __getstate__(self) -> dict[str, object]:
         self._is_handed_on = True
-        return self.__dict__ | {"_open_in": None}
+        return self.__dict__ | {"_open_in": None, "_inquiry": None}
 
     # Python swallows a Ctrl-C that comes inside a finalizer, so an ended job runs only native code.
     __del__ = property(attrgetter("_on_delete"))
@@ -308,8 +312,7 @@ class BaseJob(Results):
         neighbours.leave(id(self))  # Ctrl-C may have come between its end and that
         if self._client is None or self._ended:
             return
-        is_handed_on = self._is_handed_on or self._forks_before != _client.forks
-        if self._claimed.lease and not is_handed_on:
+        if self._claimed.lease and not self._may_end_elsewhere:
             claimed, fate = self._claimed, partial(_client.fate_of_dropped_job, self._started_at)
             self._client.note_dropped(claimed.claim, claimed.lease, repr(self.tuple), fate)
 
@@ -326,6 +329,32 @@ class BaseJob(Results):
         if self._client is not None:
             self._client.hand_on(self._claimed.claim)
         return format_claim_id(self._claimed)
+
+    @property
+    def _may_end_elsewhere(self) -> bool:
+        return self._is_handed_on or self._forks_before != _client.forks
+
+    def _leave_if_ended_elsewhere(self) -> None:
+        """Ask the job's own cluster, without waiting for the answer.
+
+        A job whose `with` block is in this process runs until that ends, even without its claim.
+        """
+        if self._client is None or not self._may_end_elsewhere or self._block_pid == _client.pid:
+            return
+        if self._inquiry is not None and not self._inquiry.ended:
+            return
+        call, watched = self._renew(), weakref.ref(self)
+
+        def answered() -> None:
+            if isinstance(call.error, (*DROPS_JOB, Closed)) and (job := watched()):
+                neighbours.leave(id(job))
+
+        call.notify = answered
+        try:
+            self._client.link().submit(call)
+        except Closed:
+            neighbours.leave(id(self))
+        self._inquiry = call
 
     def _request(self, op: int) -> Message:
         return {"op": op, "space": self._claimed.space, "claim": self._claimed.claim}

@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable
 from types import CodeType, FrameType
 
-from . import _callers, _client, _wire
+from . import _callers, _wire
 from ._claims import BaseJob
 from ._neighbours import neighbours
 
@@ -18,7 +18,7 @@ def _caller() -> FrameType | None:
 
 
 def _is_passed_on(job: BaseJob | None) -> bool:
-    return job is not None and (job._is_handed_on or job._forks_before != _client.forks)
+    return job is not None and job._may_end_elsewhere
 
 
 class HandOver:
@@ -31,7 +31,7 @@ class HandOver:
 
     def give(self, job: BaseJob) -> None:
         self._frames.clear()
-        self.job = weakref.ref(job)
+        self.job = neighbours.given[id(job)] = weakref.ref(job)
 
     def note_return(self) -> None:
         """The loop is asked for another job. If its last was skipped, that will fail.

@@ -164,6 +164,7 @@ class JobLoop:
                 raise Timeout("the job's turn did not come")
             if time.monotonic() >= look_at:
                 neighbours.forget_passed_jobs()
+                neighbours.inquire_about_obstacles(id(job), job._runner)
                 look_at = time.monotonic() + _PASSED_POLL_SECONDS
             yield _TURN_POLL_SECONDS
         if job._claimed.is_suspect:

@@ -4,11 +4,18 @@ from __future__ import annotations
 
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from itertools import islice
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ._claims import BaseJob
+
+_MOST_INQUIRIES = 256
 
 
 class Neighbours:
-    """Lets a suspect run alone. It holds only the IDs of jobs and loops, so each must leave.
+    """Lets a suspect run alone. It keeps no job or loop alive, so each must leave.
 
     A runner is the thread or task that has a job. Nobody waits for a job of their own runner,
     which could not end meanwhile.
@@ -26,6 +33,8 @@ class Neighbours:
         self._suspects: dict[int, int] = {}
         # For each job whose loop has moved on: whether the program has passed it on and let it go.
         self.left_behind: dict[int, Callable[[], bool]] = {}
+        # A weak reference to each job that its loop has given to the program.
+        self.given: dict[int, Callable[[], BaseJob | None]] = {}
 
     def is_crowded(self, ending: int) -> bool:
         """Return whether a new claim may run beside another job, once `ending` jobs have ended."""
@@ -38,7 +47,7 @@ class Neighbours:
         with self._lock:
             if is_suspect:
                 self._suspects[job] = runner
-            if self._suspects and not regardless and self._must_wait(job, runner):
+            if self._suspects and not regardless and any(self._in_the_way(job, runner)):
                 return False
             self._running[job] = runner, loop
             return True
@@ -55,6 +64,7 @@ class Neighbours:
         """Return whether the job had been running. A finalizer may call it at any point."""
         self._suspects.pop(job, None)
         self.left_behind.pop(job, None)
+        self.given.pop(job, None)
         return self._running.pop(job, None) is not None
 
     def forget_passed_jobs(self) -> None:
@@ -64,16 +74,23 @@ class Neighbours:
                 if is_let_go():
                     self.leave(job)
 
+    def inquire_about_obstacles(self, job: int, runner: int) -> None:
+        """A job in the way may have ended in another process, whoever still refers to it here."""
+        for other in islice(self._in_the_way(job, runner), _MOST_INQUIRIES):
+            if (watched := self.given.get(other)) and (obstacle := watched()):
+                obstacle._leave_if_ended_elsewhere()
+
     def count_running(self, loop: int) -> int:
         return sum(its_loop == loop for _, its_loop in self._running.copy().values())
 
-    def _must_wait(self, job: int, runner: int) -> bool:
+    def _in_the_way(self, job: int, runner: int) -> Iterator[int]:
         for suspect, its_runner in self._suspects.copy().items():
             if suspect == job:
-                return any(other != runner for other, _ in self._running.copy().values())
+                running = self._running.copy().items()
+                yield from (other for other, (its_runner, _) in running if its_runner != runner)
+                return
             if its_runner != runner:
-                return True
-        return False
+                yield suspect
 
 
 neighbours = Neighbours()
