@@ -11,6 +11,7 @@ import sys
 import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from textwrap import dedent
 
 import numpy
 import pandas
@@ -377,12 +378,76 @@ def test_exports_with_nan_open_in_pyarrow_and_polars(
         numpy.testing.assert_array_equal(scores, numpy.array([math.nan, -7.0]), strict=True)
 
 
-@pytest.mark.skipif(not hasattr(os, "memfd_create"), reason="this Python has no files in memory")
 def test_a_table_on_a_full_disk_is_refused_with_the_cause(shardline_space, monkeypatch):
     shardline_space.out("result", 1, "CCO", 1.5)
+    monkeypatch.delattr(os, "memfd_create", raising=False)
     monkeypatch.setattr(tempfile, "TemporaryFile", lambda: FullFile("/dev/full", "r+b"))
     with pytest.raises(shardline.Refused, match="no space left"):
         shardline_space.table(*RESULT)
+
+
+@pytest.fixture
+def talkative_program(program, tmp_path, monkeypatch):
+    """It writes more messages than a socket holds, before it reads and again once it is stopped."""
+    script = tmp_path / "shardline"
+    script.write_text(
+        f"#!{sys.executable}\n"
+        + dedent(f"""
+            import os, signal, sys
+            def talk():
+                os.set_blocking(2, True)
+                print("shardline: a note\\n" * 100_000, file=sys.stderr, flush=True)
+            if "--as=stopped" in sys.argv:
+                signal.signal(signal.SIGTERM, lambda *_: sys.exit(talk()))
+                while sys.stdin.buffer.read(1000):
+                    pass
+            talk()
+            os.execv({str(program)!r}, sys.argv)
+        """)
+    )
+    script.chmod(0o755)
+    monkeypatch.setenv("SHARDLINE_BIN", str(script))
+
+
+def test_many_messages_do_not_hold_up_the_program(shardline_space, talkative_program):
+    def interrupted():
+        yield from rows
+        raise KeyboardInterrupt
+
+    rows = [(n, "C" * 100) for n in range(20_000)]
+    assert shardline_space.load(rows, "job").rows == len(rows)
+    with pytest.raises(shardline.NoSpace):
+        shardline_space.space("absent").table(*JOB)
+    with pytest.raises(KeyboardInterrupt):
+        shardline_space.load(interrupted(), "stopped")
+
+
+def test_a_child_forked_as_the_program_starts_does_not_hold_it_up(shardline_space, monkeypatch):
+    child, start = (
+        multiprocessing.get_context("fork").Process(target=signal.pause),
+        subprocess.Popen,
+    )
+
+    def fork_and_start(*arguments, **options):
+        child.start()
+        return start(*arguments, **options)
+
+    monkeypatch.setattr(subprocess, "Popen", fork_and_start)
+    try:
+        with pytest.raises(shardline.NoSpace):
+            shardline_space.space("absent").table(*JOB)
+    finally:
+        child.kill()
+        child.join()
+
+
+def test_a_load_outlives_the_reader_of_its_messages(shardline_space, program, shardline_cluster):
+    where = [f"--addr={shardline_cluster.addresses}", f"--space={shardline_space.name}"]
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as unread:
+        command = [program, "load", *where, "--as=job"]
+        subprocess.run(command, input=b"1,CCO\n", stderr=unread, check=True)
 
 
 class FullFile(io.FileIO):

@@ -75,6 +75,7 @@ completes an interrupted load, and adds only the new rows of a file that has gro
 		if *dryRun {
 			return previewFiles(cmd, flags, paths, o)
 		}
+		outliveClosedPipes()
 		o.Warn = func(text string) { cmd.PrintErrln("shardline:", text) }
 		o.Progress = func(stage string, bytes int64) io.WriteCloser {
 			return newProgressBar(cmd, stage, bytes, progressbar.OptionShowBytes(true))

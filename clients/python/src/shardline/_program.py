@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import base64
 import importlib.metadata
+import io
 import json
 import math
 import os
@@ -23,6 +24,7 @@ from ._client import Client
 from ._fields import decode_pattern, encode_pattern
 from ._owner import TRUST_VARIABLE
 from ._ranges import Range
+from ._streams import Streams
 
 Feed = Callable[[IO[bytes]], object]
 """Writes the program's standard input."""
@@ -52,13 +54,6 @@ def _installed_program() -> str | None:
             if file.parts[-2:] == ("bin", "shardline"):
                 return str(file.locate())
     return None
-
-
-def _file_for_messages() -> IO[bytes]:
-    """Keep them in memory where the system can, since they may have to say that $TMPDIR is full."""
-    with suppress(AttributeError, OSError):
-        return open(os.memfd_create("shardline-messages"), "r+b")
-    return tempfile.TemporaryFile()
 
 
 class Command:
@@ -97,14 +92,14 @@ class Command:
         """Give the program's output and its notes, or raise its error.
 
         No pipe is used. A child that `space.work` forks meanwhile would keep one open for ever.
-        The files have no names, so a killed process leaves none behind.
+        The output's file has no name, so a killed process does not leave it behind.
         """
         if Command.before_run is not None:
             Command.before_run(self._space, self._timeout)
         with ExitStack() as stack:
             output = stack.enter_context(tempfile.TemporaryFile())
-            messages = stack.enter_context(_file_for_messages())
-            ours, theirs = map(stack.enter_context, socket.socketpair())
+            sink, stdin = map(stack.enter_context, socket.socketpair())
+            source, stderr = map(stack.enter_context, socket.socketpair())
             environment = stack.enter_context(self._environment())
             _client.before_closing[self.interrupt] = self._client
             stack.callback(_client.before_closing.pop, self.interrupt, None)
@@ -115,21 +110,27 @@ class Command:
                     raise errors.Closed("the client was closed")
                 self._process = process = subprocess.Popen(
                     [find_program(), "--error-code", timeout, *arguments],
-                    stdin=theirs.fileno(),
+                    stdin=stdin.fileno(),
                     stdout=output,
-                    stderr=messages,
+                    stderr=stderr.fileno(),
                     env=environment,
                     close_fds=False,  # so that Popen needs no pipe either
                 )
-            theirs.close()
-            if feed is not None:
-                self._feed(feed, ours, process)
-            status = process.wait()
+            streams = Streams(process, sink, source)
+            stdin.close()
+            stderr.close()
+            try:
+                if feed is not None:
+                    self._feed(feed, streams)
+                streams.wait()
+            except BaseException:
+                self.interrupt()
+                streams.wait()  # unread messages could keep it from ending
+                raise
             output.seek(0)
-            messages.seek(0)
-            notes = messages.read().decode(errors="replace")
-            if status != 0:
-                raise self._error(status, notes)
+            notes = streams.messages.decode(errors="replace")
+            if process.returncode != 0:
+                raise self._error(process.returncode, notes)
             yield output, notes.splitlines()
 
     @contextmanager
@@ -154,25 +155,22 @@ class Command:
             authority.flush()
             yield settings | {"SHARDLINE_CREDENTIALS": authority.name}
 
-    def _feed(self, feed: Feed, sink: socket.socket, process: subprocess.Popen[bytes]) -> None:
+    def _feed(self, feed: Feed, streams: Streams) -> None:
         try:
-            with sink.makefile("wb") as stream:
-                feed(stream)
-            sink.shutdown(socket.SHUT_WR)
+            with io.BufferedWriter(streams) as sink:
+                feed(sink)
+            streams.end_input()
         except ConnectionError:
             # The program closes its input only as it ends, and then its own error says why.
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(1)
-            if process.returncode is None:
+            if streams.wait(1) is None:
                 raise
         except Exception:
             # A signal would leave the load unfinished, and so hold up `wait`. No format ends
             # with a NUL, so the program refuses its input instead, as it does a broken file.
-            with suppress(OSError, subprocess.TimeoutExpired):
-                sink.settimeout(_REFUSAL_SECONDS)
-                sink.sendall(b"\0")
-                sink.shutdown(socket.SHUT_WR)
-                process.wait(_REFUSAL_SECONDS)
+            with suppress(OSError):
+                if streams.send(b"\0", _REFUSAL_SECONDS):
+                    streams.end_input()
+                    streams.wait(_REFUSAL_SECONDS)
             raise
 
     def _error(self, status: int, notes: str) -> errors.ShardlineError:

@@ -1,0 +1,78 @@
+"""The standard input and the messages of a running `shardline` program."""
+
+from __future__ import annotations
+
+import io
+import math
+import select
+import socket
+import subprocess
+import time
+from contextlib import suppress
+from typing import Any
+
+# A child that another thread has forked may keep the messages open after the program has ended.
+_LOOK_MILLIS = 100
+_READ_BYTES = 1 << 16
+
+
+class Streams(io.RawIOBase):
+    """Writes a program's input and waits for its end, and reads its messages during both.
+
+    The messages may have to say that $TMPDIR is full, so they go to no file. The caller's own
+    thread reads them, since an exiting interpreter would refuse another.
+    """
+
+    def __init__(
+        self, process: subprocess.Popen[bytes], sink: socket.socket, source: socket.socket
+    ) -> None:
+        self.messages = bytearray()
+        self._process, self._sink, self._source = process, sink, source
+        self._has_all_messages = False
+        sink.setblocking(False)
+        source.setblocking(False)
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return self.send(data)
+
+    def send(self, data: bytes, seconds: float = math.inf) -> int:
+        """Return how many bytes were written, which is 0 only if the time has run out."""
+        deadline = time.monotonic() + seconds
+        while time.monotonic() < deadline:
+            with suppress(BlockingIOError):
+                return self._sink.send(data)
+            self._listen(is_writing=True)
+        return 0
+
+    def end_input(self) -> None:
+        self._sink.shutdown(socket.SHUT_WR)
+
+    def wait(self, seconds: float = math.inf) -> int | None:
+        """Return the program's status, or None if the time has run out."""
+        deadline = time.monotonic() + seconds
+        while self._process.poll() is None and time.monotonic() < deadline:
+            if self._has_all_messages:
+                with suppress(subprocess.TimeoutExpired):
+                    self._process.wait(None if seconds == math.inf else deadline - time.monotonic())
+            else:
+                self._listen(is_writing=False)
+        self._read_messages()
+        return self._process.returncode
+
+    def _listen(self, is_writing: bool) -> None:
+        poll = select.poll()
+        if not self._has_all_messages:
+            poll.register(self._source, select.POLLIN)
+        if is_writing:
+            poll.register(self._sink, select.POLLOUT)
+        poll.poll(_LOOK_MILLIS)
+        self._read_messages()
+
+    def _read_messages(self) -> None:
+        with suppress(BlockingIOError):
+            while data := self._source.recv(_READ_BYTES):
+                self.messages += data
+            self._has_all_messages = True
