@@ -450,6 +450,20 @@ def test_a_load_outlives_the_reader_of_its_messages(shardline_space, program, sh
         subprocess.run(command, input=b"1,CCO\n", stderr=unread, check=True)
 
 
+def test_a_table_starts_again_after_a_lost_scan(either_api, program, tmp_path, monkeypatch):
+    script = tmp_path / "shardline"
+    script.write_text(f"""#!/bin/sh
+        [ -e "$0.ran" ] && exec "{program}" "$@"
+        touch "$0.ran"
+        echo "shardline error scan_lost: start again" >&2
+        exit 2
+    """)
+    script.chmod(0o755)
+    monkeypatch.setenv("SHARDLINE_BIN", str(script))
+    either_api.out("job", 1, "C")
+    assert either_api.table(*JOB).num_rows == 1
+
+
 class FullFile(io.FileIO):
     """It takes no bytes, and so has none to give, where /dev/full would give zeros for ever."""
 

@@ -57,7 +57,7 @@ def _installed_program() -> str | None:
 
 
 class Command:
-    """One run of the program against a space. Any thread may `stop` it."""
+    """Runs the program against a space. Any thread may `stop` it, which is final."""
 
     # Set in a child of `space.work`. It gets the space and the time-out, and may wait.
     before_run: ClassVar[Callable[[str, float], None] | None] = None
@@ -85,6 +85,11 @@ class Command:
         if self._process is not None:
             self._process.wait()
 
+    def _stop_if_running(self) -> None:
+        """A run that has ended by itself leaves the command free to run again."""
+        if self._process is not None and self._process.returncode is None:
+            self.stop()
+
     @contextmanager
     def run(
         self, arguments: Sequence[str], feed: Feed | None = None
@@ -103,7 +108,7 @@ class Command:
             environment = stack.enter_context(self._environment())
             _client.before_closing[self.interrupt] = self._client
             stack.callback(_client.before_closing.pop, self.interrupt, None)
-            stack.callback(self.stop)
+            stack.callback(self._stop_if_running)
             timeout = f"--timeout={math.ceil(self._timeout * 1000) or 1}ms"
             with self._lock:
                 if self._is_stopped or self._client.closed:
