@@ -240,6 +240,9 @@ def test_a_source_that_breaks_writes_nothing_and_holds_up_nobody(either_api):
     with pytest.raises(shardline.Invalid, match='name="job"'):
         space.load([(1, "C"), (2, "C")])
     with pytest.raises(shardline.Invalid, match="Series is not a table"):
+        space.load(polars.Series(["C"]), "job")
+    # A series of pandas 2, the last for Python 3.10, has no Arrow stream, and is read as rows.
+    with pytest.raises(shardline.Invalid, match=r"Series is not a table|row 1: expected a seq"):
         space.load(pandas.Series(["C"]), "job")
     with pytest.raises(FileNotFoundError):
         space.load("absent.csv", "job")
