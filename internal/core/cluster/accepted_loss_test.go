@@ -62,3 +62,30 @@ func TestANodeThatKeptRunningFindsTheLeadersAfterAnAcceptedLoss(t *testing.T) {
 		assert.Equal(t, leader, guess, "shard %d", shard)
 	}
 }
+
+func TestSpaceIDsDoNotRepeatAfterEveryReplicaOfTheCatalogWentBack(t *testing.T) {
+	for _, command := range []string{admin.CreateSpace, admin.EmptySpace, admin.DropSpace} {
+		t.Run(command, func(t *testing.T) {
+			r := found(t, 3, cluster.Config{Shards: 1})
+			newID := func() uint64 {
+				var space admin.Space
+				require.NoError(t, r.admin(r.nodes[0], command, admin.Space{ID: 1, Name: "new"}, &space))
+				return space.ID
+			}
+			r.Run(3 * time.Second)
+			var goBack []func()
+			for _, n := range r.nodes {
+				snapshot := n.Disk.Backup()
+				goBack = append(goBack, func() { n.Disk.Restore(snapshot) })
+			}
+			lost := newID()
+			r.kill(r.nodes...)
+			for _, restore := range goBack {
+				restore()
+			}
+			r.start(r.nodes...)
+			r.whole(10 * time.Second)
+			assert.Greater(t, newID(), lost)
+		})
+	}
+}

@@ -285,7 +285,7 @@ func (o *catalogLeadership) propose() {
 	count := o.nextBatch()
 	var changes []catalog.Change
 	for _, p := range o.queued[:count] {
-		changes = append(changes, p.change)
+		changes = append(changes, state.Dated(p.change, o.c.env.Wall()))
 	}
 	changes = append(changes, state.LineageChanges(&changes[0])...)
 	if o.catalogReplica.propose(changes) {

@@ -64,7 +64,7 @@ func (v *View) SpaceByID(id uint64) (admin.Space, bool) {
 	return space, ok
 }
 
-// WasSpace reports whether id was given out and has since been dropped.
+// WasSpace reports whether id has been dropped or skipped, so that no space will ever have it.
 func (v *View) WasSpace(id uint64) bool {
 	_, exists := v.byID[id]
 	return !exists && id >= 1 && id <= v.state.LastSpace

@@ -61,9 +61,9 @@ func (s *State) apply(c *Change) (result Result) {
 	case Vacate:
 		s.vacate(c.Member.ID)
 	case CreateSpace:
-		result.Space, result.Err = s.createSpace(*c.Space)
+		result.Space, result.Err = s.createSpace(*c.Space, s.nextSpaceID(c))
 	case DropSpace, EmptySpace:
-		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace)
+		result.Space, result.Err = s.dropSpace(c.Space.ID, c.Kind == EmptySpace, s.nextSpaceID(c))
 	case Raise:
 		s.ClusterVersion = max(s.ClusterVersion, c.ClusterVersion)
 	case PutSetting:

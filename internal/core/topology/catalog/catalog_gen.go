@@ -10,8 +10,8 @@ import (
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(11)
-	var zb0001Mask uint16 /* 11 bits */
+	zb0001Len := uint32(12)
+	var zb0001Mask uint16 /* 12 bits */
 	_ = zb0001Mask
 	if z.Member == nil {
 		zb0001Len--
@@ -37,21 +37,25 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x40
 	}
-	if z.Request == 0 {
+	if z.LeastID == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Setting == nil {
+	if z.Request == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Given == nil {
+	if z.Setting == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
-	if z.ClusterVersion == 0 {
+	if z.Given == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400
+	}
+	if z.ClusterVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x800
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -124,11 +128,16 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x80) == 0 { // if not omitted
+			// string "least"
+			o = append(o, 0xa5, 0x6c, 0x65, 0x61, 0x73, 0x74)
+			o = msgp.AppendUint64(o, z.LeastID)
+		}
+		if (zb0001Mask & 0x100) == 0 { // if not omitted
 			// string "r"
 			o = append(o, 0xa1, 0x72)
 			o = msgp.AppendUint64(o, z.Request)
 		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "setting"
 			o = append(o, 0xa7, 0x73, 0x65, 0x74, 0x74, 0x69, 0x6e, 0x67)
 			if z.Setting == nil {
@@ -143,7 +152,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Setting.Value)
 			}
 		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
 			// string "given"
 			o = append(o, 0xa5, 0x67, 0x69, 0x76, 0x65, 0x6e)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Given)))
@@ -157,7 +166,7 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.Given[za0003].Value)
 			}
 		}
-		if (zb0001Mask & 0x400) == 0 { // if not omitted
+		if (zb0001Mask & 0x800) == 0 { // if not omitted
 			// string "version"
 			o = append(o, 0xa7, 0x76, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint32(o, z.ClusterVersion)
@@ -319,6 +328,12 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "least":
+			z.LeastID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeastID")
+				return
+			}
 		case "r":
 			z.Request, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -457,7 +472,7 @@ func (z *Change) Msgsize() (s int) {
 	} else {
 		s += z.Space.Msgsize()
 	}
-	s += 2 + msgp.Uint64Size + 8
+	s += 6 + msgp.Uint64Size + 2 + msgp.Uint64Size + 8
 	if z.Setting == nil {
 		s += msgp.NilSize
 	} else {

@@ -40,6 +40,8 @@ type Change struct {
 	Settled *Configuration `msg:"s,omitempty"`
 	Voters  []uint64       `msg:"v,omitempty"`
 	Space   *Space         `msg:"space,omitempty"`
+	// LeastID is the lowest ID that a space may get from this change. It needs version 3.
+	LeastID uint64 `msg:"least,omitempty"`
 	// Request, unless it is zero, makes a change that goes by a name take effect once. It needs version 2.
 	Request uint64   `msg:"r,omitempty"`
 	Setting *Setting `msg:"setting,omitempty"`

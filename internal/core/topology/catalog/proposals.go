@@ -4,8 +4,10 @@ import (
 	"encoding/json"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 // The catalog's leader makes the decisions in this file before it proposes, and Apply knows
@@ -32,6 +34,16 @@ func (s *State) sharesGroupWithSuccessor(member *Member) bool {
 	return successor != nil && slices.ContainsFunc(s.Groups, func(g Group) bool {
 		return slices.Contains(g.Voters, member.ID) && slices.Contains(g.Voters, successor.ID)
 	})
+}
+
+// Dated returns c with its LeastID. If all the catalog's replicas go back in time alike, none can tell, and only
+// the clock passes the IDs that clients still hold. The IDs rise by one a millisecond, which is far slower than
+// from one generation to the next, so those of a catalog that was cut off stay below those of its successor.
+func (s *State) Dated(c Change, now time.Time) Change {
+	if (c.Kind == CreateSpace || c.EndsSpace()) && s.ClusterVersion >= wire.Version3 {
+		c.LeastID = s.Version>>generationShift<<spaceShift + uint64(max(now.Sub(firstPeriod).Milliseconds(), 0))
+	}
+	return c
 }
 
 // Emptying a space gives it a new ID. Its lineage is the IDs that it had before, which lets a
@@ -68,14 +80,14 @@ func (s *State) LineageChanges(c *Change) []Change {
 		return changes
 	}
 	if note, _ := s.Setting(dropKey(c.Space.ID)); note == admin.DropSpace { // The drop goes on, under the new ID.
-		changes = append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: dropKey(s.LastSpace + 1), Value: note}})
+		changes = append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: dropKey(s.nextSpaceID(c)), Value: note}})
 	}
 	earlier := append(s.lineage(c.Space.ID), c.Space.ID)
 	if len(earlier) > lineageLength {
 		earlier = slices.Delete(earlier, 1, 2)
 	}
 	value, _ := json.Marshal(earlier) // plain data
-	return append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: lineageKey(s.LastSpace + 1), Value: string(value)}})
+	return append(changes, Change{Kind: PutSetting, Setting: &Setting{Key: lineageKey(s.nextSpaceID(c)), Value: string(value)}})
 }
 
 // Heir returns the present ID of the space that had this one before it was emptied. With the

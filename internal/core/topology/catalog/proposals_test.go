@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/shardline/shardline/internal/protocol/admin"
+	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
 func TestAPlanFromBeforeADrainGivesTheNodeNothing(t *testing.T) {
@@ -53,8 +55,39 @@ func TestAChangeIsRefusedIfWhatItWasGivenHasChanged(t *testing.T) {
 func TestADropThatHasBegunOutlivesAnEmpty(t *testing.T) {
 	s, results := apply(t, three(), Change{Kind: CreateSpace, Space: &Space{Name: "screen"}})
 	s, _ = apply(t, s, Change{Kind: PutSetting, Setting: &Setting{Key: dropKey(results[0].Space.ID), Value: admin.DropSpace}})
-	empty := Change{Kind: EmptySpace, Space: &Space{ID: results[0].Space.ID}}
+	empty := Change{Kind: EmptySpace, Space: &Space{ID: results[0].Space.ID}, LeastID: 100}
 	s, results = apply(t, s, append([]Change{empty}, s.LineageChanges(&empty)...)...)
 	note, _ := s.Setting(dropKey(results[0].Space.ID))
 	assert.Equal(t, admin.DropSpace, note)
+}
+
+func TestTheClockRaisesSpaceIDsOnlyFromVersion3AndNeverLowersThem(t *testing.T) {
+	s := three()
+	empty := func(year int) uint64 {
+		now := time.Date(year, time.June, 1, 0, 0, 0, 0, time.UTC)
+		s, _ = apply(t, s, s.Dated(Change{Kind: EmptySpace, Space: &s.Spaces[0]}, now))
+		return s.Spaces[0].ID
+	}
+	s.ClusterVersion = wire.Version2
+	assert.EqualValues(t, 2, empty(2030))
+	s.ClusterVersion = wire.Version3
+	assert.EqualValues(t, 3, empty(1970))
+	dated := empty(2030)
+	assert.Equal(t, dated+1, empty(2027))
+	assert.Less(t, empty(9999), uint64(1<<53), "JSON's numbers are exact")
+}
+
+func TestACatalogThatWasCutOffGivesOutLowerSpaceIDsThanItsSuccessor(t *testing.T) {
+	now := time.Date(2030, time.June, 1, 0, 0, 0, 0, time.UTC)
+	create := Change{Kind: CreateSpace, Space: &Space{Name: "x"}}
+	old := three()
+	old.ClusterVersion = wire.Version3
+	for range 2 {
+		now = now.Add(time.Hour)
+		successor := old.Rebuilt(old.NextGeneration(1, now, 0), []uint64{1}, []uint64{1}, wire.Version3)
+		_, lost := apply(t, old, old.Dated(create, now.AddDate(0, 1, 0)))
+		_, kept := apply(t, successor, successor.Dated(create, now))
+		assert.Greater(t, kept[0].Space.ID, lost[0].Space.ID)
+		old = successor
+	}
 }

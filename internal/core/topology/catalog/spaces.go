@@ -50,7 +50,7 @@ func (setting *Setting) Check() *errcode.Error {
 	return nil
 }
 
-func (s *State) createSpace(space Space) (Space, *errcode.Error) {
+func (s *State) createSpace(space Space, newID uint64) (Space, *errcode.Error) {
 	if i := slices.IndexFunc(s.Spaces, func(old Space) bool { return old.Name == space.Name }); i >= 0 {
 		if !maps.Equal(s.Spaces[i].Keys, space.Keys) {
 			return Space{}, errcode.New(errcode.Exists, "the space %q exists with other keys, and keys never change", space.Name)
@@ -63,19 +63,21 @@ func (s *State) createSpace(space Space) (Space, *errcode.Error) {
 	if err := s.roomFor(space.Msgsize()); err != nil {
 		return Space{}, err
 	}
-	return s.addSpace(space), nil
+	return s.addSpace(space, newID), nil
 }
 
-func (s *State) addSpace(space Space) Space {
-	s.LastSpace++
-	space.ID = s.LastSpace
+// nextSpaceID returns the ID that c gives out, if it gives one and is the next change to be applied.
+func (s *State) nextSpaceID(c *Change) uint64 { return max(s.LastSpace+1, c.LeastID) }
+
+func (s *State) addSpace(space Space, id uint64) Space {
+	space.ID, s.LastSpace = id, id
 	s.Spaces = append(slices.Clip(s.Spaces), space)
 	return space
 }
 
 // dropSpace retires an ID. With keepName, and for the default space, the name
 // and keys go on under a new ID.
-func (s *State) dropSpace(id uint64, keepName bool) (Space, *errcode.Error) {
+func (s *State) dropSpace(id uint64, keepName bool, newID uint64) (Space, *errcode.Error) {
 	s.deleteSetting(admin.DropPrefix + strconv.FormatUint(id, 10))
 	i := slices.IndexFunc(s.Spaces, func(space Space) bool { return space.ID == id })
 	if i < 0 {
@@ -87,7 +89,7 @@ func (s *State) dropSpace(id uint64, keepName bool) (Space, *errcode.Error) {
 	old := s.Spaces[i]
 	s.Spaces = slices.Concat(s.Spaces[:i], s.Spaces[i+1:])
 	if keepName || old.Name == admin.DefaultSpace {
-		return s.addSpace(old), nil
+		return s.addSpace(old, newID), nil
 	}
 	return Space{}, nil
 }
