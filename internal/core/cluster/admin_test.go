@@ -32,12 +32,15 @@ func TestSpaces(t *testing.T) {
 	require.NoError(t, r.admin(b, admin.DropSpace, admin.Space{ID: 1}, nil))
 	var spaces []admin.Space
 	require.NoError(t, r.admin(a, admin.ListSpaces, nil, &spaces))
-	assert.Equal(t, []admin.Space{{ID: 3, Name: "screen", Keys: screen.Keys}, {ID: 4, Name: "default"}}, spaces)
+	require.Len(t, spaces, 2)
+	last := spaces[1].ID
+	assert.Equal(t, []admin.Space{{ID: emptied.ID, Name: "screen", Keys: screen.Keys}, {ID: last, Name: "default"}}, spaces)
+	assert.IsIncreasing(t, []uint64{1, made.ID, emptied.ID, last})
 
 	require.NoError(t, r.admin(a, admin.DropSpace, emptied, nil))
 	_, exists := a.View().SpaceByName("screen")
 	assert.False(t, exists)
-	assert.False(t, a.View().WasSpace(5))
+	assert.False(t, a.View().WasSpace(last+1))
 }
 
 func TestBadCommandsChangeNothing(t *testing.T) {
