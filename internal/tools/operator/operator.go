@@ -137,6 +137,9 @@ func (o Operator) find(name string) (member machine, up bool, err error) {
 	if err = o.Ask(admin.GetStatus, nil, &status); err != nil {
 		return member, false, err
 	}
+	if disagreeOn(name, members, status.Nodes) {
+		return member, false, fmt.Errorf("the nodes do not yet agree on which of them has the address %s; try again", name)
+	}
 	// A status knows of a node's new address sooner than the catalog does.
 	nodes := slices.DeleteFunc(slices.Clone(status.Nodes), func(node admin.NodeStatus) bool { return node.Addr != name && node.ID != name })
 	if len(nodes) > 1 {
@@ -164,6 +167,18 @@ func (o Operator) find(name string) (member machine, up bool, err error) {
 	default:
 		return member, false, fmt.Errorf("%.64q is neither a node's host:port nor its ID; `shardline status --json` lists them", name)
 	}
+}
+
+// disagreeOn reports whether a status comes from a copy of the catalog that has another node at addr than members has.
+// It may be from a node that lags, and shows a silent node, unless that was replaced, where that copy has it.
+func disagreeOn(addr string, members []admin.Member, nodes []admin.NodeStatus) bool {
+	return slices.ContainsFunc(members, func(m admin.Member) bool {
+		i := slices.IndexFunc(nodes, func(node admin.NodeStatus) bool { return node.ID == m.ID })
+		if i < 0 {
+			return m.Addr == addr && (m.State == admin.Active || m.State == admin.Draining)
+		}
+		return !nodes[i].Up && nodes[i].Addr == addr && m.Addr != addr && m.State != admin.Replaced
+	})
 }
 
 func errShared(addr string, nodes []admin.NodeStatus) error {

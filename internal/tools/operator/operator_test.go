@@ -52,3 +52,28 @@ func TestAFormerNodesAddressIsRefusedWhileASilentNodeMayHaveMovedThere(t *testin
 		})
 	}
 }
+
+func TestAStatusFromANodeThatLagsDoesNotDecideWhoHasAnAddress(t *testing.T) {
+	const old, successor, addr = "00000000000000a1", "00000000000000b2", "a:7400"
+	newcomer := admin.Member{ID: successor, Addr: addr, State: admin.Active, Replicas: 3}
+	for name, members := range map[string][]admin.Member{
+		"the old node has moved": {{ID: old, Addr: "b:7400", State: admin.Active, Replicas: 3}},
+		"another node has come":  {newcomer, {ID: old, Addr: addr, State: admin.Removed}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := Operator{Ask: func(command string, _, reply any) error {
+				switch command {
+				case admin.ListMembers:
+					*reply.(*[]admin.Member) = members
+				case admin.GetStatus:
+					*reply.(*admin.Status) = admin.Status{Nodes: []admin.NodeStatus{{ID: old, Addr: addr}}}
+				default:
+					t.Fatalf("the operator gave the command %q", command)
+				}
+				return nil
+			}}
+			require.ErrorContains(t, o.Remove(addr), "try again")
+			require.ErrorContains(t, o.Drain(addr), "try again")
+		})
+	}
+}
