@@ -5,4 +5,4 @@
 - **Cause.** The second look at the job counted any fork of the process as passing it on.
 - **Fix.** That look asks only whether it was pickled or asked for its ID, which is all that 474 needed.
 - **Test.** `test_a_later_fork_does_not_keep_a_skipped_job_claimed` in `test_loops.py`.
-- **Cost.** As before 474, a job that another thread first forks with after its loop has moved on, and then lets go, is failed as skipped.
+- **Cost.** A job that another thread first forked with after its loop had moved on was failed as skipped, which is [485](485-job-forked-by-a-thread-is-parked.md). That fix replaced this one.

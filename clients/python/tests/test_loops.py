@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import pickle
 import queue
 import threading
@@ -365,17 +366,47 @@ def test_a_job_that_is_pickled_after_its_loop_has_moved_on_stays_claimed(
     pickle.loads(pickled[0]).finish()
 
 
-def test_a_later_fork_does_not_keep_a_skipped_job_claimed(shardline_space, monkeypatch):
-    note_dropped = shardline._client.Client.note_dropped
+def fork():
+    if (child := os.fork()) == 0:
+        os._exit(0)
+    os.waitpid(child, 0)
+
+
+def test_a_job_that_is_forked_after_its_loop_has_moved_on_stays_claimed(
+    shardline_space, monkeypatch
+):
+    note_dropped, given, claims = shardline._client.Client.note_dropped, [], []
 
     def fork_late(client, *arguments):
-        monkeypatch.setattr(shardline._client, "forks", shardline._client.forks + 1)
+        fork()
+        given.clear()
         note_dropped(client, *arguments)
 
     monkeypatch.setattr(shardline._client.Client, "note_dropped", fork_late)
     shardline_space.out("job", 1)
-    for _job in shardline_space.jobs("job", int, lease=1, tries=1, idle_timeout=4):
-        continue
+    for job in shardline_space.jobs("job", int, lease=1, idle_timeout=2):
+        assert not claims, "the job was failed, and has come again"
+        given.append(job)
+        claims.append(job._claimed.claim)
+    monkeypatch.undo()
+    job.finish()
+
+
+@pytest.mark.parametrize("later_jobs", [[], [("job", 2)]])
+def test_a_later_fork_does_not_keep_a_skipped_job_claimed(shardline_space, later_jobs):
+    def fork_once_skipped():
+        left_behind = neighbours.left_behind
+        eventually(lambda: any(is_let_go() for _, is_let_go in left_behind.copy().values()))
+        fork()
+        shardline_space.out_many(later_jobs)
+
+    shardline_space.out("job", 1)
+    with ThreadPoolExecutor(1) as pool:
+        forked = pool.submit(fork_once_skipped)
+        for job in shardline_space.jobs("job", int, lease=2, tries=1, idle_timeout=4):
+            if job.tuple[1] != 1:
+                job.finish()
+        forked.result()
     eventually(lambda: shardline_space.count("job", int).parked == 1)
 
 

@@ -170,6 +170,26 @@ def test_a_process_that_returns_hands_back_its_jobs_once_its_threads_have_ended(
     assert space.count(*JOB) == (1, 0, 0)
 
 
+def test_a_process_that_an_executor_s_thread_has_forked_hands_back_its_job(space, spawn):
+    space.out("job", 1)
+    worker = spawn("""
+        import concurrent.futures, multiprocessing
+        def work():
+            global job
+            job = space.claim("job", int, lease=600)
+            print(job.tuple)
+        def run():
+            process = multiprocessing.get_context("fork").Process(target=work)
+            process.start()
+            process.join()
+        with concurrent.futures.ThreadPoolExecutor(1) as pool:
+            pool.submit(run).result()
+    """)
+    assert worker.wait(60) == 0
+    assert worker.stdout.read() == "('job', 1)\n"
+    assert space.count(*JOB) == (1, 0, 0)
+
+
 def test_a_forkserver_s_process_that_connects_on_import_hands_back_its_job(space, tmp_path):
     space.out("job", 1)
     (script := tmp_path / "script.py").write_text(

@@ -332,7 +332,7 @@ class BaseJob(Results):
 
     @property
     def _may_end_elsewhere(self) -> bool:
-        return self._is_handed_on or self._forks_before != _client.forks
+        return self._is_handed_on or self._forks_before < _client.forks
 
     def _leave_if_ended_elsewhere(self) -> None:
         """Ask the job's own cluster, without waiting for the answer.

@@ -9,6 +9,7 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from typing import Any
 
 from ._addresses import AddressBook
@@ -148,7 +149,8 @@ def _close_at_end_of_process(_pid: int) -> None:
     """A process that `multiprocessing` has forked runs no `atexit` handler of its parent's."""
 
     def close() -> None:
-        threading._shutdown()  # type: ignore[attr-defined]  # its threads may still use a client
+        with suppress(RuntimeError):  # a child of an executor's thread tries to join itself
+            threading._shutdown()  # type: ignore[attr-defined]  # its threads may use a client
         close_all()
 
     multiprocessing = sys.modules.get("multiprocessing")

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import sys
 import weakref
 from collections.abc import Callable
@@ -19,6 +20,16 @@ def _caller() -> FrameType | None:
 
 def _is_passed_on(job: BaseJob | None) -> bool:
     return job is not None and job._may_end_elsewhere
+
+
+def _before_fork() -> None:
+    """A fork passes on every job, except those that only a waiting `for` has at that moment."""
+    for watched, is_let_go in neighbours.left_behind.copy().values():
+        if not _is_passed_on(watched()) and is_let_go() and (job := watched()):
+            job._forks_before += 1
+
+
+os.register_at_fork(before=_before_fork)  # it runs before the client's, which counts the fork
 
 
 class HandOver:
@@ -49,11 +60,10 @@ class HandOver:
             return _callers.is_only_in_loop_variables(watched, frames.copy())
 
         def fate() -> int | None:
-            # A pool's thread may pickle it late, but a later fork is no sign that it was passed on.
-            is_skipped = is_let_go() and not getattr(watched(), "_is_handed_on", False)
-            return _wire.FAIL if is_skipped else None
+            # Another thread may have passed it on since the loop came back.
+            return _wire.FAIL if is_let_go() and not _is_passed_on(watched()) else None
 
-        neighbours.left_behind[id(job)] = lambda: _is_passed_on(watched()) and is_let_go()
+        neighbours.left_behind[id(job)] = watched, is_let_go
         if not _is_passed_on(job):
             claimed = job._claimed
             job._client.note_dropped(claimed.claim, claimed.lease, repr(job.tuple), fate)

@@ -31,8 +31,8 @@ class Neighbours:
         self._running: dict[int, tuple[int, int]] = {}
         # The runner of each suspect that waits or runs, oldest first.
         self._suspects: dict[int, int] = {}
-        # For each job whose loop has moved on: whether the program has passed it on and let it go.
-        self.left_behind: dict[int, Callable[[], bool]] = {}
+        # Each job whose loop has moved on, held weakly, and whether the program has let it go.
+        self.left_behind: dict[int, tuple[Callable[[], BaseJob | None], Callable[[], bool]]] = {}
         # A weak reference to each job that its loop has given to the program.
         self.given: dict[int, Callable[[], BaseJob | None]] = {}
 
@@ -70,8 +70,8 @@ class Neighbours:
     def forget_passed_jobs(self) -> None:
         """Such a job ends elsewhere, so it leaves when it is freed, which a `for` can put off."""
         with self._lock:
-            for job, is_let_go in self.left_behind.copy().items():
-                if is_let_go():
+            for job, (watched, is_let_go) in self.left_behind.copy().items():
+                if getattr(watched(), "_may_end_elsewhere", False) and is_let_go():
                     self.leave(job)
 
     def inquire_about_obstacles(self, job: int, runner: int) -> None:
