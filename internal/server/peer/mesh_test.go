@@ -134,12 +134,32 @@ func TestBothSidesHearOfABreakWithoutATick(t *testing.T) {
 	a, b := newTestNode(t), newListeningNode(t)
 	a.sendAndAwait(b, env.Fast, []byte("one"))
 	b.runUntil(func() bool { return len(b.inbound) == 1 })
-	b.inbound[route{a.addr, env.Fast}].Close()
+	b.inbound[route{a.addr, env.Fast}][0].conn.Close()
 	a.runUntil(func() bool { return len(a.closed) > 0 })
 	b.runUntil(func() bool { return len(b.closed) > 0 })
 	require.Equal(t, []string{b.addr}, a.closed)
 	require.Equal(t, []string{a.addr}, b.closed)
 	a.sendAndAwait(b, env.Fast, []byte("two"))
+}
+
+func TestOnlyAConnectionToTheSameAddressReplacesAnother(t *testing.T) {
+	a, restarted, b := newTestNode(t), newTestNode(t), newListeningNode(t)
+	restarted.config.Addr = a.addr
+	alias := newTestNode(t).accept(func(conn net.Conn) { b.Serve(socket.New(conn)) })
+	arrive := func(from *testNode, addr string) {
+		from.Send(addr, env.Fast, []byte("one"))
+		from.runUntil(func() bool { return len(b.delivered) > 0 })
+		<-b.delivered
+		(<-b.posted)()
+	}
+	arrive(a, b.addr)
+	arrive(a, alias.addr)
+	a.sendAndAwait(b, env.Fast, []byte("two"))
+	require.Empty(t, a.closed)
+
+	arrive(restarted, b.addr)
+	a.runUntil(func() bool { return len(a.closed) > 0 })
+	require.Equal(t, []string{b.addr}, a.closed)
 }
 
 func TestARefusedConnectionIsReported(t *testing.T) {

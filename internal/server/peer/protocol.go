@@ -37,6 +37,8 @@ type greeting struct {
 	// Addr is the dialler's advertised address.
 	Addr string   `json:"addr,omitempty"`
 	Lane env.Lane `json:"lane,omitempty"`
+	// To is the address that was dialled. Releases before 0.3 leave it out.
+	To string `json:"to,omitempty"`
 	// Refusal is why the listener hangs up.
 	Refusal string `json:"refusal,omitempty"`
 }

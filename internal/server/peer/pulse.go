@@ -69,8 +69,12 @@ func (m *Mesh) ExpectTick(within time.Duration) { m.pulse.timer.Reset(within + p
 func (m *Mesh) Silence(addr string) time.Duration {
 	fast := route{addr, env.Fast}
 	in, out := m.inbound[fast], m.links[fast]
-	if in == nil || out == nil || out.conn == nil {
+	if len(in) == 0 || out == nil || out.conn == nil {
 		return 0
 	}
-	return min(in.Silence(), out.conn.Silence())
+	silence := out.conn.Silence()
+	for _, each := range in {
+		silence = min(silence, each.conn.Silence())
+	}
+	return silence
 }
