@@ -9,5 +9,5 @@
   Raising it as fast as a rebuild's floor: an old catalog that was only cut off would pass its successor's IDs, and its nodes would take those spaces for dropped.
 - **Tests.** `cluster.TestSpaceIDsDoNotRepeatAfterEveryReplicaOfTheCatalogWentBack`, and two in `catalog/proposals_test.go`.
 - **Cost.** A new space's ID has 11 digits or more, and takes 9 bytes in a request instead of 1.
-- **Limits.** IDs still rise by one, and so can repeat after such a return, while the last one is ahead of the clock. That follows a clock that was ahead, or the restore of a backup whose catalog had been rebuilt.
+- **Limits.** IDs still rise by one, and so can repeat after such a return, while the last one is ahead of the clock. That follows a clock that was ahead. It also followed a restore, which was [494](494-space-ids-repeat-after-a-restore.md).
   The catalog's versions and epochs still repeat when all its replicas go back. The guarantees cover only a minority of disks.

@@ -31,6 +31,7 @@ const (
 // Seed is what a cluster is restored from.
 type Seed struct {
 	Catalog admin.BackupCatalog
+	Taken   time.Time
 	// Shards yield the chunks of each shard's snapshot. An error is the last item.
 	Shards []iter.Seq2[[]byte, error]
 }
@@ -156,7 +157,8 @@ func restoredCatalog(cluster uint64, seed Seed, members consensus.Membership) *c
 	for shard := range state.Shards {
 		state.Groups[shard].Settled = catalog.Configuration{Index: members.Index, Replicas: []catalog.Replica{self}}
 	}
-	state.Replicas, state.LastSpace, state.Spaces = seed.Catalog.Replicas, seed.Catalog.LastSpace, nil
+	state.Replicas, state.Spaces = seed.Catalog.Replicas, nil
+	state.ResumeSpaceIDs(seed.Catalog.LastSpace, seed.Taken)
 	for _, space := range seed.Catalog.Spaces {
 		state.Spaces = append(state.Spaces, catalog.Space(space))
 	}

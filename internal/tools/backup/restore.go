@@ -14,7 +14,7 @@ import (
 // Restore makes dataDir the data folder of a new cluster's first node. With zero replicas,
 // each shard has as many as it had. progress is told of each piece's size.
 func (b *Backup) Restore(ctx context.Context, dataDir string, replicas int, progress func(bytes int)) error {
-	seed := cluster.Seed{Catalog: b.Catalog}
+	seed := cluster.Seed{Catalog: b.Catalog, Taken: b.Taken}
 	seed.Catalog.Replicas = cmp.Or(replicas, b.Catalog.Replicas)
 	seed.Catalog.Settings = nil
 	for _, setting := range b.Catalog.Settings {

@@ -1199,8 +1199,8 @@ func (z *Space) Msgsize() (s int) {
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(15)
-	var zb0001Mask uint16 /* 15 bits */
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
 	_ = zb0001Mask
 	if z.ClusterVersion == 0 {
 		zb0001Len--
@@ -1222,8 +1222,12 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
+	if z.SpaceLead == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
 	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
+	o = msgp.AppendMapHeader(o, zb0001Len)
 
 	// skip if no fields are to be emitted
 	if zb0001Len != 0 {
@@ -1330,6 +1334,11 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 			for za0009 := range z.FounderBoots {
 				o = msgp.AppendUint64(o, z.FounderBoots[za0009])
 			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "SpaceLead"
+			o = append(o, 0xa9, 0x53, 0x70, 0x61, 0x63, 0x65, 0x4c, 0x65, 0x61, 0x64)
+			o = msgp.AppendUint64(o, z.SpaceLead)
 		}
 	}
 	return
@@ -1589,6 +1598,12 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "SpaceLead":
+			z.SpaceLead, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpaceLead")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1603,7 +1618,7 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 8 + msgp.Uint64Size + 7 + msgp.Uint32Size + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize
+	s = 3 + 8 + msgp.Uint64Size + 8 + msgp.Uint64Size + 7 + msgp.Uint32Size + 9 + msgp.IntSize + 8 + msgp.ArrayHeaderSize
 	for za0001 := range z.Members {
 		s += z.Members[za0001].Msgsize()
 	}
@@ -1623,6 +1638,6 @@ func (z *State) Msgsize() (s int) {
 	for za0005 := range z.Settings {
 		s += 1 + 4 + msgp.StringPrefixSize + len(z.Settings[za0005].Key) + 6 + msgp.StringPrefixSize + len(z.Settings[za0005].Value)
 	}
-	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size))
+	s += 15 + msgp.Uint32Size + 9 + msgp.ArrayHeaderSize + (len(z.Requests) * (msgp.Uint64Size)) + 12 + msgp.ArrayHeaderSize + (len(z.Unconfirmed) * (msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize + (len(z.Vacant) * (msgp.Uint64Size)) + 13 + msgp.ArrayHeaderSize + (len(z.FounderBoots) * (msgp.Uint64Size)) + 10 + msgp.Uint64Size
 	return
 }

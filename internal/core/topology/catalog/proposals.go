@@ -41,10 +41,17 @@ func (s *State) sharesGroupWithSuccessor(member *Member) bool {
 // from one generation to the next, so those of a catalog that was cut off stay below those of its successor.
 func (s *State) Dated(c Change, now time.Time) Change {
 	if (c.Kind == CreateSpace || c.EndsSpace()) && s.ClusterVersion >= wire.Version3 {
-		c.LeastID = s.Version>>generationShift<<spaceShift + uint64(max(now.Sub(firstPeriod).Milliseconds(), 0))
+		c.LeastID = max(s.Version>>generationShift<<spaceShift, s.SpaceLead) + spaceClock(now)
 	}
 	return c
 }
+
+// ResumeSpaceIDs lets a restored catalog's IDs rise with the clock from last, the highest at the time of its backup.
+func (s *State) ResumeSpaceIDs(last uint64, taken time.Time) {
+	s.LastSpace, s.SpaceLead = last, last-min(last, spaceClock(taken))
+}
+
+func spaceClock(now time.Time) uint64 { return uint64(max(now.Sub(firstPeriod).Milliseconds(), 0)) }
 
 // Emptying a space gives it a new ID. Its lineage is the IDs that it had before, which lets a
 // drop that was sent for one of them find it, and never a later space of the same name.

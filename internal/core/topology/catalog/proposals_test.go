@@ -91,3 +91,21 @@ func TestACatalogThatWasCutOffGivesOutLowerSpaceIDsThanItsSuccessor(t *testing.T
 		old = successor
 	}
 }
+
+func TestTheSpaceIDsOfARestoredCatalogRiseWithTheClock(t *testing.T) {
+	taken := time.Date(2030, time.June, 1, 0, 0, 0, 0, time.UTC)
+	create := Change{Kind: CreateSpace, Space: &Space{Name: "x"}}
+	old := three()
+	old = old.Rebuilt(old.NextGeneration(1, taken, 0), []uint64{1}, []uint64{1}, wire.Version3)
+	old, _ = apply(t, old, old.Dated(create, taken))
+	restored := three()
+	restored.ClusterVersion = wire.Version3
+	restored.ResumeSpaceIDs(old.LastSpace, taken)
+	idAfter := func(s *State, wait time.Duration) uint64 {
+		s, _ = apply(t, s, s.Dated(Change{Kind: EmptySpace, Space: &s.Spaces[0]}, taken.Add(wait)))
+		return s.LastSpace
+	}
+	assert.Greater(t, idAfter(restored, time.Minute), idAfter(restored, time.Second))
+	successor := restored.Rebuilt(restored.NextGeneration(1, taken.Add(time.Minute), 0), []uint64{1}, []uint64{1}, wire.Version3)
+	assert.Greater(t, idAfter(successor, time.Minute), idAfter(restored, time.Hour))
+}

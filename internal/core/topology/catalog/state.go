@@ -128,6 +128,8 @@ type State struct {
 	Vacant      []uint64 `msg:",omitempty"`
 	// FounderBoots name the processes that the founders of this generation's own group ran when they were chosen.
 	FounderBoots []uint64 `msg:",omitempty"`
+	// SpaceLead is how far the space IDs of the backup that this cluster was restored from were ahead of the clock.
+	SpaceLead uint64 `msg:",omitempty"`
 }
 
 // New returns the first version of a catalog. voters has one row for each shard
