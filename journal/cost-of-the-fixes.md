@@ -51,7 +51,7 @@ The gain of `Work` is the host's noise, since the quiet pair is level. In that p
 
 ## The release
 
-Commit 18c8c23 against 0.2, in the same way, but with campaigns of 60 s and `single` for 5 s. The host was contended in the first pair, and in the release's second run.
+A candidate for 0.3 against 0.2, in the same way, but with campaigns of 60 s and `single` for 5 s. The host was contended in the first pair, and in the release's second run.
 
 | Work | 0.2 | 0.3 | Medians |
 |---|---|---|--:|

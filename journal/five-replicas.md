@@ -59,7 +59,7 @@ Each is the check as it stands, run once. Neither gave a wrong answer.
 | Commit | Failed | Late |
 |---|---|---|
 | 0076edf | After 196 s, in `damaged-stores` | A move from 64 shards made no progress that a count could see for 7 s. |
-| 18c8c23 | After 349 s and 110 faults, in its second `greedy-clients` | An open drain and a directed count with later fields, which took 10 s |
+| A candidate for 0.3 | After 349 s and 110 faults, in its second `greedy-clients` | An open drain and a directed count with later fields, which took 10 s |
 
 **The cause is a saturated loop, and not memory.** With four stores of five wiped, one node leads all 64 shards while it sends 260 snapshots. Its loop was 93% busy, with a flat profile, and the mean request took 0.3 s.
 A search of 16 tuples a turn, or a request of many rounds, then passes 5 s if that state lasts so long. The collector's share was mostly idle cores. So the manual no longer advises 256 MiB.
@@ -73,7 +73,7 @@ The snapshots are small, and four at a time they were bound by round trips throu
 | One more for each snapshot of one chunk in a row | 3.8 to 4.5 s | One in five |
 | One more for each of one window, up to 16 | 3.2 to 4.1 s | None in five |
 
-The last was in 18c8c23, and **was undone,** since large snapshots took the further places and choked slow links ([476](bugs/476-many-snapshots-choke-a-slow-link.md)). So the first failure is back.
+The last was in that candidate, and **was undone,** since large snapshots took the further places and choked slow links ([476](bugs/476-many-snapshots-choke-a-slow-link.md)). So the first failure is back.
 It would need a snapshot's size before it is offered.
 The second failure was not traced. The mean request took 0.2 s there too. More than one loop for a node's shards, or a budget that grows as a search waits, was not tried.
 
