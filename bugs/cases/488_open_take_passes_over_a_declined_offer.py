@@ -3,6 +3,7 @@ There is no fault, and one request at a time. Open takes have just timed out, so
 Reserves waiting, and are offered the next tuples for nobody. An open `inp` then gets a later tuple first.
 With CONTROL=1 there are no earlier takes. URGENT=1 writes one urgent tuple and looks only at priorities."""
 
+import contextlib
 import os
 import random
 import time
@@ -18,10 +19,8 @@ with Cluster(shards=2) as c:
     while time.time() < end and wrong < 3:
         turn += 1
         for space in [] if os.environ.get("CONTROL") else spaces:
-            try:
+            with contextlib.suppress(shardline.Timeout):
                 space.take(str, turn, random.randrange(4), int, timeout=0.003)
-            except shardline.Timeout:
-                pass
         space = random.choice(spaces)
         left = [(random.choice("abcd"), turn, random.randrange(4), n) for n in range(10)]
         if urgent:
