@@ -49,7 +49,7 @@ Commit 45e748e against 0.2, in the same way. The host was contended in the first
 
 The gain of `Work` is the host's noise, since the quiet pair is level. In that pair, plain `out` and `in` were 19% slower, with cores to spare on both sides.
 
-## The release
+## A candidate
 
 A candidate for 0.3 against 0.2, in the same way, but with campaigns of 60 s and `single` for 5 s. The host was contended in the first pair, and in the release's second run.
 
@@ -62,6 +62,20 @@ A candidate for 0.3 against 0.2, in the same way, but with campaigns of 60 s and
 | `single`, operations/s | 289,600; 304,200; 316,000 | 220,500; 254,200; 267,100 | −16% |
 
 In the quiet pair the campaign is level, but for its p99.9. That tail was not traced, and neither was the gain of `Work`.
+
+## The release
+
+Commit 4d7a335 against 0.2, as for the candidate. The host was contended in the first run of 0.2.
+
+| Work | 0.2 | 0.3 | Medians |
+|---|---|---|--:|
+| The campaign of 6,000 workers, jobs/s | 128,300; 141,200; 141,000 | 135,100; 136,000; 137,400 | −4% |
+| Its p99 of a take, ms | 37.6; 15.6; 15.0 | 19.3; 18.2; 17.3 | +16% |
+| Its p99.9, ms | 68; 35; 36 | 75; 74; 75 | +109% |
+| `Work` with 64 workers, jobs/s | 469,400; 594,100; 620,700 | 525,500; 568,200; 565,700 | −5% |
+| `single`, operations/s | 285,400; 303,200; 302,000 | 249,700; 263,700; 244,000 | −17% |
+
+So the candidate's gain in `Work` did not repeat.
 
 ## Elsewhere
 
