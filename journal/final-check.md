@@ -352,3 +352,25 @@ and the new one passes there with the same assertions.
 CI then failed once in `TestWork/no_survivors`: a job's grandchildren outlived a killed `shardline work`, while the session's leader had died. That fits a worker that is killed
 after its program has started and before it has told its guard. The guard now hears of each start beforehand, and finds such a session by a label in its environment.
 The failing test is unchanged. The fix touches only `tools/worker`, and the long fault checks were not repeated after it. On macOS the gap remains.
+
+## The check of 0.3
+
+All ran on one 32-core machine, beside each other. The last change of the product is ee7febb, and runs are of that code unless they name another commit.
+
+| Check | Result |
+|---|---|
+| The fault check for 30 minutes, seed 1966427446, on e862f8a and ten cores | **Failed after 556 s.** During a drain, one `top` of the deep bag took 5.75 s. Nothing was wrong or lost |
+| The same seed on 18 cores | Passed: 8.5 million requests under 300 faults, and a longest stall of 3.9 s |
+| The independent checker, unchanged and strict, on ec4db9b | **Failed,** with 207 of 2.8 million requests. 205 were `outcome_unknown` for an `out` beside an empty or drop, and two were `scan_lost` beside a move. The manual gives both answers, which the checker predates |
+| Its tester's mended copy: its usual three clusters, five replicas with TLS, and gateways | Passed: 5.1 million requests under 151 faults, and a longest stall of 4.9 s |
+| That tester's own abandoned takes, timed-out names and listings, on ec4db9b | No wrong answer in 1.1 million requests. Eleven tuples went with unnamed HTTP takes whose connections broke, as the manual allows. Five reports were the harness's own. Its full disks caused no refusal, and so showed nothing |
+| Rolling upgrades from 0.1 and 0.2 under load from old and new clients, and restores of all three releases' backups | Exact |
+| 6,000 workers on 100 nodes and 200 shards for 45 s, once with the busiest leader killed and once with it frozen | Every job counted once, no claim was lost, and the longest stall was 0.7 s |
+| The cases of the known bugs of 0.2, partly on e862f8a | 294 of 296 passed. The two others, of bugs 11 and 83, are themselves wrong. One expects a repair with no command, and the other takes the first few bytes of about 150 answers for all of them |
+| `make test` on two cores, without root and with Python 3.10, on 1284eb5 | It took 49 minutes. One test failed, which expected an error's text from pandas 3, and was mended |
+
+**The first fault check's stall was not traced.** That cluster was saturated, with a mean `out` of 0.1 to 0.2 s, and a new leader must index a deep bag before it answers. The second run had the same seed and more cores,
+and no fix for it. So it shows that the bound needs spare cores, and bug 171 now says so. The short form also broke the bound once, by 0.1 s, with eleven nodes on five shared cores.
+
+**The mended checker** accepts that `outcome_unknown` only if the tuple is gone afterwards, and `scan_lost` only beside a move of its matches. It also keeps gateways together in a ring.
+One ring had put a gateway on each side of a node, so that some shards had no two replicas in contact, and 332 requests rightly waited for its end. Someone else read those changes.
