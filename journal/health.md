@@ -102,7 +102,7 @@ resend of TCP, and were not tried. Open takes beside a silent server were not me
 
 | Fault | Why it was never found | Remedy |
 |---|---|---|
-| Loss | Between nodes, later packets reveal a loss at once, so trips hardly grow. A client with one packet in flight waits 200 ms. | The kernel's counts of lost segments go into a path's figure (`cluster/health_path.go`). |
+| Loss | Between nodes, later packets reveal a loss at once, so trips hardly grow. A client with one packet in flight waits 200 ms. | The kernel's counts of lost segments go into a path's figure (`liveness/path.go`). |
 | A full link | The node went down and up every second, and each change wiped its record. Its verdicts waited behind seconds of log. | Overdue echoes count by their age, the record outlasts short silences, and verdicts also take the Bulk lane. |
 
 Rejected on paper: a node that has lost most of its peers sends its clients away by itself. That might meet the 1 s, but in an overloaded cluster all nodes would do it at once.

@@ -25,7 +25,7 @@ So nearly all of it was two fixed time-outs that ran side by side, and both had 
 | Three missed heartbeats in place of five | A turn of 300 ms would depose a leader, and greedy clients have caused turns of 200. |
 | Scale the heartbeats' deadline by measured round trips alone | The first long turn after a calm spell still looks like death. |
 | Go by TCP's unacknowledged data | Immune to load, but a frozen process's kernel acknowledges, and so does a proxy. |
-| **Complete silence, for two heartbeats and three times the peak round trip** | Chosen (`cluster/silence.go`). Only this one was built. |
+| **Complete silence, for two heartbeats and three times the peak round trip** | Chosen (`liveness/silence.go`). Only this one was built. |
 
 Two things keep load from looking like silence. A loop that misses its tick sends a byte every 40 ms from a timer (`peer/pulse.go`). That is an ordinary receipt,
 so the protocol is as it was, and it costs nothing while the loop keeps up. And the observer asks the kernel when input last came, so its own backlog does not count.

@@ -88,7 +88,7 @@ func (c *Cluster) order(to NodeID, m backupOrder, done func(*backupReply, error)
 
 // sendOrder goes through another node if the holder is out of this one's reach. It returns where it sent m.
 func (c *Cluster) sendOrder(to NodeID, m backupOrder) (via NodeID) {
-	if via = c.backups.detours[to]; via == 0 && c.isDown(to) {
+	if via = c.backups.detours[to]; via == 0 && c.peers.IsDown(to) {
 		via = c.takeDetour(to)
 	}
 	if via == 0 {
@@ -102,7 +102,7 @@ func (c *Cluster) sendOrder(to NodeID, m backupOrder) (via NodeID) {
 
 // takeDetour chooses the node through which orders go to a holder from now on, or zero for none.
 func (c *Cluster) takeDetour(to NodeID) NodeID {
-	via := c.Neighbour()
+	via := c.peers.Neighbour()
 	if via == to || to == c.me.ID || c.version() < wire.Version3 {
 		via = 0
 	}
@@ -133,7 +133,7 @@ func (c *Cluster) tickBackups() {
 	for _, k := range seeking {
 		k.start()
 	}
-	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.isDown(o.via) }) {
+	for _, o := range c.takeOrders(func(o *openOrder) bool { return c.awake >= o.deadline || c.peers.IsDown(o.via) }) {
 		if o.via == o.to {
 			c.takeDetour(o.to)
 		} else {
@@ -200,7 +200,7 @@ func (k *cutting) seekLeaders(lacking uint32) {
 		return
 	}
 	for shard := range k.c.state.Shards {
-		if _, known := k.c.Leader(shard); !known || k.c.isDown(k.c.leaders.groups[shard].node) {
+		if _, known := k.c.Leader(shard); !known || k.c.peers.IsDown(k.c.leaders.groups[shard].node) {
 			k.c.Refresh(shard)
 		}
 	}

@@ -160,10 +160,10 @@ func (c *Cluster) runsElsewhere(id NodeID, addr string, nonce uint64) bool {
 	if id == c.me.ID {
 		return addr != c.me.Addr
 	}
-	p := c.peer(id)
-	runs := p.addr != addr && c.lately(p)
-	if runs && p.rivalNonce != nonce {
-		p.rivalNonce = nonce
+	p := c.peers.Get(id)
+	runs := p.Addr != addr && c.peers.Lately(p)
+	if runs && p.RivalNonce != nonce {
+		p.RivalNonce = nonce
 		c.warnOfCopy(p, addr)
 	}
 	return runs

@@ -123,7 +123,7 @@ func (o *catalogLeadership) admit(fromAddr string, m *hello) {
 	c, issued := o.c, time.Duration(m.Ticket)
 	valid := issued > o.since && issued <= c.awake+1 && c.awake-issued < ticketLife && m.Member.Addr == fromAddr
 	old := c.state.MemberAt(fromAddr)
-	if old != nil && (NodeID(old.ID) == c.me.ID || c.peer(NodeID(old.ID)).addr == fromAddr && c.peer(NodeID(old.ID)).heard >= issued) {
+	if old != nil && (NodeID(old.ID) == c.me.ID || c.peers.Get(NodeID(old.ID)).Addr == fromAddr && c.peers.Get(NodeID(old.ID)).Heard >= issued) {
 		valid = false
 	}
 	switch {
@@ -205,7 +205,7 @@ func (o *catalogLeadership) considerReinstating(id NodeID, a *reportingMember) {
 		return
 	}
 	// One report may be a straggler from its former life.
-	if a.backSince <= c.peer(NodeID(successor.ID)).heard {
+	if a.backSince <= c.peers.Get(NodeID(successor.ID)).Heard {
 		a.backSince = c.awake
 	} else if c.awake-a.backSince >= reinstateAfter {
 		o.enqueue(pendingChange{change: catalog.Change{Kind: catalog.Reinstate, Member: &catalog.Member{ID: member.ID}}})
@@ -214,7 +214,7 @@ func (o *catalogLeadership) considerReinstating(id NodeID, a *reportingMember) {
 
 func (o *catalogLeadership) isUp(id NodeID) bool {
 	a := o.members[id]
-	return a != nil && o.c.awake-a.heard < missedReports*o.c.reportGap() && !o.c.isDown(id)
+	return a != nil && o.c.awake-a.heard < missedReports*o.c.reportGap() && !o.c.peers.IsDown(id)
 }
 
 func (o *catalogLeadership) noteLeader(node NodeID, led ledGroup) {

@@ -3,7 +3,7 @@
 // them, and which spaces exist. It runs on the node's loop.
 //
 // Three kinds of traffic keep that knowledge current, and none grows with the square
-// of the cluster. Nodes that share a group exchange heartbeats (peers.go), which
+// of the cluster. Nodes that share a group exchange heartbeats (package liveness), which
 // drive elections. Every node reports to the leader of the catalog and gets its news
 // (news.go). That leader plans moves (catalog_leader.go), and each group's own leader
 // carries them out (replicas.go). No request passes through the catalog, so tuples
@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -26,9 +27,6 @@ import (
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
-
-// smallCluster is the most members with which idle traffic is too little to matter.
-const smallCluster = 32
 
 // Cluster is one node's part of a cluster. All methods but View are for the loop.
 type Cluster struct {
@@ -62,7 +60,8 @@ type Cluster struct {
 	// catalogReplica is the local replica of the catalog, if there is one.
 	catalogReplica *catalogReplica
 
-	peers     peers
+	peers     *liveness.Peers
+	strangers strangers
 	copy      catalogCopy
 	leaders   leaderTable
 	replicas  replicas
@@ -125,8 +124,8 @@ func (c *Cluster) postAt(addr string, k kind, m message) {
 func (c *Cluster) transmit(to NodeID, lane env.Lane, msg []byte) {
 	if to == c.me.ID {
 		c.toSelf = append(c.toSelf, msg[stampBytes:])
-	} else if p := c.peers.byID[to]; p != nil && p.addr != "" {
-		c.sendAt(p.addr, to, lane, msg)
+	} else if p := c.peers.Find(to); p != nil && p.Addr != "" {
+		c.sendAt(p.Addr, to, lane, msg)
 	}
 }
 
@@ -165,17 +164,14 @@ func (c *Cluster) dispatch(e envelope, body []byte) {
 	case kindRaft:
 		c.host.Receive(from, body)
 	case kindHeartbeat:
-		decode(c, body, func(m *heartbeat) { c.onHeartbeat(c.peers.byID[from], m) })
-	case kindOutOfRoom:
-		c.onOutOfRoom(c.peers.byID[from])
-	case kindTiming:
-		decode(c, body, func(m *timing) {
-			p := c.peers.byID[from]
-			c.onTiming(p, m)
-			if m.Echo {
-				c.noteTrip(p, time.Duration(m.SentAt))
-			}
+		decode(c, body, func(m *liveness.Heartbeat) {
+			c.peers.OnHeartbeat(from, m)
+			c.notePeerVersion(from, m.Version)
 		})
+	case kindOutOfRoom:
+		c.peers.OnOutOfRoom(from)
+	case kindTiming:
+		decode(c, body, func(m *liveness.Timing) { c.peers.OnTiming(from, m) })
 	case kindReport:
 		decode(c, body, func(m *report) { c.onReport(from, m) })
 	case kindPull:
@@ -334,15 +330,10 @@ func (c *Cluster) Close() error {
 func (c *Cluster) Stats() Stats {
 	host := c.host.Stats()
 	stats := Stats{
-		Peers: len(c.peers.watched), Replicas: host.Replicas, Leaders: len(c.replicas.led),
+		Peers: c.peers.Watching(), PeersDown: c.peers.CountDown(), Replicas: host.Replicas, Leaders: len(c.replicas.led),
 		Elections: host.Elections, LeaderMoves: host.Transfers, LogBytes: host.SyncedBytes, Syncs: host.Syncs,
 		SnapshotsSent: host.SnapshotsSent, SnapshotsReceived: host.SnapshotsReceived, DiskFull: c.disk.full || c.host.Unstored() > 0,
 		DiskFreeBytes: c.disk.freeBytes, Consensus: host,
-	}
-	for _, p := range c.peers.watched {
-		if p.down {
-			stats.PeersDown++
-		}
 	}
 	if c.state != nil {
 		stats.Members, stats.CatalogVersion = len(c.state.Members), c.state.Version

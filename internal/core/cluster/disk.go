@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
@@ -78,24 +79,15 @@ func (c *Cluster) noteDiskUsage(usage vfs.DiskUsage) {
 	}
 }
 
-func (c *Cluster) countFullDisks() {
-	c.peers.full = 0
-	for _, p := range c.peers.watched {
-		if p.diskFull && !p.down {
-			c.peers.full++
-		}
-	}
-}
-
 // DiskFull reports whether some live replica of a shard led here is near a full disk.
 func (c *Cluster) DiskFull(shard uint32) bool {
-	return c.disk.full || c.hasFullVoter(shard, func(*peer) bool { return true })
+	return c.disk.full || c.hasFullVoter(shard, func(*liveness.Peer) bool { return true })
 }
 
 // OutOfRoom reports whether some live replica of a shard led here is in the last bytes of its disk. A follower
 // that went on past them could write no checkpoint, and so would never apply the entries that free its disk.
 func (c *Cluster) OutOfRoom(shard uint32) bool {
-	return c.engine.OutOfRoom() || c.hasFullVoter(shard, c.saysOutOfRoom)
+	return c.engine.OutOfRoom() || c.hasFullVoter(shard, c.peers.SaysOutOfRoom)
 }
 
 // MajorityOutOfRoom reports whether a shard led here has no majority without the replicas that are in the last bytes of their disks.
@@ -116,25 +108,20 @@ func (c *Cluster) isUpWithRoom(node NodeID) bool {
 	if node == c.me.ID {
 		return !c.engine.OutOfRoom()
 	}
-	p := c.peers.byID[node]
-	return p != nil && !p.down && !c.saysOutOfRoom(p)
+	p := c.peers.Find(node)
+	return p != nil && !p.Down && !c.peers.SaysOutOfRoom(p)
 }
 
-func (c *Cluster) saysOutOfRoom(p *peer) bool { return c.awake < p.outOfRoomUntil }
-
-func (c *Cluster) hasFullVoter(shard uint32, test func(*peer) bool) bool {
-	return c.peers.full > 0 && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
-		p := c.peers.byID[NodeID(id)]
-		return p != nil && p.watched && p.diskFull && !p.down && test(p)
+func (c *Cluster) hasFullVoter(shard uint32, test func(*liveness.Peer) bool) bool {
+	return c.peers.AnyDiskFull() && slices.ContainsFunc(c.state.Groups[shard].Voters, func(id uint64) bool {
+		p := c.peers.Find(NodeID(id))
+		return p != nil && p.Watched && p.DiskFull && !p.Down && test(p)
 	})
 }
 
 // tellIfOutOfRoom follows each heartbeat. Older nodes ignore the notice.
-func (c *Cluster) tellIfOutOfRoom(p *peer) {
+func (c *Cluster) tellIfOutOfRoom(to NodeID) {
 	if c.engine.OutOfRoom() {
-		c.transmit(p.id, env.Fast, c.seal(kindOutOfRoom, p.id, 0))
+		c.transmit(to, env.Fast, c.seal(kindOutOfRoom, to, 0))
 	}
 }
-
-// onOutOfRoom lets the notice outlast a few lost ones.
-func (c *Cluster) onOutOfRoom(p *peer) { p.outOfRoomUntil = c.awake + max(3*p.gap, time.Second) }

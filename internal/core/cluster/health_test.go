@@ -51,7 +51,7 @@ func TestASlowNodeGivesUpItsLeadershipsAndReturnsEverLater(t *testing.T) {
 				undo := r.delay(slow, 60*time.Millisecond)
 				r.work(2 * time.Second)
 				require.Zero(t, slow.Stats().Leaders)
-				require.Len(t, slow.Refuges(), nodes-1)
+				require.Len(t, slow.Peers().Refuges(), nodes-1)
 				advice := strings.Join(r.status(r.nodes[0]).Advice, "\n")
 				require.Contains(t, advice, "Slow: "+addr(1))
 				require.Contains(t, advice, "its network")
@@ -63,7 +63,7 @@ func TestASlowNodeGivesUpItsLeadershipsAndReturnsEverLater(t *testing.T) {
 				require.Zero(t, slow.Stats().Leaders)
 				require.LessOrEqual(t, r.leaderMoves(), moves+uint64(nodes), "the others only even out their shares")
 				r.work(8 * time.Second)
-				require.Empty(t, slow.Sickness())
+				require.Empty(t, slow.Peers().Sickness())
 			}
 		})
 	}
@@ -87,7 +87,7 @@ func TestNothingMovesUnlessOneNodeIsToBlame(t *testing.T) {
 			trouble(r)
 			r.work(10 * time.Second)
 			require.Equal(t, moves, r.leaderMoves())
-			require.False(t, slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n.Sickness() != "" }))
+			require.False(t, slices.ContainsFunc(r.nodes, func(n *testNode) bool { return n.Peers().Sickness() != "" }))
 		})
 	}
 }

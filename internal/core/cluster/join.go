@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/core/cluster/placement"
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/limits"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -327,8 +328,8 @@ func (c *Cluster) mustCall(id NodeID) bool {
 	if o := c.catalogLeadership(); o != nil {
 		return c.awake-o.since >= c.reportGap() && !o.isUp(id)
 	}
-	standsIn := c.version() < wire.Version3 && (len(c.state.Members) <= smallCluster || c.catalogReplica != nil)
-	return standsIn && !c.peer(id).watched
+	standsIn := c.version() < wire.Version3 && (len(c.state.Members) <= topology.SmallCluster || c.catalogReplica != nil)
+	return standsIn && !c.peers.Get(id).Watched
 }
 
 func clusterName(id uint64) string { return fmt.Sprintf("%016x", id) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/topology"
 )
 
 const (
@@ -94,7 +95,7 @@ func (c *Cluster) learnLeaders(list []leadership) {
 		}
 		guess := c.leaders.groups[l.Group]
 		// A leader that is out of this node's reach may still be reached through a relay.
-		if l.Term > guess.term || guess.node == 0 && (guess.seekUntil != 0 || !c.isDown(NodeID(l.Node))) {
+		if l.Term > guess.term || guess.node == 0 && (guess.seekUntil != 0 || !c.peers.IsDown(NodeID(l.Node))) {
 			c.setLeader(l.Group, NodeID(l.Node), l.Term)
 		}
 	}
@@ -122,7 +123,7 @@ func (c *Cluster) seek(group uint32, duration time.Duration) {
 
 // seekForAnother has the answer ready for the next time that this node is asked as a detour.
 func (c *Cluster) seekForAnother(group uint32) {
-	if int(group) < len(c.leaders.groups) && len(c.state.Members) <= smallCluster && !c.state.Groups[group].Holds(uint64(c.me.ID)) {
+	if int(group) < len(c.leaders.groups) && len(c.state.Members) <= topology.SmallCluster && !c.state.Groups[group].Holds(uint64(c.me.ID)) {
 		c.leaders.groups[group].wanted = true
 		c.listSought(group)
 	}
@@ -185,7 +186,7 @@ func (c *Cluster) tickLeaders() {
 // sweepLeaders asks after some of the shards whose leader has stayed unknown. The
 // catalog's leader may be down, and it tells of each leadership only once.
 func (c *Cluster) sweepLeaders() {
-	if len(c.state.Members) > smallCluster {
+	if len(c.state.Members) > topology.SmallCluster {
 		c.askOneGroupForLeaders()
 		return
 	}

@@ -9,7 +9,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported
 
 //msgp:ignore envelope kind
-//msgp:tuple heartbeat leadership ledGroup cursor crowd relocation
+//msgp:tuple leadership ledGroup cursor crowd relocation
 
 // peerProtocol is the first byte of an envelope. From cluster version 2 on, a message
 // to a member has a stamp before that, whose first byte is the cluster version.
@@ -21,7 +21,7 @@ type kind uint8
 const (
 	kindApp         kind = iota + 1 // the App's bytes
 	kindRaft                        // package consensus's bytes
-	kindHeartbeat                   // heartbeat
+	kindHeartbeat                   // liveness.Heartbeat
 	kindHello                       // hello
 	kindReferral                    // referral
 	kindStranger                    // nothing: the sender is in another cluster
@@ -38,7 +38,7 @@ const (
 	kindBackupOrder                 // backupOrder
 	kindBackupReply                 // backupReply
 	kindRefused                     // nothing: its stamp shows what was wrong with the receiver's
-	kindTiming                      // timing
+	kindTiming                      // liveness.Timing
 	kindSuccession                  // succession
 	kindInquiry                     // inquiry
 	kindTestimony                   // testimony
@@ -73,20 +73,6 @@ func openEnvelope(msg []byte) (e envelope, body []byte, ok bool) {
 		kind: kind(msg[1]), cluster: binary.BigEndian.Uint64(msg[2:]),
 		from: NodeID(binary.BigEndian.Uint64(msg[10:])), to: NodeID(binary.BigEndian.Uint64(msg[18:])),
 	}, msg[envelopeBytes:], true
-}
-
-// heartbeat passes between nodes that share a group.
-type heartbeat struct {
-	Boot uint64
-	// Serial grows with each heartbeat. Echo is the last one heard from the receiver.
-	Serial, Echo uint64
-	// Millis is the sender's interval between heartbeats.
-	Millis  uint32
-	Version uint64
-	// Urgent asks for a heartbeat in return at once. A Reply needs none.
-	Urgent, Reply bool
-	// Resigning is set while the sender is stopping.
-	Resigning, DiskFull bool
 }
 
 // hello comes from a node that has not joined.

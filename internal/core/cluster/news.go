@@ -81,7 +81,7 @@ func (c *Cluster) adopt(state *catalog.State) {
 	}
 	c.state, c.copy.encoded, c.copy.unapplied = state, nil, true
 	c.view.Store(topology.NewView(state))
-	c.listPeers()
+	c.peers.Adopt(state, c.View())
 }
 
 // advance adopts state if it is news. entries are the last of those that made it.

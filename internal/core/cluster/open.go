@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/core/store"
@@ -85,7 +86,7 @@ func (c *Cluster) segmentBytes() int64 {
 // open makes one attempt. damage is what the attempt before it found.
 func open(e env.Env, config Config, app App, f *folder, damage error) (*Cluster, error) {
 	c := &Cluster{env: e, config: config, app: app, log: config.Log, folder: f, boot: e.Random() | 1, lastTick: e.Now()}
-	c.peers = peers{byID: map[NodeID]*peer{}, serial: e.Random() >> 2}
+	c.peers = liveness.New(e, watcher{c}, c.log)
 	c.asks.lastID, c.surveyor.lastID = e.Random()>>2, e.Random()>>2
 	state, err := c.loadFolder(damage)
 	if err != nil {

@@ -117,7 +117,7 @@ func TestASlowNodeKeepsNoNewcomerUnready(t *testing.T) {
 	r.work(2 * time.Second)
 	added := r.add(nil)
 	r.work(8 * time.Second)
-	require.NotEmpty(t, slow.Refuges())
+	require.NotEmpty(t, slow.Peers().Refuges())
 	require.NoError(t, added.Unready())
 }
 

@@ -86,7 +86,7 @@ func (o owner) OpenMachine(group uint32, s *store.Shard, g consensus.Group) cons
 	if c.host == nil {
 		c.replicas.opening = append(c.replicas.opening, r)
 	}
-	c.peers.stale = true
+	c.peers.PartnersChanged()
 	return r
 }
 
@@ -113,7 +113,8 @@ func (o owner) LeaderChanged(group uint32, leader NodeID, term uint64) {
 
 func (o owner) MembersChanged(group uint32) {
 	c := o.c
-	c.peers.stale, c.stirredAt = true, c.awake
+	c.stirredAt = c.awake
+	c.peers.PartnersChanged()
 	c.replicas.changes++
 	if c.leaders.groups[group].node == 0 {
 		c.Refresh(group) // a deleted replica hears no more
@@ -150,7 +151,7 @@ func (c *Cluster) applyCatalog() {
 	for _, r := range c.replicas.led {
 		r.unsettled, r.settle, c.replicas.stirred = true, nil, true
 	}
-	c.rewatch()
+	c.peers.Rewatch()
 	c.finishAsks()
 }
 
@@ -237,8 +238,8 @@ func (r *replica) handOver(successors []uint64, offset int) (possible bool) {
 }
 
 func (c *Cluster) mayTakeOver(id uint64) bool {
-	p := c.peers.byID[NodeID(id)]
-	return p != nil && p.watched && !p.down && !p.resigning
+	p := c.peers.Find(NodeID(id))
+	return p != nil && p.Watched && !p.Down && !p.Resigning
 }
 
 func (c *Cluster) onHandover(m *leaders) {
@@ -263,7 +264,8 @@ func (c *Cluster) resign() (done bool) {
 		return true
 	}
 	if !c.replicas.resigning {
-		c.replicas.resigning, c.copy.urgent, c.peers.nextHeartbeat = true, true, 0
+		c.replicas.resigning, c.copy.urgent = true, true
+		c.peers.BeatAt(0)
 	}
 	done = true
 	for i, r := range slices.Clone(c.replicas.led) {

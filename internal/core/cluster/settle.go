@@ -371,9 +371,9 @@ func (s *settler) save() {
 // findPeers tells the node where the other copies are, which the catalog does not know yet.
 func (c *Cluster) findPeers(s *settler) {
 	for id, other := range s.copies {
-		if p := c.peer(id); s.recent(other.heard) && c.me.Branch != nil && slices.Contains(c.me.Branch.Founders, founder{uint64(id), other.Nonce}) {
-			p.addr = other.addr
+		if p := c.peers.Get(id); s.recent(other.heard) && c.me.Branch != nil && slices.Contains(c.me.Branch.Founders, founder{uint64(id), other.Nonce}) {
+			p.Addr = other.addr
 		}
 	}
-	c.peers.nextHeartbeat = c.awake
+	c.peers.BeatAt(c.awake)
 }

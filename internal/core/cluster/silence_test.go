@@ -68,7 +68,7 @@ func TestAHiccupCausesNoElectionWhereOneIsToBeExpected(t *testing.T) {
 		},
 		"pulses still arrive": func(r *rig) {
 			for _, n := range r.nodes {
-				n.SetWireSilence(func(string) time.Duration { return 40 * time.Millisecond })
+				n.Peers().SetWireSilence(func(string) time.Duration { return 40 * time.Millisecond })
 			}
 		},
 		"an earlier one was a false alarm": func(r *rig) {
@@ -90,7 +90,7 @@ func TestAClusterThatBecomesOverloadedHoldsNoElection(t *testing.T) {
 	r := busyCluster(t, 3)
 	before := r.elections()
 	for _, n := range r.nodes {
-		n.SetWireSilence(func(string) time.Duration { return 0 })
+		n.Peers().SetWireSilence(func(string) time.Duration { return 0 })
 	}
 	// Each step holds up the heartbeats' round trips by longer than a calm cluster would wait.
 	for _, latency := range []time.Duration{100, 350, 700} {

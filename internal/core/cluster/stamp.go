@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
 	"github.com/shardline/shardline/internal/core/consensus"
 	"github.com/shardline/shardline/internal/core/env"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -42,7 +43,7 @@ func openStamp(msg []byte) (s stamp, rest []byte) {
 
 // stamps reports whether all members understand stamps, and must therefore send them. A
 // node with an old copy of the catalog learns that from the first one that it gets.
-func (c *Cluster) stamps() bool { return c.peers.heardStamp || c.version() >= wire.Version2 }
+func (c *Cluster) stamps() bool { return c.strangers.heardStamp || c.version() >= wire.Version2 }
 
 // sendAt sends a sealed message to addr. It stamps it for the node to, which may be zero.
 func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
@@ -67,7 +68,7 @@ func (c *Cluster) sendAt(addr string, to NodeID, lane env.Lane, msg []byte) {
 func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 	// Starts come only with stamps, and the log may have kept one through a crash that cost the catalog its version.
 	latest := c.host.StartOf(e.from)
-	c.peers.heardStamp = c.peers.heardStamp || s.present || latest != 0
+	c.strangers.heardStamp = c.strangers.heardStamp || s.present || latest != 0
 	if own, _ := c.host.Start(); e.to == c.me.ID && s.to > own {
 		c.host.LearnStart(c.me.ID, s.to)
 		return false
@@ -78,15 +79,15 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 		}
 		return false
 	}
-	p := c.peer(e.from)
+	p := c.peers.Get(e.from)
 	if c.keepsPlace(p, addr, s) {
-		if s.from > latest && s.from != p.rival {
-			p.rival = s.from
+		if s.from > latest && s.from != p.Rival {
+			p.Rival = s.from
 			c.warnOfCopy(p, addr)
 		}
 		return false
 	}
-	if s.from > latest && !s.vouched && addr != p.listed && e.kind != kindRaft && !c.wouldMiss(p) {
+	if s.from > latest && !s.vouched && addr != p.Listed && e.kind != kindRaft && !c.wouldMiss(p) {
 		// Nodes that can tell whether the original runs decide. News helps the sender to find them.
 		if e.kind == kindPull {
 			c.sendAt(addr, e.from, env.Fast, wire.Append(c.seal(kindNews, e.from, 0), c.newsSince(0)))
@@ -97,24 +98,24 @@ func (c *Cluster) admit(addr string, e envelope, s stamp) bool {
 	if e.kind != kindRaft && c.host.Shuns(e.from) {
 		return false
 	}
-	p.addr, p.start, p.vouched = addr, s.from, s.vouched
-	p.heard, p.closed = max(c.awake, 1), false
+	p.Addr, p.Start, p.Vouched = addr, s.from, s.vouched
+	p.Heard, p.Closed = max(c.awake, 1), false
 	return true
 }
 
-func (c *Cluster) warnOfCopy(p *peer, addr string) {
-	c.log.Warn("ignoring a copy of a running node's data folder; stop one of the two", "node", p.addr, "copy", addr)
+func (c *Cluster) warnOfCopy(p *liveness.Peer, addr string) {
+	c.log.Warn("ignoring a copy of a running node's data folder; stop one of the two", "node", p.Addr, "copy", addr)
 }
 
 // keepsPlace reports whether the process last heard as p goes before one at another address.
 // While it is in use it does, so a stray copy disturbs nothing. If it has not been vouched for, it
 // yields to a later start, or two copies could each hold on to some peers for ever.
-func (c *Cluster) keepsPlace(p *peer, addr string, s stamp) bool {
-	return p.addr != addr && c.lately(p) && p.start == c.host.StartOf(p.id) && (p.vouched || s.from == p.start)
+func (c *Cluster) keepsPlace(p *liveness.Peer, addr string, s stamp) bool {
+	return p.Addr != addr && c.peers.Lately(p) && p.Start == c.host.StartOf(p.ID) && (p.Vouched || s.from == p.Start)
 }
 
 // wouldMiss reports whether this node hears from p regularly while p runs, so that silence means something.
-func (c *Cluster) wouldMiss(p *peer) bool {
+func (c *Cluster) wouldMiss(p *liveness.Peer) bool {
 	catalogLeadership := c.catalogLeadership()
-	return p.watched || catalogLeadership != nil && !catalogLeadership.isUp(p.id)
+	return p.Watched || catalogLeadership != nil && !catalogLeadership.isUp(p.ID)
 }

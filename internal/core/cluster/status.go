@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/core/cluster/liveness"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/core/topology/catalog"
 	"github.com/shardline/shardline/internal/protocol/admin"
 	"github.com/shardline/shardline/internal/protocol/wire"
@@ -45,7 +47,7 @@ func (c *Cluster) status(done func(*admin.Status)) {
 	c.survey(func(conditions map[NodeID]*condition) {
 		if s.described != s.lastID {
 			s.last, s.described, s.lastVersion = c.describe(conditions), s.lastID, c.state.Version
-			if len(c.state.Members) > smallCluster {
+			if len(c.state.Members) > topology.SmallCluster {
 				s.lastUntil = c.awake + c.scaled(0, statusLifePerMember)
 			}
 		}
@@ -76,8 +78,8 @@ func (c *Cluster) surveyRound() {
 		question.Version = c.state.Version
 	}
 	for _, id := range s.silent {
-		if p := c.peers.byID[id]; p != nil && !p.watched && s.round == 1 {
-			p.closed = false // it may have come back
+		if p := c.peers.Find(id); p != nil && !p.Watched && s.round == 1 {
+			p.Closed = false // it may have come back
 		}
 		c.post(id, kindSurvey, question)
 	}
@@ -94,13 +96,13 @@ func (c *Cluster) condition(id uint64) *condition {
 	m := &condition{
 		ID: id, PID: c.config.PID, DiskFull: c.disk.full, Stuck: c.host.Stuck(), Unvouched: c.host.Unvouched(),
 		Damaged: len(c.host.Damaged()), Unstored: c.host.Unstored(), Older: c.host.KnownOlder(), Version: c.state.Version, CatalogVoters: c.catalogVoters(),
-		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.Sickness(), Boot: c.boot,
+		LedGroups: c.ledGroups(true), Supports: c.supports(), Sickness: c.peers.Sickness(), Boot: c.boot,
 	}
 	if c.settler != nil {
 		m.Unsettled = c.settler.staysObstacle()
 	}
-	if c.awake-c.peers.strangerAt <= strangerMemory {
-		m.Stranger = c.peers.stranger
+	if c.awake-c.strangers.heardAt <= liveness.StrangerMemory {
+		m.Stranger = c.strangers.addr
 	}
 	if i := slices.IndexFunc(c.state.Members, func(other catalog.Member) bool { return c.host.Shuns(NodeID(other.ID)) }); i >= 0 {
 		m.Forked = c.state.Members[i].Addr
@@ -130,7 +132,7 @@ func (c *Cluster) tickSurvey() {
 
 // checkSurvey ends a survey that only waits for nodes that are known to be down.
 func (c *Cluster) checkSurvey() {
-	if s := &c.surveyor; s.conditions != nil && !slices.ContainsFunc(s.silent, func(id NodeID) bool { return !c.isDown(id) }) {
+	if s := &c.surveyor; s.conditions != nil && !slices.ContainsFunc(s.silent, func(id NodeID) bool { return !c.peers.IsDown(id) }) {
 		c.endSurvey()
 	}
 }
@@ -220,7 +222,7 @@ func holdersOf(group *catalog.Group, led *ledGroup) (voters, others []uint64) {
 // Unless it answers, a status leaves it out, since its address stands for its successor.
 func (c *Cluster) superseded(member *catalog.Member) bool {
 	id := NodeID(member.ID)
-	return member.State == catalog.Replaced && (c.state.MemberAt(c.addrOf(id)) != nil || c.isDown(id))
+	return member.State == catalog.Replaced && (c.state.MemberAt(c.addrOf(id)) != nil || c.peers.IsDown(id))
 }
 
 var memberStates = map[catalog.MemberState]admin.MemberState{

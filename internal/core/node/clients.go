@@ -10,10 +10,10 @@ func (f *front) reportCensus(census topology.Census) {
 
 // evacuate is called each tick.
 func (b *back) evacuate() {
-	if refuges := b.Refuges(); len(refuges) > 0 {
+	if refuges := b.Peers().Refuges(); len(refuges) > 0 {
 		b.post(func() { b.front.balancer.Evacuate(refuges) })
 	}
-	if b.HearsNobody() {
+	if b.Peers().HearsNobody() {
 		b.post(b.front.gateway.MoveWaitingClients)
 	}
 }

@@ -56,7 +56,7 @@ func (f *front) Leader(shard uint32) (cluster.NodeID, bool) {
 	return f.leaders[shard], f.leaders[shard] != 0
 }
 
-func (f *front) Unheard() map[cluster.NodeID]string { return f.cluster.Unheard() }
+func (f *front) Unheard() map[cluster.NodeID]string { return f.cluster.Peers().Unheard() }
 
 func (f *front) Neighbour() cluster.NodeID { return cluster.NodeID(f.neighbour.Load()) }
 

@@ -16,6 +16,9 @@ import (
 // NodeID names a node. A node that loses its data comes back under a new one.
 type NodeID = consensus.NodeID
 
+// SmallCluster is the most members with which idle traffic is too little to matter.
+const SmallCluster = 32
+
 // LargeCluster is the most members that may all link to each other.
 const LargeCluster = 128
 

@@ -1,4 +1,4 @@
-package cluster
+package liveness
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/core/env"
+	"github.com/shardline/shardline/internal/core/topology"
 	"github.com/shardline/shardline/internal/protocol/wire"
 )
 
@@ -40,7 +41,7 @@ const (
 // peerHealth is what a peer and this node make of each other.
 type peerHealth struct {
 	path    path
-	verdict *slowness
+	verdict *Slowness
 	// judgedAt is on the peer's clock.
 	judgedAt int64
 	heardAt  time.Duration
@@ -72,34 +73,34 @@ type workSample struct {
 }
 
 // SetProcessorClock gives the time for which the process has run. Without it, a loop that is behind counts as starved.
-func (c *Cluster) SetProcessorClock(clock func() time.Duration) { c.peers.health.processorTime = clock }
+func (ps *Peers) SetProcessorClock(clock func() time.Duration) { ps.health.processorTime = clock }
 
 // SetSegmentCounter gives the counts of the current connection to a peer. Without it, packet loss is not looked for.
-func (c *Cluster) SetSegmentCounter(count func(addr string) (sent, lost uint32)) {
-	c.peers.health.segments = count
+func (ps *Peers) SetSegmentCounter(count func(addr string) (sent, lost uint32)) {
+	ps.health.segments = count
 }
 
 // Sickness says why the node is giving up its leaderships and clients, or is empty if it is not.
-func (c *Cluster) Sickness() string { return c.peers.health.cause }
+func (ps *Peers) Sickness() string { return ps.health.cause }
 
 // Refuges returns, while the node is sick, the addresses that its clients should move to.
-func (c *Cluster) Refuges() []string {
-	if c.Sickness() == "" {
+func (ps *Peers) Refuges() []string {
+	if ps.Sickness() == "" {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.View().Gateways()), func(addr string) bool {
-		member := c.state.MemberAt(addr)
-		return member == nil || NodeID(member.ID) == c.me.ID || c.isAbsent(NodeID(member.ID)) || c.peer(NodeID(member.ID)).resigning
+	return slices.DeleteFunc(slices.Clone(ps.view.Gateways()), func(addr string) bool {
+		member := ps.state.MemberAt(addr)
+		return member == nil || NodeID(member.ID) == ps.node.Self() || ps.isAbsent(NodeID(member.ID)) || ps.Get(NodeID(member.ID)).Resigning
 	})
 }
 
 // isAbsent is false of a peer that counts as down although its verdicts still arrive.
-func (c *Cluster) isAbsent(id NodeID) bool { return c.isDown(id) && !c.verdictStands(c.peer(id)) }
+func (ps *Peers) isAbsent(id NodeID) bool { return ps.IsDown(id) && !ps.verdictStands(ps.Get(id)) }
 
 // SlowPeers counts the peers that this node finds slow.
-func (c *Cluster) SlowPeers() (count int) {
-	for _, p := range c.peers.watched {
-		if c.verdictOn(p) != nil {
+func (ps *Peers) SlowPeers() (count int) {
+	for _, p := range ps.watched {
+		if ps.verdictOn(p) != nil {
 			count++
 		}
 	}
@@ -107,64 +108,67 @@ func (c *Cluster) SlowPeers() (count int) {
 }
 
 // timePeers is called with each heartbeat. An idle node has nobody to hold up, and times nothing.
-func (c *Cluster) timePeers() {
-	if c.Quiet() || c.version() < wire.Version2 || len(c.peers.watched) < 2 {
+func (ps *Peers) timePeers() {
+	if ps.node.Quiet() || ps.state.ClusterVersion < wire.Version2 || len(ps.watched) < 2 {
 		return
 	}
-	h, now := &c.peers.health, c.env.Now()
+	h, now := &ps.health, ps.env.Now()
 	h.pauses.add(h.longestPause)
 	h.longestPause = 0
-	for _, p := range c.peers.watched {
-		if c.awake-p.heard > outageTime {
+	for _, p := range ps.watched {
+		if ps.node.Awake()-p.Heard > outageTime {
 			p.health = peerHealth{} // What piles up during an outage says nothing of the time after it.
 			continue
 		}
-		if p.closed {
+		if p.Closed {
 			continue
 		}
 		var sent, lost uint32
 		if h.segments != nil {
-			sent, lost = h.segments(p.addr)
+			sent, lost = h.segments(p.Addr)
 		}
 		p.health.path.probe(now, sent, lost)
-		m := &timing{SentAt: int64(now), Verdict: c.verdictOn(p)}
-		c.post(p.id, kindTiming, m)
-		if m.Verdict != nil || h.rounds%bulkKeepAlive == 0 && len(c.state.Members) <= smallCluster {
+		m := &Timing{SentAt: int64(now), Verdict: ps.verdictOn(p)}
+		ps.node.SendTiming(p.ID, env.Fast, m)
+		if m.Verdict != nil || h.rounds%bulkKeepAlive == 0 && len(ps.state.Members) <= topology.SmallCluster {
 			m.Copy = true
-			c.transmit(p.id, env.Bulk, wire.Append(c.seal(kindTiming, p.id, m.Msgsize()), m))
+			ps.node.SendTiming(p.ID, env.Bulk, m)
 		}
 	}
 	h.rounds++
-	c.env.Go(func() {}, func() { h.loopDelays.add(c.env.Now() - now) })
+	ps.env.Go(func() {}, func() { h.loopDelays.add(ps.env.Now() - now) })
 }
 
-func (c *Cluster) onTiming(p *peer, m *timing) {
+// OnTiming takes a probe or its echo that has been admitted.
+func (ps *Peers) OnTiming(from NodeID, m *Timing) {
+	p := ps.byID[from]
 	if m.Echo {
-		p.health.path.echo(m, c.env.Now(), c.heartbeatGap())
+		p.health.path.echo(m, ps.env.Now(), ps.heartbeatGap())
+		ps.noteTrip(p, time.Duration(m.SentAt))
 		return
 	}
 	// The clock of a peer that has restarted may be behind its last verdict.
-	if m.SentAt > p.health.judgedAt || !c.verdictStands(p) {
-		p.health.verdict, p.health.judgedAt, p.health.heardAt = m.Verdict, m.SentAt, c.awake
+	if m.SentAt > p.health.judgedAt || !ps.verdictStands(p) {
+		p.health.verdict, p.health.judgedAt, p.health.heardAt = m.Verdict, m.SentAt, ps.node.Awake()
 	}
 	if !m.Copy {
-		c.post(p.id, kindTiming, &timing{SentAt: m.SentAt, Echo: true, Lossy: p.health.path.losesOutward()})
+		ps.node.SendTiming(p.ID, env.Fast, &Timing{SentAt: m.SentAt, Echo: true, Lossy: p.health.path.losesOutward()})
 	}
 }
 
-func (c *Cluster) verdictStands(p *peer) bool {
-	return p.health.verdict != nil && c.awake-p.health.heardAt <= verdictGaps*p.slowest
+func (ps *Peers) verdictStands(p *Peer) bool {
+	return p.health.verdict != nil && ps.node.Awake()-p.health.heardAt <= verdictGaps*p.slowest
 }
 
 // verdictOn returns nil unless a peer is slow beside the median of the others.
-func (c *Cluster) verdictOn(p *peer) *slowness {
-	figure, margin := p.health.path.figure(), slowMargin*c.View().TimeoutScale()
+func (ps *Peers) verdictOn(p *Peer) *Slowness {
+	figure, margin := p.health.path.figure(), slowMargin*ps.view.TimeoutScale()
 	if figure < margin {
 		return nil
 	}
 	var others []time.Duration
-	for _, other := range c.peers.watched {
-		if other != p && !other.down && other.health.path.trips.count >= slowTrips {
+	for _, other := range ps.watched {
+		if other != p && !other.Down && other.health.path.trips.count >= slowTrips {
 			others = append(others, other.health.path.figure())
 		}
 	}
@@ -172,94 +176,88 @@ func (c *Cluster) verdictOn(p *peer) *slowness {
 	if len(others) == 0 || figure < slowFactor*others[len(others)/2]+margin {
 		return nil
 	}
-	return &slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2]), Lossy: p.health.path.isLossy()}
+	return &Slowness{RoundTrip: int64(figure), Usual: int64(others[len(others)/2]), Lossy: p.health.path.isLossy()}
 }
 
 // blame returns one of the verdicts on this node if most of its peers find it slow, or else nil.
-func (c *Cluster) blame() (verdict *slowness) {
+func (ps *Peers) blame() (verdict *Slowness) {
 	count := 0
-	for _, p := range c.peers.watched {
-		if c.verdictStands(p) {
+	for _, p := range ps.watched {
+		if ps.verdictStands(p) {
 			count, verdict = count+1, p.health.verdict
 		}
 	}
-	if 2*count <= len(c.peers.watched) {
+	if 2*count <= len(ps.watched) {
 		return nil
 	}
 	return verdict
 }
 
-func (c *Cluster) tickHealth() {
-	h := &c.peers.health
-	h.longestPause, h.tickedAt = max(h.longestPause, c.env.Now()-h.tickedAt-env.TickInterval), c.env.Now()
-	verdict := c.blame()
-	c.sampleWork(verdict)
+func (ps *Peers) tickHealth() {
+	h := &ps.health
+	h.longestPause, h.tickedAt = max(h.longestPause, ps.env.Now()-h.tickedAt-env.TickInterval), ps.env.Now()
+	verdict := ps.blame()
+	ps.sampleWork(verdict)
 	switch {
-	case verdict == nil || h.cause == "" && c.awake < h.excusedUntil:
+	case verdict == nil || h.cause == "" && ps.node.Awake() < h.excusedUntil:
 		h.blamedSince = 0
 	case h.cause != "":
-		h.blamedAt = c.awake
+		h.blamedAt = ps.node.Awake()
 	case h.blamedSince == 0:
-		h.blamedSince = c.awake
-	case c.awake-h.blamedSince >= c.blameTime():
-		c.fallSick(verdict)
+		h.blamedSince = ps.node.Awake()
+	case ps.node.Awake()-h.blamedSince >= ps.blameTime():
+		ps.fallSick(verdict)
 	}
-	if h.cause != "" && c.awake-h.blamedAt >= h.probation {
+	if h.cause != "" && ps.node.Awake()-h.blamedAt >= h.probation {
 		h.cause = ""
-		c.log.Info("this node is no longer slow, and takes leaderships and clients again")
-	}
-	// Backups and snapshots come from a leader's checkpoint, so a node that can write none gives way too.
-	if h.cause != "" || c.host.CannotSave() {
-		c.resign()
-	} else if !c.replicas.stopping {
-		c.replicas.resigning = false
+		ps.log.Info("this node is no longer slow, and takes leaderships and clients again")
 	}
 }
 
 // blameTime is how long blame must last. The nodes of a large cluster often share machines, where bursts are usual
 // and moving leaders adds to them. There it must outlast the figures' memory of any one burst.
-func (c *Cluster) blameTime() time.Duration {
-	if c.View().TimeoutScale() > 1 {
-		return 2 * timedTrips * c.heartbeatGap()
+func (ps *Peers) blameTime() time.Duration {
+	if ps.view.TimeoutScale() > 1 {
+		return 2 * timedTrips * ps.heartbeatGap()
 	}
 	return sickAfter
 }
 
 // sampleWork measures a node's work while it is blamed. Moving the work of a busy node would only make another one slow.
-func (c *Cluster) sampleWork(verdict *slowness) {
-	h := &c.peers.health
+func (ps *Peers) sampleWork(verdict *Slowness) {
+	h := &ps.health
 	if verdict == nil {
 		h.work = workSample{}
 		return
 	}
 	last := h.work
-	if last.at != 0 && c.awake-last.at < workSampleGap {
+	if last.at != 0 && ps.node.Awake()-last.at < workSampleGap {
 		return
 	}
-	h.work = workSample{at: c.awake, logBytes: c.host.Stats().SyncedBytes}
+	h.work = workSample{at: ps.node.Awake(), logBytes: ps.node.LogBytes()}
 	if h.processorTime != nil {
 		h.work.processorTime = h.processorTime()
 	}
-	seconds := (c.awake - last.at).Seconds()
+	seconds := (ps.node.Awake() - last.at).Seconds()
 	fillsLink := float64(h.work.logBytes-last.logBytes) >= busyLogRate*seconds
 	fillsLoop := h.isBehind(verdict) && (h.work.processorTime-last.processorTime).Seconds() >= busyCores*seconds
 	if last.at != 0 && (fillsLink || fillsLoop) {
 		// The figures remember the delay for as long again.
-		h.excusedUntil = c.awake + workSampleGap + timedTrips*c.heartbeatGap()
+		h.excusedUntil = ps.node.Awake() + workSampleGap + timedTrips*ps.heartbeatGap()
 	}
 }
 
 // isBehind reports whether the node's own loop accounts for a good part of a slow round trip.
-func (h *health) isBehind(verdict *slowness) bool {
+func (h *health) isBehind(verdict *Slowness) bool {
 	return h.loopDelays.figure() >= time.Duration(verdict.RoundTrip)/8
 }
 
-func (c *Cluster) fallSick(verdict *slowness) {
-	h := &c.peers.health
-	if c.awake-h.blamedAt > longestProbation+h.probation {
+func (ps *Peers) fallSick(verdict *Slowness) {
+	h := &ps.health
+	if ps.node.Awake()-h.blamedAt > longestProbation+h.probation {
 		h.probation = 0
 	}
-	h.probation, h.blamedAt = min(max(2*h.probation, leastProbation), longestProbation), c.awake
+	h.probation, h.blamedAt = min(max(2*h.probation, leastProbation), longestProbation), ps.node.Awake()
 	suspect := "its network"
 	if verdict.Lossy {
 		suspect = "packet loss on its network"
@@ -268,5 +266,5 @@ func (c *Cluster) fallSick(verdict *slowness) {
 	}
 	h.cause = fmt.Sprintf("round trips to it took %v against %v to other nodes, which points to %s",
 		time.Duration(verdict.RoundTrip).Round(time.Millisecond), time.Duration(verdict.Usual).Round(100*time.Microsecond), suspect)
-	c.log.Warn("this node is slow, and gives up its leaderships and clients", "cause", h.cause)
+	ps.log.Warn("this node is slow, and gives up its leaderships and clients", "cause", h.cause)
 }

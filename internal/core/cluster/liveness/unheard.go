@@ -1,4 +1,4 @@
-package cluster
+package liveness
 
 import "time"
 
@@ -7,22 +7,22 @@ const unheardAfter = 750 * time.Millisecond
 
 // Unheard returns the addresses of the members that are down or have lately sent nothing. It is safe
 // from any goroutine, and callers must not change the map. It is empty in a large cluster.
-func (c *Cluster) Unheard() map[NodeID]string {
-	if unheard := c.peers.unheard.Load(); unheard != nil {
+func (ps *Peers) Unheard() map[NodeID]string {
+	if unheard := ps.unheard.Load(); unheard != nil {
 		return *unheard
 	}
 	return nil
 }
 
-func (c *Cluster) listUnheard() {
+func (ps *Peers) listUnheard() {
 	unheard := map[NodeID]string{}
-	if !c.View().IsLarge() {
-		for _, member := range c.state.Members {
+	if !ps.view.IsLarge() {
+		for _, member := range ps.state.Members {
 			id := NodeID(member.ID)
-			if p := c.peers.byID[id]; p != nil && (c.isDown(id) || c.awake-p.heard > unheardAfter) {
+			if p := ps.byID[id]; p != nil && (ps.IsDown(id) || ps.node.Awake()-p.Heard > unheardAfter) {
 				unheard[id] = member.Addr
 			}
 		}
 	}
-	c.peers.unheard.Store(&unheard)
+	ps.unheard.Store(&unheard)
 }

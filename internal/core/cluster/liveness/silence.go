@@ -1,9 +1,11 @@
-package cluster
+package liveness
 
 import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/core/topology"
 )
 
 // Missed heartbeats find every kind of fault, but must allow for the longest turn of a loop. A peer that is frozen
@@ -34,53 +36,53 @@ type silenceWatch struct {
 
 // SetWireSilence gives the time for which no byte has come from a peer, whether or not the loop has seen it.
 // Without it, whole messages count.
-func (c *Cluster) SetWireSilence(silence func(addr string) time.Duration) {
-	c.peers.silence.wireSilence = silence
+func (ps *Peers) SetWireSilence(silence func(addr string) time.Duration) {
+	ps.silence.wireSilence = silence
 }
 
 // noteTrip takes the round trip of a probe that left at sentAt. Those that waited out an outage say nothing of sound peers.
-func (c *Cluster) noteTrip(p *peer, sentAt time.Duration) {
-	w, trip := &c.peers.silence, c.env.Now()-sentAt
+func (ps *Peers) noteTrip(p *Peer, sentAt time.Duration) {
+	w, trip := &ps.silence, ps.env.Now()-sentAt
 	if trip > missedHeartbeats*heartbeatGap {
-		p.outageAt = c.env.Now()
+		p.outageAt = ps.env.Now()
 	}
 	if sentAt <= p.outageAt {
 		return
 	}
-	if c.awake-w.timedAt > settlingTime {
-		w.timedSince = c.awake
+	if ps.node.Awake()-w.timedAt > settlingTime {
+		w.timedSince = ps.node.Awake()
 	}
-	faded := float64(w.peak) * math.Exp2(-float64(c.awake-w.timedAt)/float64(peakHalfLife))
-	w.peak, w.timedAt = max(time.Duration(faded), trip), c.awake
+	faded := float64(w.peak) * math.Exp2(-float64(ps.node.Awake()-w.timedAt)/float64(peakHalfLife))
+	w.peak, w.timedAt = max(time.Duration(faded), trip), ps.node.Awake()
 }
 
 // hasFallenSilent reports whether a peer has sent nothing for longer than the round trips explain.
 // The nodes of larger clusters often share machines, whose stalls no round trip foretells.
-func (c *Cluster) hasFallenSilent(p *peer) bool {
-	w := &c.peers.silence
-	isTimed := c.awake-w.timedAt <= settlingTime && w.timedAt-w.timedSince >= settlingTime
-	if !isTimed || c.awake < w.distrustedUntil || len(c.state.Members) > smallCluster || p.heard == 0 {
+func (ps *Peers) hasFallenSilent(p *Peer) bool {
+	w := &ps.silence
+	isTimed := ps.node.Awake()-w.timedAt <= settlingTime && w.timedAt-w.timedSince >= settlingTime
+	if !isTimed || ps.node.Awake() < w.distrustedUntil || len(ps.state.Members) > topology.SmallCluster || p.Heard == 0 {
 		return false
 	}
-	return c.isSilentFor(p, silentGaps*p.slowest+silentTrips*w.peak)
+	return ps.isSilentFor(p, silentGaps*p.slowest+silentTrips*w.peak)
 }
 
-func (c *Cluster) isSilentFor(p *peer, d time.Duration) bool {
-	wireSilence := c.peers.silence.wireSilence
-	return c.awake-p.heard > d && (wireSilence == nil || wireSilence(p.addr) > d)
+func (ps *Peers) isSilentFor(p *Peer, d time.Duration) bool {
+	wireSilence := ps.silence.wireSilence
+	return ps.node.Awake()-p.Heard > d && (wireSilence == nil || wireSilence(p.Addr) > d)
 }
 
 // hasMissedHeartbeats gives a peer that still sends something more time if the round trips to all others are
 // slow too. The whole cluster is then overloaded, and an election would only add to that.
-func (c *Cluster) hasMissedHeartbeats(p *peer) bool {
+func (ps *Peers) hasMissedHeartbeats(p *Peer) bool {
 	limit := missedHeartbeats * p.slowest
-	overdue := c.awake - max(p.echoed, p.silentFrom) - limit
-	if overdue <= 0 || p.down || c.isSilentFor(p, limit) {
+	overdue := ps.node.Awake() - max(p.echoed, p.silentFrom) - limit
+	if overdue <= 0 || p.Down || ps.isSilentFor(p, limit) {
 		return overdue > 0
 	}
 	var usual []time.Duration
-	for _, other := range c.peers.watched {
-		if other != p && !other.closed && !c.isSilentFor(other, limit) {
+	for _, other := range ps.watched {
+		if other != p && !other.Closed && !ps.isSilentFor(other, limit) {
 			usual = append(usual, other.health.path.figure())
 		}
 	}
@@ -89,30 +91,30 @@ func (c *Cluster) hasMissedHeartbeats(p *peer) bool {
 
 // HearsNobody reports whether all peers have fallen silent without hanging up, so that this node is probably the one cut off.
 // An overloaded cluster does not look like that: its nodes miss heartbeats, but still hear each other.
-func (c *Cluster) HearsNobody() bool {
-	return len(c.peers.watched) > 0 && !slices.ContainsFunc(c.peers.watched, func(p *peer) bool {
-		return !p.down || p.closed || p.heard == 0 || c.awake-p.heard <= silentGaps*p.slowest
+func (ps *Peers) HearsNobody() bool {
+	return len(ps.watched) > 0 && !slices.ContainsFunc(ps.watched, func(p *Peer) bool {
+		return !p.Down || p.Closed || p.Heard == 0 || ps.node.Awake()-p.Heard <= silentGaps*p.slowest
 	})
 }
 
 // checkPeer finds a watched peer down.
-func (c *Cluster) checkPeer(p *peer) {
+func (ps *Peers) checkPeer(p *Peer) {
 	switch {
-	case c.hasMissedHeartbeats(p):
-		p.outageAt, p.silentFrom = c.env.Now(), 0
-	case !p.down && c.hasFallenSilent(p):
-		p.silentFrom = p.heard
+	case ps.hasMissedHeartbeats(p):
+		p.outageAt, p.silentFrom = ps.env.Now(), 0
+	case !p.Down && ps.hasFallenSilent(p):
+		p.silentFrom = p.Heard
 	default:
 		return
 	}
-	if !p.down {
-		c.setDown(p, true)
+	if !p.Down {
+		ps.setDown(p, true)
 	}
 }
 
 // noteReturn is called when a peer that was down answers again.
-func (c *Cluster) noteReturn(p *peer) {
+func (ps *Peers) noteReturn(p *Peer) {
 	if p.silentFrom != 0 {
-		c.peers.silence.distrustedUntil, p.silentFrom = c.awake+falseAlarmMemory, 0
+		ps.silence.distrustedUntil, p.silentFrom = ps.node.Awake()+falseAlarmMemory, 0
 	}
 }

@@ -1,4 +1,4 @@
-package cluster
+package liveness
 
 import (
 	"testing"
@@ -18,7 +18,7 @@ func (r *pathRig) step(answered bool, sent, lost int) {
 	r.now, r.sentAll, r.lostAll = r.now+heartbeatGap, r.sentAll+uint32(sent), r.lostAll+uint32(lost)
 	r.probe(r.now, r.sentAll, r.lostAll)
 	if answered {
-		r.echo(&timing{SentAt: int64(r.now)}, r.now+time.Millisecond, heartbeatGap)
+		r.echo(&Timing{SentAt: int64(r.now)}, r.now+time.Millisecond, heartbeatGap)
 	}
 }
 

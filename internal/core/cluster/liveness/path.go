@@ -1,4 +1,4 @@
-package cluster
+package liveness
 
 import (
 	"math/bits"
@@ -66,7 +66,7 @@ func (p *path) probe(now time.Duration, sent, lost uint32) {
 }
 
 // echo takes the answer to one of the probes, which are gap apart.
-func (p *path) echo(m *timing, now, gap time.Duration) {
+func (p *path) echo(m *Timing, now, gap time.Duration) {
 	sentAt := time.Duration(m.SentAt)
 	p.longestTrip, p.losesInward, p.owedSince = max(p.longestTrip, now-sentAt), m.Lossy, 0
 	if sentAt != p.probedAt {
