@@ -51,7 +51,7 @@ func TestANewClusterHasTheLatestVersionAndRefusesOldNodes(t *testing.T) {
 	require.Len(t, r.status(r.nodes[0]).Nodes, 3)
 
 	r.nodes[1].runProgram(wire.Version1)
-	require.ErrorContains(t, r.nodes[1].err, "has format 3")
+	require.ErrorContains(t, r.nodes[1].err, "has format 4")
 }
 
 func TestAClusterFoundedWithAnOldNodeStartsAtVersion1(t *testing.T) {

@@ -14,10 +14,12 @@ const (
 	Version1 = 1
 	// Version2 is what release 0.2 follows.
 	Version2 = 2
-	// Version3 is what release 0.3 follows. docs/formats.md lists what it adds.
+	// Version3 is what release 0.3 follows.
 	Version3 = 3
+	// Version4 is what release 0.4 follows. docs/formats.md lists what each version adds.
+	Version4 = 4
 	// LatestVersion is the highest cluster version that this build can follow.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // OrVersion1 reads a cluster version from a field that release 0.1 leaves out.

@@ -16,7 +16,7 @@ import (
 )
 
 // version is the release's number, which clients/python/pyproject.toml states too.
-const version = "0.3.0"
+const version = "0.4.0"
 
 // The exit codes. docs/cli.md lists them.
 const (

@@ -152,7 +152,7 @@ func upgradeFrom(t *testing.T, from release) {
 	c.awaitProgress("at the latest version")
 	status, err := f.run(present, "status")
 	require.NoError(t, err)
-	require.Contains(t, status, "The cluster version is 3.")
+	require.Contains(t, status, "The cluster version is 4.")
 
 	// A claim keeps the terms that it was granted with.
 	require.NoError(t, holder.Close())
@@ -160,8 +160,8 @@ func upgradeFrom(t *testing.T, from release) {
 	require.Equal(t, from.afterDeaths(2, 0), note)
 	require.NoError(t, holder.Close())
 
-	require.ErrorContains(t, f.replace(2, released), "identity has format 3, and this build reads format")
-	f.requireRefusal("it has cluster version 3", released,
+	require.ErrorContains(t, f.replace(2, released), "identity has format 4, and this build reads format")
+	f.requireRefusal("it has cluster version 4", released,
 		"serve", "--data", t.TempDir(), "--memory-dir", t.TempDir(), "--listen", f.Addrs()[2], "--join", f.Addrs()[0])
 	c.awaitProgress("after the release was refused")
 	c.finish()
@@ -189,7 +189,7 @@ func (f *fleet) checkBackups(from release, released, present string) {
 	output, err := f.run(present, "backup", backup)
 	require.NoError(t, err, output)
 	options := localcluster.Options{Dir: t.TempDir(), Nodes: 1}
-	f.requireRefusal("the backup has format 3", released, "restore", backup, "--data", options.DataDir(0))
+	f.requireRefusal("the backup has format 4", released, "restore", backup, "--data", options.DataDir(0))
 	output, err = f.run(present, "restore", backup, "--data", options.DataDir(0), "--replicas", "1")
 	require.NoError(t, err, output)
 	note, holder := claimShared(t, clustertest.Start(t, options).Addrs()[0])
